@@ -1,0 +1,1 @@
+//! The lazypage client crate.

@@ -1,0 +1,1 @@
+//! The lazypage shard crate.

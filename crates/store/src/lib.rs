@@ -1,0 +1,1 @@
+//! The lazypage store crate.
