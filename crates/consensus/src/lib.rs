@@ -1,1 +1,29 @@
-//! The lazypage consensus crate.
+//! A host of many Raft groups that share one write-ahead log and one message stream per peer.
+//!
+//! A process opens one [`Host`], starts a [`Group`] for each replica that it holds, and passes
+//! peers' requests to [`Host::handle_request`]. The Raft library is not part of the public API.
+//!
+//! Invariants:
+//! - A command is applied, and its proposal resolves, only after a majority has fsynced it.
+//! - At most one node leads a group in a term, and it never leads that term again after a restart.
+//! - Every start is a recovery: a replica answers no Raft message until its peers have bounded
+//!   what it may have forgotten.
+
+#![warn(missing_docs)]
+
+mod disk;
+mod error;
+mod group;
+mod host;
+mod network;
+mod state_machine;
+pub mod testing;
+mod types;
+
+pub use disk::{Disk, FileDisk};
+pub use error::{Error, ProposeError};
+pub use group::{Group, GroupOptions, Proposal};
+pub use host::{Host, HostConfig};
+pub use network::Network;
+pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
+pub use types::{GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId};

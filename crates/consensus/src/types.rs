@@ -1,0 +1,66 @@
+//! Identifiers and status values of the public API.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+/// Identifies a node in the cluster.
+pub type NodeId = u64;
+
+/// Identifies a Raft group in the cluster.
+pub type GroupId = u32;
+
+/// The position of a command in its group's log. Positions are ordered as commands are applied.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogPosition {
+    /// The term of the leader that appended the entry.
+    pub term: u64,
+    /// The index of the log entry. The commands of one batch share it.
+    pub index: u64,
+    /// The index of the command within the entry.
+    pub offset: u32,
+}
+
+/// The replicas of a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The voters; during a joint change, those of both configurations.
+    pub voters: BTreeSet<NodeId>,
+    /// Replicas that receive the log but do not vote.
+    pub learners: BTreeSet<NodeId>,
+    /// Whether a joint change is in progress.
+    pub is_joint: bool,
+}
+
+/// The role of the local replica. It changes rarely, so it is cheap to watch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The leader, as far as this replica knows.
+    pub leader: Option<NodeId>,
+    /// The current term.
+    pub term: u64,
+    /// This replica leads `term` and has applied every entry of earlier terms. It may have been
+    /// deposed without knowing: only a proposal or [`crate::Group::read_barrier`] proves otherwise.
+    pub is_serving: bool,
+    /// Recovery is complete and the replica has caught up with what its peers reported.
+    pub is_recovered: bool,
+    /// The newest membership in the local log.
+    pub membership: Membership,
+}
+
+/// Counters of the local replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupMetrics {
+    /// The index of the last entry in the local log.
+    pub last_log_index: u64,
+    /// The index of the last applied entry.
+    pub applied_index: u64,
+    /// The index of the last entry that the current snapshot covers, or 0.
+    pub snapshot_index: u64,
+    /// The size of the commands after the current snapshot. They are held in memory and on disk.
+    pub log_bytes: u64,
+    /// On the leader, the last index that each replica is known to hold.
+    pub matched_indexes: BTreeMap<NodeId, u64>,
+}
