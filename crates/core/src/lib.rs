@@ -1,1 +1,21 @@
-//! The lazypage core crate.
+//! Types shared by devices and servers: ids, errors, page sets, the page codec and wire messages.
+//!
+//! This crate performs no I/O and reads no clock or randomness.
+
+pub mod commit;
+pub mod error;
+pub mod ids;
+pub mod limits;
+pub mod page;
+pub mod page_set;
+pub mod script;
+pub mod transport;
+pub mod wire;
+
+pub use commit::{ContentDigest, Outcome, OutcomeRecord};
+pub use error::{Error, ErrorKind, Result};
+pub use ids::{
+    Access, Digest, LeaseId, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId, VolumeId,
+};
+pub use page::{CompressedPage, PageContent, PageDelta, PageSize};
+pub use page_set::PageSet;

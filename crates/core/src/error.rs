@@ -1,0 +1,133 @@
+//! The one error type, on the wire and in every public API. Kinds are chosen by remedy.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{TransactionId, script::Conflict};
+
+/// A result with [`Error`] as its default error.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What went wrong. The variant order is part of the wire and stored formats: append only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// The base snapshot is not the latest. Nothing was applied: sync and decide again.
+    StaleSnapshot,
+    /// The snapshot is no longer retained: sync to the latest one.
+    SnapshotExpired,
+    /// The name now belongs to another volume: reset to its latest snapshot.
+    VolumeRecreated,
+    /// Data that the write depends on has changed. Nothing was applied.
+    Conflict,
+    /// No answer in time. Retry later, with the same transaction id.
+    Unavailable,
+    /// A queue is full. Retry after [`Error::retry_after_ms`], with the same transaction id.
+    Overloaded,
+    /// A page is not on the device, and the network may not be used.
+    NotResident,
+    /// The token is invalid, revoked or too weak: get another one.
+    PermissionDenied,
+    /// The token has expired: get another one.
+    TokenExpired,
+    /// The write is older than the oldest outcome record. Check the data; do not retry blindly.
+    OutcomeUnknown,
+    /// SQLite or the sandbox rejected a statement.
+    SqlError,
+    /// No volume has this name.
+    VolumeNotFound,
+    /// Another volume has this name.
+    VolumeExists,
+    /// The LSN is above the head, or no snapshot has this name.
+    SnapshotNotFound,
+    /// The page index is not below the snapshot's page count.
+    PageOutOfRange,
+    /// A different write already has this transaction id.
+    TransactionIdReused,
+    /// Another process has the replica open.
+    ReplicaLocked,
+    /// A write that this one depends on was refused. Nothing was applied.
+    Blocked,
+    /// The volume refuses scripts written for this `user_version`: update the application.
+    SchemaOutdated,
+    /// The input exceeds a stated limit.
+    LimitExceeded,
+    /// An argument or message is malformed.
+    InvalidArgument,
+    /// A protocol or format version is not supported: upgrade.
+    UnsupportedVersion,
+    /// Stored or received bytes failed verification.
+    Corrupt,
+    /// A local file operation failed, for example on a full disk.
+    Io,
+    /// An invariant of lazypage does not hold.
+    Internal,
+}
+
+impl ErrorKind {
+    /// Returns whether the same request may succeed later without any change.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Overloaded)
+    }
+}
+
+impl fmt::Display for ErrorKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}
+
+/// A failure, with what the caller needs in order to react.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("{kind}: {message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+    /// Set with [`ErrorKind::Overloaded`].
+    pub retry_after_ms: Option<u32>,
+    /// Set with [`ErrorKind::Conflict`] when the statement is known.
+    pub conflict: Option<Box<Conflict>>,
+    /// The write that this error concerns.
+    pub transaction_id: Option<TransactionId>,
+}
+
+impl Error {
+    /// Creates an error without details.
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        let message = message.into();
+        Self { kind, message, retry_after_ms: None, conflict: None, transaction_id: None }
+    }
+
+    /// Creates an [`ErrorKind::Overloaded`] error.
+    pub fn overloaded(message: impl Into<String>, retry_after: Duration) -> Self {
+        let retry_after_ms = Some(u32::try_from(retry_after.as_millis()).unwrap_or(u32::MAX));
+        Self { retry_after_ms, ..Self::new(ErrorKind::Overloaded, message) }
+    }
+
+    /// Names the write that this error concerns.
+    pub fn with_transaction_id(self, transaction_id: TransactionId) -> Self {
+        Self { transaction_id: Some(transaction_id), ..self }
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::new(ErrorKind::Io, error.to_string())
+    }
+}
+
+/// Formats an [`Error`]: `error!(PageOutOfRange, "page {index} is past the end")`.
+#[macro_export]
+macro_rules! error {
+    ($kind:ident, $($format:tt)+) => {
+        $crate::Error::new($crate::ErrorKind::$kind, format!($($format)+))
+    };
+}
+
+/// Returns early with a formatted [`Error`].
+#[macro_export]
+macro_rules! bail {
+    ($kind:ident, $($format:tt)+) => {
+        return Err($crate::error!($kind, $($format)+))
+    };
+}

@@ -1,0 +1,55 @@
+//! Stated limits. Input above one is refused with `LimitExceeded`.
+
+use crate::{Result, bail};
+
+const MIB: usize = 1 << 20;
+
+/// One request or frame, before and after decompression.
+pub const MAX_MESSAGE_BYTES: usize = 32 * MIB;
+/// Uncompressed page bytes of a commit that is sent inline. Larger commits are staged.
+pub const MAX_INLINE_COMMIT_BYTES: usize = 4 * MIB;
+/// Uncompressed page bytes of one staged chunk.
+pub const MAX_CHUNK_BYTES: usize = 16 * MIB;
+/// Chunks of one staged commit.
+pub const MAX_CHUNK_COUNT: u32 = 65_536;
+/// Pages of one volume.
+pub const MAX_PAGE_COUNT: u32 = u32::MAX - 1;
+/// One encoded script, with its parameters and expectations.
+pub const MAX_SCRIPT_BYTES: usize = 16 * MIB;
+/// The encoded rows kept in an outcome record.
+pub const MAX_OUTCOME_ROWS_BYTES: usize = MIB;
+/// Writes in one exchange.
+pub const MAX_WRITES_PER_EXCHANGE: usize = 256;
+/// Writes that one write may require.
+pub const MAX_REQUIRED_WRITES: usize = 1024;
+/// Scripts in one prefetch or record request.
+pub const MAX_SCRIPTS_PER_REQUEST: usize = 1024;
+/// Pages that one request may declare as held.
+pub const MAX_HELD_PAGES: u64 = 262_144;
+/// Pages that one request may ask for by index.
+pub const MAX_FETCH_PAGES: u64 = 262_144;
+/// Leases that one request may release.
+pub const MAX_RELEASED_LEASES: usize = 256;
+/// Bytes of a volume, snapshot or device name.
+pub const MAX_NAME_BYTES: usize = 255;
+
+/// Refuses `actual` if it is above `limit`. `quantity` names it in the message.
+pub fn check_limit<T: PartialOrd + std::fmt::Display>(
+    quantity: &str,
+    actual: T,
+    limit: T,
+) -> Result<()> {
+    if actual > limit {
+        bail!(LimitExceeded, "{quantity} is {actual}, above the limit of {limit}");
+    }
+    Ok(())
+}
+
+/// Refuses a volume, snapshot or device name that is empty, too long or has control characters.
+pub fn check_name(name: &str) -> Result<()> {
+    check_limit("the name's length in bytes", name.len(), MAX_NAME_BYTES)?;
+    if name.is_empty() || name.chars().any(char::is_control) {
+        bail!(InvalidArgument, "name {name:?} is empty or contains a control character");
+    }
+    Ok(())
+}

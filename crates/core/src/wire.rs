@@ -1,0 +1,16 @@
+//! Wire protocol: one [`Envelope`] up, and a stream of [`Frame`]s down.
+//!
+//! Field and variant order is the encoding. A released protocol version never changes.
+
+mod admin;
+mod codec;
+mod reply;
+mod request;
+
+pub use admin::*;
+pub use codec::*;
+pub use reply::*;
+pub use request::*;
+
+/// The version negotiated by ALPN, and named in the path over HTTPS.
+pub const PROTOCOL_VERSION: u32 = 1;

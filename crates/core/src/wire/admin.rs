@@ -1,0 +1,118 @@
+//! Management requests and their replies.
+
+use serde::{Deserialize, Serialize};
+
+use super::SnapshotInfo;
+use crate::{LeaseId, Lsn, PageSize, TransactionId, VolumeId};
+
+/// Manages one volume. `Info`, `Log` and `ListSnapshots` need `read` access, the rest `admin`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum VolumeAdminOperation {
+    /// Replies `Volume`. An importing volume has no name until its first commit.
+    Create {
+        id: VolumeId,
+        page_size: PageSize,
+        is_importing: bool,
+    },
+    /// Replies `Volume`, linearizably.
+    Info,
+    /// Needs `VolumeRef::id`, so that a delayed duplicate cannot delete a successor.
+    Delete,
+    /// Replies `Log` with up to `limit` commits at or before `until`, newest first.
+    Log {
+        until: Option<Lsn>,
+        limit: u32,
+    },
+    /// Commits the content of `to_lsn` on `base_lsn`. Replies with one `Frame::Outcome`.
+    Restore {
+        transaction_id: TransactionId,
+        to_lsn: Lsn,
+        base_lsn: Lsn,
+    },
+    /// Names a snapshot, by default the head. Replies `Snapshots` with that one.
+    CreateSnapshot {
+        name: String,
+        lsn: Option<Lsn>,
+    },
+    /// Replies `Snapshots`.
+    ListSnapshots,
+    DeleteSnapshot {
+        name: String,
+    },
+    /// Replies `Leases`.
+    ListLeases,
+    RevokeLease {
+        lease_id: LeaseId,
+    },
+    /// Logs expiries, flushes, compacts and collects. Replies `Volume` when done.
+    CollectGarbage,
+    /// Refuses scripts written for a lower `user_version` from now on.
+    SetMinimumUserVersion {
+        user_version: Option<i32>,
+    },
+}
+
+/// Manages the cluster. Needs `admin` access to all volumes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClusterOperation {
+    /// Replies with any number of `Volumes`.
+    ListVolumes,
+    /// Refuses the device's tokens from now on and frees its leases.
+    RevokeDevice { device: String },
+    /// Replies `Json` with the nodes, shards, leaders, lag, hot volumes and storage.
+    Status,
+    /// A change of nodes or stores, as the JSON that the placement controller defines.
+    ChangeTopology { json: String },
+}
+
+/// The payload of `Frame::Admin`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminReply {
+    Volume(VolumeInfo),
+    Volumes(Vec<VolumeInfo>),
+    Log(Vec<CommitInfo>),
+    Snapshots(Vec<NamedSnapshot>),
+    Leases(Vec<LeaseInfo>),
+    Json(String),
+}
+
+/// The state of a volume.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct VolumeInfo {
+    pub name: String,
+    pub head: SnapshotInfo,
+    /// The process name of the node that orders the volume's commits.
+    pub leader: String,
+    /// Per copy.
+    pub stored_bytes: u64,
+    pub minimum_user_version: Option<i32>,
+}
+
+/// One line of a volume's log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitInfo {
+    pub lsn: Lsn,
+    pub time_ms: u64,
+    pub device: String,
+    pub transaction_id: TransactionId,
+}
+
+/// A snapshot that is retained by name, or as an automatic hourly one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedSnapshot {
+    pub name: String,
+    pub lsn: Lsn,
+    pub created_at_ms: u64,
+    pub is_automatic: bool,
+}
+
+/// A lease and what it costs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaseInfo {
+    pub lease_id: LeaseId,
+    pub device: String,
+    pub lsn: Lsn,
+    pub expires_at_ms: u64,
+    /// An estimate of the stored bytes that this snapshot needs and the head does not.
+    pub held_bytes: u64,
+}

@@ -1,0 +1,83 @@
+//! The frames of a reply.
+
+use serde::{Deserialize, Serialize};
+
+use super::AdminReply;
+use crate::{
+    ContentDigest, Error, Lsn, Outcome, PageContent, PageIndex, PageSet, PageSize, Result,
+    SnapshotId, TransactionId, VolumeId, script::Script,
+};
+
+/// One part of a reply. Each is usable by itself, so a reply that is cut off keeps its progress.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Frame {
+    /// The last frame of a complete reply.
+    Done,
+    /// The last frame of a failed reply. Writes without an `Outcome` so far are undecided.
+    Error(Error),
+    /// The device address of the node that leads the volume, sent when another node was asked.
+    Route {
+        endpoint: String,
+    },
+    /// Sent while the node is still working, so that the caller does not time out.
+    KeepAlive,
+    /// The final result of a write.
+    Outcome {
+        id: TransactionId,
+        outcome: Outcome,
+    },
+    /// The write may or may not be applied later. Send it again with the same id.
+    Undecided {
+        id: TransactionId,
+        error: Error,
+    },
+    /// The reservation is held for `duration_ms` from now.
+    Granted {
+        duration_ms: u32,
+    },
+    /// The snapshot that the following frames describe.
+    Snapshot(SnapshotInfo),
+    /// The pages whose version at `until` is newer than `since`.
+    Changes {
+        since: Lsn,
+        until: Lsn,
+        pages: PageSet,
+    },
+    /// The held pages that differ in the snapshot or are past its end. All others are valid in it.
+    Revalidated {
+        changed: PageSet,
+    },
+    Pages(Vec<FetchedPage>),
+    /// `Prefetch::scripts[index]` failed. The pages that it touched until then are sent.
+    ScriptFailed {
+        index: u32,
+        error: Error,
+    },
+    /// Some pages were left out, because of `Prefetch::byte_limit` or a server limit.
+    Truncated,
+    /// A script with its expectations filled in, or why it failed.
+    Recorded(Result<Box<Script>>),
+    /// The index and digest of each stored chunk.
+    StagedChunks(Vec<(u32, ContentDigest)>),
+    /// The head, for a subscription.
+    Head(SnapshotId),
+    Admin(AdminReply),
+}
+
+/// What a reader needs to know about a snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    pub volume_id: VolumeId,
+    pub id: SnapshotId,
+    pub page_size: PageSize,
+    pub page_count: u32,
+}
+
+/// One page of a snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FetchedPage {
+    pub index: PageIndex,
+    /// The LSN that wrote or truncated the page; 0 if none did.
+    pub version: Lsn,
+    pub content: PageContent,
+}

@@ -1,0 +1,186 @@
+//! Requests. Each one is idempotent.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterOperation, VolumeAdminOperation};
+use crate::{
+    CompressedPage, Digest, LeaseId, Lsn, PageContent, PageIndex, PageSet, SnapshotHash,
+    SnapshotId, TransactionId, VolumeId, script::Script,
+};
+
+/// A request and its authorization.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub token: String,
+    pub request: Request,
+}
+
+/// What a client asks of any node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the common one")]
+pub enum Request {
+    Volume { volume: VolumeRef, operation: Operation },
+    Cluster(ClusterOperation),
+}
+
+/// Names a volume. If `id` is set and the name has another id, the answer is `VolumeRecreated`.
+///
+/// A volume that is being imported is reachable only with its `id`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRef {
+    pub name: String,
+    pub id: Option<VolumeId>,
+}
+
+/// An operation on one volume, with the frames of its reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    /// One `Outcome` or `Undecided` per write, then any `Granted`, then the reply to the sync.
+    Exchange(Exchange),
+    /// Reads at a retained snapshot, without a lease: `Snapshot`, then the reply to `prefetch`.
+    /// Without `lsn`, reads the head linearizably.
+    Fetch {
+        lsn: Option<Lsn>,
+        prefetch: Prefetch,
+    },
+    /// The exact summary of (`since`, `until`]: one `Changes`. `since` may have expired.
+    Changes {
+        since: Lsn,
+        until: Option<Lsn>,
+    },
+    /// Runs `scripts` in order on a scratch copy of the snapshot `lsn`, each seeing the earlier
+    /// ones' changes: one `Recorded` per script. A script that fails is rolled back.
+    Record {
+        lsn: Lsn,
+        scripts: Vec<Script>,
+    },
+    /// Stores one chunk of a large commit durably: no frames, or `StaleSnapshot`.
+    Stage(Chunk),
+    /// The chunks stored for a transaction: one `StagedChunks`.
+    ListStagedChunks {
+        transaction_id: TransactionId,
+        base_lsn: Lsn,
+    },
+    /// A linearizable lookup: one `Outcome`, or no frame if none is recorded so far.
+    FindOutcome(WriteRef),
+    /// One `Head` now and one whenever the head has moved, coalesced. Takes no lease.
+    Subscribe,
+    Admin(VolumeAdminOperation),
+}
+
+/// Uploads writes, then optionally waits for a reservation, then optionally syncs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Exchange {
+    /// Decided in order. Those after an undecided one are undecided too.
+    pub writes: Vec<Write>,
+    /// The writes, and the request in `reserve`, belong to this reservation ticket.
+    pub ticket: Option<u64>,
+    pub reserve: Option<Reserve>,
+    /// Includes every write of this exchange that has an outcome.
+    pub sync: Option<SyncRequest>,
+    /// Leases that the device no longer needs.
+    pub released_leases: Vec<LeaseId>,
+}
+
+/// Queues `Exchange::ticket` for a reservation, which delays all other writers of the volume.
+///
+/// The ticket is a random number that keeps its position across reconnects. A reservation ends
+/// with the first write that carries the ticket, or after `duration_ms`. Asking again renews it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reserve {
+    /// Capped by the server according to the token's access level. 0 releases the ticket.
+    pub duration_ms: u32,
+    /// Queues only if a write of this exchange is refused as stale or conflicting.
+    pub only_if_refused: bool,
+}
+
+/// Identifies a write for an outcome lookup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteRef {
+    pub id: TransactionId,
+    /// The replica's LSN when the id was generated; below the record floor, the answer is
+    /// `OutcomeUnknown`. `None`, for an id that the application supplied, searches all records.
+    pub created_lsn: Option<Lsn>,
+}
+
+/// One transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Write {
+    pub reference: WriteRef,
+    /// The same for every attempt: it covers SQL and parameters, or raw pages.
+    pub digest: Digest,
+    /// An earlier write, sent in another exchange, whose recorded outcome this one waits for.
+    pub after: Option<WriteRef>,
+    /// Earlier writes that must have succeeded. Otherwise this one is refused as `Blocked`.
+    pub requires: Vec<WriteRef>,
+    pub body: WriteBody,
+}
+
+/// What a write changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WriteBody {
+    /// `strict` mode.
+    Pages(PageCommit),
+    /// `checked` and `script` mode.
+    Script(Box<Script>),
+}
+
+/// Pages built on one snapshot. Committing to an importing volume gives it its name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PageCommit {
+    pub base_lsn: Lsn,
+    /// Absent only for callers that know the base by its LSN alone.
+    pub base_hash: Option<SnapshotHash>,
+    /// The new page count. `None` keeps it, or extends it to the last inline page.
+    pub page_count: Option<u32>,
+    /// In ascending order. A delta's `base_lsn` is the commit's.
+    pub pages: Vec<(PageIndex, PageContent)>,
+    /// The commit also has the staged chunks `0..chunk_count`.
+    pub chunk_count: u32,
+}
+
+/// Part of a large commit. Chunks and inline pages cover disjoint pages.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub transaction_id: TransactionId,
+    pub base_lsn: Lsn,
+    pub index: u32,
+    /// In ascending order.
+    pub pages: Vec<(PageIndex, CompressedPage)>,
+}
+
+/// Moves a replica to the head: `Snapshot`, then any `Changes`, then the reply to `prefetch`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SyncRequest {
+    /// The replica's snapshot, which may have expired.
+    pub from: Option<SnapshotId>,
+    /// Holds the new snapshot until it is released or expires.
+    pub lease_id: LeaseId,
+    /// The exact summary since `from` is sent only if it is encoded in at most this many bytes.
+    pub summary_byte_limit: u32,
+    pub prefetch: Prefetch,
+}
+
+/// Asks for pages: `Revalidated`, then any `Pages`, `ScriptFailed` and `Truncated`.
+///
+/// The reply has each page that is in `pages` or touched by a script, unless it is held and
+/// unchanged, or past the end of the volume. A held page that changed may come as a delta.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Prefetch {
+    /// Disjoint sets.
+    pub held: Vec<HeldPages>,
+    pub pages: PageSet,
+    /// Run first, in order, keeping their changes: the device's unconfirmed writes.
+    pub prelude: Vec<Script>,
+    /// Each runs after the prelude and is rolled back.
+    pub scripts: Vec<Script>,
+    /// The reply is truncated after about this many bytes of pages.
+    pub byte_limit: Option<u32>,
+}
+
+/// Pages whose content as of the snapshot `lsn` the device has.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldPages {
+    pub lsn: Lsn,
+    pub pages: PageSet,
+}
