@@ -1,0 +1,85 @@
+//! Settings of a shard replica.
+
+use std::{
+    fmt,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+const MIB: u64 = 1 << 20;
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// A source of Unix time in milliseconds. Its values are displayed and never decide an expiry.
+#[derive(Clone)]
+pub struct WallClock(pub Arc<dyn Fn() -> u64 + Send + Sync>);
+
+impl Default for WallClock {
+    fn default() -> Self {
+        Self(Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64))
+    }
+}
+
+impl fmt::Debug for WallClock {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("WallClock")
+    }
+}
+
+/// Settings of a shard replica. The leader's durations travel in its commands, so replicas with
+/// different settings still compute the same state.
+#[derive(Clone, Debug)]
+pub struct ShardConfig {
+    /// The number of shards in the cluster. A rebuild requires the same number.
+    pub shard_count: u32,
+    /// How long a superseded snapshot stays readable.
+    pub snapshot_retention: Duration,
+    /// How long a lease holds its snapshot unless it is released.
+    pub lease_duration: Duration,
+    /// How long an automatic hourly snapshot is kept. Zero disables them.
+    pub hourly_retention: Duration,
+    /// Outcome records are kept for this long or for `lease_duration`, whichever is longer.
+    pub min_outcome_retention: Duration,
+    /// An upload or import that receives no chunk for this long is deleted.
+    pub upload_timeout: Duration,
+    /// The tails are flushed when they hold this many bytes.
+    pub flush_bytes: u64,
+    /// The tails are flushed at most this long after a write.
+    pub flush_interval: Duration,
+    /// After this long without a change, the shard flushes and writes a checkpoint.
+    pub idle_delay: Duration,
+    /// Writes get `Overloaded` while the tails hold this many bytes.
+    pub max_backlog_bytes: u64,
+    /// A checkpoint is written when the log holds this many bytes, or four times the size of the
+    /// previous checkpoint if that is more.
+    pub checkpoint_log_bytes: u64,
+    /// A checkpoint is written at most this long after a change.
+    pub checkpoint_interval: Duration,
+    /// The limit on the bytes that background compaction of this shard rewrites per second.
+    pub compaction_bytes_per_second: u64,
+    /// How long a read waits for the local replica to catch up before it gets `Unavailable`.
+    pub catch_up_timeout: Duration,
+    /// The source of displayed times. Durations are measured with `tokio::time`.
+    pub wall_clock: WallClock,
+}
+
+impl Default for ShardConfig {
+    fn default() -> Self {
+        Self {
+            shard_count: 1,
+            snapshot_retention: Duration::from_secs(15 * 60),
+            lease_duration: 45 * DAY,
+            hourly_retention: 7 * DAY,
+            min_outcome_retention: 45 * DAY,
+            upload_timeout: DAY,
+            flush_bytes: 8 * MIB,
+            flush_interval: Duration::from_secs(10),
+            idle_delay: Duration::from_secs(2),
+            max_backlog_bytes: 256 * MIB,
+            checkpoint_log_bytes: 16 * MIB,
+            checkpoint_interval: Duration::from_secs(30),
+            compaction_bytes_per_second: 64 * MIB,
+            catch_up_timeout: Duration::from_secs(2),
+            wall_clock: WallClock::default(),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Plain values of the public API.
+
+use lazypage_core::{
+    CompressedPage, ContentDigest, Lsn, OutcomeRecord, PageIndex, SnapshotId, VolumeId,
+    wire::SnapshotInfo,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::StagedPages;
+
+/// The applied head of a volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeHead {
+    /// The latest snapshot.
+    pub snapshot: SnapshotInfo,
+    /// The number of writes ever applied to the volume, refusals included.
+    pub outcome_count: u64,
+    /// Scripts written for a lower `user_version` are to be refused.
+    pub minimum_user_version: Option<i32>,
+    /// The volume is reachable only by its id until its first commit.
+    pub is_importing: bool,
+}
+
+/// One write. It is applied only if `base` and `base_outcome_count` are the volume's head.
+#[derive(Debug)]
+pub struct WriteProposal {
+    /// The term in which the caller read or built the base. Any other term rejects the write.
+    pub term: u64,
+    /// The volume to write.
+    pub volume_id: VolumeId,
+    /// The head that the write was decided on. It may be uncommitted.
+    pub base: SnapshotId,
+    /// The outcome count at that head. Every write adds one.
+    pub base_outcome_count: u64,
+    /// With `change`, the outcome must be `Committed` with the snapshot that
+    /// `base.derive_next(transaction_id, page_count, content)` returns.
+    pub record: OutcomeRecord,
+    /// Absent for a final refusal or a write that changed nothing.
+    pub change: Option<PageChange>,
+}
+
+/// The pages of one commit.
+#[derive(Debug, Default)]
+pub struct PageChange {
+    /// The page count of the new snapshot.
+    pub page_count: u32,
+    /// The digest of `pages` plus that of `staged`.
+    pub content: ContentDigest,
+    /// In ascending order, below `page_count`.
+    pub pages: Vec<(PageIndex, CompressedPage)>,
+    /// The result of [`crate::Shard::seal_chunks`], disjoint from `pages`.
+    pub staged: Option<StagedPages>,
+}
+
+/// The answer to an outcome lookup.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OutcomeLookup {
+    /// The record, if one of the volume's first `outcome_count` writes has the transaction id.
+    pub record: Option<OutcomeRecord>,
+    /// The outcome count of the applied state that was searched.
+    pub outcome_count: u64,
+}
+
+/// One page of a snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PageVersion {
+    /// The LSN that wrote or truncated the page; 0 if none did.
+    pub version: Lsn,
+    /// The content.
+    pub page: CompressedPage,
+}
+
+/// Gauges of a replica, and counters of its background work since it was opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatistics {
+    /// Volumes, importing ones included.
+    pub volume_count: u64,
+    /// Held (lease id, LSN) pairs.
+    pub lease_count: u64,
+    /// Layers of all volumes.
+    pub layer_count: u64,
+    /// Layers of the volume that has the most.
+    pub max_layers_per_volume: u64,
+    /// Bytes that manifests and uploads refer to, per copy.
+    pub stored_bytes: u64,
+    /// Bytes of the tails.
+    pub unflushed_bytes: u64,
+    /// Bytes of the log after the last checkpoint.
+    pub log_bytes: u64,
+    /// Completed flushes.
+    pub flush_count: u64,
+    /// Bytes that flushes wrote.
+    pub flushed_bytes: u64,
+    /// Completed compactions.
+    pub compaction_count: u64,
+    /// Bytes that compactions wrote.
+    pub compacted_bytes: u64,
+    /// Completed checkpoints.
+    pub checkpoint_count: u64,
+    /// Bytes that checkpoints wrote.
+    pub checkpoint_bytes: u64,
+    /// Objects that sweeps deleted.
+    pub deleted_object_count: u64,
+    /// Background operations that failed and will be retried.
+    pub background_error_count: u64,
+}
+
+/// What a rebuild recovered for one shard. Everything after `checkpoint_time_ms` is lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuildReport {
+    /// The Unix time of the last change in the checkpoint; absent if there is none to recover.
+    pub checkpoint_time_ms: Option<u64>,
+    /// The recovered volumes.
+    pub volumes: Vec<RebuiltVolume>,
+    /// Leases that were dropped, since they name the previous volume ids.
+    pub dropped_lease_count: u64,
+    /// Unfinished imports and uploads that were dropped.
+    pub dropped_upload_count: u64,
+}
+
+/// One recovered volume. Commits after `lsn` are lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuiltVolume {
+    /// The name, which is unchanged.
+    pub name: String,
+    /// The id in the lost cluster.
+    pub previous_id: VolumeId,
+    /// The new id.
+    pub id: VolumeId,
+    /// The recovered head.
+    pub lsn: Lsn,
+}
