@@ -1,0 +1,155 @@
+//! The description of a refused `checked` or `script` write.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Rows, Script, Value};
+use crate::{Error, ErrorKind};
+
+/// Rows of each side that an error message shows.
+const MESSAGE_ROW_COUNT: usize = 4;
+/// Characters of a value or statement that an error message shows.
+const MESSAGE_TEXT_LENGTH: usize = 200;
+
+/// Which check failed. The variant order is part of the wire and stored formats: append only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConflictKind {
+    /// A statement returned other rows than on the device.
+    #[default]
+    ResultChanged,
+    /// A statement changed other rows, or rows with other values, than on the device.
+    RowsChanged,
+    /// A query of `based_on` returned other rows. `statement_index` counts the token's queries.
+    ReadTokenChanged,
+    /// A statement with `bind` names returned no row.
+    EmptyBind,
+    /// An UPDATE or DELETE in `script` mode changed no row.
+    NoRowChanged,
+    /// A statement violated a constraint that it satisfied on the device, or the reverse.
+    ConstraintChanged,
+    /// An insert received another rowid than the one that the application has seen.
+    RowidReassigned,
+    /// A statement names a rowid of an earlier queued write, and another row has that rowid.
+    RowidGuardFailed,
+}
+
+/// Why a write conflicts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conflict {
+    pub kind: ConflictKind,
+    pub statement_index: u32,
+    pub sql: String,
+    /// The table whose rows differ, if the conflict concerns one.
+    pub table: Option<String>,
+    /// Rows that the device saw and the re-execution did not. For `RowsChanged`, the first two
+    /// columns are `(image)`, such as `before update`, and `(rowid)`.
+    pub expected: Rows,
+    /// Rows that the re-execution saw and the device did not, in the same form.
+    pub found: Rows,
+}
+
+impl Conflict {
+    /// Sets the expected rows, and removes the rows that both sides have, unless only their order
+    /// differs.
+    pub fn set_expected(&mut self, mut expected: Rows) {
+        let mut found_only = self.found.rows.clone();
+        let mut expected_only = expected.rows.clone();
+        expected_only.retain(|row| {
+            let position = found_only.iter().position(|other| other == row);
+            position.map(|position| found_only.remove(position)).is_none()
+        });
+        if !expected_only.is_empty() || !found_only.is_empty() {
+            (expected.rows, self.found.rows) = (expected_only, found_only);
+        }
+        self.expected = expected;
+    }
+
+    /// Returns the rows that `script` recorded for the failed check, if they are not yet set.
+    pub(super) fn find_sample<'a>(&self, script: &'a Script) -> Option<&'a Rows> {
+        if !self.expected.columns.is_empty() {
+            return None;
+        }
+        let index = self.statement_index as usize;
+        let statement = match self.kind {
+            ConflictKind::ReadTokenChanged => {
+                &script.based_on.as_ref()?.queries.get(index)?.statement
+            }
+            _ => script.statements.get(index)?,
+        };
+        let is_conflicting_table = |table: &String| self.table.as_ref() == Some(table);
+        let sample = match self.kind {
+            ConflictKind::ResultChanged | ConflictKind::ReadTokenChanged => {
+                &statement.expect.as_ref()?.result.as_ref()?.sample
+            }
+            ConflictKind::RowsChanged => {
+                let tables = &statement.expect.as_ref()?.tables;
+                &tables.iter().find(|expected| is_conflicting_table(&expected.table))?.sample
+            }
+            ConflictKind::RowidGuardFailed => {
+                let mut guards = statement.rowid_guards.iter();
+                &guards.find(|guard| is_conflicting_table(&guard.table))?.expected.sample
+            }
+            _ => return None,
+        };
+        sample.as_deref()
+    }
+}
+
+fn abbreviate_text(text: &str) -> String {
+    match text.char_indices().nth(MESSAGE_TEXT_LENGTH) {
+        Some((end, _)) => format!("{}...", &text[..end]),
+        None => text.to_owned(),
+    }
+}
+
+fn format_rows(rows: &Rows) -> String {
+    let format_field = |(column, value): (&String, &Value)| {
+        format!("{column}={}", abbreviate_text(&value.to_string()))
+    };
+    let mut parts: Vec<String> = (rows.rows.iter().take(MESSAGE_ROW_COUNT))
+        .map(|row| rows.columns.iter().zip(row).map(format_field).collect::<Vec<_>>().join(", "))
+        .map(|fields| format!("[{fields}]"))
+        .collect();
+    if rows.rows.len() > MESSAGE_ROW_COUNT {
+        parts.push(format!("and {} more", rows.rows.len() - MESSAGE_ROW_COUNT));
+    }
+    if parts.is_empty() { "no row".to_owned() } else { parts.join(" ") }
+}
+
+impl fmt::Display for Conflict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (subject, reason) = match self.kind {
+            ConflictKind::ResultChanged => ("statement", "returns other rows than on the device"),
+            ConflictKind::RowsChanged => ("statement", "changes other rows than on the device"),
+            ConflictKind::ReadTokenChanged => ("based_on query", "returns other rows now"),
+            ConflictKind::EmptyBind => ("statement", "returns no row to bind"),
+            ConflictKind::NoRowChanged => ("statement", "changes no row and is not optional"),
+            ConflictKind::ConstraintChanged => {
+                ("statement", "has another constraint result than on the device")
+            }
+            ConflictKind::RowidReassigned => {
+                ("statement", "inserts other rowids than the application has seen")
+            }
+            ConflictKind::RowidGuardFailed => ("statement", "names a rowid that another row has"),
+        };
+        let sql = abbreviate_text(self.sql.trim());
+        write!(formatter, "{subject} {} ({sql}) {reason}", self.statement_index)?;
+        if let Some(table) = &self.table {
+            write!(formatter, ", in table {table}")?;
+        }
+        for (label, rows) in [("expected", &self.expected), ("found", &self.found)] {
+            if !rows.columns.is_empty() {
+                write!(formatter, "; {label} {}", format_rows(rows))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl From<Conflict> for Error {
+    fn from(conflict: Conflict) -> Self {
+        let error = Error::new(ErrorKind::Conflict, conflict.to_string());
+        Error { conflict: Some(Box::new(conflict)), ..error }
+    }
+}

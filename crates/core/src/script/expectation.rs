@@ -1,0 +1,64 @@
+//! What a statement returned and changed on the device, as digests.
+//!
+//! The digest functions are part of the wire format; `lazypage-script` implements them.
+
+use serde::{Deserialize, Serialize};
+
+use super::Rows;
+
+/// A 16-bit hash of a column name. A re-execution compares only the columns that were recorded,
+/// so an added column causes no conflict. A collision can cause a conflict, but never hides one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnTag(pub [u8; 2]);
+
+impl ColumnTag {
+    /// Hashes `name`, ignoring ASCII case as SQLite does.
+    pub fn from_name(name: &str) -> Self {
+        let hash = xxhash_rust::xxh3::xxh3_64(name.to_ascii_lowercase().as_bytes());
+        Self((hash as u16).to_le_bytes())
+    }
+}
+
+/// The recorded behavior of one statement.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Expectation {
+    /// Absent if the statement has no result columns.
+    pub result: Option<ResultExpectation>,
+    /// One entry for each table that changed, directly or through triggers and cascades.
+    pub tables: Vec<TableExpectation>,
+    /// The SQLite result code, if the statement failed and the application continued.
+    pub error_code: Option<i32>,
+}
+
+impl Expectation {
+    pub(super) fn clear_samples(&mut self) {
+        self.result.iter_mut().for_each(|result| result.sample = None);
+        self.tables.iter_mut().for_each(|table| table.sample = None);
+    }
+}
+
+/// The rows that a statement returned.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ResultExpectation {
+    pub columns: Vec<ColumnTag>,
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+    /// The first rows, to explain a conflict. Not uploaded.
+    pub sample: Option<Box<Rows>>,
+}
+
+/// The rows of one table that a statement inserted, updated or deleted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableExpectation {
+    pub table: String,
+    pub columns: Vec<ColumnTag>,
+    /// Positions in `columns` whose new values are copies of rowids that the server may reassign.
+    pub reassignable_columns: Vec<u16>,
+    /// Rows from this rowid upward were inserted by unconfirmed writes, so they are compared
+    /// without their rowid.
+    pub first_provisional_rowid: Option<i64>,
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+    /// The first row images, to explain a conflict. Not uploaded.
+    pub sample: Option<Box<Rows>>,
+}

@@ -1,0 +1,55 @@
+//! Read tokens: the queries behind a screen, and the digests of their results.
+//!
+//! The text form is `FORMAT_PREFIX` followed by the postcard encoding in URL-safe Base64.
+
+use std::{fmt, str::FromStr};
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use serde::{Deserialize, Serialize};
+
+use super::Statement;
+use crate::{Error, Result, bail, error};
+
+const FORMAT_PREFIX: &str = "r1.";
+
+/// Queries and the digests of their results. Independent of any snapshot, so it survives syncs and
+/// restarts. `to_string` and `parse` convert to and from its text form.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReadToken {
+    pub queries: Vec<TokenQuery>,
+}
+
+/// One query, with all its parameters by position, and the time and seed that it ran with.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TokenQuery {
+    pub statement: Statement,
+    pub time_ms: u64,
+    pub seed: u64,
+}
+
+impl ReadToken {
+    /// Adds the queries of `other`, for a write that is based on several reads.
+    pub fn merge(&mut self, other: ReadToken) {
+        self.queries.extend(other.queries);
+    }
+}
+
+impl fmt::Display for ReadToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
+        write!(formatter, "{FORMAT_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for ReadToken {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let Some(payload) = text.strip_prefix(FORMAT_PREFIX) else {
+            bail!(InvalidArgument, "a read token must start with its version, {FORMAT_PREFIX:?}");
+        };
+        (URL_SAFE_NO_PAD.decode(payload).ok())
+            .and_then(|bytes| postcard::from_bytes(&bytes).ok())
+            .ok_or_else(|| error!(InvalidArgument, "the read token is truncated or malformed"))
+    }
+}

@@ -1,0 +1,62 @@
+//! SQLite values and result sets.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::RowidRange;
+
+/// One SQLite value.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Value {
+    Null,
+    Integer(i64),
+    Real(f64),
+    Text(String),
+    Blob(Vec<u8>),
+}
+
+/// Formats the value as an SQL literal.
+impl fmt::Display for Value {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Null => formatter.write_str("NULL"),
+            Self::Integer(integer) => write!(formatter, "{integer}"),
+            Self::Real(real) => write!(formatter, "{real:?}"),
+            Self::Text(text) => write!(formatter, "'{}'", text.replace('\'', "''")),
+            Self::Blob(bytes) => {
+                formatter.write_str("x'")?;
+                bytes.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))?;
+                formatter.write_str("'")
+            }
+        }
+    }
+}
+
+macro_rules! implement_from {
+    ($($source:ty => $variant:ident),*) => {$(
+        impl From<$source> for Value {
+            fn from(source: $source) -> Self {
+                Self::$variant(source.into())
+            }
+        }
+    )*};
+}
+
+implement_from!(i64 => Integer, i32 => Integer, u32 => Integer, bool => Integer, f64 => Real);
+implement_from!(String => Text, &str => Text, Vec<u8> => Blob, &[u8] => Blob);
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(source: Option<T>) -> Self {
+        source.map_or(Self::Null, Into::into)
+    }
+}
+
+/// The result of a statement.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rows {
+    pub columns: Vec<String>,
+    pub rows: Vec<Vec<Value>>,
+    /// In the result of a whole script: the rowids that its inserts received, by table.
+    pub inserted_rowids: Vec<RowidRange>,
+}

@@ -1,0 +1,91 @@
+//! Just enough of SQLite's tokenizer to split statements and to find keywords and literals.
+
+/// A token that is neither white space nor a comment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Token<'a> {
+    /// Includes any quotes, so a quoted word never equals a keyword.
+    pub text: &'a str,
+    pub offset: usize,
+}
+
+impl Token<'_> {
+    pub fn is_keyword(&self, keyword: &str) -> bool {
+        self.text.eq_ignore_ascii_case(keyword)
+    }
+}
+
+fn is_word_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$') || !byte.is_ascii()
+}
+
+/// Iterates over the tokens of `sql`. An unterminated literal or comment extends to the end.
+pub(crate) fn tokenize(sql: &str) -> impl Iterator<Item = Token<'_>> {
+    let mut offset = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let rest = &sql[offset..];
+            let find_end = |start: usize, terminator: &str| {
+                let position = rest[start..].find(terminator);
+                position.map_or(rest.len(), |position| start + position + terminator.len())
+            };
+            let (length, is_token) = match rest.as_bytes() {
+                [] => return None,
+                [b'-', b'-', ..] => (find_end(2, "\n"), false),
+                [b'/', b'*', ..] => (find_end(2, "*/"), false),
+                [0xEF, 0xBB, 0xBF, ..] => (3, false),
+                // A doubled quote yields two adjacent tokens, which no caller distinguishes.
+                [b'\'' | b'"' | b'`', ..] => (find_end(1, &rest[..1]), true),
+                [b'[', ..] => (find_end(1, "]"), true),
+                [first, tail @ ..] if is_word_byte(*first) || b"?:@".contains(first) => {
+                    (1 + tail.iter().take_while(|&&byte| is_word_byte(byte)).count(), true)
+                }
+                [first, ..] => (1, !first.is_ascii_whitespace()),
+            };
+            offset += length;
+            if is_token {
+                return Some(Token { text: &rest[..length], offset: offset - length });
+            }
+        }
+    })
+}
+
+/// Returns whether `tokens`, the start of a statement, are those of CREATE TRIGGER.
+fn starts_trigger(tokens: &[Token<'_>]) -> bool {
+    let is_modifier = |token: &&Token<'_>| {
+        ["EXPLAIN", "QUERY", "PLAN", "TEMP", "TEMPORARY"].iter().any(|word| token.is_keyword(word))
+    };
+    let mut words = tokens.iter().filter(|token| !is_modifier(token));
+    ["CREATE", "TRIGGER"].iter().all(|word| words.next().is_some_and(|t| t.is_keyword(word)))
+}
+
+/// Splits `sql` at the semicolons that end statements. Also returns whether the last one has one.
+fn split_at_semicolons(sql: &str) -> (Vec<&str>, bool) {
+    let mut statements = Vec::new();
+    let mut tokens: Vec<Token<'_>> = Vec::new();
+    let get_text = |tokens: &[Token<'_>]| {
+        let (first, last) = (tokens.first()?, tokens.last()?);
+        Some(&sql[first.offset..last.offset + last.text.len()])
+    };
+    for token in tokenize(sql) {
+        let ends_trigger = || matches!(tokens[..], [.., before, last] if before.text == ";" && last.is_keyword("END"));
+        if token.text == ";" && (!starts_trigger(&tokens) || ends_trigger()) {
+            statements.extend(get_text(&tokens));
+            tokens.clear();
+        } else {
+            tokens.push(token);
+        }
+    }
+    statements.extend(get_text(&tokens));
+    (statements, tokens.is_empty())
+}
+
+/// Splits `sql` into statements, without their semicolons and surrounding comments.
+pub fn split_statements(sql: &str) -> Vec<&str> {
+    split_at_semicolons(sql).0
+}
+
+/// Returns whether `sql` has a statement and ends with the semicolon that terminates it.
+pub fn is_complete_sql(sql: &str) -> bool {
+    let (statements, is_terminated) = split_at_semicolons(sql);
+    is_terminated && !statements.is_empty()
+}

@@ -1,0 +1,141 @@
+//! The inputs and outputs of a [`Connection`](crate::Connection).
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lazypage_core::script::{ReadToken, RowidRange, RowidUsage, Rows, Script, Value};
+use lazypage_core::{Error, ErrorKind, limits::MAX_OUTCOME_ROWS_BYTES};
+use lazypage_vfs::DirtyPages;
+
+/// Settings that last as long as the connection.
+#[derive(Clone, Debug)]
+pub struct ConnectionOptions {
+    /// The size of SQLite's page cache.
+    pub cache_bytes: usize,
+    /// Where a large transaction spills. `None` uses the system's temporary directory.
+    pub temporary_directory: Option<PathBuf>,
+    /// The size at which the dirty pages, a journal or a temporary database move to a file.
+    pub spill_threshold_bytes: u64,
+    /// Set for untrusted SQL. Also refuses temporary objects, VACUUM and state-changing pragmas.
+    /// ATTACH, extensions and writes that bypass the schema are always refused.
+    pub sandbox: Option<Sandbox>,
+}
+
+impl Default for ConnectionOptions {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 2 << 20,
+            temporary_directory: None,
+            spill_threshold_bytes: 16 << 20,
+            sandbox: None,
+        }
+    }
+}
+
+/// Limits on one transaction. Exceeding one fails it with `LimitExceeded`.
+#[derive(Clone, Copy, Debug)]
+pub struct Sandbox {
+    /// CPU time of the executing thread, so that waiting for pages or for a core does not count.
+    pub max_cpu_time: Duration,
+    /// Growth of SQLite's heap, in addition to its page cache.
+    pub max_memory_bytes: usize,
+    /// The rows of the last statement.
+    pub max_output_bytes: usize,
+    /// Uncompressed bytes of the changed pages.
+    pub max_dirty_bytes: u64,
+    /// Bytes written to journals, sorters and temporary tables.
+    pub max_temporary_bytes: u64,
+}
+
+impl Default for Sandbox {
+    fn default() -> Self {
+        Self {
+            max_cpu_time: Duration::from_secs(2),
+            max_memory_bytes: 128 << 20,
+            max_output_bytes: MAX_OUTCOME_ROWS_BYTES,
+            max_dirty_bytes: 64 << 20,
+            max_temporary_bytes: 256 << 20,
+        }
+    }
+}
+
+/// How statements are checked. Every mode verifies `based_on`, and refuses an empty `bind`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RunMode {
+    /// Plain execution, for reads, `strict` writes and prefetching. Expectations are ignored.
+    #[default]
+    Plain,
+    /// The first execution of a `checked` write: records expectations in [`Execution::script`].
+    /// Expectations that a statement already has are verified and kept.
+    RecordChecked,
+    /// The first execution of a `script` write that is queued on a device: applies the guards, and
+    /// records only rowids in [`Execution::script`].
+    RecordScript,
+    /// The executor's mode. Verifies each statement's `expect`, or applies the `script` guards
+    /// where it has none, and verifies pinned rowids.
+    Verify,
+}
+
+/// Settings of one transaction.
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    pub mode: RunMode,
+    /// Refuses schema changes with `PermissionDenied`, for `submit` tokens.
+    pub deny_ddl: bool,
+    /// Refuses every statement that could write, with `PermissionDenied`.
+    pub deny_writes: bool,
+    /// Fills in [`Execution::earlier_rows`].
+    pub keep_earlier_rows: bool,
+    /// Fills in [`Execution::read_token`].
+    pub create_read_token: bool,
+    /// The rowids of the unconfirmed writes that the source includes: [`RowidUsage::collect`].
+    pub provisional_rowids: RowidUsage,
+    /// Replaces the limits of a sandboxed connection for this transaction.
+    pub sandbox: Option<Sandbox>,
+}
+
+impl From<RunMode> for RunOptions {
+    fn from(mode: RunMode) -> Self {
+        Self { mode, ..Self::default() }
+    }
+}
+
+/// The result of one statement of an interactive transaction.
+#[derive(Clone, Debug, Default)]
+pub struct StatementOutput {
+    pub rows: Rows,
+    /// Rows that an INSERT, UPDATE or DELETE changed directly.
+    pub changed_row_count: u64,
+    /// As [`Execution::observed_rowids`].
+    pub observed_rowids: Vec<RowidRange>,
+}
+
+/// The result of a transaction.
+#[derive(Debug)]
+pub struct Execution {
+    /// The rows of the last statement.
+    pub rows: Rows,
+    /// The rows of each statement before the last, if requested.
+    pub earlier_rows: Vec<Rows>,
+    /// The values of all `bind` names.
+    pub bindings: Vec<(String, Value)>,
+    /// Whether any statement could write, even if none changed a page.
+    pub is_write: bool,
+    /// The changed pages, if any. The source does not have them: drop them to discard them, or
+    /// publish them and call `confirm_changes`, or pass them to `keep_changes`.
+    pub changes: Option<DirtyPages>,
+    /// In the two recording modes: the script to queue.
+    pub script: Option<Script>,
+    /// If requested, and `is_write` is false.
+    pub read_token: Option<ReadToken>,
+    /// Provisional rowids of earlier writes that the results reveal. Pass them to
+    /// [`Script::pin_rowids`] of those writes before the application receives the results.
+    pub observed_rowids: Vec<RowidRange>,
+}
+
+/// Returns whether `error` is the script's own result on this snapshot, and so a final outcome.
+/// Any other error came from the page source or the machine, and the script can be run again.
+pub fn is_terminal_error(error: &Error) -> bool {
+    use ErrorKind::*;
+    matches!(error.kind, SqlError | Conflict | LimitExceeded | PermissionDenied | InvalidArgument)
+}

@@ -1,0 +1,45 @@
+//! The interface between the VFS and whatever holds a volume's pages.
+
+use lazypage_core::{PageIndex, PageSize, Result, bail};
+
+use crate::DirtyPages;
+
+/// Identifies the content of all pages. Equal versions must mean equal content: SQLite's page cache
+/// is kept exactly as long as the version stays the same. A snapshot's hash is a valid version.
+pub type ContentVersion = u128;
+
+/// The state of a volume that one transaction reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SourceSnapshot {
+    pub page_count: u32,
+    pub version: ContentVersion,
+}
+
+/// The pages of one volume, for one SQLite connection.
+///
+/// The calling order is `begin_read`, any number of `read_page`, `begin_write` and `commit`, then
+/// `end_read`. Any error aborts the SQLite transaction and reaches the caller unchanged.
+pub trait PageSource: Send {
+    /// Returns the volume's page size, which never changes.
+    fn get_page_size(&self) -> PageSize;
+
+    /// Chooses the snapshot that `read_page` serves until `end_read`.
+    fn begin_read(&mut self) -> Result<SourceSnapshot>;
+
+    /// Fills `page`, whose length is the page size. `index` is below the snapshot's page count.
+    fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()>;
+
+    /// Releases the snapshot. Called once for each successful `begin_read`.
+    fn end_read(&mut self) {}
+
+    /// Called before the first write of a transaction, to refuse it early.
+    fn begin_write(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Commits `pages` on the snapshot, and returns the version of the result, which `read_page`
+    /// serves from then on. `lazypage-script` never calls this: it returns the pages instead.
+    fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
+        bail!(PermissionDenied, "cannot commit {} pages to a read-only source", pages.len())
+    }
+}
