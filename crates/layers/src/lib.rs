@@ -1,1 +1,37 @@
-//! The lazypage layers crate.
+//! Immutable layers of page versions and commit records in object storage.
+//!
+//! A volume's flushed history is a [`Manifest`]: a short list of [`Layer`]s in LSN order. The
+//! node-wide [`LayerStore`] writes layers, reads them through its cache and runs the tasks that
+//! [`plan_compaction`] selects. This crate neither names nor deletes objects, and it does not check
+//! retention on reads: the caller reads only at snapshots that are retained and that the manifest
+//! covers. The format is described in `docs/storage-format.md`.
+
+mod cache;
+mod compaction;
+mod error;
+mod flush;
+mod format;
+mod manifest;
+mod object;
+mod read;
+mod records;
+mod sink;
+mod staging;
+mod store;
+mod summary;
+mod writer;
+
+pub use cache::{CacheOptions, StorageStatistics};
+pub use compaction::{
+    CompactionPolicy, CompactionTask, Retention, VolumeState, plan_compaction,
+    plan_compaction_during,
+};
+pub use error::{LayerError, Result};
+pub use flush::{FlushCommit, VolumeFlush};
+pub use format::FORMAT_VERSION;
+pub use format::records::CommitRecord;
+pub use manifest::{Layer, Manifest, Replacement};
+pub use object::{Extent, ObjectId, ObjectNamer};
+pub use read::PageVersion;
+pub use staging::{StagedChunk, StagedLayer};
+pub use store::LayerStore;

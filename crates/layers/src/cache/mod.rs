@@ -1,0 +1,368 @@
+//! The node-wide cache of object bytes, in memory and on local disk.
+//!
+//! The unit is an aligned block of an object. Objects are immutable and their names are never
+//! reused, so a cached block is never stale. A block is fetched by at most one task at a time;
+//! that task outlives the callers that wait for it, so cancelling a read wastes no request.
+
+pub(crate) mod decoded;
+mod disk;
+mod options;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
+
+use self::disk::DiskCache;
+pub use self::options::{CacheOptions, StorageStatistics};
+use crate::{Extent, LayerError, ObjectId, Result};
+
+const BLOCK_SIZE: u64 = 32 << 10;
+/// The most blocks in one request. Longer ranges are split into parallel requests.
+const MAX_REQUEST_BLOCKS: usize = 64;
+/// Read-ahead is skipped while this many blocks are being fetched.
+const READ_AHEAD_PENDING_LIMIT: usize = 4096;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct BlockKey {
+    object: ObjectId,
+    index: u64,
+}
+
+#[derive(Clone)]
+struct BlockWeighter;
+
+impl Weighter<BlockKey, Bytes> for BlockWeighter {
+    fn weight(&self, _: &BlockKey, block: &Bytes) -> u64 {
+        block.len() as u64 + 128
+    }
+}
+
+/// Consecutive blocks of one object that are loaded together.
+struct BlockRun {
+    first: BlockKey,
+    block_count: usize,
+    object_length: u64,
+    is_on_disk: bool,
+}
+
+impl BlockRun {
+    fn iter_keys(&self) -> impl Iterator<Item = BlockKey> + use<> {
+        let first = self.first;
+        (0..self.block_count as u64)
+            .map(move |step| BlockKey { index: first.index + step, ..first })
+    }
+}
+
+type RunFuture = Shared<BoxFuture<'static, Result<Arc<[Bytes]>>>>;
+
+/// A block that is in memory, or its position in a run that is being loaded.
+#[derive(Clone)]
+enum BlockSource {
+    Loaded(Bytes),
+    Pending(RunFuture, usize),
+}
+
+pub(crate) struct BlockCache {
+    store: Arc<dyn ObjectStore>,
+    options: CacheOptions,
+    memory: Cache<BlockKey, Bytes, BlockWeighter>,
+    disk: Option<DiskCache>,
+    pending: Mutex<HashMap<BlockKey, (RunFuture, usize)>>,
+    request_permits: Semaphore,
+    statistics: Mutex<StorageStatistics>,
+}
+
+fn iter_block_keys(extent: &Extent) -> impl Iterator<Item = BlockKey> + use<> {
+    let object = extent.object;
+    (extent.offset / BLOCK_SIZE..extent.get_end().div_ceil(BLOCK_SIZE))
+        .map(move |index| BlockKey { object, index })
+}
+
+/// Returns the bytes of `extent`, without a copy if they lie in one block.
+fn assemble_extent(
+    extent: &Extent,
+    mut get_block: impl FnMut(&BlockKey) -> Option<Bytes>,
+) -> Option<Bytes> {
+    let mut assembled = Vec::new();
+    for key in iter_block_keys(extent) {
+        let block = get_block(&key)?;
+        let block_offset = key.index * BLOCK_SIZE;
+        let start = extent.offset.saturating_sub(block_offset) as usize;
+        let end = (extent.get_end() - block_offset).min(BLOCK_SIZE) as usize;
+        let part = block.get(start..end)?;
+        if part.len() as u64 == extent.length {
+            return Some(block.slice(start..end));
+        }
+        assembled.reserve_exact(extent.length as usize - assembled.len());
+        assembled.extend_from_slice(part);
+    }
+    Some(assembled.into())
+}
+
+impl BlockCache {
+    pub fn new(store: Arc<dyn ObjectStore>, options: CacheOptions) -> Result<Self> {
+        let disk = (options.disk_directory.as_deref().filter(|_| options.disk_bytes > 0))
+            .map(|directory| {
+                DiskCache::create(directory, options.disk_bytes).map_err(|error| {
+                    LayerError::storage(format!("disk cache in {}: {error}", directory.display()))
+                })
+            })
+            .transpose()?;
+        let memory_bytes = options.memory_bytes - options.get_decoded_bytes();
+        Ok(Self {
+            store,
+            memory: options::build_cache(memory_bytes, BLOCK_SIZE, BlockWeighter),
+            disk,
+            pending: Mutex::default(),
+            request_permits: Semaphore::new(options.max_concurrent_requests.max(1)),
+            statistics: Mutex::default(),
+            options,
+        })
+    }
+
+    pub fn get_options(&self) -> &CacheOptions {
+        &self.options
+    }
+
+    pub fn get_statistics(&self) -> StorageStatistics {
+        StorageStatistics { memory_bytes: self.memory.weight(), ..*self.statistics.lock() }
+    }
+
+    /// Returns the bytes of `extent` if all of them are in memory.
+    pub fn try_read_extent(&self, extent: &Extent) -> Option<Bytes> {
+        assemble_extent(extent, |key| self.memory.get(key))
+    }
+
+    /// Returns the bytes of each extent. Missing blocks are coalesced into parallel requests.
+    pub async fn read_extents(self: &Arc<Self>, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let mut blocks = HashMap::new();
+        for (key, source) in self.locate_blocks(extents) {
+            let block = match source {
+                BlockSource::Loaded(block) => block,
+                BlockSource::Pending(run, position) => run.await?[position].clone(),
+            };
+            blocks.insert(key, block);
+        }
+        let assemble = |extent: &Extent| {
+            assemble_extent(extent, |key| blocks.get(key).cloned())
+                .ok_or_else(|| LayerError::corrupt(format!("{extent:?} exceeds its object")))
+        };
+        extents.iter().map(assemble).collect()
+    }
+
+    /// Starts loading `extents` in the background, unless many blocks are already being loaded.
+    pub fn prefetch_extents(self: &Arc<Self>, extents: &[Extent]) {
+        if self.pending.lock().len() < READ_AHEAD_PENDING_LIMIT {
+            self.locate_blocks(extents);
+        }
+    }
+
+    /// Evicts the blocks of `extent`, so that the next read fetches them again.
+    pub fn evict_extent(&self, extent: &Extent) {
+        for key in iter_block_keys(extent) {
+            self.memory.remove(&key);
+            if let Some(disk) = &self.disk {
+                disk.remove_block(&key);
+            }
+        }
+    }
+
+    /// Stores a new object, then caches its blocks.
+    pub async fn write_object(&self, object: ObjectId, data: Bytes) -> Result<()> {
+        let result = self.store.put(&object.to_path(), data.clone().into()).await;
+        result.map_err(|error| LayerError::storage(format!("put {object}: {error}")))?;
+        {
+            let mut statistics = self.statistics.lock();
+            statistics.put_requests += 1;
+            statistics.put_bytes += data.len() as u64;
+        }
+        for (index, block) in (0..).zip(data.chunks(BLOCK_SIZE as usize)) {
+            self.insert_block(BlockKey { object, index }, block);
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// Caches a copy of `block`: a slice would keep its whole buffer allocated.
+    fn insert_block(&self, key: BlockKey, block: &[u8]) -> Bytes {
+        let block = Bytes::copy_from_slice(block);
+        self.memory.insert(key, block.clone());
+        if let Some(disk) = &self.disk {
+            disk.insert_block(key, block.clone());
+        }
+        block
+    }
+
+    fn is_on_disk(&self, key: &BlockKey) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.contains_block(key))
+    }
+
+    /// Returns a source for every block of `extents`, and starts loading the missing ones.
+    fn locate_blocks(self: &Arc<Self>, extents: &[Extent]) -> HashMap<BlockKey, BlockSource> {
+        let mut sources = HashMap::new();
+        let mut missing = BTreeMap::new();
+        for extent in extents {
+            for key in iter_block_keys(extent) {
+                if sources.contains_key(&key) || missing.contains_key(&key) {
+                    continue;
+                }
+                match self.memory.get(&key) {
+                    Some(block) => drop(sources.insert(key, BlockSource::Loaded(block))),
+                    None => drop(missing.insert(key, extent.object_length)),
+                }
+            }
+        }
+        if missing.is_empty() {
+            return sources;
+        }
+
+        let mut pending = self.pending.lock();
+        missing.retain(|key, _| {
+            // A load inserts its blocks into `memory` before it removes them from `pending`.
+            let source = match pending.get(key) {
+                Some((run, position)) => Some(BlockSource::Pending(run.clone(), *position)),
+                None => self.memory.get(key).map(BlockSource::Loaded),
+            };
+            source.map(|source| sources.insert(*key, source)).is_none()
+        });
+        let mut requested = missing.clone();
+        if pending.len() < READ_AHEAD_PENDING_LIMIT {
+            let is_cached = |key: &BlockKey| {
+                pending.contains_key(key) || self.memory.contains_key(key) || self.is_on_disk(key)
+            };
+            self.add_read_ahead(&missing, is_cached, &mut requested);
+        }
+        for run in self.group_runs(&requested) {
+            let keys = run.iter_keys();
+            let future = self.spawn_load(run);
+            for (position, key) in keys.enumerate() {
+                pending.insert(key, (future.clone(), position));
+                if missing.contains_key(&key) {
+                    sources.insert(key, BlockSource::Pending(future.clone(), position));
+                }
+            }
+        }
+        sources
+    }
+
+    /// Adds to `requested` the rest of each missing block's aligned group and, if the preceding
+    /// groups are cached, as in a scan, a window of four times their length.
+    fn add_read_ahead(
+        &self,
+        missing: &BTreeMap<BlockKey, u64>,
+        is_cached: impl Fn(&BlockKey) -> bool,
+        requested: &mut BTreeMap<BlockKey, u64>,
+    ) {
+        let group_blocks = (self.options.min_fetch_bytes / BLOCK_SIZE).max(1);
+        let window_limit =
+            self.options.max_read_ahead_bytes.min(self.options.memory_bytes / 16) / BLOCK_SIZE;
+        let mut window_budget = window_limit;
+        for (key, &object_length) in missing.iter().filter(|(key, _)| !self.is_on_disk(key)) {
+            let group_start = key.index - key.index % group_blocks;
+            let mut distance = group_blocks;
+            while distance <= group_start.min(window_budget)
+                && is_cached(&BlockKey { index: group_start - distance, ..*key })
+            {
+                distance *= 2;
+            }
+            let cached_blocks = distance / 2;
+            let window = if cached_blocks > group_blocks { cached_blocks * 4 } else { 0 };
+            let window = window.min(window_budget);
+            window_budget -= window;
+            let end = (group_start + group_blocks + window).min(object_length.div_ceil(BLOCK_SIZE));
+            let keys = (group_start..end).map(|index| BlockKey { index, ..*key });
+            requested.extend(keys.filter(|key| !is_cached(key)).map(|key| (key, object_length)));
+        }
+    }
+
+    fn group_runs(&self, blocks: &BTreeMap<BlockKey, u64>) -> Vec<BlockRun> {
+        let mut runs: Vec<BlockRun> = Vec::new();
+        for (&key, &object_length) in blocks {
+            let is_on_disk = self.is_on_disk(&key);
+            match runs.last_mut() {
+                Some(run)
+                    if run.first.object == key.object
+                        && run.first.index + run.block_count as u64 == key.index
+                        && run.is_on_disk == is_on_disk
+                        && run.block_count < MAX_REQUEST_BLOCKS =>
+                {
+                    run.block_count += 1;
+                }
+                _ => runs.push(BlockRun { first: key, block_count: 1, object_length, is_on_disk }),
+            }
+        }
+        runs
+    }
+
+    fn spawn_load(self: &Arc<Self>, run: BlockRun) -> RunFuture {
+        let cache = self.clone();
+        let task = tokio::spawn(async move {
+            let result = cache.load_run(&run).await;
+            let mut pending = cache.pending.lock();
+            run.iter_keys().for_each(|key| drop(pending.remove(&key)));
+            result
+        });
+        task.map(|result| result.map_err(LayerError::storage)?).boxed().shared()
+    }
+
+    async fn load_run(self: &Arc<Self>, run: &BlockRun) -> Result<Arc<[Bytes]>> {
+        if run.is_on_disk
+            && let Some(blocks) = self.read_run_from_disk(run).await
+        {
+            return Ok(blocks);
+        }
+        let _permit = self.request_permits.acquire().await.map_err(LayerError::storage)?;
+        let object = run.first.object;
+        let start = run.first.index * BLOCK_SIZE;
+        let end = (start + run.block_count as u64 * BLOCK_SIZE).min(run.object_length);
+        let path = object.to_path();
+        let request = self.store.get_range(&path, start..end);
+        let data = match tokio::time::timeout(self.options.request_timeout, request).await {
+            Ok(Ok(data)) => data,
+            Ok(Err(object_store::Error::NotFound { .. })) => {
+                return Err(LayerError::ObjectMissing(object));
+            }
+            Ok(Err(error)) => return Err(LayerError::storage(format!("get {object}: {error}"))),
+            Err(_) => return Err(LayerError::storage(format!("get {object}: timed out"))),
+        };
+        {
+            let mut statistics = self.statistics.lock();
+            statistics.get_requests += 1;
+            statistics.get_bytes += data.len() as u64;
+        }
+        if start + data.len() as u64 != end
+            || data.len().div_ceil(BLOCK_SIZE as usize) != run.block_count
+        {
+            let length = data.len();
+            return Err(LayerError::corrupt(format!(
+                "{object}: {length} bytes for {start}..{end}"
+            )));
+        }
+        let blocks = run.iter_keys().zip(data.chunks(BLOCK_SIZE as usize));
+        Ok(blocks.map(|(key, block)| self.insert_block(key, block)).collect())
+    }
+
+    async fn read_run_from_disk(self: &Arc<Self>, run: &BlockRun) -> Option<Arc<[Bytes]>> {
+        let (cache, keys) = (self.clone(), run.iter_keys());
+        let read_blocks = move || {
+            let disk = cache.disk.as_ref()?;
+            let read_block = |key| {
+                let block = disk.read_block(&key)?;
+                cache.memory.insert(key, block.clone());
+                Some(block)
+            };
+            keys.map(read_block).collect::<Option<Arc<[Bytes]>>>()
+        };
+        let blocks = tokio::task::spawn_blocking(read_blocks).await.ok()??;
+        self.statistics.lock().disk_hits += blocks.len() as u64;
+        Some(blocks)
+    }
+}

@@ -1,0 +1,89 @@
+//! Configuration and counters of the node-wide cache.
+
+use std::hash::Hash;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+
+/// Budgets and request sizes of a [`crate::LayerStore`].
+#[derive(Debug, Clone)]
+pub struct CacheOptions {
+    /// Memory for object blocks (three quarters) and decoded indexes (one quarter).
+    pub memory_bytes: u64,
+    /// Where the disk tier keeps its unlinked file. `None` disables the tier.
+    pub disk_directory: Option<PathBuf>,
+    /// The size limit of the disk tier.
+    pub disk_bytes: u64,
+    /// A miss fetches the aligned range of this size around it.
+    pub min_fetch_bytes: u64,
+    /// A layer of at most this size is fetched whole when it is first opened.
+    pub whole_layer_bytes: u64,
+    /// The largest read-ahead window of a sequential scan.
+    pub max_read_ahead_bytes: u64,
+    /// The limit on concurrent reads from object storage.
+    pub max_concurrent_requests: usize,
+    /// The timeout of one read from object storage.
+    pub request_timeout: Duration,
+    /// Writers start a new object when the current one reaches this size.
+    pub target_object_bytes: u64,
+    /// The write rate limit of each compaction run. `None` is unlimited.
+    pub compaction_bytes_per_second: Option<u64>,
+}
+
+impl Default for CacheOptions {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 1 << 30,
+            disk_directory: None,
+            disk_bytes: 8 << 30,
+            min_fetch_bytes: 128 << 10,
+            whole_layer_bytes: 1 << 20,
+            max_read_ahead_bytes: 16 << 20,
+            max_concurrent_requests: 128,
+            request_timeout: Duration::from_secs(30),
+            target_object_bytes: 16 << 20,
+            compaction_bytes_per_second: Some(100 << 20),
+        }
+    }
+}
+
+impl CacheOptions {
+    pub(crate) fn get_decoded_bytes(&self) -> u64 {
+        self.memory_bytes / 4
+    }
+}
+
+/// Counters since a [`crate::LayerStore`] was opened, and its current memory use.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct StorageStatistics {
+    pub get_requests: u64,
+    pub get_bytes: u64,
+    pub put_requests: u64,
+    pub put_bytes: u64,
+    /// Blocks read from the disk tier.
+    pub disk_hits: u64,
+    /// Bytes of the memory budget in use.
+    pub memory_bytes: u64,
+}
+
+/// Builds a cache of `byte_limit`. An item must fit one shard, so a shard has 8 MiB or more.
+pub(super) fn build_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    byte_limit: u64,
+    mean_item_bytes: u64,
+    weighter: W,
+) -> Cache<K, V, W> {
+    let options = OptionsBuilder::new()
+        .weight_capacity(byte_limit)
+        .estimated_items_capacity((byte_limit / mean_item_bytes).max(1) as usize)
+        .shards(1 << (byte_limit >> 23).clamp(1, 64).ilog2())
+        .build()
+        .expect("both capacities are set");
+    Cache::with_options(
+        options,
+        weighter,
+        DefaultHashBuilder::default(),
+        DefaultLifecycle::default(),
+    )
+}

@@ -1,0 +1,144 @@
+//! Compaction: a pure planner, and an executor that packs the output of many volumes into shared
+//! objects. The caller logs the replacements, and deletes objects that nothing references.
+
+mod merge;
+mod plan;
+mod retention;
+
+use std::sync::Arc;
+
+use lazypage_core::Lsn;
+
+pub use self::plan::{CompactionPolicy, VolumeState, plan_compaction, plan_compaction_during};
+pub use self::retention::Retention;
+use crate::sink::ObjectSink;
+use crate::{Extent, Layer, LayerError, LayerStore, ObjectNamer, Replacement, Result};
+
+/// The inputs of consecutive tasks are prefetched together up to this size, which coalesces the
+/// neighbouring parts of many volumes in a flush object into few requests.
+const PREFETCH_BYTES: u64 = 8 << 20;
+
+/// One rewrite in one volume.
+#[derive(Debug, Clone)]
+pub struct CompactionTask<K> {
+    /// The key of the volume's [`VolumeState`].
+    pub key: K,
+    action: TaskAction,
+}
+
+#[derive(Debug, Clone)]
+enum TaskAction {
+    /// Merges consecutive layers into one.
+    Merge { layers: Vec<Layer>, retention: Retention },
+    /// Copies extents of a layer into a new object, byte for byte.
+    Relocate { layer: Layer, extent_indexes: Vec<usize> },
+}
+
+impl<K> CompactionTask<K> {
+    /// Returns the number of bytes that the task reads.
+    pub fn get_input_bytes(&self) -> u64 {
+        self.collect_input_extents().iter().map(|extent| extent.length).sum()
+    }
+
+    /// Returns the highest LSN of the task's input layers.
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.get_input_layers().last().map_or(0, Layer::get_last_lsn)
+    }
+
+    fn get_input_layers(&self) -> &[Layer] {
+        match &self.action {
+            TaskAction::Merge { layers, .. } => layers,
+            TaskAction::Relocate { layer, .. } => std::slice::from_ref(layer),
+        }
+    }
+
+    fn collect_input_extents(&self) -> Vec<Extent> {
+        match &self.action {
+            TaskAction::Merge { layers, .. } => {
+                layers.iter().flat_map(Layer::iter_extents).collect()
+            }
+            TaskAction::Relocate { layer, extent_indexes } => {
+                extent_indexes.iter().map(|&index| layer.extents[index].1).collect()
+            }
+        }
+    }
+}
+
+impl LayerStore {
+    /// Runs `tasks` in bounded memory, and returns their replacements once the output is durable.
+    ///
+    /// A task whose input is corrupt or missing is logged and skipped, so that one volume cannot
+    /// stop the others; the error is returned if no task succeeded. Objects written before an error
+    /// or a cancellation are left to the caller's sweep.
+    pub async fn run_compaction<K>(
+        &self,
+        tasks: Vec<CompactionTask<K>>,
+        namer: &dyn ObjectNamer,
+    ) -> Result<Vec<(K, Replacement)>> {
+        let rate_limit = self.blocks.get_options().compaction_bytes_per_second;
+        let mut sink = ObjectSink::new(self, namer).with_rate_limit(rate_limit);
+        let mut replacements = Vec::new();
+        let mut input_error = None;
+        let mut tasks = tasks.into_iter();
+        let mut prefetched_count = 0;
+        loop {
+            if prefetched_count == 0 {
+                prefetched_count = self.prefetch_inputs(tasks.as_slice());
+            }
+            let Some(task) = tasks.next() else { break };
+            prefetched_count -= 1;
+            match self.run_action(&mut sink, &task.action).await {
+                Ok(output) => {
+                    let inputs = task.get_input_layers().iter().map(Layer::compute_fingerprint);
+                    let replacement = Replacement { inputs: inputs.collect(), output };
+                    replacements.push((task.key, replacement));
+                }
+                Err(error @ LayerError::Storage(_)) => return Err(error),
+                Err(error) => {
+                    tracing::error!(%error, "skipping a compaction task");
+                    input_error = Some(error);
+                }
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        if let Some(error) = input_error.filter(|_| replacements.is_empty()) {
+            return Err(error);
+        }
+        let objects = sink.finish_uploads().await?;
+        for (_, replacement) in &mut replacements {
+            objects.complete_layer(&mut replacement.output);
+        }
+        Ok(replacements)
+    }
+
+    /// Prefetches the inputs of a prefix of `tasks`. Returns its length, which is at least 1.
+    fn prefetch_inputs<K>(&self, tasks: &[CompactionTask<K>]) -> usize {
+        let mut budget = PREFETCH_BYTES.min(self.blocks.get_options().memory_bytes / 8);
+        let (mut extents, mut task_count) = (Vec::new(), 0);
+        for task in tasks {
+            let Some(remaining) = budget.checked_sub(task.get_input_bytes()) else { break };
+            budget = remaining;
+            extents.extend(task.collect_input_extents());
+            task_count += 1;
+        }
+        self.blocks.prefetch_extents(&extents);
+        task_count.max(1)
+    }
+
+    async fn run_action(&self, sink: &mut ObjectSink<'_>, action: &TaskAction) -> Result<Layer> {
+        match action {
+            TaskAction::Merge { layers, retention } => {
+                merge::merge_layers(self, sink, layers, retention).await
+            }
+            TaskAction::Relocate { layer, extent_indexes } => {
+                let mut output = layer.clone();
+                for &index in extent_indexes {
+                    let bytes = self.blocks.read_extents(&[layer.extents[index].1]).await?;
+                    Arc::make_mut(&mut output.extents)[index].1 =
+                        sink.append_bytes(&bytes[0]).await?;
+                }
+                Ok(output)
+            }
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Selects compaction tasks from manifests alone. No I/O, clock or randomness.
+//!
+//! Three rules, each explained in `journal/layer-compaction.md`:
+//! - Garbage: merge when the estimated share of unneeded bytes in a volume is too high.
+//! - Tiers: merge several neighbouring layers of similar size.
+//! - Relocation: copy the live extents out of the sparsest objects when objects hold too many
+//!   bytes that no manifest references.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use super::{CompactionTask, Retention, TaskAction};
+use crate::{Layer, Manifest, ObjectId};
+
+/// When to compact.
+#[derive(Debug, Clone)]
+pub struct CompactionPolicy {
+    /// Merges each volume into one layer, and frees every object that is partly unreferenced. A
+    /// volume that already is one layer without garbage is left alone.
+    pub force: bool,
+    /// The fewest layers in a tier merge.
+    pub min_merge_width: usize,
+    /// Above this number of layers, the cheapest neighbours are merged whatever their sizes.
+    pub max_layer_count: usize,
+    /// Smaller layers count as this size, so that a small volume has few layers.
+    pub min_layer_bytes: u64,
+    /// The share of a volume's bytes that may be garbage.
+    pub max_garbage_ratio: f64,
+    /// Less garbage than this, in a volume or in all objects, is not worth a task.
+    pub min_garbage_bytes: u64,
+    /// The limit on the bytes of all objects divided by the bytes that manifests reference.
+    pub max_object_overhead: f64,
+    /// No further task is added to a plan whose inputs have reached this size.
+    pub max_plan_bytes: u64,
+}
+
+impl Default for CompactionPolicy {
+    fn default() -> Self {
+        Self {
+            force: false,
+            min_merge_width: 4,
+            max_layer_count: 16,
+            min_layer_bytes: 32 << 10,
+            // Stored bytes stay below 1 / (1 - 0.22) * 1.15 = 1.47 times the needed bytes.
+            max_garbage_ratio: 0.22,
+            max_object_overhead: 1.15,
+            min_garbage_bytes: 32 << 10,
+            max_plan_bytes: 256 << 20,
+        }
+    }
+}
+
+/// The planner's view of one volume.
+#[derive(Debug, Clone)]
+pub struct VolumeState<K> {
+    /// Returned with the volume's task and replacement.
+    pub key: K,
+    pub manifest: Manifest,
+    pub retention: Retention,
+}
+
+/// Returns at most one task for each volume, in the order of `volumes`, or none if all is compact.
+///
+/// `volumes` must be all volumes that share objects, or their extents count as unreferenced.
+pub fn plan_compaction<K: Clone>(
+    volumes: &[VolumeState<K>],
+    policy: &CompactionPolicy,
+) -> Vec<CompactionTask<K>> {
+    plan_compaction_during(volumes, policy, |_| None)
+}
+
+/// Like [`plan_compaction`], while long tasks are running. For a volume that has one,
+/// `get_busy_lsn` returns its [`CompactionTask::get_last_lsn`]; only newer layers are selected.
+pub fn plan_compaction_during<K: Clone>(
+    volumes: &[VolumeState<K>],
+    policy: &CompactionPolicy,
+    get_busy_lsn: impl Fn(&K) -> Option<u64>,
+) -> Vec<CompactionTask<K>> {
+    let sparse_objects = select_sparse_objects(volumes, policy);
+    let mut candidates = Vec::new();
+    for (position, volume) in volumes.iter().enumerate() {
+        let layers = volume.manifest.get_layers();
+        let busy_count = get_busy_lsn(&volume.key)
+            .map_or(0, |lsn| layers.partition_point(|layer| layer.first_lsn <= lsn));
+        let idle_layers = &layers[busy_count..];
+        let garbage_merge = (busy_count == 0)
+            .then(|| select_garbage_merge(layers, &volume.retention, policy))
+            .flatten();
+        let merge = garbage_merge.or_else(|| select_tier_merge(idle_layers, policy));
+        let action = match merge {
+            Some(range) => Some(TaskAction::Merge {
+                layers: idle_layers[range].to_vec(),
+                retention: volume.retention.clone(),
+            }),
+            None => select_relocation(idle_layers, &sparse_objects),
+        };
+        if let Some(action) = action {
+            let task = CompactionTask { key: volume.key.clone(), action };
+            candidates.push((position, layers.len(), task));
+        }
+    }
+
+    // Volumes with the most layers go first, because their reads are slowest.
+    candidates.sort_by_key(|&(_, layer_count, _)| std::cmp::Reverse(layer_count));
+    let mut plan_bytes = 0;
+    candidates.retain(|(_, _, task)| {
+        let has_budget = plan_bytes < policy.max_plan_bytes;
+        plan_bytes += task.get_input_bytes();
+        has_budget
+    });
+    candidates.sort_by_key(|&(position, _, _)| position);
+    candidates.into_iter().map(|(_, _, task)| task).collect()
+}
+
+/// Returns `1 - part / whole`, or 0 if `part` is not less than `whole`.
+fn compute_lost_share(part: u64, whole: u64) -> f64 {
+    if part >= whole { 0.0 } else { 1.0 - part as f64 / whole as f64 }
+}
+
+/// Estimates the bytes that a rewrite of `layer` alone would drop.
+fn estimate_inner_garbage(layer: &Layer, retention: &Retention) -> f64 {
+    let statistics = &layer.statistics;
+    let retained_count = retention.count_retained(layer.first_lsn..layer.last_lsn);
+    let count_records =
+        |floor: u64| (layer.last_lsn + 1).saturating_sub(floor.max(layer.first_lsn));
+    let expired_share = compute_lost_share(retained_count, statistics.retained_count);
+    let below_floor_share = compute_lost_share(
+        count_records(retention.get_record_floor()),
+        count_records(statistics.record_floor),
+    );
+    statistics.history_bytes as f64 * expired_share
+        + statistics.record_bytes as f64 * below_floor_share
+}
+
+/// Estimates the bytes of `older_layers` that `layer` supersedes and that are no longer needed.
+fn estimate_superseded_garbage(
+    layer: &Layer,
+    older_layers: &[Layer],
+    retention: &Retention,
+) -> f64 {
+    let (mut page_bytes, mut page_count) = (0, 0);
+    for older in older_layers {
+        page_bytes += older.statistics.current_bytes;
+        page_count += u64::from(older.statistics.changed_page_count);
+    }
+    let overwritten_count = u64::from(layer.statistics.overwritten_page_count).min(page_count);
+    let predecessors = layer.first_lsn.saturating_sub(1)..layer.last_lsn;
+    let expired_share = compute_lost_share(
+        retention.count_retained(predecessors.clone()),
+        predecessors.end - predecessors.start,
+    );
+    page_bytes as f64 / page_count.max(1) as f64 * overwritten_count as f64 * expired_share
+}
+
+/// Selects the shortest suffix of `layers` whose merge leaves half the permitted garbage or less.
+fn select_garbage_merge(
+    layers: &[Layer],
+    retention: &Retention,
+    policy: &CompactionPolicy,
+) -> Option<Range<usize>> {
+    let inner: Vec<_> =
+        layers.iter().map(|layer| estimate_inner_garbage(layer, retention)).collect();
+    if policy.force {
+        let has_expired = |layer: &Layer| {
+            let statistics = &layer.statistics;
+            retention.count_retained(layer.first_lsn..layer.last_lsn) < statistics.retained_count
+        };
+        let is_compact = layers.len() <= 1
+            && !layers.iter().any(has_expired)
+            && inner.iter().all(|&garbage| garbage == 0.0);
+        return (!is_compact).then_some(0..layers.len());
+    }
+    let superseded: f64 = (1..layers.len())
+        .map(|index| estimate_superseded_garbage(&layers[index], &layers[..index], retention))
+        .sum();
+    let mut garbage = superseded + inner.iter().sum::<f64>();
+    let byte_count: u64 = layers.iter().map(Layer::get_byte_count).sum();
+    let limit = (byte_count as f64 * policy.max_garbage_ratio).max(policy.min_garbage_bytes as f64);
+    if garbage <= limit {
+        return None;
+    }
+    let start = (1..layers.len()).rev().find(|&index| {
+        garbage -= inner[index];
+        garbage <= limit / 2.0
+    });
+    Some(start.unwrap_or(0)..layers.len())
+}
+
+/// Selects the longest run of layers in which the largest is at most a third of the total, so that
+/// each rewrite of a byte at least triples the size of its layer.
+fn select_tier_merge(layers: &[Layer], policy: &CompactionPolicy) -> Option<Range<usize>> {
+    /// A merge holds up to 1 MiB of each input.
+    const MAX_MERGE_WIDTH: usize = 64;
+    let min_width = policy.min_merge_width.max(2);
+    let sizes: Vec<_> =
+        layers.iter().map(|layer| layer.get_byte_count().max(policy.min_layer_bytes)).collect();
+    let mut longest = 0..0;
+    for start in 0..sizes.len() {
+        let (mut total, mut largest) = (0, 0);
+        for (index, &size) in sizes.iter().enumerate().skip(start).take(MAX_MERGE_WIDTH) {
+            (total, largest) = (total + size, size.max(largest));
+            if total >= largest * min_width.min(3) as u64 && index + 1 - start > longest.len() {
+                longest = start..index + 1;
+            }
+        }
+    }
+    if longest.len() >= min_width {
+        return Some(longest);
+    }
+    if sizes.len() <= policy.max_layer_count {
+        return None;
+    }
+    let windows = sizes.windows(min_width.min(sizes.len()).max(2)).enumerate();
+    let (start, window) = windows.min_by_key(|(_, window)| window.iter().sum::<u64>())?;
+    Some(start..start + window.len())
+}
+
+/// Selects the objects with the lowest share of referenced bytes, until the rest are dense enough.
+fn select_sparse_objects<K>(
+    volumes: &[VolumeState<K>],
+    policy: &CompactionPolicy,
+) -> BTreeSet<ObjectId> {
+    let mut objects = BTreeMap::<ObjectId, (u64, u64)>::new();
+    for extent in volumes.iter().flat_map(|volume| volume.manifest.iter_extents()) {
+        objects.entry(extent.object).or_insert((0, extent.object_length)).0 += extent.length;
+    }
+    let live_bytes: u64 = objects.values().map(|(live, _)| live).sum();
+    let mut sparse: Vec<_> = (objects.into_iter())
+        .filter(|(_, (live, length))| live < length)
+        .map(|(object, (live, length))| (object, live as f64 / length as f64, length - live))
+        .collect();
+    let mut dead_bytes: u64 = sparse.iter().map(|(_, _, dead)| dead).sum();
+    let limit = (live_bytes as f64 * (policy.max_object_overhead - 1.0)) as u64;
+    let limit = if policy.force { 0 } else { limit.max(policy.min_garbage_bytes) };
+    sparse.sort_by(|left, right| left.1.total_cmp(&right.1));
+    let mut selected = BTreeSet::new();
+    for (object, _, dead) in sparse {
+        if dead_bytes <= limit {
+            break;
+        }
+        dead_bytes -= dead;
+        selected.insert(object);
+    }
+    selected
+}
+
+fn select_relocation(layers: &[Layer], sparse_objects: &BTreeSet<ObjectId>) -> Option<TaskAction> {
+    layers.iter().find_map(|layer| {
+        let extent_indexes: Vec<_> = (layer.iter_extents().enumerate())
+            .filter(|(_, extent)| sparse_objects.contains(&extent.object))
+            .map(|(index, _)| index)
+            .collect();
+        (!extent_indexes.is_empty())
+            .then(|| TaskAction::Relocate { layer: layer.clone(), extent_indexes })
+    })
+}

@@ -1,0 +1,50 @@
+//! The snapshots and records that compaction must preserve.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use lazypage_core::Lsn;
+
+/// The retained snapshots of a volume and its record floor. The default retains everything.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Retention {
+    retained_from: Lsn,
+    /// Sorted, distinct and below `retained_from`.
+    older_lsns: Arc<[Lsn]>,
+    record_floor: Lsn,
+}
+
+impl Retention {
+    /// Retains every snapshot from `retained_from` on, which must be at most the head, and those
+    /// in `older_lsns`. Records with an LSN below `record_floor` may be dropped, except the commit
+    /// records of retained snapshots.
+    pub fn new(
+        retained_from: Lsn,
+        older_lsns: impl IntoIterator<Item = Lsn>,
+        record_floor: Lsn,
+    ) -> Self {
+        let mut older_lsns: Vec<_> =
+            older_lsns.into_iter().filter(|&lsn| lsn < retained_from).collect();
+        older_lsns.sort_unstable();
+        older_lsns.dedup();
+        Self { retained_from, older_lsns: older_lsns.into(), record_floor }
+    }
+
+    pub(crate) fn get_record_floor(&self) -> Lsn {
+        self.record_floor
+    }
+
+    /// Returns the number of retained snapshots in `lsns`.
+    pub(crate) fn count_retained(&self, lsns: Range<Lsn>) -> u64 {
+        let count_below = |end: Lsn| {
+            self.older_lsns.partition_point(|&lsn| lsn < end) as u64
+                + end.saturating_sub(self.retained_from)
+        };
+        count_below(lsns.end).saturating_sub(count_below(lsns.start))
+    }
+
+    /// Returns whether a version that is visible in the snapshots `lsns` is needed.
+    pub(crate) fn retains_any(&self, lsns: Range<Lsn>) -> bool {
+        self.count_retained(lsns) > 0
+    }
+}

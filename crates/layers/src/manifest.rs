@@ -1,0 +1,154 @@
+//! The list of a volume's layers, and its deterministic edits. No I/O.
+//!
+//! Invariant: each layer's `first_lsn` is at least the previous layer's `last_lsn`. Two layers may
+//! share an LSN, because an outcome record need not come with a commit.
+
+use std::sync::Arc;
+
+use lazypage_core::{Digest, Lsn, PageSize};
+use serde::{Deserialize, Serialize};
+
+use crate::format::BlobRange;
+use crate::{Extent, LayerError, Result};
+
+/// An immutable set of page versions, truncations and records of one volume in an LSN range.
+///
+/// Its bytes are the concatenation of its extents, and end with the root.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layer {
+    pub(crate) first_lsn: Lsn,
+    pub(crate) last_lsn: Lsn,
+    pub(crate) page_size: PageSize,
+    pub(crate) root: BlobRange,
+    /// Each extent with its offset in the layer.
+    pub(crate) extents: Arc<[(u64, Extent)]>,
+    pub(crate) statistics: LayerStatistics,
+}
+
+/// What the planner needs to estimate garbage, and readers to skip a layer, without opening it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LayerStatistics {
+    /// The volume's page count before `first_lsn`.
+    pub base_page_count: u32,
+    /// Pages written or truncated.
+    pub changed_page_count: u32,
+    /// Changed pages below `base_page_count`, which supersede a version in an older layer.
+    pub overwritten_page_count: u32,
+    /// Bytes of the versions that are visible at `last_lsn`.
+    pub current_bytes: u64,
+    /// Bytes of all other versions.
+    pub history_bytes: u64,
+    /// Snapshots in `first_lsn..last_lsn` that were retained when the layer was written.
+    pub retained_count: u64,
+    pub record_bytes: u64,
+    /// The record floor when the layer was written.
+    pub record_floor: Lsn,
+}
+
+impl Layer {
+    /// Returns the lowest LSN that the layer covers.
+    pub fn get_first_lsn(&self) -> Lsn {
+        self.first_lsn
+    }
+
+    /// Returns the highest LSN that the layer covers.
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.last_lsn
+    }
+
+    /// Returns the total length of the layer's extents.
+    pub fn get_byte_count(&self) -> u64 {
+        self.root.offset + u64::from(self.root.length)
+    }
+
+    /// Iterates over the object ranges that the layer references.
+    pub fn iter_extents(&self) -> impl Iterator<Item = Extent> + '_ {
+        self.extents.iter().map(|(_, extent)| *extent)
+    }
+
+    /// Translates a range of the layer to a range of an object. A blob never spans two extents.
+    pub(crate) fn resolve_blob(&self, blob: BlobRange) -> Result<Extent> {
+        let count = self.extents.partition_point(|(start, _)| *start <= blob.offset);
+        let length = u64::from(blob.length);
+        let resolved = self.extents[..count].last().and_then(|(start, extent)| {
+            let offset = blob.offset - start;
+            (offset.checked_add(length)? <= extent.length).then(|| Extent {
+                offset: extent.offset + offset,
+                length,
+                ..*extent
+            })
+        });
+        resolved.ok_or_else(|| LayerError::corrupt(format!("{blob:?} is outside every extent")))
+    }
+
+    pub(crate) fn compute_fingerprint(&self) -> Digest {
+        Digest::hash_bytes(&crate::format::encode_value(self))
+    }
+}
+
+/// The result of a compaction task: consecutive layers and the layer that replaces them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    pub(crate) inputs: Vec<Digest>,
+    pub(crate) output: Layer,
+}
+
+impl Replacement {
+    /// Returns the new layer. It may reference objects that its inputs already reference.
+    pub fn get_output(&self) -> &Layer {
+        &self.output
+    }
+}
+
+/// The layers of one volume, oldest first. Cloning it copies one pointer.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    layers: Arc<[Layer]>,
+}
+
+impl Manifest {
+    /// Returns the layers, oldest first.
+    pub fn get_layers(&self) -> &[Layer] {
+        &self.layers
+    }
+
+    /// Returns the highest LSN of any layer, or 0.
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.layers.last().map_or(0, Layer::get_last_lsn)
+    }
+
+    /// Returns the total length of all extents.
+    pub fn get_byte_count(&self) -> u64 {
+        self.layers.iter().map(Layer::get_byte_count).sum()
+    }
+
+    /// Iterates over the object ranges that the manifest references.
+    pub fn iter_extents(&self) -> impl Iterator<Item = Extent> + '_ {
+        self.layers.iter().flat_map(Layer::iter_extents)
+    }
+
+    /// Appends `layer`, or refuses it with no effect if it starts before the last layer's end.
+    pub fn append_layer(&mut self, layer: Layer) -> Result<()> {
+        let last_lsn = self.get_last_lsn();
+        if layer.first_lsn < last_lsn {
+            return Err(LayerError::InvalidInput(format!(
+                "the layer starts at LSN {}, before the manifest's last LSN {last_lsn}",
+                layer.first_lsn
+            )));
+        }
+        self.layers = self.layers.iter().cloned().chain([layer]).collect();
+        Ok(())
+    }
+
+    /// Applies `replacement`, or refuses it with no effect if any of its inputs is gone.
+    pub fn apply_replacement(&mut self, replacement: &Replacement) -> Result<()> {
+        let Replacement { inputs, output } = replacement;
+        let fingerprints: Vec<_> = self.layers.iter().map(Layer::compute_fingerprint).collect();
+        let start = (fingerprints.windows(inputs.len().max(1)))
+            .position(|window| window == inputs)
+            .ok_or(LayerError::StaleReplacement)?;
+        let (older, newer) = (&self.layers[..start], &self.layers[start + inputs.len()..]);
+        self.layers = older.iter().chain([output]).chain(newer).cloned().collect();
+        Ok(())
+    }
+}

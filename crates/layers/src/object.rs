@@ -1,0 +1,73 @@
+//! Names of objects and byte ranges within them. A name is never reused, so a range is immutable.
+
+use std::fmt;
+
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+/// The name of an object that holds layers. Orders by shard, then term, then sequence.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub shard: u32,
+    pub term: u64,
+    pub sequence: u64,
+}
+
+impl ObjectId {
+    /// Returns the prefix under which all layer objects of `shard` are listed.
+    pub fn get_shard_prefix(shard: u32) -> Path {
+        Path::from(format!("layers/{shard:08x}"))
+    }
+
+    /// Returns the object's path in object storage.
+    pub fn to_path(self) -> Path {
+        Path::from(self.to_string())
+    }
+
+    /// Parses the result of [`ObjectId::to_path`]. Returns `None` for any other path.
+    pub fn from_path(path: &Path) -> Option<Self> {
+        let (shard, name) = path.as_ref().strip_prefix("layers/")?.split_once('/')?;
+        let (term, sequence) = name.split_once('-')?;
+        let id = Self {
+            shard: u32::from_str_radix(shard, 16).ok()?,
+            term: u64::from_str_radix(term, 16).ok()?,
+            sequence: u64::from_str_radix(sequence, 16).ok()?,
+        };
+        (id.to_path() == *path).then_some(id)
+    }
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "layers/{:08x}/{:016x}-{:016x}", self.shard, self.term, self.sequence)
+    }
+}
+
+/// Allocates a name that was never used before for each object that a writer creates.
+pub trait ObjectNamer: Send + Sync {
+    /// Returns the name of the next object.
+    fn allocate_object_id(&self) -> ObjectId;
+}
+
+impl<F: Fn() -> ObjectId + Send + Sync> ObjectNamer for F {
+    fn allocate_object_id(&self) -> ObjectId {
+        self()
+    }
+}
+
+/// A byte range of an object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub object: ObjectId,
+    /// The length of the whole object, which other volumes may share.
+    pub object_length: u64,
+    pub offset: u64,
+    pub length: u64,
+}
+
+impl Extent {
+    /// Returns the offset of the first byte after the extent.
+    pub fn get_end(&self) -> u64 {
+        self.offset + self.length
+    }
+}

@@ -1,0 +1,228 @@
+//! Reads of pages and page versions at an LSN.
+//!
+//! The version of a page is in the newest layer that wrote or truncated it at or before the LSN.
+//! A page that no layer changed is zero, at version 0. The caller checks the page count.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lazypage_core::{CompressedPage, Lsn, PageIndex, PageSize};
+
+use crate::cache::decoded::DecodedKey;
+use crate::format::chain::{decode_chain, split_chain};
+use crate::format::index::IndexBlock;
+use crate::format::root::Root;
+use crate::format::verify_checksum;
+use crate::{Extent, Layer, LayerStore, Manifest, Result};
+
+/// The content of a page and the LSN that wrote or truncated it, or 0 if none did.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct PageVersion {
+    pub lsn: Lsn,
+    pub page: CompressedPage,
+}
+
+/// Where a version is stored. A zero page from a truncation, or never written, has no chain.
+#[derive(Clone, Copy, Default)]
+struct VersionLocation {
+    lsn: Lsn,
+    chain: Option<ChainPosition>,
+}
+
+#[derive(Clone, Copy)]
+struct ChainPosition {
+    extent: Extent,
+    position: usize,
+    page_size: PageSize,
+}
+
+impl ChainPosition {
+    /// The cache key of the reconstructed version. A chain has more bytes than versions.
+    fn get_cache_key(&self) -> DecodedKey {
+        (self.extent.object, self.extent.offset + self.position as u64)
+    }
+}
+
+enum Probe {
+    Found(VersionLocation),
+    Absent,
+    /// The answer depends on this index block.
+    NeedsBlock(Extent),
+}
+
+/// Iterates over the layers that can hold a version at or before `lsn`, newest first.
+fn iter_visible_layers(manifest: &Manifest, lsn: Lsn) -> impl Iterator<Item = &Layer> {
+    (manifest.get_layers().iter().rev())
+        .filter(move |layer| layer.first_lsn <= lsn && layer.statistics.changed_page_count > 0)
+}
+
+fn probe_layer(
+    (layer, root): (&Layer, &Root),
+    page: PageIndex,
+    lsn: Lsn,
+    get_block: impl FnOnce(&Extent) -> Option<Arc<IndexBlock>>,
+) -> Result<Probe> {
+    let lsn_offset = lsn - layer.first_lsn;
+    let mut location =
+        root.truncations.find_previous(page, lsn).map(|lsn| VersionLocation { lsn, chain: None });
+    if let Some(blob) = root.find_index_block(page, lsn_offset) {
+        let extent = layer.resolve_blob(blob)?;
+        let Some(block) = get_block(&extent) else { return Ok(Probe::NeedsBlock(extent)) };
+        if let Some(version) = block.find_version(page, lsn_offset) {
+            let lsn = layer.first_lsn + version.lsn_offset;
+            if location.is_none_or(|truncation| truncation.lsn < lsn) {
+                let chain = ChainPosition {
+                    extent: layer.resolve_blob(version.chain)?,
+                    position: version.position,
+                    page_size: layer.page_size,
+                };
+                location = Some(VersionLocation { lsn, chain: Some(chain) });
+            }
+        }
+    }
+    Ok(location.map_or(Probe::Absent, Probe::Found))
+}
+
+impl LayerStore {
+    /// Returns each of `pages` as of `lsn`, in the same order. Fetches are coalesced and parallel.
+    pub async fn read_pages(
+        &self,
+        manifest: &Manifest,
+        lsn: Lsn,
+        pages: &[PageIndex],
+    ) -> Result<Vec<PageVersion>> {
+        let locations = self.locate_versions(manifest, lsn, pages).await?;
+        let mut versions = Vec::with_capacity(pages.len());
+        let (mut missing, mut extents) = (Vec::new(), Vec::new());
+        for (slot, location) in locations.iter().enumerate() {
+            let page = self.try_read_version(location).unwrap_or_else(|| {
+                missing.extend(location.chain.map(|chain| (slot, chain)));
+                extents.extend(location.chain.map(|chain| chain.extent));
+                CompressedPage::default()
+            });
+            versions.push(PageVersion { lsn: location.lsn, page });
+        }
+        if !missing.is_empty() {
+            let payloads = self.load_payloads(&extents).await?;
+            for ((slot, chain), payload) in missing.into_iter().zip(payloads) {
+                versions[slot].page = self.extract_version(&chain, &payload)?;
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Returns the LSN of the version of each of `pages` as of `lsn`. It reads only indexes.
+    pub async fn get_versions(
+        &self,
+        manifest: &Manifest,
+        lsn: Lsn,
+        pages: &[PageIndex],
+    ) -> Result<Vec<Lsn>> {
+        let locations = self.locate_versions(manifest, lsn, pages).await?;
+        Ok(locations.into_iter().map(|location| location.lsn).collect())
+    }
+
+    /// Returns `page` as of `lsn` from memory alone. On `None`, call [`Self::read_pages`].
+    pub fn try_read_cached_page(
+        &self,
+        manifest: &Manifest,
+        lsn: Lsn,
+        page: PageIndex,
+    ) -> Option<PageVersion> {
+        let location = self.try_locate_version(manifest, lsn, page)?;
+        Some(PageVersion { lsn: location.lsn, page: self.try_read_version(&location)? })
+    }
+
+    /// Returns the version of `page` as of `lsn` from memory alone. On `None`, call
+    /// [`Self::get_versions`].
+    pub fn try_get_cached_version(
+        &self,
+        manifest: &Manifest,
+        lsn: Lsn,
+        page: PageIndex,
+    ) -> Option<Lsn> {
+        self.try_locate_version(manifest, lsn, page).map(|location| location.lsn)
+    }
+
+    fn try_locate_version(
+        &self,
+        manifest: &Manifest,
+        lsn: Lsn,
+        page: PageIndex,
+    ) -> Option<VersionLocation> {
+        for layer in iter_visible_layers(manifest, lsn) {
+            let root: Arc<Root> =
+                self.get_cached_metadata(&layer.resolve_blob(layer.root).ok()?)?;
+            let get_block = |extent: &Extent| self.get_cached_metadata(extent);
+            match probe_layer((layer, &root), page, lsn, get_block).ok()? {
+                Probe::Found(location) => return Some(location),
+                Probe::Absent => {}
+                Probe::NeedsBlock(_) => return None,
+            }
+        }
+        Some(VersionLocation::default())
+    }
+
+    /// Resolves all pages in rounds. Each round loads, in parallel, one index block for each page
+    /// that is still unresolved.
+    async fn locate_versions(
+        &self,
+        manifest: &Manifest,
+        lsn: Lsn,
+        pages: &[PageIndex],
+    ) -> Result<Vec<VersionLocation>> {
+        let layers = self.open_layers(iter_visible_layers(manifest, lsn).collect()).await?;
+        let mut locations = vec![VersionLocation::default(); pages.len()];
+        // The slot of each unresolved page, and the depth of the layer at which it continues.
+        let mut unresolved: Vec<_> = (0..pages.len()).map(|slot| (slot, 0)).collect();
+        let mut loaded = HashMap::<Extent, Arc<IndexBlock>>::new();
+        loop {
+            let mut missing = Vec::new();
+            for (slot, start_depth) in std::mem::take(&mut unresolved) {
+                for (depth, (layer, root)) in layers.iter().enumerate().skip(start_depth) {
+                    let get_block = |extent: &Extent| {
+                        self.get_cached_metadata(extent).or_else(|| loaded.get(extent).cloned())
+                    };
+                    match probe_layer((layer, root), pages[slot], lsn, get_block)? {
+                        Probe::Absent => continue,
+                        Probe::Found(location) => locations[slot] = location,
+                        Probe::NeedsBlock(extent) => {
+                            missing.push(extent);
+                            unresolved.push((slot, depth));
+                        }
+                    }
+                    break;
+                }
+            }
+            if unresolved.is_empty() {
+                return Ok(locations);
+            }
+            missing.sort_unstable_by_key(|extent| (extent.object, extent.offset));
+            missing.dedup();
+            let blocks = self.load_metadata(&missing).await?;
+            loaded = missing.into_iter().zip(blocks).collect();
+        }
+    }
+
+    fn try_read_version(&self, location: &VersionLocation) -> Option<CompressedPage> {
+        let Some(chain) = &location.chain else { return Some(CompressedPage::default()) };
+        if chain.position > 0
+            && let Some(page) = self.decoded.get_value::<CompressedPage>(chain.get_cache_key())
+        {
+            return Some(CompressedPage::clone(&page));
+        }
+        let payload = verify_checksum(self.blocks.try_read_extent(&chain.extent)?).ok()?;
+        self.extract_version(chain, &payload).ok()
+    }
+
+    fn extract_version(&self, chain: &ChainPosition, payload: &Bytes) -> Result<CompressedPage> {
+        if chain.position == 0 {
+            return Ok(split_chain(payload)?.0);
+        }
+        let mut versions = decode_chain(payload, chain.position + 1, chain.page_size)?;
+        let page = versions.swap_remove(chain.position).into_compressed();
+        self.decoded.insert_value(chain.get_cache_key(), Arc::new(page.clone()), page.0.len());
+        Ok(page)
+    }
+}

@@ -1,0 +1,133 @@
+//! Lookups in the commit log and the outcome records.
+
+use std::sync::Arc;
+
+use lazypage_core::wire::CommitInfo;
+use lazypage_core::{Lsn, Outcome, OutcomeRecord, TransactionId};
+
+use crate::format::records::{
+    BLOCKS_PER_FILTER, OutcomeFilter, Record, RecordBlock, RecordBlockEntry,
+};
+use crate::{CommitRecord, Layer, LayerError, LayerStore, Manifest, Result};
+
+fn iter_record_layers(manifest: &Manifest) -> impl Iterator<Item = &Layer> {
+    manifest.get_layers().iter().rev().filter(|layer| layer.statistics.record_bytes > 0)
+}
+
+impl LayerStore {
+    /// Returns the record of the commit that made `lsn`. It exists while that snapshot is retained
+    /// or `lsn` is at or above the record floor. LSN 0 has none.
+    pub async fn get_commit(&self, manifest: &Manifest, lsn: Lsn) -> Result<Option<CommitRecord>> {
+        let layers = iter_record_layers(manifest)
+            .filter(|layer| (layer.first_lsn..=layer.last_lsn).contains(&lsn));
+        let has_lsn = |entry: &RecordBlockEntry| (entry.first_lsn..=entry.last_lsn).contains(&lsn);
+        let select = |record: &Record| match record {
+            Record::Commit(commit) if commit.lsn == lsn => Some(*commit),
+            _ => None,
+        };
+        Ok(self.scan_records(layers.collect(), has_lsn, select, 1).await?.pop())
+    }
+
+    /// Returns the record of the newest commit whose time is at or before `time_ms`.
+    pub async fn find_commit_at_time(
+        &self,
+        manifest: &Manifest,
+        time_ms: u64,
+    ) -> Result<Option<CommitRecord>> {
+        let has_time =
+            |entry: &RecordBlockEntry| entry.min_time_ms.is_some_and(|min| min <= time_ms);
+        let select = |record: &Record| match record {
+            Record::Commit(commit) if commit.time_ms <= time_ms => Some(*commit),
+            _ => None,
+        };
+        let layers = iter_record_layers(manifest).collect();
+        Ok(self.scan_records(layers, has_time, select, 1).await?.pop())
+    }
+
+    /// Returns up to `limit` commits at or before `until_lsn`, newest first, from their outcome
+    /// records. The log therefore ends at the record floor.
+    pub async fn list_commits(
+        &self,
+        manifest: &Manifest,
+        until_lsn: Lsn,
+        limit: usize,
+    ) -> Result<Vec<CommitInfo>> {
+        let layers = iter_record_layers(manifest).filter(|layer| layer.first_lsn <= until_lsn);
+        let has_lsn = |entry: &RecordBlockEntry| entry.first_lsn <= until_lsn;
+        let select = |record: &Record| match record {
+            Record::Outcome(record @ OutcomeRecord { outcome: Outcome::Committed { .. }, .. })
+                if record.lsn <= until_lsn =>
+            {
+                let OutcomeRecord { lsn, time_ms, transaction_id, .. } = *record;
+                Some(CommitInfo { lsn, time_ms, device: record.device.clone(), transaction_id })
+            }
+            _ => None,
+        };
+        self.scan_records(layers.collect(), has_lsn, select, limit).await
+    }
+
+    /// Returns the outcome record of `id`. Records with an LSN below `from_lsn` may be skipped.
+    pub async fn find_outcome(
+        &self,
+        manifest: &Manifest,
+        id: TransactionId,
+        from_lsn: Lsn,
+    ) -> Result<Option<OutcomeRecord>> {
+        let layers = iter_record_layers(manifest).filter(|layer| layer.last_lsn >= from_lsn);
+        let layers = self.open_layers(layers.collect()).await?;
+        let (mut groups, mut extents) = (Vec::new(), Vec::new());
+        for (layer, root) in &layers {
+            let first_block = root.record_blocks.partition_point(|entry| entry.last_lsn < from_lsn);
+            let blocks = root.record_blocks.chunks(BLOCKS_PER_FILTER);
+            for (filter, blocks) in
+                root.filters.iter().zip(blocks).skip(first_block / BLOCKS_PER_FILTER)
+            {
+                extents.push(layer.resolve_blob(*filter)?);
+                groups.push((*layer, blocks));
+            }
+        }
+        let filters: Vec<Arc<OutcomeFilter>> = self.load_metadata(&extents).await?;
+        for (filter, (layer, blocks)) in filters.iter().zip(groups) {
+            for candidate in filter.iter_candidates(id).collect::<Vec<_>>() {
+                let entry = blocks.get(candidate).ok_or_else(|| {
+                    LayerError::corrupt(format!("a filter names missing block {candidate}"))
+                })?;
+                let block: Arc<RecordBlock> = self.load_block(layer, entry.blob).await?;
+                for record in &block.records {
+                    if let Record::Outcome(outcome) = record
+                        && outcome.transaction_id == id
+                    {
+                        return Ok(Some(outcome.clone()));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Applies `select` to the records of the blocks that pass `is_candidate`, newest first, until
+    /// it has returned `limit` values.
+    async fn scan_records<T>(
+        &self,
+        layers: Vec<&Layer>,
+        is_candidate: impl Fn(&RecordBlockEntry) -> bool,
+        select: impl Fn(&Record) -> Option<T>,
+        limit: usize,
+    ) -> Result<Vec<T>> {
+        let mut selected = Vec::new();
+        for (layer, root) in self.open_layers(layers).await? {
+            for entry in root.record_blocks.iter().rev() {
+                if selected.len() == limit {
+                    return Ok(selected);
+                }
+                if is_candidate(entry) {
+                    let block: Arc<RecordBlock> = self.load_block(layer, entry.blob).await?;
+                    let remaining_count = limit - selected.len();
+                    let records = block.records.iter().rev();
+                    selected.extend(records.filter_map(&select).take(remaining_count));
+                }
+            }
+        }
+        Ok(selected)
+    }
+}

@@ -1,0 +1,100 @@
+//! Packs the blobs of any number of layers into objects, and uploads them in bounded memory.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::cache::BlockCache;
+use crate::{Extent, Layer, LayerError, LayerStore, ObjectId, ObjectNamer, Result};
+
+const MAX_CONCURRENT_UPLOADS: usize = 3;
+
+pub(crate) struct ObjectSink<'a> {
+    cache: Arc<BlockCache>,
+    namer: &'a dyn ObjectNamer,
+    object: Option<ObjectId>,
+    buffer: Vec<u8>,
+    uploads: JoinSet<Result<()>>,
+    lengths: HashMap<ObjectId, u64>,
+    /// The write rate limit in bytes a second, and the earliest start of the next object.
+    rate_limit: Option<(u64, Instant)>,
+}
+
+/// The lengths of all objects of a sink, once they are durable.
+pub(crate) struct StoredObjects(HashMap<ObjectId, u64>);
+
+impl<'a> ObjectSink<'a> {
+    pub fn new(store: &LayerStore, namer: &'a dyn ObjectNamer) -> Self {
+        Self {
+            cache: store.blocks.clone(),
+            namer,
+            object: None,
+            buffer: Vec::new(),
+            uploads: JoinSet::new(),
+            lengths: HashMap::new(),
+            rate_limit: None,
+        }
+    }
+
+    pub fn with_rate_limit(mut self, bytes_per_second: Option<u64>) -> Self {
+        self.rate_limit = bytes_per_second.map(|rate| (rate.max(1), Instant::now()));
+        self
+    }
+
+    /// Appends `bytes` to one object. The extent's `object_length` is not yet set.
+    pub async fn append_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
+        if self.buffer.len() as u64 >= self.cache.get_options().target_object_bytes {
+            let length = self.buffer.len();
+            self.start_upload().await?;
+            self.buffer.reserve(length + length / 16);
+            if let Some((rate, deadline)) = &mut self.rate_limit {
+                let duration = Duration::from_secs_f64(length as f64 / *rate as f64);
+                *deadline = (*deadline + duration).max(Instant::now());
+                tokio::time::sleep_until(*deadline).await;
+            }
+        }
+        let object = *self.object.get_or_insert_with(|| self.namer.allocate_object_id());
+        let offset = self.buffer.len() as u64;
+        self.buffer.extend_from_slice(bytes);
+        Ok(Extent { object, object_length: 0, offset, length: bytes.len() as u64 })
+    }
+
+    /// Uploads the last object and waits for all uploads.
+    pub async fn finish_uploads(mut self) -> Result<StoredObjects> {
+        self.start_upload().await?;
+        self.wait_for_uploads(0).await?;
+        Ok(StoredObjects(self.lengths))
+    }
+
+    async fn start_upload(&mut self) -> Result<()> {
+        let Some(object) = self.object.take() else { return Ok(()) };
+        self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1).await?;
+        let (cache, data) = (self.cache.clone(), std::mem::take(&mut self.buffer));
+        self.lengths.insert(object, data.len() as u64);
+        self.uploads.spawn(async move { cache.write_object(object, data.into()).await });
+        Ok(())
+    }
+
+    async fn wait_for_uploads(&mut self, remaining_count: usize) -> Result<()> {
+        while self.uploads.len() > remaining_count
+            && let Some(result) = self.uploads.join_next().await
+        {
+            result.map_err(LayerError::storage)??;
+        }
+        Ok(())
+    }
+}
+
+impl StoredObjects {
+    /// Sets `object_length` in the extents of `layer` that the sink wrote.
+    pub fn complete_layer(&self, layer: &mut Layer) {
+        for (_, extent) in Arc::make_mut(&mut layer.extents) {
+            if let Some(&length) = self.0.get(&extent.object) {
+                extent.object_length = length;
+            }
+        }
+    }
+}

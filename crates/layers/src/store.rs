@@ -1,0 +1,121 @@
+//! The node-wide handle, and checksum-verified loading of blobs through its caches.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::ObjectStore;
+
+use crate::cache::BlockCache;
+use crate::cache::decoded::DecodedCache;
+use crate::format::root::Root;
+use crate::format::{BlobRange, Metadata, verify_checksum};
+use crate::{CacheOptions, Extent, Layer, LayerError, Result, StorageStatistics};
+
+/// Reads and writes layers in one object store, through one cache. Clones share the cache.
+///
+/// Its async methods need a tokio runtime. They complete without yielding if all is in memory.
+#[derive(Clone)]
+pub struct LayerStore {
+    pub(crate) blocks: Arc<BlockCache>,
+    pub(crate) decoded: Arc<DecodedCache>,
+}
+
+impl LayerStore {
+    /// Creates empty caches in front of `store`.
+    pub fn open(store: Arc<dyn ObjectStore>, options: CacheOptions) -> Result<Self> {
+        let decoded = Arc::new(DecodedCache::new(options.get_decoded_bytes()));
+        Ok(Self { blocks: Arc::new(BlockCache::new(store, options)?), decoded })
+    }
+
+    /// Returns the request counters and the cache's memory use.
+    pub fn get_statistics(&self) -> StorageStatistics {
+        let mut statistics = self.blocks.get_statistics();
+        statistics.memory_bytes += self.decoded.get_memory_bytes();
+        statistics
+    }
+
+    /// Returns the payload of the blob at each extent.
+    pub(crate) async fn load_payloads(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let blobs = self.blocks.read_extents(extents).await?;
+        let verify_blob = |(blob, extent): (Bytes, &Extent)| {
+            verify_checksum(blob).map_err(|_| {
+                self.blocks.evict_extent(extent);
+                let Extent { object, offset, .. } = extent;
+                LayerError::corrupt(format!("checksum mismatch in {object} at offset {offset}"))
+            })
+        };
+        blobs.into_iter().zip(extents).map(verify_blob).collect()
+    }
+
+    pub(crate) fn get_cached_metadata<T: Metadata>(&self, extent: &Extent) -> Option<Arc<T>> {
+        self.decoded.get_value((extent.object, extent.offset))
+    }
+
+    /// Returns the decoded blob at each extent. Those not cached are fetched in parallel.
+    pub(crate) async fn load_metadata<T: Metadata>(
+        &self,
+        extents: &[Extent],
+    ) -> Result<Vec<Arc<T>>> {
+        let mut values: Vec<_> =
+            extents.iter().map(|extent| self.get_cached_metadata(extent)).collect();
+        let missing: Vec<_> = (0..values.len()).filter(|&slot| values[slot].is_none()).collect();
+        if !missing.is_empty() {
+            let missing_extents: Vec<_> = missing.iter().map(|&slot| extents[slot]).collect();
+            let payloads = self.load_payloads(&missing_extents).await?;
+            for (slot, payload) in missing.into_iter().zip(payloads) {
+                values[slot] = Some(self.decode_metadata(&extents[slot], &payload)?);
+            }
+        }
+        Ok(values.into_iter().flatten().collect())
+    }
+
+    fn decode_metadata<T: Metadata>(&self, extent: &Extent, payload: &[u8]) -> Result<Arc<T>> {
+        // Another reader that waited for the same fetch may have decoded it already.
+        if let Some(value) = self.get_cached_metadata(extent) {
+            return Ok(value);
+        }
+        let value = Arc::new(T::decode_payload(payload)?);
+        let key = (extent.object, extent.offset);
+        self.decoded.insert_value(key, value.clone(), value.get_memory_bytes());
+        Ok(value)
+    }
+
+    /// Returns one decoded blob of `layer`.
+    pub(crate) async fn load_block<T: Metadata>(
+        &self,
+        layer: &Layer,
+        blob: BlobRange,
+    ) -> Result<Arc<T>> {
+        Ok(self.load_metadata(&[layer.resolve_blob(blob)?]).await?.remove(0))
+    }
+
+    /// Returns each layer with its root. A small layer that is not yet open is fetched whole, so
+    /// that its index and pages cost no further round trip.
+    pub(crate) async fn open_layers<'a>(
+        &self,
+        layers: Vec<&'a Layer>,
+    ) -> Result<Vec<(&'a Layer, Arc<Root>)>> {
+        let mut opened = Vec::new();
+        let mut root_extents = Vec::new();
+        let mut whole_extents = Vec::new();
+        for layer in layers {
+            let extent = layer.resolve_blob(layer.root)?;
+            let root = self.get_cached_metadata(&extent);
+            if root.is_none() {
+                root_extents.push(extent);
+                if layer.get_byte_count() <= self.blocks.get_options().whole_layer_bytes {
+                    whole_extents.extend(layer.iter_extents());
+                }
+            }
+            opened.push((layer, root));
+        }
+        if !whole_extents.is_empty() {
+            self.blocks.prefetch_extents(&whole_extents);
+        }
+        let mut loaded = self.load_metadata(&root_extents).await?.into_iter();
+        let attach_root = |(layer, root): (&'a Layer, Option<Arc<Root>>)| {
+            (layer, root.or_else(|| loaded.next()).expect("one root is loaded for each miss"))
+        };
+        Ok(opened.into_iter().map(attach_root).collect())
+    }
+}

@@ -1,0 +1,234 @@
+//! Streams one layer into an [`ObjectSink`].
+//!
+//! Versions arrive by ascending page, then descending LSN; records arrive by ascending LSN. Memory
+//! is bounded by the root. Index blocks and filters are written in batches, so that reading all of
+//! them takes few requests.
+
+use bytes::Bytes;
+use lazypage_core::{Lsn, PageIndex, PageSize};
+
+use crate::format::chain::{ChainBuilder, PageBytes, split_chain};
+use crate::format::index::IndexBlockBuilder;
+use crate::format::records::{BLOCKS_PER_FILTER, OutcomeFilter, Record, RecordBlockBuilder};
+use crate::format::root::{Root, Truncations};
+use crate::format::{BlobRange, append_checksum};
+use crate::manifest::LayerStatistics;
+use crate::sink::ObjectSink;
+use crate::{Extent, Layer, Result};
+
+/// Index blocks and filters are buffered up to this size.
+const DEFERRED_BYTES: usize = 2 << 20;
+/// The writer yields to the runtime after this many units of work, each about a microsecond.
+const WORK_PER_YIELD: usize = 256;
+
+/// What must be known of a layer before its first version is written.
+#[derive(Default)]
+pub(crate) struct LayerHeader {
+    pub first_lsn: Lsn,
+    pub last_lsn: Lsn,
+    pub page_size: PageSize,
+    pub truncations: Truncations,
+    /// `base_page_count`, `retained_count` and `record_floor`. The writer computes the rest.
+    pub statistics: LayerStatistics,
+}
+
+/// The entry of the root that locates a deferred blob.
+enum DeferredTarget {
+    IndexBlock(usize),
+    Filter(usize),
+}
+
+pub(crate) struct LayerWriter<'a, 'b> {
+    sink: &'a mut ObjectSink<'b>,
+    header: LayerHeader,
+    root: Root,
+    extents: Vec<(u64, Extent)>,
+    length: u64,
+    chain: Option<ChainBuilder>,
+    index_block: IndexBlockBuilder,
+    record_block: RecordBlockBuilder,
+    filter: OutcomeFilter,
+    deferred: Vec<(DeferredTarget, Vec<u8>)>,
+    deferred_bytes: usize,
+    work_since_yield: usize,
+}
+
+impl<'a, 'b> LayerWriter<'a, 'b> {
+    pub fn new(sink: &'a mut ObjectSink<'b>, header: LayerHeader) -> Self {
+        Self {
+            sink,
+            header,
+            root: Root::default(),
+            extents: Vec::new(),
+            length: 0,
+            chain: None,
+            index_block: IndexBlockBuilder::default(),
+            record_block: RecordBlockBuilder::default(),
+            filter: OutcomeFilter::default(),
+            deferred: Vec::new(),
+            deferred_bytes: 0,
+            work_since_yield: 0,
+        }
+    }
+
+    /// Adds one version, as a delta against the previous one where that pays.
+    pub async fn add_version(
+        &mut self,
+        page: PageIndex,
+        lsn: Lsn,
+        content: PageBytes,
+    ) -> Result<()> {
+        if let Some(chain) = self.chain.as_mut().filter(|chain| chain.page == page) {
+            let is_appended = chain.try_append(lsn, &content, self.header.page_size);
+            self.record_work(16).await;
+            if is_appended {
+                return Ok(());
+            }
+        }
+        self.finish_chain().await?;
+        self.chain = Some(ChainBuilder::new(page, lsn, content));
+        Ok(())
+    }
+
+    /// Copies an encoded chain whose versions have the LSNs `lsns`.
+    pub async fn add_chain(&mut self, page: PageIndex, lsns: &[Lsn], payload: Bytes) -> Result<()> {
+        self.finish_chain().await?;
+        self.write_chain(page, lsns, payload).await
+    }
+
+    /// Makes stored bytes part of the layer without copying them, and returns their offset in it.
+    pub fn adopt_extent(&mut self, extent: Extent) -> u64 {
+        let offset = self.length;
+        self.length += extent.length;
+        match self.extents.last_mut() {
+            Some((_, last)) if last.object == extent.object && last.get_end() == extent.offset => {
+                last.length += extent.length;
+            }
+            _ => self.extents.push((offset, extent)),
+        }
+        offset
+    }
+
+    /// Indexes a chain that is already part of the layer. Its first version takes `newest_bytes`.
+    pub async fn index_chain(
+        &mut self,
+        page: PageIndex,
+        lsns: &[Lsn],
+        blob: BlobRange,
+        newest_bytes: u32,
+    ) -> Result<()> {
+        let is_current = self.root.pages.try_push(page).is_ok()
+            && self.header.truncations.find_next(page, lsns[0]).is_none();
+        let current_bytes = if is_current { newest_bytes } else { 0 };
+        self.header.statistics.current_bytes += u64::from(current_bytes);
+        self.header.statistics.history_bytes += u64::from(blob.length - current_bytes);
+        let lsn_offsets: Vec<_> = lsns.iter().map(|lsn| lsn - self.header.first_lsn).collect();
+        self.index_block.add_chain(page, &lsn_offsets, blob);
+        if self.index_block.is_full() {
+            self.finish_index_block().await?;
+        }
+        self.record_work(1).await;
+        Ok(())
+    }
+
+    pub async fn add_record(&mut self, record: &Record) -> Result<()> {
+        if let Record::Outcome(outcome) = record {
+            self.filter.add_transaction(outcome.transaction_id, self.root.record_blocks.len());
+        }
+        self.record_block.add_record(record);
+        if self.record_block.is_full() {
+            self.finish_record_block().await?;
+            if self.root.record_blocks.len().is_multiple_of(BLOCKS_PER_FILTER) {
+                self.finish_filter().await?;
+            }
+        }
+        self.record_work(1).await;
+        Ok(())
+    }
+
+    /// Writes the remaining blocks and the root. The layer is usable once the sink has completed it.
+    pub async fn finish_layer(mut self) -> Result<Layer> {
+        self.finish_chain().await?;
+        self.finish_record_block().await?;
+        if self.root.filters.len() < self.root.record_blocks.len().div_ceil(BLOCKS_PER_FILTER) {
+            self.finish_filter().await?;
+        }
+        self.finish_index_block().await?;
+        self.write_deferred_blobs().await?;
+
+        self.root.truncations = std::mem::take(&mut self.header.truncations);
+        let changed = &self.root.pages.0 | self.root.truncations.get_pages();
+        let root = self.write_blob(self.root.encode_payload()).await?;
+        let LayerHeader { first_lsn, last_lsn, page_size, mut statistics, .. } = self.header;
+        statistics.changed_page_count = changed.len() as u32;
+        statistics.overwritten_page_count =
+            changed.range_cardinality(0..statistics.base_page_count) as u32;
+        Ok(Layer { first_lsn, last_lsn, page_size, root, extents: self.extents.into(), statistics })
+    }
+
+    /// Lets other tasks run, so that encoding a large layer does not delay commits.
+    pub async fn record_work(&mut self, unit_count: usize) {
+        self.work_since_yield += unit_count;
+        if self.work_since_yield >= WORK_PER_YIELD {
+            self.work_since_yield = 0;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn write_blob(&mut self, payload: Vec<u8>) -> Result<BlobRange> {
+        let extent = self.sink.append_bytes(&append_checksum(payload)).await?;
+        Ok(BlobRange { offset: self.adopt_extent(extent), length: extent.length as u32 })
+    }
+
+    async fn finish_chain(&mut self) -> Result<()> {
+        let Some(chain) = self.chain.take() else { return Ok(()) };
+        self.write_chain(chain.page, &chain.lsns, chain.payload.into()).await
+    }
+
+    async fn write_chain(&mut self, page: PageIndex, lsns: &[Lsn], payload: Bytes) -> Result<()> {
+        let delta_bytes = split_chain(&payload)?.1.len() as u32;
+        let blob = self.write_blob(payload.into()).await?;
+        self.index_chain(page, lsns, blob, blob.length - delta_bytes).await
+    }
+
+    async fn finish_index_block(&mut self) -> Result<()> {
+        let Some((payload, entry)) = self.index_block.take_block() else { return Ok(()) };
+        self.root.index_blocks.push(entry);
+        self.defer_blob(DeferredTarget::IndexBlock(self.root.index_blocks.len() - 1), payload).await
+    }
+
+    async fn finish_record_block(&mut self) -> Result<()> {
+        let Some((payload, mut entry)) = self.record_block.take_block() else { return Ok(()) };
+        entry.blob = self.write_blob(payload).await?;
+        self.header.statistics.record_bytes += u64::from(entry.blob.length);
+        self.root.record_blocks.push(entry);
+        Ok(())
+    }
+
+    async fn finish_filter(&mut self) -> Result<()> {
+        self.root.filters.push(BlobRange::default());
+        let payload = self.filter.take_payload();
+        self.defer_blob(DeferredTarget::Filter(self.root.filters.len() - 1), payload).await
+    }
+
+    async fn defer_blob(&mut self, target: DeferredTarget, payload: Vec<u8>) -> Result<()> {
+        self.deferred_bytes += payload.len();
+        self.deferred.push((target, payload));
+        if self.deferred_bytes >= DEFERRED_BYTES {
+            self.write_deferred_blobs().await?;
+        }
+        Ok(())
+    }
+
+    async fn write_deferred_blobs(&mut self) -> Result<()> {
+        self.deferred_bytes = 0;
+        for (target, payload) in std::mem::take(&mut self.deferred) {
+            let blob = self.write_blob(payload).await?;
+            match target {
+                DeferredTarget::IndexBlock(block) => self.root.index_blocks[block].blob = blob,
+                DeferredTarget::Filter(filter) => self.root.filters[filter] = blob,
+            }
+        }
+        Ok(())
+    }
+}
