@@ -10,4 +10,4 @@ mod socket;
 
 pub use model::{Delivery, Direction, DirectionCounters, LinkCounters, LinkModel};
 pub use profile::LinkProfile;
-pub use socket::Link;
+pub use socket::{BlockedPeers, Link};

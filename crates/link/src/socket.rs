@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, UdpPoller};
 use tokio::io::ReadBuf;
@@ -28,12 +28,30 @@ const RECEIVE_BUFFER_BYTES: usize = 2048;
 #[derive(Clone, Debug)]
 pub struct Link {
     model: Arc<Mutex<LinkModel>>,
+    blocked_peers: BlockedPeers,
+}
+
+/// Peer addresses to and from which every packet is dropped. Clones share one set.
+#[derive(Clone, Debug, Default)]
+pub struct BlockedPeers(Arc<RwLock<Vec<SocketAddr>>>);
+
+impl BlockedPeers {
+    /// Replaces the set.
+    pub fn set_addresses(&self, addresses: Vec<SocketAddr>) {
+        *self.0.write() = addresses;
+    }
 }
 
 impl Link {
     /// Creates a link that is up. It holds no socket or task by itself.
     pub fn new(profile: LinkProfile, seed: u64) -> Self {
-        Self { model: Arc::new(Mutex::new(LinkModel::new(profile, seed))) }
+        let model = Arc::new(Mutex::new(LinkModel::new(profile, seed)));
+        Self { model, blocked_peers: BlockedPeers::default() }
+    }
+
+    /// Makes the link follow `blocked_peers`, which many links can share.
+    pub fn with_blocked_peers(self, blocked_peers: BlockedPeers) -> Self {
+        Self { blocked_peers, ..self }
     }
 
     /// See [`LinkModel::set_up`].
@@ -95,6 +113,9 @@ struct SharedState {
 
 impl SharedState {
     fn enqueue_packet(&self, direction: Direction, peer_address: SocketAddr, payload: &[u8]) {
+        if self.link.blocked_peers.0.read().contains(&peer_address) {
+            return;
+        }
         let delivery =
             self.link.model.lock().offer_packet(direction, payload.len(), Instant::now());
         let Some(delivery) = delivery else { return };

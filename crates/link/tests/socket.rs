@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io::IoSliceMut;
 use std::time::{Duration, Instant};
 
-use lazypage_link::{Link, LinkProfile};
+use lazypage_link::{BlockedPeers, Link, LinkProfile};
 use quinn::udp::{RecvMeta, Transmit};
 
 #[tokio::test]
@@ -12,6 +12,8 @@ async fn delays_both_directions_and_delivers_after_close() {
     let server = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let destination = server.local_addr().unwrap();
     let link = Link::new(LinkProfile { rtt_ms: 60.0, ..Default::default() }, 1);
+    let blocked_peers = BlockedPeers::default();
+    let link = link.with_blocked_peers(blocked_peers.clone());
     let socket = link.bind_socket("127.0.0.1:0".parse().unwrap()).unwrap();
     let create_transmit =
         |contents| Transmit { destination, ecn: None, contents, segment_size: None, src_ip: None };
@@ -33,6 +35,9 @@ async fn delays_both_directions_and_delivers_after_close() {
     link.set_down();
     socket.try_send(&create_transmit(b"dropped")).unwrap();
     link.set_up();
+    blocked_peers.set_addresses(vec![destination]);
+    socket.try_send(&create_transmit(b"blocked")).unwrap();
+    blocked_peers.set_addresses(Vec::new());
     socket.try_send(&create_transmit(b"close")).unwrap();
     drop(socket);
     let (length, _) = server.recv_from(&mut buffer).await.unwrap();

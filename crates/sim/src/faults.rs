@@ -1,0 +1,4 @@
+//! Fault injection.
+
+pub mod proxy;
+pub mod schedule;

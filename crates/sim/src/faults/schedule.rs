@@ -1,0 +1,147 @@
+//! The process faults of a run: those of the workload, and a seeded random schedule.
+//!
+//! Random faults overlap, and may stop a majority. Data is destroyed on one node and one store
+//! only, chosen by the seed, since the promises do not cover the loss of two copies.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::random::{create_stream, draw_interarrival_s};
+use crate::workload::{FaultNode, IsolateFrom, WorkloadAction, WorkloadFault};
+
+/// The direction of the traffic that a partition drops, seen from its process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Both,
+    Inbound,
+    Outbound,
+}
+
+/// What happens to a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Kill,
+    Pause,
+    /// Kills it, and deletes its data.
+    Wipe,
+    /// Kills it, and replaces its data by an older copy.
+    Rollback,
+    /// `direction` applies to traffic between servers; devices are cut off in both directions.
+    Partition {
+        isolate_from: IsolateFrom,
+        direction: Direction,
+    },
+    /// Drops the traffic with one other server.
+    PartitionPair {
+        other_index: usize,
+        direction: Direction,
+    },
+    /// Moves its wall clock, and moves it back afterwards.
+    ClockJump {
+        offset_s: i64,
+    },
+}
+
+/// The process of a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// An index into the nodes and then the stores, modulo their count.
+    Process(usize),
+    /// The leader of the first database when the fault begins.
+    Primary,
+}
+
+/// One fault. Times are seconds since the start of the load.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    pub at_s: f64,
+    pub duration_s: f64,
+    pub action: Action,
+    pub target: Target,
+}
+
+impl Action {
+    /// Returns whether traffic between servers must pass through proxies.
+    pub fn needs_proxies(self) -> bool {
+        match self {
+            Self::Partition { isolate_from, .. } => isolate_from != IsolateFrom::Devices,
+            Self::PartitionPair { .. } => true,
+            _ => false,
+        }
+    }
+}
+
+impl From<&WorkloadFault> for Fault {
+    fn from(fault: &WorkloadFault) -> Self {
+        let action = match fault.action {
+            WorkloadAction::Kill => Action::Kill,
+            WorkloadAction::Pause => Action::Pause,
+            WorkloadAction::Wipe => Action::Wipe,
+            WorkloadAction::Partition => Action::Partition {
+                isolate_from: fault.isolate_from.unwrap_or(IsolateFrom::All),
+                direction: Direction::Both,
+            },
+        };
+        let target = match fault.node {
+            FaultNode::Index(index) => Target::Process(index),
+            FaultNode::Name(_) => Target::Primary,
+        };
+        Self { at_s: fault.at_s, duration_s: fault.duration_s, action, target }
+    }
+}
+
+/// Draws faults at a mean interval of `mean_interval_s`, for a cluster of `node_count` nodes and
+/// as many stores. All of them end within `duration_s`.
+pub fn draw_faults(
+    seed: u64,
+    mean_interval_s: f64,
+    duration_s: f64,
+    node_count: usize,
+) -> Vec<Fault> {
+    const HOUR_S: i64 = 3600;
+    let random = &mut create_stream(seed, "process faults", "", 0);
+    let process_count = 2 * node_count;
+    let bad_node = random.random_range(0..node_count);
+    let bad_store = random.random_range(node_count..process_count);
+    let mut faults = Vec::new();
+    let mut at_s = 0.0;
+    loop {
+        // Half of each interval is fixed, so that the cluster also makes progress between faults.
+        at_s += mean_interval_s / 2.0 + draw_interarrival_s(random, 2.0 / mean_interval_s);
+        // From far below an election timeout to far above it.
+        let fault_duration_s = 0.05 * 80_f64.powf(random.random());
+        if at_s >= duration_s {
+            return faults;
+        }
+        let any_node = Target::Process(random.random_range(0..node_count));
+        let any_store = Target::Process(random.random_range(node_count..process_count));
+        let any_process = [Target::Primary, any_node, any_store][random.random_range(0..3)];
+        let bad_process =
+            Target::Process([bad_node, bad_node, bad_store][random.random_range(0..3)]);
+        let direction =
+            [Direction::Both, Direction::Inbound, Direction::Outbound][random.random_range(0..3)];
+        let create_partition = |isolate_from| Action::Partition { isolate_from, direction };
+        let other_index = random.random_range(0..node_count);
+        let offset_s =
+            [-24 * HOUR_S, -30, 30, HOUR_S, 100 * 24 * HOUR_S][random.random_range(0..5)];
+        let choices = [
+            (6, Action::Kill, any_process),
+            (4, Action::Pause, any_process),
+            (2, Action::Wipe, bad_process),
+            (2, Action::Rollback, bad_process),
+            (4, create_partition(IsolateFrom::Nodes), any_process),
+            (1, create_partition(IsolateFrom::All), any_process),
+            (1, create_partition(IsolateFrom::Devices), any_node),
+            (2, Action::PartitionPair { other_index, direction }, any_process),
+            (1, Action::ClockJump { offset_s }, any_node),
+        ];
+        if let Ok(&(_, action, target)) = choices.choose_weighted(random, |choice| choice.0) {
+            faults.push(Fault {
+                at_s,
+                duration_s: fault_duration_s.min(duration_s - at_s),
+                action,
+                target,
+            });
+        }
+    }
+}
