@@ -1,1 +1,31 @@
-//! The lazypage transport crate.
+//! Networking and credentials.
+//!
+//! - Devices: [`ClientConfig`] and [`NativeTransport`], over QUIC with a fallback to HTTPS.
+//! - With the `server` feature: [`keys`], [`token`], the device listener in [`server`], and the RPC
+//!   between servers in [`peer`].
+
+mod client;
+mod quic;
+mod tls;
+
+#[cfg(feature = "server")]
+pub mod keys;
+#[cfg(feature = "server")]
+mod listener;
+#[cfg(feature = "server")]
+pub mod peer;
+#[cfg(feature = "server")]
+pub mod server;
+#[cfg(feature = "server")]
+pub mod token;
+
+pub use client::{ClientConfig, NativeTransport, Protocol, SocketFactory, TransportOptions};
+pub use quic::QuicTuning;
+/// The version of quinn whose `AsyncUdpSocket` a [`SocketFactory`] returns.
+pub use quinn;
+pub use tls::DEVICE_SERVER_NAME;
+
+/// The path of the HTTPS endpoint, which names the protocol version.
+fn get_https_path() -> String {
+    format!("/lazypage/v{}", lazypage_core::wire::PROTOCOL_VERSION)
+}

@@ -1,0 +1,360 @@
+//! One call: fails over and hedges until a node sends a frame, then relays that node's reply.
+//!
+//! All frames that the caller sees come from one attempt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::{mpsc, oneshot};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, SinkExt, StreamExt, stream};
+use lazypage_core::transport::{CallOptions, FrameStream};
+use lazypage_core::wire::{Envelope, Frame, FrameDecoder, Request, encode_envelope};
+use lazypage_core::{Error, ErrorKind, Result, bail, error};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::connection::{ReplyEvent, ReplyEvents};
+use super::pool::{ConnectionPool, SharedConnection, Target};
+
+/// Frames that are decoded ahead of the caller.
+const FRAME_QUEUE_LENGTH: usize = 8;
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// A request that is unacknowledged for two round trips plus this is sent to another node.
+const UNACKNOWLEDGED_MARGIN: Duration = Duration::from_millis(300);
+/// The same, for a request that the node has received and not answered.
+const UNANSWERED_MARGIN: Duration = Duration::from_secs(1);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// After `Done`, how long the end of the stream is awaited, which avoids cancelling the stream.
+const END_OF_STREAM_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) fn start_call(
+    pool: Arc<ConnectionPool>,
+    envelope: Envelope,
+    options: CallOptions,
+) -> FrameStream {
+    let (mut frame_sender, frames) = mpsc::channel(FRAME_QUEUE_LENGTH);
+    let (mut result_sender, result) = oneshot::channel();
+    let mut generation = pool.generation.subscribe();
+    let request = encode_envelope(&envelope);
+    let volume = match envelope.request {
+        Request::Volume { volume, .. } => Some(volume.name),
+        Request::Cluster(_) => None,
+    };
+    pool.runtime.clone().spawn(async move {
+        let relay_reply = async {
+            let call = Call::new(pool, volume, request?, options);
+            call.relay_reply(&mut frame_sender).await
+        };
+        let outcome = tokio::select! {
+            biased;
+            _ = generation.changed() => Err(error!(Unavailable, "the transport was disconnected")),
+            () = result_sender.cancellation() => return,
+            outcome = relay_reply => outcome,
+        };
+        let _ = result_sender.send(outcome);
+    });
+    // A reply is complete only if the task says so, not if its runtime has dropped it.
+    let failure = result.map(|outcome| match outcome {
+        Ok(outcome) => outcome.err(),
+        Err(_) => Some(error!(Unavailable, "the transport's runtime has stopped")),
+    });
+    frames.map(Ok).chain(failure.map(stream::iter).flatten_stream().map(Err)).boxed()
+}
+
+struct Call {
+    pool: Arc<ConnectionPool>,
+    volume: Option<String>,
+    request: Bytes,
+    options: CallOptions,
+    /// An attempt signals that another should start.
+    stall_signal: Notify,
+    state: Mutex<CallState>,
+}
+
+struct CallState {
+    progress_time: Instant,
+    /// The targets tried in this round, in order.
+    attempted_targets: Vec<Target>,
+    last_error: Option<Error>,
+}
+
+/// The request on one connection.
+struct Attempt {
+    target: Target,
+    connection: SharedConnection,
+    events: ReplyEvents,
+    decoder: FrameDecoder,
+    is_uploaded: bool,
+    has_partial_frame: bool,
+}
+
+impl Call {
+    fn new(
+        pool: Arc<ConnectionPool>,
+        volume: Option<String>,
+        request: Bytes,
+        options: CallOptions,
+    ) -> Self {
+        let state = CallState {
+            progress_time: Instant::now(),
+            attempted_targets: Vec::new(),
+            last_error: None,
+        };
+        Self {
+            pool,
+            volume,
+            request,
+            options,
+            stall_signal: Notify::new(),
+            state: Mutex::new(state),
+        }
+    }
+
+    async fn relay_reply(&self, frame_sender: &mut mpsc::Sender<Frame>) -> Result<()> {
+        let (mut attempt, mut frame) = self.enforce_timeout(self.find_answer()).await?;
+        loop {
+            match frame {
+                Frame::Done => break,
+                Frame::Error(error) => return Err(error),
+                frame => {
+                    frame_sender.send(frame).await.map_err(|_| error!(Unavailable, "cancelled"))?
+                }
+            }
+            let next_frame = self.enforce_timeout(self.read_frame(&mut attempt, false)).await;
+            frame = next_frame.map_err(|error| self.pool.add_target(attempt.target, error))?;
+        }
+        if attempt.events.next().now_or_never().is_none() {
+            tokio::spawn(
+                async move { timeout(END_OF_STREAM_TIMEOUT, attempt.events.next()).await },
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails `operation` once it has made no progress for the call's timeout.
+    async fn enforce_timeout<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        self.record_progress();
+        let wait_for_timeout = async {
+            loop {
+                let elapsed = self.state.lock().progress_time.elapsed();
+                match self.options.timeout.checked_sub(elapsed) {
+                    Some(remaining) => sleep(remaining).await,
+                    None => break,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = operation => result,
+            () = wait_for_timeout => {
+                let timeout = self.options.timeout;
+                Err(match self.state.lock().last_error.take() {
+                    Some(error) if !error.kind.is_transient() => error,
+                    Some(error) => error!(Unavailable, "no reply within {timeout:?}; {}", error.message),
+                    None => error!(Unavailable, "no reply within {timeout:?}"),
+                })
+            }
+        }
+    }
+
+    fn record_progress(&self) {
+        self.state.lock().progress_time = Instant::now();
+    }
+
+    fn record_error(&self, error: &Error) {
+        let last_error = &mut self.state.lock().last_error;
+        if last_error.as_ref().is_none_or(|last_error| last_error.kind.is_transient()) {
+            *last_error = Some(error.clone());
+        }
+    }
+
+    /// Returns the first attempt that yields a frame other than `Unavailable`, with that frame.
+    async fn find_answer(&self) -> Result<(Attempt, Frame)> {
+        let mut attempts = FuturesUnordered::new();
+        let mut active_endpoints = Vec::new();
+        let mut acquisition = Some(self.acquire_connection(Vec::new()).boxed());
+        let mut retry_delay = MIN_RETRY_DELAY;
+        // Failed attempts are not progress, or a cluster that refuses every request would keep
+        // the call alive for ever.
+        let start_time = Instant::now();
+        loop {
+            let mut delay = Duration::ZERO;
+            tokio::select! {
+                biased;
+                Some((target, result)) = attempts.next() => {
+                    let target: Target = target;
+                    active_endpoints.retain(|index| *index != target.endpoint_index);
+                    match result {
+                        Ok(answer) => {
+                            let mut state = self.state.lock();
+                            state.last_error = None;
+                            self.pool.record_answer(target, &state.attempted_targets);
+                            return Ok(answer);
+                        }
+                        Err::<_, Error>(error) if error.kind != ErrorKind::Unavailable => return Err(error),
+                        Err(error) => self.record_error(&self.pool.add_target(target, error)),
+                    }
+                    if attempts.is_empty() {
+                        self.state.lock().progress_time = start_time;
+                    }
+                }
+                Some(result) = futures::future::OptionFuture::from(acquisition.as_mut()) => {
+                    acquisition = None;
+                    match result {
+                        Ok((target, connection)) => {
+                            active_endpoints.push(target.endpoint_index);
+                            attempts.push(self.run_attempt(target, connection).map(move |result| (target, result)));
+                            continue;
+                        }
+                        Err(error) if !error.kind.is_transient() && attempts.is_empty() => return Err(error),
+                        Err(_) => {}
+                    }
+                }
+                () = self.stall_signal.notified() => {}
+            }
+            if acquisition.is_none() && attempts.len() < MAX_CONCURRENT_ATTEMPTS {
+                if self.start_round_if_exhausted(&active_endpoints) {
+                    delay = retry_delay.mul_f64(rand::random_range(0.5..1.0));
+                    retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+                }
+                let excluded_endpoints = active_endpoints.clone();
+                let acquire = async move {
+                    if !delay.is_zero() {
+                        sleep(delay).await;
+                    }
+                    self.acquire_connection(excluded_endpoints).await
+                };
+                acquisition = Some(acquire.boxed());
+            }
+        }
+    }
+
+    /// Returns whether every endpoint has had its turn, and if so makes all eligible again.
+    fn start_round_if_exhausted(&self, active_endpoints: &[usize]) -> bool {
+        let targets = self.pool.order_targets(None, false);
+        let attempted_targets = &mut self.state.lock().attempted_targets;
+        let is_exhausted = targets.iter().all(|target| {
+            attempted_targets
+                .iter()
+                .any(|attempted| attempted.endpoint_index == target.endpoint_index)
+        });
+        if is_exhausted {
+            attempted_targets.retain(|target| active_endpoints.contains(&target.endpoint_index));
+        }
+        is_exhausted
+    }
+
+    /// Prefers endpoints that this round has not tried. Never completes if all are excluded.
+    async fn acquire_connection(
+        &self,
+        excluded_endpoints: Vec<usize>,
+    ) -> Result<(Target, SharedConnection)> {
+        let mut targets = self.pool.order_targets(self.volume.as_deref(), self.options.is_bulk);
+        targets.retain(|target| !excluded_endpoints.contains(&target.endpoint_index));
+        let attempted_targets = self.state.lock().attempted_targets.clone();
+        targets.make_contiguous().sort_by_key(|target| {
+            attempted_targets
+                .iter()
+                .any(|attempted| attempted.endpoint_index == target.endpoint_index)
+        });
+        if targets.is_empty() {
+            bail!(Unavailable, "every endpoint already has the request");
+        }
+        let report_attempt = |target, error: Option<&Error>| match error {
+            Some(error) => self.record_error(error),
+            None => self.state.lock().attempted_targets.push(target),
+        };
+        self.pool.acquire_connection(targets, report_attempt).await
+    }
+
+    async fn run_attempt(
+        &self,
+        target: Target,
+        connection: SharedConnection,
+    ) -> Result<(Attempt, Frame)> {
+        let events =
+            connection.start_request(self.request.clone(), self.options.is_bulk).fuse().boxed();
+        let decoder = FrameDecoder::default();
+        let mut attempt = Attempt {
+            target,
+            connection,
+            events,
+            decoder,
+            is_uploaded: false,
+            has_partial_frame: false,
+        };
+        match self.read_frame(&mut attempt, !self.options.is_bulk).await? {
+            Frame::Error(error) if error.kind == ErrorKind::Unavailable => Err(error),
+            frame => Ok((attempt, frame)),
+        }
+    }
+
+    /// Returns the next frame other than `Route` and `KeepAlive`. With `may_hedge`, signals once
+    /// if the attempt stalls. A `KeepAlive` defers the timeout but not the hedge, since a node that
+    /// is cut off from its peers still sends them.
+    async fn read_frame(&self, attempt: &mut Attempt, mut may_hedge: bool) -> Result<Frame> {
+        let mut advance_time = Instant::now();
+        let mut received_bytes = attempt.connection.get_received_bytes();
+        loop {
+            while let Some(frame) = attempt.decoder.take_frame()? {
+                attempt.has_partial_frame = false;
+                match (frame, &self.volume) {
+                    (Frame::Route { endpoint }, Some(volume)) => {
+                        self.pool.record_routing_hint(volume, &endpoint)
+                    }
+                    (Frame::Route { .. } | Frame::KeepAlive, _) => {}
+                    (frame, _) => return Ok(frame),
+                }
+            }
+            if std::mem::take(&mut attempt.has_partial_frame) {
+                advance_time = Instant::now();
+            }
+            let margin =
+                if attempt.is_uploaded { UNANSWERED_MARGIN } else { UNACKNOWLEDGED_MARGIN };
+            let stall_time = advance_time + 2 * attempt.connection.get_rtt() + margin;
+            let event = if may_hedge || !attempt.is_uploaded {
+                let check_time =
+                    stall_time.min(Instant::now() + self.options.timeout.min(margin) / 2);
+                let check_time = if may_hedge {
+                    check_time
+                } else {
+                    check_time.max(Instant::now() + margin / 2)
+                };
+                tokio::time::timeout_at(check_time, attempt.events.next()).await.ok()
+            } else {
+                Some(attempt.events.next().await)
+            };
+            match event {
+                Some(None) => bail!(Unavailable, "the reply ended before its last frame"),
+                Some(Some(event)) => {
+                    self.record_progress();
+                    attempt.is_uploaded = true;
+                    if let ReplyEvent::Data(data) = event? {
+                        attempt.decoder.push_bytes(&data);
+                        attempt.has_partial_frame = true;
+                    }
+                }
+                None => {
+                    let previous_bytes = std::mem::replace(
+                        &mut received_bytes,
+                        attempt.connection.get_received_bytes(),
+                    );
+                    if !attempt.is_uploaded && received_bytes > previous_bytes {
+                        self.record_progress();
+                        advance_time = Instant::now();
+                    } else if may_hedge && Instant::now() >= stall_time {
+                        may_hedge = false;
+                        if !attempt.is_uploaded {
+                            self.pool.discard_connection(attempt.target);
+                        }
+                        self.stall_signal.notify_one();
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Client connections over HTTP/2 and TLS, for networks that block UDP.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use http_body_util::{BodyExt, Full};
+use hyper::StatusCode;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use lazypage_core::{Error, Result, bail};
+use rustls::RootCertStore;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+use tokio_rustls::TlsConnector;
+
+use super::ByteCounters;
+use super::connection::{
+    Connection, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
+    build_version_error, convert_network_error,
+};
+use crate::tls::{DEVICE_SERVER_NAME, parse_server_name};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// Long, because a ping waits behind the data in the TCP buffers of a slow link.
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(30);
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// Far above the stream window, so that unread bulk replies do not block other replies.
+const CONNECTION_WINDOW_BYTES: u32 = 128 << 20;
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+pub(super) async fn connect_https(
+    address: SocketAddr,
+    roots: Arc<RootCertStore>,
+    post_quantum: bool,
+    counters: Arc<ByteCounters>,
+) -> Result<Box<dyn Connection>> {
+    let received_bytes = Arc::new(AtomicU64::new(0));
+    let start_time = Instant::now();
+    let connect_tls = async {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let socket = CountingSocket { socket, counters, received_bytes: received_bytes.clone() };
+        let config = build_tls_config(roots, post_quantum, b"h2".to_vec())?;
+        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+        TlsConnector::from(Arc::new(config))
+            .connect(parse_server_name(DEVICE_SERVER_NAME)?, socket)
+            .await
+    };
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, connect_tls)
+        .await
+        .map_err(convert_network_error)?
+        .map_err(convert_handshake_error)?;
+    // The TCP and TLS handshakes take one round trip each.
+    let rtt = start_time.elapsed() / 2;
+    let (sender, driver) = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .handshake(TokioIo::new(stream))
+        .await
+        .map_err(convert_network_error)?;
+    Ok(Box::new(HttpsConnection { sender, driver: tokio::spawn(driver), rtt, received_bytes }))
+}
+
+fn convert_handshake_error(error: io::Error) -> Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => build_certificate_error(error),
+        _ => convert_network_error(error),
+    }
+}
+
+struct HttpsConnection {
+    sender: http2::SendRequest<Full<Bytes>>,
+    driver: JoinHandle<hyper::Result<()>>,
+    rtt: Duration,
+    received_bytes: Arc<AtomicU64>,
+}
+
+impl Connection for HttpsConnection {
+    fn start_request(&self, request: Bytes, _is_bulk: bool) -> ReplyEvents {
+        let mut sender = self.sender.clone();
+        let send_request = async move {
+            let uri = format!("https://{DEVICE_SERVER_NAME}{}", crate::get_https_path());
+            let request = hyper::Request::post(uri).body(Full::new(request));
+            let response = sender.send_request(request.map_err(convert_network_error)?).await;
+            let response = response.map_err(convert_network_error)?;
+            match response.status() {
+                StatusCode::OK => {}
+                StatusCode::NOT_FOUND => return Err(build_version_error()),
+                status => bail!(Unavailable, "the HTTP status is {status}"),
+            }
+            let chunks = response.into_body().into_data_stream();
+            let events = chunks.map_ok(ReplyEvent::Data).map_err(convert_network_error);
+            Ok(stream::iter([Ok(ReplyEvent::Uploaded)]).chain(events))
+        };
+        send_request.try_flatten_stream().boxed()
+    }
+
+    fn get_rtt(&self) -> Duration {
+        self.rtt
+    }
+
+    fn get_received_bytes(&self) -> u64 {
+        self.received_bytes.load(Relaxed)
+    }
+
+    fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+}
+
+impl Drop for HttpsConnection {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+struct CountingSocket {
+    socket: TcpStream,
+    counters: Arc<ByteCounters>,
+    /// For this connection alone.
+    received_bytes: Arc<AtomicU64>,
+}
+
+impl AsyncRead for CountingSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let initial_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        let byte_count = (buffer.filled().len() - initial_length) as u64;
+        self.counters.received.fetch_add(byte_count, Relaxed);
+        self.received_bytes.fetch_add(byte_count, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for CountingSocket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[io::IoSlice::new(buffer)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let byte_count = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, buffers))?;
+        self.counters.sent.fetch_add(byte_count as u64, Relaxed);
+        Poll::Ready(Ok(byte_count))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,140 @@
+//! The native [`Transport`]: connection pool, failover and hedging, over QUIC or HTTPS.
+
+mod call;
+mod config;
+mod connection;
+mod https;
+mod pool;
+mod quic;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
+use lazypage_core::wire::Envelope;
+use lazypage_core::{Result, error};
+use quinn::AsyncUdpSocket;
+use tokio::runtime::{Handle, Runtime};
+
+pub use config::{ClientConfig, Protocol};
+use pool::ConnectionPool;
+
+use crate::QuicTuning;
+
+const MAX_SHARED_WORKER_THREADS: usize = 4;
+
+/// Creates the UDP socket of each QUIC connection, for example to emulate a link.
+pub trait SocketFactory: Send + Sync {
+    /// Returns a new socket that can reach `remote_address`. Runs inside the tokio runtime. A
+    /// transport may hold several sockets at once, and drops each when its connection ends.
+    fn create_socket(&self, remote_address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>>;
+}
+
+/// Settings that are not part of `client.toml`.
+#[derive(Clone)]
+pub struct TransportOptions {
+    /// Runs the transport's tasks. By default, one runtime is shared by the whole process.
+    pub runtime: Option<Handle>,
+    /// Replaces the system's UDP sockets. It disables the fallback to HTTPS, which would bypass it.
+    pub socket_factory: Option<Arc<dyn SocketFactory>>,
+    /// How long a handshake may take before another endpoint is tried too, while the round-trip
+    /// time is unknown.
+    pub connect_hedge_delay: Duration,
+    /// QUIC parameters.
+    pub tuning: QuicTuning,
+}
+
+impl Default for TransportOptions {
+    fn default() -> Self {
+        Self {
+            runtime: None,
+            socket_factory: None,
+            connect_hedge_delay: Duration::from_millis(500),
+            tuning: QuicTuning::default(),
+        }
+    }
+}
+
+/// UDP or TCP payload bytes, including handshakes, retransmissions and parity.
+#[derive(Default)]
+pub(crate) struct ByteCounters {
+    pub received: AtomicU64,
+    pub sent: AtomicU64,
+}
+
+/// Carries requests to a cluster. It connects at the first call, and holds no socket before that
+/// or after [`Transport::disconnect`]. Dropping it disconnects.
+///
+/// [`TrafficCounters::round_trips`] counts calls; a handshake or hedge is not an extra one.
+pub struct NativeTransport {
+    pool: Arc<ConnectionPool>,
+    call_count: AtomicU64,
+}
+
+impl NativeTransport {
+    /// Validates `config`, without using the network.
+    pub fn new(config: &ClientConfig) -> Result<Self> {
+        Self::with_options(config, TransportOptions::default())
+    }
+
+    /// Like [`Self::new`], with a caller's runtime, sockets or parameters.
+    pub fn with_options(config: &ClientConfig, options: TransportOptions) -> Result<Self> {
+        config.check_endpoints()?;
+        let runtime = options.runtime.clone().map_or_else(get_shared_runtime, Ok)?;
+        let pool = ConnectionPool::new(config, options, runtime)
+            .map_err(|cause| error!(InvalidArgument, "`ca` is invalid: {cause}"))?;
+        Ok(Self { pool: Arc::new(pool), call_count: AtomicU64::new(0) })
+    }
+}
+
+fn get_shared_runtime() -> Result<Handle> {
+    static RUNTIME: OnceLock<io::Result<Runtime>> = OnceLock::new();
+    let runtime = RUNTIME.get_or_init(|| {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(core_count.min(MAX_SHARED_WORKER_THREADS))
+            .thread_name("lazypage-network")
+            .enable_all()
+            .build()
+    });
+    match runtime {
+        Ok(runtime) => Ok(runtime.handle().clone()),
+        Err(cause) => Err(error!(Io, "cannot start the network threads: {cause}")),
+    }
+}
+
+impl Transport for NativeTransport {
+    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+        self.call_count.fetch_add(1, Relaxed);
+        call::start_call(self.pool.clone(), envelope, options)
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _context = self.pool.runtime.enter();
+        // The caller may poll from a blocking executor inside a tokio task, whose cooperative
+        // budget would never be replenished.
+        Box::pin(tokio::task::unconstrained(tokio::time::sleep(duration)))
+    }
+
+    fn disconnect(&self) {
+        self.pool.close_connections();
+    }
+
+    fn get_counters(&self) -> TrafficCounters {
+        TrafficCounters {
+            bytes_down: self.pool.counters.received.load(Relaxed),
+            bytes_up: self.pool.counters.sent.load(Relaxed),
+            round_trips: self.call_count.load(Relaxed),
+        }
+    }
+}
+
+impl Drop for NativeTransport {
+    fn drop(&mut self) {
+        self.disconnect();
+    }
+}

@@ -1,0 +1,286 @@
+//! The connections of one transport, and the order in which a call tries them.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use futures::future::{BoxFuture, WeakShared};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use lazypage_core::{Error, Result, error};
+use parking_lot::Mutex;
+use rustls::RootCertStore;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use super::connection::{Connection, resolve_endpoint};
+use super::{ByteCounters, ClientConfig, Protocol, TransportOptions, https, quic};
+use crate::tls::parse_roots;
+
+const MAX_ROUTING_HINTS: usize = 256;
+/// Below this round-trip time, a handshake with a volume's leader is cheaper than forwarding.
+const CHEAP_HANDSHAKE_RTT: Duration = Duration::from_millis(10);
+/// After a fallback to HTTPS, new connections try HTTPS first for this long.
+const HTTPS_PREFERENCE_DURATION: Duration = Duration::from_secs(300);
+/// A target that lost a race or failed is tried last for this long, whatever the hints say.
+const SUSPICION_DURATION: Duration = Duration::from_secs(5);
+/// A connection is closed after one to two of these periods without a call.
+const IDLE_PERIOD: Duration = Duration::from_secs(30);
+/// Added to twice the known round-trip time to give the delay before a second handshake.
+const HANDSHAKE_HEDGE_MARGIN: Duration = Duration::from_millis(200);
+
+/// One way to reach one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Target {
+    pub endpoint_index: usize,
+    pub is_https: bool,
+}
+
+pub(super) type SharedConnection = Arc<dyn Connection>;
+type Handshake = BoxFuture<'static, Result<SharedConnection>>;
+
+pub(super) struct ConnectionPool {
+    pub runtime: Handle,
+    pub counters: Arc<ByteCounters>,
+    /// Changes at each `close_connections`, which fails the calls in progress.
+    pub generation: watch::Sender<u64>,
+    endpoints: Vec<String>,
+    protocol: Protocol,
+    roots: Arc<RootCertStore>,
+    post_quantum: bool,
+    options: TransportOptions,
+    state: Mutex<PoolState>,
+}
+
+#[derive(Default)]
+struct PoolState {
+    connections: HashMap<Target, PooledConnection>,
+    /// Shared by concurrent calls, and abandoned when the last of them stops waiting.
+    handshakes: HashMap<Target, WeakShared<Handshake>>,
+    /// The endpoint that answered last; random at first, which spreads devices over the nodes.
+    current_endpoint_index: usize,
+    /// The endpoint of each volume's leader.
+    routing_hints: HashMap<String, usize>,
+    suspicion_times: HashMap<Target, Instant>,
+    https_fallback_time: Option<Instant>,
+    last_rtt: Option<Duration>,
+}
+
+struct PooledConnection {
+    connection: SharedConnection,
+    was_used: bool,
+}
+
+impl ConnectionPool {
+    pub fn new(
+        config: &ClientConfig,
+        options: TransportOptions,
+        runtime: Handle,
+    ) -> io::Result<Self> {
+        let current_endpoint_index = rand::random_range(0..config.endpoints.len());
+        let protocol = match config.protocol {
+            Protocol::Auto if options.socket_factory.is_some() => Protocol::Quic,
+            protocol => protocol,
+        };
+        Ok(Self {
+            runtime,
+            counters: Arc::default(),
+            generation: watch::Sender::new(0),
+            endpoints: config.endpoints.clone(),
+            protocol,
+            roots: parse_roots(&config.ca)?,
+            post_quantum: config.post_quantum,
+            options,
+            state: Mutex::new(PoolState { current_endpoint_index, ..PoolState::default() }),
+        })
+    }
+
+    pub fn close_connections(&self) {
+        let mut state = self.state.lock();
+        self.generation.send_modify(|generation| *generation += 1);
+        state.connections.clear();
+        state.handshakes.clear();
+    }
+
+    /// Returns every target, in the order in which a call for `volume` should try them.
+    pub fn order_targets(&self, volume: Option<&str>, is_bulk: bool) -> VecDeque<Target> {
+        let mut state = self.state.lock();
+        state.connections.retain(|_, pooled| !pooled.connection.is_closed());
+        state.suspicion_times.retain(|_, time| time.elapsed() < SUSPICION_DURATION);
+        state.https_fallback_time.take_if(|time| time.elapsed() > HTTPS_PREFERENCE_DURATION);
+        let hint = volume.and_then(|volume| state.routing_hints.get(volume)).copied();
+        let is_handshake_cheap =
+            is_bulk || state.last_rtt.is_some_and(|rtt| rtt < CHEAP_HANDSHAKE_RTT);
+
+        let endpoint_count = self.endpoints.len();
+        let mut indexes: Vec<_> = (0..endpoint_count)
+            .map(|offset| (state.current_endpoint_index + offset) % endpoint_count)
+            .collect();
+        indexes.sort_by_key(|&index| Some(index) != hint);
+        let list_targets = |is_https| {
+            indexes.iter().map(move |&endpoint_index| Target { endpoint_index, is_https })
+        };
+        let prefers_https = self.protocol == Protocol::Https || state.https_fallback_time.is_some();
+        let mut targets: Vec<_> = list_targets(prefers_https).collect();
+        if self.protocol == Protocol::Auto {
+            // Two silent endpoints suggest a blocked protocol, so from there on both alternate.
+            for (rank, target) in list_targets(!prefers_https).enumerate() {
+                targets.insert((2 + 2 * rank).min(targets.len()), target);
+            }
+        }
+        let first_target = targets[0];
+        targets.sort_by_key(|target| {
+            let is_preferred = is_handshake_cheap && hint.is_some() && *target == first_target;
+            let is_ready = is_preferred || state.connections.contains_key(target);
+            (state.suspicion_times.contains_key(target), !is_ready)
+        });
+        targets.into()
+    }
+
+    /// Records that `winner` answered a call which was also tried on `attempted` targets.
+    pub fn record_answer(&self, winner: Target, attempted: &[Target]) {
+        let mut state = self.state.lock();
+        state.current_endpoint_index = winner.endpoint_index;
+        let losers = attempted.iter().take_while(|target| **target != winner);
+        let mut has_quic_failed = false;
+        for &loser in losers {
+            state.suspicion_times.insert(loser, Instant::now());
+            has_quic_failed |= !loser.is_https;
+        }
+        state.suspicion_times.remove(&winner);
+        if !winner.is_https {
+            state.https_fallback_time = None;
+        } else if has_quic_failed {
+            state.https_fallback_time = Some(Instant::now());
+        }
+    }
+
+    /// Removes a connection that has stopped responding. Its calls in progress continue.
+    pub fn discard_connection(&self, target: Target) {
+        let mut state = self.state.lock();
+        state.connections.remove(&target);
+        state.suspicion_times.insert(target, Instant::now());
+    }
+
+    /// Ignores an `endpoint` that is not configured, so that no node can bypass a proxy.
+    pub fn record_routing_hint(&self, volume: &str, endpoint: &str) {
+        let Some(index) = self.endpoints.iter().position(|candidate| candidate == endpoint) else {
+            return;
+        };
+        let hints = &mut self.state.lock().routing_hints;
+        if hints.len() >= MAX_ROUTING_HINTS {
+            hints.clear();
+        }
+        hints.insert(volume.to_owned(), index);
+    }
+
+    /// Names `target` in the message of `error`.
+    pub fn add_target(&self, target: Target, error: Error) -> Error {
+        let protocol = if target.is_https { "HTTPS" } else { "QUIC" };
+        let endpoint = &self.endpoints[target.endpoint_index];
+        Error { message: format!("{endpoint} ({protocol}): {}", error.message), ..error }
+    }
+
+    /// Connects to `targets` in order, starting the next when one fails or is slow. Returns the
+    /// first connection, or an error when all have failed. `report_attempt` receives each target
+    /// when it is started, and again with its error.
+    pub async fn acquire_connection(
+        self: &Arc<Self>,
+        mut targets: VecDeque<Target>,
+        report_attempt: impl Fn(Target, Option<&Error>),
+    ) -> Result<(Target, SharedConnection)> {
+        let hedge_delay = (self.state.lock().last_rtt)
+            .map_or(self.options.connect_hedge_delay, |rtt| 2 * rtt + HANDSHAKE_HEDGE_MARGIN);
+        let mut handshakes = FuturesUnordered::new();
+        let mut last_error = error!(Unavailable, "no endpoint remains to be tried");
+        loop {
+            if let Some(target) = targets.pop_front() {
+                report_attempt(target, None);
+                handshakes.push(self.get_connection(target).map(move |result| (target, result)));
+            }
+            tokio::select! {
+                biased;
+                finished = handshakes.next() => match finished {
+                    Some((target, Ok(connection))) => return Ok((target, connection)),
+                    Some((target, Err(error))) => {
+                        let error = self.add_target(target, error);
+                        report_attempt(target, Some(&error));
+                        // A refused certificate or version says more than a closed port.
+                        if last_error.kind.is_transient() {
+                            last_error = error;
+                        }
+                    }
+                    None => return Err(last_error),
+                },
+                () = tokio::time::sleep(hedge_delay), if !targets.is_empty() => {}
+            }
+        }
+    }
+
+    fn get_connection(self: &Arc<Self>, target: Target) -> Handshake {
+        let mut state = self.state.lock();
+        if let Some(pooled) = state.connections.get_mut(&target)
+            && !pooled.connection.is_closed()
+        {
+            pooled.was_used = true;
+            return std::future::ready(Ok(pooled.connection.clone())).boxed();
+        }
+        if let Some(handshake) = state.handshakes.get(&target).and_then(WeakShared::upgrade)
+            && handshake.peek().is_none()
+        {
+            return handshake.boxed();
+        }
+        let generation = *self.generation.borrow();
+        let handshake = self.clone().connect_target(target, generation).boxed().shared();
+        state.handshakes.extend(handshake.downgrade().map(|weak| (target, weak)));
+        handshake.boxed()
+    }
+
+    async fn connect_target(
+        self: Arc<Self>,
+        target: Target,
+        generation: u64,
+    ) -> Result<SharedConnection> {
+        let address = resolve_endpoint(&self.endpoints[target.endpoint_index]).await?;
+        let (roots, counters) = (self.roots.clone(), self.counters.clone());
+        let connection = SharedConnection::from(if target.is_https {
+            https::connect_https(address, roots, self.post_quantum, counters).await?
+        } else {
+            quic::connect_quic(address, roots, self.post_quantum, &self.options, counters).await?
+        });
+        let mut state = self.state.lock();
+        if *self.generation.borrow() == generation {
+            state.last_rtt = Some(connection.get_rtt());
+            let pooled = PooledConnection { connection: connection.clone(), was_used: true };
+            state.connections.insert(target, pooled);
+            tokio::spawn(close_when_idle(
+                Arc::downgrade(&self),
+                target,
+                Arc::downgrade(&connection),
+            ));
+        }
+        Ok(connection)
+    }
+}
+
+/// Ends the keep-alive traffic of a connection that no call uses.
+async fn close_when_idle(
+    pool: Weak<ConnectionPool>,
+    target: Target,
+    connection: Weak<dyn Connection>,
+) {
+    loop {
+        tokio::time::sleep(IDLE_PERIOD).await;
+        let Some(pool) = pool.upgrade() else { return };
+        let mut state = pool.state.lock();
+        let Some(pooled) = state.connections.get_mut(&target) else { return };
+        if !Arc::downgrade(&pooled.connection).ptr_eq(&connection) {
+            return;
+        }
+        let has_calls = connection.strong_count() > 1;
+        if !std::mem::replace(&mut pooled.was_used, has_calls) && !has_calls {
+            state.connections.remove(&target);
+        }
+    }
+}

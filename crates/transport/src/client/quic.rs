@@ -1,0 +1,113 @@
+//! Client connections over QUIC. A request is one stream: a class byte and the envelope up, and
+//! frames down.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use lazypage_core::{Error, Result};
+use quinn_proto::crypto::rustls::QuicClientConfig;
+use quinn_proto::{ConnectionError, TransportErrorCode};
+use rustls::{AlertDescription, RootCertStore};
+
+use super::connection::{
+    Connection, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
+    build_version_error, convert_network_error,
+};
+use super::{ByteCounters, TransportOptions};
+use crate::quic::{
+    CLASS_BULK, CLASS_INTERACTIVE, QuicConnection, QuicEndpoint, QuicStream, Side, StreamInput,
+    bind_udp_socket, get_alpn,
+};
+
+pub(super) async fn connect_quic(
+    address: SocketAddr,
+    roots: Arc<RootCertStore>,
+    post_quantum: bool,
+    options: &TransportOptions,
+    counters: Arc<ByteCounters>,
+) -> Result<Box<dyn Connection>> {
+    let start_connection = || {
+        let tls_config = build_tls_config(roots, post_quantum, get_alpn())?;
+        let crypto = QuicClientConfig::try_from(tls_config).map_err(io::Error::other)?;
+        let mut config = quinn_proto::ClientConfig::new(Arc::new(crypto));
+        config.transport_config(options.tuning.build_transport_config(Side::Client));
+        let socket = match &options.socket_factory {
+            Some(factory) => factory.create_socket(address)?,
+            None if address.is_ipv4() => bind_udp_socket((Ipv4Addr::UNSPECIFIED, 0).into(), false)?,
+            None => bind_udp_socket((Ipv6Addr::UNSPECIFIED, 0).into(), false)?,
+        };
+        let endpoint_config = Arc::new(Side::Client.build_endpoint_config());
+        let protocol = quinn_proto::Endpoint::new(endpoint_config, None, false, None);
+        QuicEndpoint::new(protocol, socket, options.tuning.clone(), counters)
+            .start_connection(config, address)
+    };
+    let connection = ClientConnection(start_connection().map_err(convert_network_error)?);
+    connection.0.wait_for_handshake().await.map_err(convert_handshake_error)?;
+    Ok(Box::new(connection))
+}
+
+fn convert_handshake_error(error: ConnectionError) -> Error {
+    let is_alert = |code, alert: AlertDescription| code == TransportErrorCode::crypto(alert.into());
+    match &error {
+        ConnectionError::ConnectionClosed(close)
+            if is_alert(close.error_code, AlertDescription::NoApplicationProtocol) =>
+        {
+            build_version_error()
+        }
+        ConnectionError::TransportError(cause)
+            if cause.reason.contains("invalid peer certificate") =>
+        {
+            build_certificate_error(&cause.reason)
+        }
+        _ => convert_network_error(error),
+    }
+}
+
+struct ClientConnection(Arc<QuicConnection>);
+
+impl Connection for ClientConnection {
+    fn start_request(&self, request: Bytes, is_bulk: bool) -> ReplyEvents {
+        let connection = self.0.clone();
+        let send_request = async move {
+            let mut stream = QuicStream::open(connection).await?;
+            if is_bulk {
+                stream.lower_priority();
+            }
+            let class =
+                Bytes::from_static(if is_bulk { &[CLASS_BULK] } else { &[CLASS_INTERACTIVE] });
+            // If the server stops the upload, its reply says why. Other failures recur in the read.
+            let _ = stream.write_chunks(&mut [class, request], true).await;
+            stream.reset_on_drop();
+            io::Result::Ok(stream::try_unfold(stream, |mut stream| async {
+                Ok(match stream.read_input().await? {
+                    StreamInput::Data(data) => Some((ReplyEvent::Data(data.into()), stream)),
+                    StreamInput::Acknowledged => Some((ReplyEvent::Uploaded, stream)),
+                    StreamInput::End => None,
+                })
+            }))
+        };
+        send_request.try_flatten_stream().map_err(convert_network_error).boxed()
+    }
+
+    fn get_rtt(&self) -> Duration {
+        self.0.get_rtt()
+    }
+
+    fn get_received_bytes(&self) -> u64 {
+        self.0.get_received_bytes()
+    }
+
+    fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+}
+
+impl Drop for ClientConnection {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}

@@ -1,0 +1,33 @@
+//! A tokio driver for the `quinn-proto` state machine, shared by clients and servers.
+//!
+//! It replaces quinn's own driver for three reasons (journal/lossy-links.md): a client's first
+//! request fills the padding of its second handshake flight; each flight is followed by parity
+//! datagrams; and data that overtakes the end of the handshake is kept, not dropped.
+//!
+//! Lock order: an endpoint's state, then a connection's state.
+
+mod congestion;
+mod connection;
+mod endpoint;
+mod galois;
+mod parity;
+mod stream;
+mod tuning;
+
+pub(crate) use connection::QuicConnection;
+#[cfg(feature = "server")]
+pub(crate) use endpoint::Admission;
+pub(crate) use endpoint::QuicEndpoint;
+pub(crate) use stream::{QuicStream, StreamInput};
+pub use tuning::QuicTuning;
+pub(crate) use tuning::{Side, bind_udp_socket};
+
+/// The first byte of a request stream: its reply has the default priority.
+pub(crate) const CLASS_INTERACTIVE: u8 = 0;
+/// The first byte of a request stream: its reply is sent after those of other streams.
+pub(crate) const CLASS_BULK: u8 = 1;
+
+/// The ALPN identifier, which names the protocol version.
+pub(crate) fn get_alpn() -> Vec<u8> {
+    format!("lazypage/{}", lazypage_core::wire::PROTOCOL_VERSION).into_bytes()
+}

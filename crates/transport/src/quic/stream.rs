@@ -1,0 +1,192 @@
+//! A bidirectional QUIC stream, used by one task at a time.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use quinn_proto::{Dir, ReadError, StreamId, WriteError};
+
+use super::QuicConnection;
+use super::connection::{ConnectionState, StreamState};
+
+/// One read returns at most about this much.
+const MAX_READ_BYTES: usize = 256 << 10;
+
+/// Dropping a stream cancels both directions, except data that `write_chunks` has finished.
+pub(crate) struct QuicStream {
+    connection: Arc<QuicConnection>,
+    id: StreamId,
+    is_finished: bool,
+    has_reached_end: bool,
+    has_reported_acknowledgement: bool,
+}
+
+pub(crate) enum StreamInput {
+    Data(Vec<u8>),
+    /// The peer has all that was sent on this stream. Reported once.
+    Acknowledged,
+    End,
+}
+
+impl QuicStream {
+    /// Opens a stream, as soon as the peer's limit on concurrent streams allows.
+    pub async fn open(connection: Arc<QuicConnection>) -> io::Result<Self> {
+        Self::register_stream(connection, |state| state.protocol.streams().open(Dir::Bi)).await
+    }
+
+    /// Waits for the peer to open a stream.
+    #[cfg(feature = "server")]
+    pub async fn accept(connection: Arc<QuicConnection>) -> io::Result<Self> {
+        Self::register_stream(connection, |state| state.protocol.streams().accept(Dir::Bi)).await
+    }
+
+    async fn register_stream(
+        connection: Arc<QuicConnection>,
+        get_id: impl Fn(&mut ConnectionState) -> Option<StreamId>,
+    ) -> io::Result<Self> {
+        let register_id = |state: &mut ConnectionState| {
+            let id = get_id(state)?;
+            let is_stopped = matches!(state.protocol.send_stream(id).stopped(), Ok(Some(_)));
+            state.streams.insert(id, StreamState { is_stopped, ..StreamState::default() });
+            Some(id)
+        };
+        let id = connection.wait_until(register_id).await.map_err(io::Error::other)?;
+        Ok(Self {
+            connection,
+            id,
+            is_finished: false,
+            has_reached_end: false,
+            has_reported_acknowledgement: false,
+        })
+    }
+
+    /// Makes this stream's data wait for that of all other streams.
+    pub fn lower_priority(&self) {
+        let _ = self.connection.state.lock().protocol.send_stream(self.id).set_priority(-1);
+    }
+
+    /// Calls `try_operation` whenever the stream has changed, until it returns a result.
+    async fn retry_operation<T>(
+        &self,
+        mut try_operation: impl FnMut(&mut ConnectionState) -> Option<io::Result<T>>,
+    ) -> io::Result<T> {
+        poll_fn(|context| {
+            let mut state = self.connection.state.lock();
+            state.check_open().map_err(io::Error::other)?;
+            if let Some(result) = try_operation(&mut state) {
+                return Poll::Ready(result);
+            }
+            state.streams.entry(self.id).or_default().waker = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Queues `chunks` together, so that they share packets, and ends the stream if `is_last`.
+    pub async fn write_chunks(&mut self, chunks: &mut [Bytes], is_last: bool) -> io::Result<()> {
+        let id = self.id;
+        let try_write = |state: &mut ConnectionState| {
+            state.hold_deadline = None;
+            state.wake_driver();
+            let mut stream = state.protocol.send_stream(id);
+            // quinn empties each chunk as it accepts it.
+            while chunks.iter().any(|chunk| !chunk.is_empty()) {
+                match stream.write_chunks(chunks) {
+                    Ok(_) => {}
+                    Err(WriteError::Blocked) => return None,
+                    Err(error) => return Some(Err(io::Error::other(error))),
+                }
+            }
+            Some(if is_last { stream.finish().map_err(io::Error::other) } else { Ok(()) })
+        };
+        self.retry_operation(try_write).await?;
+        self.is_finished = is_last;
+        Ok(())
+    }
+
+    /// Waits for the next input.
+    pub async fn read_input(&mut self) -> io::Result<StreamInput> {
+        let (id, has_reported_acknowledgement) = (self.id, self.has_reported_acknowledgement);
+        let mut has_reached_end = self.has_reached_end;
+        let try_read = |state: &mut ConnectionState| {
+            let mut data = Vec::new();
+            if !has_reached_end {
+                match read_available(state, id, &mut data) {
+                    Ok(is_end) => has_reached_end = is_end,
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+            let is_acknowledged =
+                state.streams.get(&id).is_some_and(|stream| stream.is_send_complete);
+            if !data.is_empty() {
+                Some(Ok(StreamInput::Data(data)))
+            } else if has_reached_end {
+                Some(Ok(StreamInput::End))
+            } else {
+                (is_acknowledged && !has_reported_acknowledgement)
+                    .then_some(Ok(StreamInput::Acknowledged))
+            }
+        };
+        let input = self.retry_operation(try_read).await?;
+        self.has_reached_end = has_reached_end;
+        self.has_reported_acknowledgement |= matches!(input, StreamInput::Acknowledged);
+        Ok(input)
+    }
+
+    /// Completes when the peer has cancelled the stream, or the connection has failed.
+    #[cfg(feature = "server")]
+    pub async fn wait_for_cancellation(&self) {
+        let check_stopped =
+            |state: &mut ConnectionState| state.streams.get(&self.id)?.is_stopped.then_some(Ok(()));
+        let _ = self.retry_operation(check_stopped).await;
+    }
+
+    /// Abandons data that is not yet acknowledged, even if the stream is finished.
+    pub fn reset_on_drop(&mut self) {
+        self.is_finished = false;
+    }
+}
+
+/// Appends the received bytes to `data`. Returns whether the stream has ended.
+fn read_available(
+    state: &mut ConnectionState,
+    id: StreamId,
+    data: &mut Vec<u8>,
+) -> io::Result<bool> {
+    let mut stream = state.protocol.recv_stream(id);
+    let mut chunks = stream.read(true).map_err(io::Error::other)?;
+    let result = loop {
+        match chunks.next(usize::MAX) {
+            Ok(Some(chunk)) => data.extend_from_slice(&chunk.bytes),
+            Ok(None) => break Ok(true),
+            Err(ReadError::Blocked) => break Ok(false),
+            Err(error) => break Err(io::Error::other(error)),
+        }
+        if data.len() >= MAX_READ_BYTES {
+            break Ok(false);
+        }
+    };
+    if chunks.finalize().should_transmit() {
+        state.wake_driver();
+    }
+    result
+}
+
+impl Drop for QuicStream {
+    fn drop(&mut self) {
+        let mut state = self.connection.state.lock();
+        let stream = state.streams.remove(&self.id).unwrap_or_default();
+        let must_reset = stream.is_stopped || !(self.is_finished || stream.is_send_complete);
+        if must_reset {
+            let _ = state.protocol.send_stream(self.id).reset(0u32.into());
+        }
+        if !self.has_reached_end {
+            let _ = state.protocol.recv_stream(self.id).stop(0u32.into());
+        }
+        if must_reset || !self.has_reached_end {
+            state.wake_driver();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! QUIC parameters. journal/lossy-links.md has the measurement behind each default.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn::{AsyncUdpSocket, Runtime};
+use quinn_proto::congestion::{ControllerFactory, CubicConfig};
+use quinn_proto::{EndpointConfig, RandomConnectionIdGenerator, TransportConfig, VarInt};
+
+use super::congestion::LossTolerantFactory;
+
+const IDLE_TIMEOUT_MS: u32 = 10_000;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_CONCURRENT_STREAMS: u32 = 64;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    Client,
+    Server,
+}
+
+/// The techniques for lossy links. The defaults suit all links that were measured; the switches
+/// exist so that the `wake` benchmark can measure each technique by itself.
+#[derive(Clone, Debug)]
+pub struct QuicTuning {
+    /// Follows each flight with parity datagrams, so that a loss costs no retransmission.
+    pub send_parity: bool,
+    /// Sends the first request in place of the padding of the client's second handshake flight.
+    pub coalesce_first_request: bool,
+    /// Treats loss as congestion only if it is heavy or comes with queueing delay.
+    pub tolerate_random_loss: bool,
+    /// The initial congestion window of a client.
+    pub client_window_bytes: u64,
+    /// The initial congestion window of a server.
+    pub server_window_bytes: u64,
+    /// The round-trip time assumed before the first sample. A handshake is retransmitted after
+    /// three times this.
+    pub initial_rtt: Duration,
+}
+
+impl Default for QuicTuning {
+    fn default() -> Self {
+        Self {
+            send_parity: true,
+            coalesce_first_request: true,
+            tolerate_random_loss: true,
+            client_window_bytes: 24_000,
+            server_window_bytes: 64_000,
+            initial_rtt: Duration::from_millis(250),
+        }
+    }
+}
+
+impl QuicTuning {
+    pub(crate) fn build_transport_config(&self, side: Side) -> Arc<TransportConfig> {
+        let is_client = side == Side::Client;
+        let mut cubic = CubicConfig::default();
+        cubic.initial_window(if is_client {
+            self.client_window_bytes
+        } else {
+            self.server_window_bytes
+        });
+        let congestion: Arc<dyn ControllerFactory + Send + Sync> = if self.tolerate_random_loss {
+            Arc::new(LossTolerantFactory(Arc::new(cubic)))
+        } else {
+            Arc::new(cubic)
+        };
+        let mut config = TransportConfig::default();
+        config
+            .congestion_controller_factory(congestion)
+            .initial_rtt(self.initial_rtt)
+            .mtu_discovery_config(None)
+            .datagram_receive_buffer_size(None)
+            .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
+            .keep_alive_interval(is_client.then_some(KEEP_ALIVE_INTERVAL))
+            .max_concurrent_uni_streams(0u32.into())
+            .max_concurrent_bidi_streams(if is_client { 0 } else { MAX_CONCURRENT_STREAMS }.into())
+            .stream_receive_window(STREAM_WINDOW_BYTES.into())
+            // Only the stream windows limit buffering, so bulk streams cannot block a small one.
+            .send_window(u64::from(STREAM_WINDOW_BYTES * MAX_CONCURRENT_STREAMS));
+        Arc::new(config)
+    }
+}
+
+impl Side {
+    /// A client has one socket per connection, so it needs no connection id.
+    pub fn build_endpoint_config(self) -> EndpointConfig {
+        let id_length = if self == Side::Client { 0 } else { 8 };
+        let mut config = EndpointConfig::default();
+        // The fixed bit distinguishes QUIC packets from parity datagrams.
+        config.grease_quic_bit(false);
+        config.cid_generator(move || Box::new(RandomConnectionIdGenerator::new(id_length)));
+        config
+    }
+}
+
+/// Binds a socket on the current tokio runtime. With `share_port`, the kernel distributes clients
+/// over all sockets that are bound to `address`.
+pub(crate) fn bind_udp_socket(
+    address: SocketAddr,
+    share_port: bool,
+) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+    let domain = socket2::Domain::for_address(address);
+    let socket = socket2::Socket::new(domain, socket2::Type::DGRAM, None)?;
+    if share_port {
+        #[cfg(target_os = "linux")]
+        socket.set_reuse_port(true)?;
+    }
+    // The system may limit or refuse the size, which only reduces throughput.
+    let _ = socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES);
+    let _ = socket.set_send_buffer_size(SOCKET_BUFFER_BYTES);
+    socket.bind(&address.into())?;
+    quinn::TokioRuntime.wrap_udp_socket(socket.into())
+}

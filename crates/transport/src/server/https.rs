@@ -1,0 +1,147 @@
+//! The HTTPS listener: `POST /lazypage/vN` with the envelope as body, answered with frames.
+//!
+//! Any origin may call it, because the token is in the body and no cookie is involved.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame as BodyFrame, Incoming};
+use hyper::header::{self, HeaderValue};
+use hyper::server::conn::{http1, http2};
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use lazypage_core::Result;
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use super::request::{RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error};
+use super::{FrameSink, RequestContext};
+use crate::listener::accept_connections;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_CONCURRENT_STREAMS: u32 = 64;
+/// A client sees the progress of an upload only through window updates, so the window is small
+/// enough for a slow link to finish half of it within a call's timeout.
+const STREAM_WINDOW_BYTES: u32 = 512 << 10;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+const READ_BUFFER_BYTES: usize = 16 << 10;
+
+type ResponseBody = StreamBody<BoxStream<'static, Result<BodyFrame<Bytes>, Infallible>>>;
+
+pub(super) async fn serve_listener(
+    listener: TcpListener,
+    mut tls_config: rustls::ServerConfig,
+    max_connections: usize,
+    service: Arc<RequestService>,
+) {
+    tls_config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    let acceptor = TlsAcceptor::from(Arc::new(tls_config));
+    accept_connections(listener, max_connections, |socket, remote_address| {
+        serve_connection(socket, remote_address, acceptor.clone(), service.clone())
+    })
+    .await;
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    remote_address: SocketAddr,
+    acceptor: TlsAcceptor,
+    service: Arc<RequestService>,
+) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+    let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+    let is_unused = AtomicBool::new(true);
+    let http_service = hyper::service::service_fn(move |request: Request<Incoming>| {
+        let is_first_request = request.method() == Method::POST && is_unused.swap(false, Relaxed);
+        let context = RequestContext { remote_address, is_first_request, rtt: None };
+        let service = service.clone();
+        async move { Ok::<_, Infallible>(route_request(request, context, service).await) }
+    });
+    let result = if is_http2 {
+        http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .auto_date_header(false)
+            .serve_connection(TokioIo::new(stream), http_service)
+            .await
+    } else {
+        let mut builder = http1::Builder::new();
+        builder.timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), http_service).await
+    };
+    result.map_err(io::Error::other)
+}
+
+async fn route_request(
+    request: Request<Incoming>,
+    context: RequestContext,
+    service: Arc<RequestService>,
+) -> Response<ResponseBody> {
+    let path = crate::get_https_path();
+    if request.method() == Method::OPTIONS {
+        let headers = [
+            (header::ACCESS_CONTROL_ALLOW_METHODS, "POST"),
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "*"),
+            (header::ACCESS_CONTROL_MAX_AGE, "86400"),
+        ];
+        return build_response(StatusCode::NO_CONTENT, &headers, stream::empty().boxed());
+    }
+    if request.uri().path() != path || request.method() != Method::POST {
+        let is_other_path = request.uri().path() != path;
+        let status =
+            if is_other_path { StatusCode::NOT_FOUND } else { StatusCode::METHOD_NOT_ALLOWED };
+        let text = Bytes::from(format!("this server supports only POST {path}\n"));
+        let headers = [(header::CONTENT_TYPE, "text/plain"), (header::ALLOW, "OPTIONS, POST")];
+        return build_response(status, &headers, stream::iter([text]).boxed());
+    }
+    let upload = read_request(request.into_body(), &service).await;
+    let (sink, mut frames) = FrameSink::create_channel();
+    tokio::spawn(async move { service.run_request(upload, context, sink).await });
+    let chunks = stream::poll_fn(move |context| frames.poll_recv(context));
+    build_response(
+        StatusCode::OK,
+        &[(header::CONTENT_TYPE, "application/octet-stream")],
+        chunks.boxed(),
+    )
+}
+
+async fn read_request(body: Incoming, service: &RequestService) -> Result<RequestBuffer> {
+    let mut chunks = body.into_data_stream();
+    let mut buffer = RequestBuffer::default();
+    while let Some(chunk) =
+        timeout(UPLOAD_TIMEOUT, chunks.next()).await.map_err(build_upload_error)?
+    {
+        service.append_bytes(&mut buffer, &chunk.map_err(build_upload_error)?)?;
+    }
+    Ok(buffer)
+}
+
+fn build_response(
+    status: StatusCode,
+    headers: &[(header::HeaderName, &'static str)],
+    chunks: BoxStream<'static, Bytes>,
+) -> Response<ResponseBody> {
+    let body = StreamBody::new(chunks.map(|chunk| Ok(BodyFrame::data(chunk))).boxed());
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    for (name, value) in headers.iter().chain([&(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")]) {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

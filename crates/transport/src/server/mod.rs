@@ -1,0 +1,168 @@
+//! The listener for devices: QUIC and HTTPS on one port number, in front of a [`RequestHandler`].
+//!
+//! Connections, handshakes, streams and buffered request bytes are all bounded here.
+//! Authentication is the handler's job, since the token is part of each request.
+
+mod https;
+mod quic;
+mod request;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use request::RequestService;
+pub use request::{FrameSink, RequestContext, RequestHandler};
+
+use crate::QuicTuning;
+use crate::keys::{DEVICE_SERVER_FILE, load_certified_key, read_key_file};
+use crate::quic::bind_udp_socket;
+use crate::tls::{DEVICE_SERVER_NAME, build_crypto_provider};
+
+/// With port 0, how often to look for a port that is free for both TCP and UDP.
+const MAX_BIND_ATTEMPTS: usize = 32;
+const MAX_DEFAULT_SOCKET_COUNT: usize = 16;
+
+/// A certificate that browsers trust, as PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BrowserCertificate {
+    /// The certificate chain, leaf first.
+    pub certificate_file: PathBuf,
+    /// Its private key.
+    pub key_file: PathBuf,
+}
+
+/// Settings of a [`DeviceServer`].
+#[derive(Clone, Debug)]
+pub struct DeviceServerConfig {
+    /// Bound for UDP (QUIC) and TCP (HTTPS).
+    pub listen_address: SocketAddr,
+    /// Holds `device-server.pem`.
+    pub key_directory: PathBuf,
+    /// Presented over HTTPS to every client that does not ask for the cluster's fixed server name.
+    pub browser_certificate: Option<BrowserCertificate>,
+    /// UDP sockets that share the port, each with a receiving task. Always 1 except on Linux.
+    pub socket_count: usize,
+    /// The most connections, for each of the two protocols.
+    pub max_connections: usize,
+    /// The most QUIC handshakes in progress. Above half, clients must first prove their address.
+    pub max_handshakes: usize,
+    /// The most bytes of requests that are being received or handled.
+    pub max_request_bytes: usize,
+    /// QUIC parameters.
+    pub tuning: QuicTuning,
+}
+
+impl DeviceServerConfig {
+    /// Returns the default settings.
+    pub fn new(listen_address: SocketAddr, key_directory: impl Into<PathBuf>) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            listen_address,
+            key_directory: key_directory.into(),
+            browser_certificate: None,
+            socket_count: core_count.min(MAX_DEFAULT_SOCKET_COUNT),
+            max_connections: 65_536,
+            max_handshakes: 8192,
+            max_request_bytes: 512 << 20,
+            tuning: QuicTuning::default(),
+        }
+    }
+}
+
+/// Serves devices until it is dropped, which closes its connections so that clients fail over.
+pub struct DeviceServer {
+    local_address: SocketAddr,
+    _tasks: JoinSet<()>,
+}
+
+impl DeviceServer {
+    /// Binds the sockets and starts serving on the current tokio runtime.
+    pub async fn bind(
+        config: DeviceServerConfig,
+        handler: Arc<dyn RequestHandler>,
+    ) -> io::Result<Self> {
+        let identity_path = config.key_directory.join(DEVICE_SERVER_FILE);
+        let cluster_key = load_certified_key(&identity_path, &identity_path)?;
+        let browser_key = (config.browser_certificate.as_ref())
+            .map(|files| load_certified_key(&files.certificate_file, &files.key_file))
+            .transpose()?;
+        let (listener, sockets) = bind_sockets(&config).await.map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot listen on {}: {error}", config.listen_address),
+            )
+        })?;
+        let local_address = listener.local_addr()?;
+        let service = Arc::new(RequestService::new(handler, config.max_request_bytes));
+
+        let mut tasks = JoinSet::new();
+        let quic_tls = build_tls_config(CertificateResolver {
+            cluster_key: cluster_key.clone(),
+            browser_key: None,
+        })?;
+        let reset_secret = format!("{local_address} {}", read_key_file(&identity_path)?);
+        let quic_server = quic::QuicServer::new(&config, quic_tls, &reset_secret, service.clone())?;
+        for socket in sockets {
+            tasks.spawn(quic_server.clone().serve_socket(socket));
+        }
+        let https_tls = build_tls_config(CertificateResolver { cluster_key, browser_key })?;
+        tasks.spawn(https::serve_listener(listener, https_tls, config.max_connections, service));
+        Ok(Self { local_address, _tasks: tasks })
+    }
+
+    /// The bound address, with the actual port.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+}
+
+/// Binds TCP first: that fails if another server has the port, while shared UDP sockets would not.
+async fn bind_sockets(
+    config: &DeviceServerConfig,
+) -> io::Result<(TcpListener, Vec<Arc<dyn quinn::AsyncUdpSocket>>)> {
+    let socket_count = if cfg!(target_os = "linux") { config.socket_count.max(1) } else { 1 };
+    let mut remaining_attempts =
+        if config.listen_address.port() == 0 { MAX_BIND_ATTEMPTS } else { 1 };
+    loop {
+        let listener = TcpListener::bind(config.listen_address).await?;
+        let address = listener.local_addr()?;
+        remaining_attempts -= 1;
+        match (0..socket_count).map(|_| bind_udp_socket(address, socket_count > 1)).collect() {
+            Ok(sockets) => return Ok((listener, sockets)),
+            Err(error) if remaining_attempts == 0 => return Err(error),
+            Err(_) => {}
+        }
+    }
+}
+
+fn build_tls_config(resolver: CertificateResolver) -> io::Result<rustls::ServerConfig> {
+    let mut config = rustls::ServerConfig::builder_with_provider(build_crypto_provider(true))
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(io::Error::other)?
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(resolver));
+    config.send_tls13_tickets = 0;
+    Ok(config)
+}
+
+#[derive(Debug)]
+struct CertificateResolver {
+    cluster_key: Arc<CertifiedKey>,
+    browser_key: Option<Arc<CertifiedKey>>,
+}
+
+impl ResolvesServerCert for CertificateResolver {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let is_native_client = hello.server_name() == Some(DEVICE_SERVER_NAME);
+        let browser_key = self.browser_key.as_ref().filter(|_| !is_native_client);
+        Some(browser_key.unwrap_or(&self.cluster_key).clone())
+    }
+}

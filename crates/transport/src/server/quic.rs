@@ -1,0 +1,182 @@
+//! The QUIC listener: admits connections, and runs one task per request stream.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::hmac;
+use bytes::Bytes;
+use lazypage_core::{Result, bail};
+use quinn::AsyncUdpSocket;
+use quinn_proto::crypto::rustls::QuicServerConfig;
+use quinn_proto::{EndpointConfig, Incoming, ServerConfig};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
+
+use super::request::{
+    FRAME_QUEUE_LENGTH, RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error,
+};
+use super::{DeviceServerConfig, FrameSink, RequestContext};
+use crate::QuicTuning;
+use crate::quic::{
+    Admission, CLASS_BULK, CLASS_INTERACTIVE, QuicConnection, QuicEndpoint, QuicStream, Side,
+    StreamInput, get_alpn,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) struct QuicServer {
+    endpoint_config: Arc<EndpointConfig>,
+    server_config: Arc<ServerConfig>,
+    tuning: QuicTuning,
+    connection_permits: Arc<Semaphore>,
+    handshake_permits: Arc<Semaphore>,
+    /// With fewer handshake permits left, a client must prove its address first.
+    retry_threshold: usize,
+    service: Arc<RequestService>,
+}
+
+struct CloseGuard(Arc<QuicEndpoint>);
+
+impl Drop for CloseGuard {
+    fn drop(&mut self) {
+        self.0.close_connections();
+    }
+}
+
+impl QuicServer {
+    /// `reset_secret` must survive a restart, so that old clients get a stateless reset at once.
+    pub fn new(
+        config: &DeviceServerConfig,
+        mut tls_config: rustls::ServerConfig,
+        reset_secret: &str,
+        service: Arc<RequestService>,
+    ) -> io::Result<Arc<Self>> {
+        tls_config.alpn_protocols = vec![get_alpn()];
+        let crypto = QuicServerConfig::try_from(tls_config).map_err(io::Error::other)?;
+        let mut server_config = ServerConfig::with_crypto(Arc::new(crypto));
+        server_config.transport_config(config.tuning.build_transport_config(Side::Server));
+        server_config.validation_token.sent(0);
+        let mut endpoint_config = Side::Server.build_endpoint_config();
+        endpoint_config
+            .reset_key(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, reset_secret.as_bytes())));
+        endpoint_config.min_reset_interval(Duration::from_millis(1));
+        Ok(Arc::new(Self {
+            endpoint_config: Arc::new(endpoint_config),
+            server_config: Arc::new(server_config),
+            tuning: config.tuning.clone(),
+            connection_permits: Arc::new(Semaphore::new(config.max_connections)),
+            handshake_permits: Arc::new(Semaphore::new(config.max_handshakes)),
+            retry_threshold: config.max_handshakes / 2,
+            service,
+        }))
+    }
+
+    pub async fn serve_socket(self: Arc<Self>, socket: Arc<dyn AsyncUdpSocket>) {
+        let server_config = Some(self.server_config.clone());
+        let protocol =
+            quinn_proto::Endpoint::new(self.endpoint_config.clone(), server_config, false, None);
+        let guard =
+            CloseGuard(QuicEndpoint::new(protocol, socket, self.tuning.clone(), Arc::default()));
+        loop {
+            let error = guard.0.receive_datagrams(|incoming| self.admit_connection(incoming)).await;
+            tracing::warn!(%error, "cannot receive from the UDP socket");
+            tokio::time::sleep(SOCKET_RETRY_DELAY).await;
+        }
+    }
+
+    fn admit_connection(&self, incoming: &Incoming) -> Admission {
+        if self.handshake_permits.available_permits() < self.retry_threshold && incoming.may_retry()
+        {
+            return Admission::Retry;
+        }
+        let connection_permit = self.connection_permits.clone().try_acquire_owned();
+        let handshake_permit = self.handshake_permits.clone().try_acquire_owned();
+        let (Ok(connection_permit), Ok(handshake_permit)) = (connection_permit, handshake_permit)
+        else {
+            return Admission::Refuse;
+        };
+        let service = self.service.clone();
+        Admission::Accept(Box::new(move |connection| {
+            tokio::spawn(async move {
+                serve_connection(connection, handshake_permit, service).await;
+                drop(connection_permit);
+            });
+        }))
+    }
+}
+
+async fn serve_connection(
+    connection: Arc<QuicConnection>,
+    handshake_permit: OwnedSemaphorePermit,
+    service: Arc<RequestService>,
+) {
+    if timeout(HANDSHAKE_TIMEOUT, connection.wait_for_handshake()).await.is_err() {
+        connection.close();
+    }
+    drop(handshake_permit);
+    let mut is_first_request = true;
+    while let Ok(stream) = QuicStream::accept(connection.clone()).await {
+        let context = RequestContext {
+            remote_address: connection.get_remote_address(),
+            is_first_request: std::mem::take(&mut is_first_request),
+            rtt: Some(connection.get_rtt()),
+        };
+        tokio::spawn(serve_stream(stream, context, service.clone()));
+    }
+}
+
+async fn serve_stream(
+    mut stream: QuicStream,
+    context: RequestContext,
+    service: Arc<RequestService>,
+) {
+    let upload = read_request(&mut stream, &service).await;
+    let (sink, frames) = FrameSink::create_channel();
+    // One task, handler first: frames that are ready together share packets. The stream is dropped
+    // only after the handler, so the limit on streams also limits the handlers of a connection.
+    let _ = tokio::join!(biased; service.run_request(upload, context, sink), write_reply(&mut stream, frames));
+}
+
+async fn read_request(stream: &mut QuicStream, service: &RequestService) -> Result<RequestBuffer> {
+    let mut buffer = RequestBuffer::default();
+    let mut has_class = false;
+    loop {
+        let input =
+            timeout(UPLOAD_TIMEOUT, stream.read_input()).await.map_err(build_upload_error)?;
+        let data = match input.map_err(build_upload_error)? {
+            StreamInput::Data(data) => data,
+            StreamInput::Acknowledged => continue,
+            StreamInput::End => return Ok(buffer),
+        };
+        let body = match data.split_first().filter(|_| !has_class) {
+            None => &data[..],
+            Some((&CLASS_INTERACTIVE, body)) => body,
+            Some((&CLASS_BULK, body)) => {
+                stream.lower_priority();
+                body
+            }
+            Some((class, _)) => bail!(InvalidArgument, "the request has the unknown class {class}"),
+        };
+        has_class = true;
+        service.append_bytes(&mut buffer, body)?;
+    }
+}
+
+async fn write_reply(stream: &mut QuicStream, mut frames: mpsc::Receiver<Bytes>) -> io::Result<()> {
+    let mut batch = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            _ = frames.recv_many(&mut batch, FRAME_QUEUE_LENGTH) => {}
+            () = stream.wait_for_cancellation() => return Ok(()),
+        }
+        let is_last = frames.is_closed() && frames.is_empty();
+        stream.write_chunks(&mut batch, is_last).await?;
+        if is_last {
+            return Ok(());
+        }
+        batch.clear();
+    }
+}

@@ -1,0 +1,143 @@
+//! The life of one request, whichever protocol carries it.
+
+use std::net::SocketAddr;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use lazypage_core::limits::{MAX_MESSAGE_BYTES, check_limit};
+use lazypage_core::wire::{Frame, encode_frame};
+use lazypage_core::{Error, Result, error};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+/// Frames that a handler may be ahead of the connection's send buffer.
+pub(super) const FRAME_QUEUE_LENGTH: usize = 8;
+/// An upload that makes no progress for this long is abandoned.
+pub(super) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// Longer requests cannot use the last quarter of the byte budget.
+const SMALL_REQUEST_BYTES: usize = 64 << 10;
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Facts about the connection of a request.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestContext {
+    /// The address of the client, or of its proxy.
+    pub remote_address: SocketAddr,
+    /// Whether no earlier request used this connection, as at the start of a wake.
+    pub is_first_request: bool,
+    /// The smoothed round-trip time. Not known over HTTPS.
+    pub rtt: Option<Duration>,
+}
+
+/// Answers the requests of devices.
+#[async_trait]
+pub trait RequestHandler: Send + Sync + 'static {
+    /// Handles the encoded envelope `request`. The last frame that it sends must be
+    /// `Frame::Done` or `Frame::Error`.
+    ///
+    /// The future always runs to completion. When the client cancels or disconnects, `sink` starts
+    /// to fail, and [`FrameSink::wait_for_cancellation`] completes.
+    async fn handle_request(&self, request: Bytes, context: RequestContext, sink: FrameSink);
+}
+
+/// Takes the frames of one reply, and waits while the client is slower than the handler.
+#[derive(Clone, Debug)]
+pub struct FrameSink(mpsc::Sender<Bytes>);
+
+impl FrameSink {
+    /// Returns a sink and the receiver of its encoded frames. Dropping the receiver cancels.
+    pub fn create_channel() -> (Self, mpsc::Receiver<Bytes>) {
+        let (sender, receiver) = mpsc::channel(FRAME_QUEUE_LENGTH);
+        (Self(sender), receiver)
+    }
+
+    /// Encodes and sends `frame`. Fails with `Unavailable` if the call is cancelled.
+    pub async fn send_frame(&self, frame: &Frame) -> Result<()> {
+        self.send_encoded(encode_frame(frame)?).await
+    }
+
+    /// Sends one or more whole frames, as `encode_frame` returned them.
+    pub async fn send_encoded(&self, frames: Bytes) -> Result<()> {
+        self.0.send(frames).await.map_err(|_| error!(Unavailable, "the client cancelled the call"))
+    }
+
+    /// Whether the client has cancelled the call or disconnected.
+    pub fn is_cancelled(&self) -> bool {
+        self.0.is_closed()
+    }
+
+    /// Completes when the client cancels the call or disconnects.
+    pub async fn wait_for_cancellation(&self) {
+        self.0.closed().await;
+    }
+}
+
+/// The handler and the byte budget, shared by all listeners.
+pub(super) struct RequestService {
+    handler: Arc<dyn RequestHandler>,
+    byte_budget: Arc<Semaphore>,
+    reserved_bytes: usize,
+}
+
+/// The bytes of a request, charged to the budget until it has been handled.
+#[derive(Default)]
+pub(super) struct RequestBuffer {
+    bytes: Vec<u8>,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+impl RequestService {
+    pub fn new(handler: Arc<dyn RequestHandler>, max_request_bytes: usize) -> Self {
+        let byte_budget = Arc::new(Semaphore::new(max_request_bytes));
+        Self { handler, byte_budget, reserved_bytes: max_request_bytes / 4 }
+    }
+
+    /// Refuses at once when the budget is spent: partial uploads that waited could deadlock.
+    pub fn append_bytes(&self, buffer: &mut RequestBuffer, bytes: &[u8]) -> Result<()> {
+        let length = buffer.bytes.len() + bytes.len();
+        check_limit("the request size in bytes", length, MAX_MESSAGE_BYTES)?;
+        let is_allowed = length <= SMALL_REQUEST_BYTES
+            || self.byte_budget.available_permits() > self.reserved_bytes;
+        let permit = self.byte_budget.clone().try_acquire_many_owned(bytes.len() as u32);
+        let Some(permit) = permit.ok().filter(|_| is_allowed) else {
+            return Err(Error::overloaded(
+                "the node's request buffers are full",
+                OVERLOAD_RETRY_DELAY,
+            ));
+        };
+        match &mut buffer.permit {
+            Some(held) => held.merge(permit),
+            None => buffer.permit = Some(permit),
+        }
+        buffer.bytes.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Runs the handler, or reports why the upload failed.
+    pub async fn run_request(
+        &self,
+        upload: Result<RequestBuffer>,
+        context: RequestContext,
+        sink: FrameSink,
+    ) {
+        let result = match upload {
+            Ok(RequestBuffer { bytes, permit: _permit }) => {
+                let handle_request =
+                    self.handler.handle_request(bytes.into(), context, sink.clone());
+                let result = AssertUnwindSafe(handle_request).catch_unwind().await;
+                result.map_err(|_| error!(Internal, "the request handler panicked"))
+            }
+            Err(error) => Err(error),
+        };
+        if let Err(error) = result {
+            let _ = sink.send_frame(&Frame::Error(error)).await;
+        }
+    }
+}
+
+pub(super) fn build_upload_error(cause: impl std::fmt::Display) -> Error {
+    error!(Unavailable, "the request was not received whole: {cause}")
+}
