@@ -1,15 +1,122 @@
-//! The storage under the write-ahead log.
-use std::{io, path::Path};
+//! The storage under the write-ahead log: numbered, append-only segments.
 
-/// Numbered segment files.
-pub trait Disk: Send + Sync + 'static {}
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+
+/// Numbered segments. The write-ahead log appends to one segment at a time.
+#[async_trait]
+pub trait Disk: Send + Sync + 'static {
+    /// Lists the segment numbers, in any order.
+    async fn list_segments(&self) -> io::Result<Vec<u64>>;
+
+    /// Reads a whole segment.
+    async fn read_segment(&self, segment: u64) -> io::Result<Vec<u8>>;
+
+    /// Appends `data`, creating the segment if necessary, and returns once both are durable.
+    /// After an error or a crash, any part of `data` may have been written.
+    async fn append_and_sync(&self, segment: u64, data: Vec<u8>) -> io::Result<()>;
+
+    /// Deletes a segment. The deletion need not be durable before the next segment is created.
+    async fn delete_segment(&self, segment: u64) -> io::Result<()>;
+
+    /// Removes a segment of a corrupt log from the listing, and keeps its bytes for an operator.
+    async fn quarantine_segment(&self, segment: u64) -> io::Result<()>;
+}
 
 /// Segment files in a directory.
-pub struct FileDisk;
-impl Disk for FileDisk {}
+pub struct FileDisk(Arc<Directory>);
+
+struct Directory {
+    path: PathBuf,
+    /// Holds the lock, and makes the creation of a segment durable.
+    handle: File,
+    open_segment: Mutex<Option<(u64, File)>>,
+}
+
 impl FileDisk {
     /// Opens `directory`, creating it if necessary, and locks it against other processes.
-    pub fn open(_directory: impl AsRef<Path>) -> io::Result<Self> {
-        todo!()
+    pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(directory)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(missing_count) {
+            File::open(parent)?.sync_all()?;
+        }
+        let handle = File::open(&path)?;
+        handle.try_lock().map_err(|error| {
+            io::Error::other(format!("cannot lock {}: {error}", path.display()))
+        })?;
+        Ok(Self(Arc::new(Directory { path, handle, open_segment: Mutex::new(None) })))
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let directory = self.0.clone();
+        tokio::task::spawn_blocking(move || operation(&directory)).await?
+    }
+}
+
+impl Directory {
+    fn get_segment_path(&self, segment: u64) -> PathBuf {
+        self.path.join(format!("{segment:012}.wal"))
+    }
+
+    fn append_and_sync(&self, segment: u64, data: &[u8]) -> io::Result<()> {
+        let mut open_segment = self.open_segment.lock();
+        let file = match &mut *open_segment {
+            Some((number, file)) if *number == segment => file,
+            other => {
+                let path = self.get_segment_path(segment);
+                let file = File::options().create(true).append(true).open(path)?;
+                self.handle.sync_all()?;
+                &mut other.insert((segment, file)).1
+            }
+        };
+        file.write_all(data)?;
+        file.sync_data()
+    }
+}
+
+#[async_trait]
+impl Disk for FileDisk {
+    async fn list_segments(&self) -> io::Result<Vec<u64>> {
+        self.run_blocking(|directory| {
+            let mut segments = Vec::new();
+            for entry in fs::read_dir(&directory.path)? {
+                let name = entry?.file_name();
+                let stem = name.to_str().and_then(|name| name.strip_suffix(".wal"));
+                segments.extend(stem.and_then(|stem| stem.parse::<u64>().ok()));
+            }
+            Ok(segments)
+        })
+        .await
+    }
+
+    async fn read_segment(&self, segment: u64) -> io::Result<Vec<u8>> {
+        self.run_blocking(move |directory| fs::read(directory.get_segment_path(segment))).await
+    }
+
+    async fn append_and_sync(&self, segment: u64, data: Vec<u8>) -> io::Result<()> {
+        self.run_blocking(move |directory| directory.append_and_sync(segment, &data)).await
+    }
+
+    async fn delete_segment(&self, segment: u64) -> io::Result<()> {
+        self.run_blocking(move |directory| fs::remove_file(directory.get_segment_path(segment)))
+            .await
+    }
+
+    async fn quarantine_segment(&self, segment: u64) -> io::Result<()> {
+        self.run_blocking(move |directory| {
+            let path = directory.get_segment_path(segment);
+            fs::rename(&path, path.with_extension("corrupt"))
+        })
+        .await
     }
 }

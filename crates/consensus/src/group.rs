@@ -1,105 +1,178 @@
 //! The handle of a local replica.
-#![allow(unused_variables)]
-use crate::*;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use std::{
-    collections::BTreeSet,
-    marker::PhantomData,
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll},
-};
+use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
+use openraft::impls::EmptyNode;
+use openraft::{ChangeMembers, ReadPolicy};
 use tokio::sync::watch;
+
+use crate::proposer::{convert_write_error, submit_entry};
+use crate::raft::{Payload, build_position, get_term};
+use crate::replica::Replica;
+use crate::{
+    Error, GroupId, GroupMetrics, GroupStatus, LogPosition, NodeId, Proposal, ProposeError,
+    StateMachine, leadership,
+};
 
 /// Settings of a replica.
 #[derive(Clone, Debug, Default)]
 pub struct GroupOptions {
-    /// Nodes to ask for the membership if the local disk does not hold one.
+    /// Nodes to ask for the membership, which an empty or old disk does not hold.
     pub seed_nodes: BTreeSet<NodeId>,
 }
 
-/// The outcome of a proposed command. Dropping it does not cancel the command.
-pub struct Proposal<R>(PhantomData<fn() -> R>);
-impl<R: 'static> Future for Proposal<R> {
-    type Output = Result<R, ProposeError>;
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        todo!()
+/// The local replica of a group. Clones share the replica.
+pub struct Group<S> {
+    replica: Arc<Replica>,
+    state_machine: Arc<S>,
+}
+
+impl<S> Clone for Group<S> {
+    fn clone(&self) -> Self {
+        Self { replica: self.replica.clone(), state_machine: self.state_machine.clone() }
     }
 }
 
-/// The local replica of a group. Clones share the replica.
-pub struct Group<S>(Arc<S>);
-impl<S> Clone for Group<S> {
-    fn clone(&self) -> Self {
-        Self(self.0.clone())
-    }
-}
 impl<S: StateMachine> Group<S> {
+    pub(crate) fn new(replica: Arc<Replica>, state_machine: Arc<S>) -> Self {
+        Self { replica, state_machine }
+    }
+
     /// Returns the group's id.
     pub fn get_group_id(&self) -> GroupId {
-        todo!()
+        self.replica.group_id
     }
+
+    /// Returns the id of the node that hosts this replica.
+    pub fn get_node_id(&self) -> NodeId {
+        self.replica.host.node_id
+    }
+
     /// Returns the state machine.
     pub fn get_state_machine(&self) -> &Arc<S> {
-        &self.0
+        &self.state_machine
     }
-    /// Enqueues `command` before returning. Commands are applied in call order.
+
+    /// Enqueues `command` before returning. Commands are applied in call order, but one that is
+    /// refused does not stop later ones.
     pub fn propose(&self, command: Bytes) -> Proposal<S::Response> {
-        todo!()
+        self.replica.proposals.enqueue_command(self.replica.get_serving_term(None), command)
     }
+
     /// Like `propose`, but the command is appended only if this node leads `term`.
     pub fn propose_in_term(&self, term: u64, command: Bytes) -> Proposal<S::Response> {
-        todo!()
+        self.replica.proposals.enqueue_command(self.replica.get_serving_term(Some(term)), command)
     }
+
     /// On the leader, waits until every command committed before the call is applied (ReadIndex).
     /// Returns the applied index.
     pub async fn read_barrier(&self) -> Result<u64, ProposeError> {
-        todo!()
+        let term = self.replica.get_serving_term(None)?;
+        let barrier = self.replica.get_raft()?.ensure_linearizable(ReadPolicy::ReadIndex);
+        match self.replica.run_while_serving(term, barrier).await {
+            Ok(Ok(_)) => Ok(*self.replica.applied.index.borrow()),
+            Ok(Err(RaftError::APIError(LinearizableReadError::ForwardToLeader(hint)))) => {
+                Err(ProposeError::NotLeader { leader: hint.leader_id })
+            }
+            _ => Err(ProposeError::NotLeader { leader: None }),
+        }
     }
+
     /// Returns the current status.
     pub fn get_status(&self) -> GroupStatus {
-        todo!()
+        self.replica.status.borrow().clone()
     }
+
     /// Watches the status.
     pub fn watch_status(&self) -> watch::Receiver<GroupStatus> {
-        todo!()
+        self.replica.status.subscribe()
     }
+
     /// Returns the current counters.
     pub fn get_metrics(&self) -> GroupMetrics {
-        todo!()
+        self.replica.get_metrics()
     }
+
     /// Watches the index of the last applied entry.
     pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
-        todo!()
+        self.replica.applied.index.subscribe()
     }
+
     /// Waits until the entry at `index` is applied locally. The caller sets the timeout.
     pub async fn wait_for_applied(&self, index: u64) -> Result<(), Error> {
-        todo!()
+        let mut applied_index = self.watch_applied_index();
+        tokio::select! {
+            biased;
+            _ = applied_index.wait_for(|applied_index| *applied_index >= index) => Ok(()),
+            () = self.wait_until_stopped() => Err(Error::Stopped),
+        }
     }
+
+    /// Resolves when the replica is removed, has failed or its host is shut down.
+    pub async fn wait_until_stopped(&self) {
+        let _ = self.replica.is_stopped.subscribe().wait_for(|is_stopped| *is_stopped).await;
+    }
+
     /// On the leader, builds a snapshot and commits it through the log; every replica then
     /// truncates its log. Returns the position given to `build_snapshot`. After success, no replica
     /// needs an older snapshot. After an error, this snapshot may still be adopted.
     pub async fn create_snapshot(&self) -> Result<LogPosition, Error> {
-        todo!()
+        let replica = &self.replica;
+        let snapshot = replica.applied.build_snapshot(replica.get_serving_term(None)?).await?;
+        let (log_id, payload) = (snapshot.log_id, Payload::Snapshot(Box::new(snapshot)));
+        submit_entry(replica, replica.get_raft()?, get_term(&log_id), payload).await.await?;
+        Ok(build_position(&log_id, 0))
     }
+
     /// On the leader, adds a learner. It does not wait for the learner to catch up.
     pub async fn add_learner(&self, node_id: NodeId) -> Result<(), Error> {
-        todo!()
+        self.change_membership(ChangeMembers::AddNodes([(node_id, EmptyNode {})].into())).await
     }
+
     /// On the leader, removes a learner.
     pub async fn remove_learner(&self, node_id: NodeId) -> Result<(), Error> {
-        todo!()
+        self.change_membership(ChangeMembers::RemoveNodes([node_id].into())).await
     }
-    /// On the leader, changes the voters by joint consensus. New voters must be learners.
+
+    /// On the leader, changes the voters by joint consensus. New voters must be learners; former
+    /// voters leave the group. After an error, repeat the call to complete the change.
     pub async fn change_voters(&self, voters: BTreeSet<NodeId>) -> Result<(), Error> {
-        todo!()
+        self.change_membership(ChangeMembers::ReplaceAllVoters(voters)).await
     }
-    /// On the leader, transfers leadership to `target`.
+
+    async fn change_membership(
+        &self,
+        change: ChangeMembers<NodeId, EmptyNode>,
+    ) -> Result<(), Error> {
+        let term = self.replica.get_serving_term(None)?;
+        let operation = self.replica.get_raft()?.change_membership(change, false);
+        match self.replica.run_while_serving(term, operation).await? {
+            Ok(_) => Ok(()),
+            Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(error))) => {
+                Err(Error::Refused(error.to_string()))
+            }
+            Err(RaftError::APIError(error)) => Err(convert_write_error(error).into()),
+            Err(_) => Err(Error::Stopped),
+        }
+    }
+
+    /// On the leader, transfers leadership to `target`. Unless `target` is the preferred leader,
+    /// leadership soon moves back.
     pub async fn transfer_leadership(&self, target: NodeId) -> Result<(), Error> {
-        todo!()
+        leadership::transfer_leadership(&self.replica, self.replica.get_raft()?, target).await
     }
+
     /// Sets the voter that should lead when it is up to date. By default the group id selects it.
+    /// All replicas should be given the same value.
     pub fn set_preferred_leader(&self, node_id: Option<NodeId>) {
-        todo!()
+        *self.replica.preferred_leader.lock() = node_id;
+    }
+
+    /// Replaces [`GroupOptions::seed_nodes`] for a recovery that is in progress.
+    pub fn set_seed_nodes(&self, seed_nodes: BTreeSet<NodeId>) {
+        *self.replica.seed_nodes.lock() = seed_nodes;
     }
 }

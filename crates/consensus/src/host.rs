@@ -1,32 +1,63 @@
 //! The host of a node's Raft groups.
-#![allow(unused_variables)]
-use crate::*;
-use bytes::Bytes;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-/// Settings of a host.
-#[derive(Clone, Debug)]
-pub struct HostConfig {
-    /// The interval between a leader's heartbeats.
-    pub heartbeat_interval: Duration,
-    /// The largest command.
-    pub max_command_bytes: usize,
-    /// The limit on a group's proposed and unapplied bytes.
-    pub max_pending_bytes: usize,
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use openraft::EntryPayload;
+use parking_lot::RwLock;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use crate::message::{Message, Reply, Request, decode_batch};
+use crate::raft::{Entry, LogId, RaftMembership, Vote, build_log_id, get_term};
+use crate::replica::{InboundRequest, Replica};
+use crate::router::Router;
+use crate::wal::{HardState, Record, Wal};
+use crate::{
+    Disk, Error, Group, GroupId, GroupOptions, HostConfig, Network, NodeId, StateMachine,
+    leadership, recovery,
+};
+
+/// Puts a forced group's term above any that its lost majority is likely to have reached.
+const FORCED_TERM_INCREMENT: u64 = 1 << 20;
+
+/// What the replicas of a host share.
+pub(crate) struct HostContext {
+    pub node_id: NodeId,
+    pub config: HostConfig,
+    pub wal: Arc<Wal>,
+    pub router: Arc<Router>,
+    pub is_releasing_leadership: AtomicBool,
+    failure: watch::Sender<Option<String>>,
 }
-impl Default for HostConfig {
-    fn default() -> Self {
-        Self {
-            heartbeat_interval: Duration::from_millis(100),
-            max_command_bytes: 32 << 20,
-            max_pending_bytes: 64 << 20,
-        }
+
+impl HostContext {
+    pub fn report_failure(&self, error: &Error) {
+        tracing::error!(self.node_id, %error, "consensus has failed");
+        self.failure.send_modify(|failure| _ = failure.get_or_insert_with(|| error.to_string()));
     }
 }
 
-/// The Raft groups of one node. Clones share the host.
+struct StartedReplica {
+    replica: Arc<Replica>,
+    /// Closes when the replica's task has ended.
+    task_ended: watch::Receiver<()>,
+}
+
+struct HostState {
+    context: Arc<HostContext>,
+    replicas: RwLock<BTreeMap<GroupId, StartedReplica>>,
+    wal_writer: JoinHandle<()>,
+}
+
+/// The Raft groups of one node. Clones share the host, which runs until [`Host::shutdown`].
 #[derive(Clone)]
-pub struct Host;
+pub struct Host(Arc<HostState>);
+
 impl Host {
     /// Reads the write-ahead log. No group runs until it is started.
     pub async fn open(
@@ -35,16 +66,63 @@ impl Host {
         disk: Arc<dyn Disk>,
         network: Arc<dyn Network>,
     ) -> Result<Self, Error> {
-        todo!()
+        config.build_raft_config().validate().map_err(|error| {
+            Error::Refused(format!(
+                "invalid heartbeat_interval {:?}: {error}",
+                config.heartbeat_interval
+            ))
+        })?;
+        let context = Arc::new(HostContext {
+            node_id,
+            wal: Arc::new(Wal::open(node_id, disk, config.segment_bytes).await?),
+            router: Arc::new(Router::new(node_id, config.clone(), network)),
+            config,
+            is_releasing_leadership: AtomicBool::new(false),
+            failure: watch::Sender::new(None),
+        });
+        let wal_writer = tokio::spawn({
+            let context = context.clone();
+            async move { context.report_failure(&context.wal.run_writer().await.into()) }
+        });
+        Ok(Self(Arc::new(HostState { context, replicas: RwLock::default(), wal_writer })))
     }
+
     /// Returns this node's id.
     pub fn get_node_id(&self) -> NodeId {
-        todo!()
+        self.0.context.node_id
     }
+
     /// Handles a request that a peer passed to its [`Network`]. It does not wait for the disk.
     pub async fn handle_request(&self, request: Bytes) -> Result<Bytes, Error> {
-        todo!()
+        let (sender, messages) = decode_batch(&request)?;
+        let context = &self.0.context;
+        let replicas = self.0.replicas.read();
+        for message in messages {
+            match message {
+                Message::Reply { request_id, reply } => {
+                    context.router.deliver_reply(sender, request_id, reply);
+                }
+                Message::Request { request_id, group_id, request: Request::GetReport } => {
+                    let context = context.clone();
+                    tokio::spawn(async move {
+                        let report = recovery::build_report(&context.wal, group_id).await;
+                        let reply = report
+                            .map_or(Reply::Unavailable, |report| Reply::Report(report.into()));
+                        context.router.send_reply(sender, request_id, reply);
+                    });
+                }
+                Message::Request { request_id, group_id, request } => {
+                    let request = InboundRequest { sender, request_id, request };
+                    let started = replicas.get(&group_id);
+                    if !started.is_some_and(|started| started.replica.enqueue_request(request)) {
+                        context.router.send_reply(sender, request_id, Reply::Unavailable);
+                    }
+                }
+            }
+        }
+        Ok(Bytes::new())
     }
+
     /// Writes the first membership of a new group. Call it once on every voter, before
     /// `start_group`, when the cluster is created, and never because a disk is empty.
     pub async fn bootstrap_group(
@@ -52,8 +130,60 @@ impl Host {
         group_id: GroupId,
         voters: BTreeSet<NodeId>,
     ) -> Result<(), Error> {
-        todo!()
+        let HostContext { node_id, wal, .. } = &*self.0.context;
+        if !voters.contains(node_id) {
+            return Err(Error::Refused(format!("node {node_id} is not among voters {voters:?}")));
+        }
+        if self.is_started(group_id) || wal.read_group(group_id, |log| log.state.vote.is_some()) {
+            return Err(Error::GroupExists(group_id));
+        }
+        self.write_membership(group_id, HardState::default(), build_log_id(0, 0), voters).await
     }
+
+    /// Makes this node the only voter of a group that has lost its majority. Call it before
+    /// `start_group`. Commands that are not in this node's log are lost even if they were
+    /// acknowledged, and the other replicas must never run again on their old disks.
+    pub async fn force_group(&self, group_id: GroupId) -> Result<(), Error> {
+        let HostContext { node_id, wal, .. } = &*self.0.context;
+        if self.is_started(group_id) {
+            return Err(Error::GroupExists(group_id));
+        }
+        let (mut state, last_log_id, has_snapshot_entry) = wal.read_group(group_id, |log| {
+            let snapshot = log.state.snapshot.as_ref();
+            let has_entry = snapshot.is_none_or(|snapshot| log.contains_log_id(snapshot.log_id));
+            (log.state.clone(), log.get_last_log_id(), has_entry)
+        });
+        state.purged = state.snapshot.as_ref().map(|snapshot| snapshot.log_id);
+        let Some(last_log_id) = (if has_snapshot_entry { last_log_id } else { state.purged })
+        else {
+            return Err(Error::Refused(format!("node {node_id} has no log of group {group_id}")));
+        };
+        let term = state.vote.map_or(0, |vote| vote.leader_id.term).max(get_term(&last_log_id));
+        let log_id = build_log_id(term + FORCED_TERM_INCREMENT, last_log_id.index + 1);
+        self.write_membership(group_id, state, log_id, [*node_id].into()).await
+    }
+
+    async fn write_membership(
+        &self,
+        group_id: GroupId,
+        state: HardState,
+        log_id: LogId,
+        voters: BTreeSet<NodeId>,
+    ) -> Result<(), Error> {
+        let HostContext { node_id, wal, .. } = &*self.0.context;
+        let membership = RaftMembership::new_with_defaults(vec![voters], []);
+        let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
+        let vote = Some(Vote::new(get_term(&log_id), *node_id));
+        let state = HardState { vote, bound: None, is_trusted: true, ..state };
+        let records = [Record::Append(vec![entry]), Record::State(Box::new(state))];
+        wal.write_records(group_id, records, None);
+        Ok(wal.flush().await?)
+    }
+
+    fn is_started(&self, group_id: GroupId) -> bool {
+        self.0.replicas.read().contains_key(&group_id)
+    }
+
     /// Starts the local replica. Recovery continues in the background.
     pub fn start_group<S: StateMachine>(
         &self,
@@ -61,26 +191,90 @@ impl Host {
         state_machine: Arc<S>,
         options: GroupOptions,
     ) -> Result<Group<S>, Error> {
-        todo!()
+        let mut replicas = self.0.replicas.write();
+        if replicas.contains_key(&group_id) {
+            return Err(Error::GroupExists(group_id));
+        }
+        let context = self.0.context.clone();
+        let replica = Arc::new(Replica::new(context, group_id, state_machine.clone(), options));
+        let (task_guard, task_ended) = watch::channel(());
+        let running = replica.clone().run();
+        tokio::spawn(async move {
+            running.await;
+            drop(task_guard);
+        });
+        replicas.insert(group_id, StartedReplica { replica: replica.clone(), task_ended });
+        Ok(Group::new(replica, state_machine))
     }
+
     /// Lists the groups that have a log on this node.
     pub fn list_stored_groups(&self) -> Vec<GroupId> {
-        todo!()
+        self.0.context.wal.list_groups()
     }
-    /// Stops a replica that is no longer a member, and replaces its log with a tombstone.
+
+    async fn stop_replica(&self, group_id: GroupId) {
+        let task_ended = self.0.replicas.read().get(&group_id).map(|started| {
+            started.replica.is_stopped.send_replace(true);
+            started.task_ended.clone()
+        });
+        if let Some(mut task_ended) = task_ended {
+            let _ = task_ended.changed().await;
+        }
+    }
+
+    /// Stops a replica that is no longer a member, and replaces its log with a tombstone: its vote,
+    /// last log id and membership. The group can be started again later.
     pub async fn remove_group(&self, group_id: GroupId) -> Result<(), Error> {
-        todo!()
+        self.stop_replica(group_id).await;
+        let wal = &self.0.context.wal;
+        let tombstone = wal.read_group(group_id, |log| HardState {
+            purged: None,
+            bound: log.get_upper_bound(),
+            ..log.state.clone()
+        });
+        let records = [Record::TruncateFrom(0), Record::State(Box::new(tombstone))];
+        wal.write_records(group_id, records, None);
+        self.0.replicas.write().remove(&group_id);
+        Ok(wal.flush().await?)
     }
+
+    fn list_replicas(&self) -> Vec<Arc<Replica>> {
+        self.0.replicas.read().values().map(|started| started.replica.clone()).collect()
+    }
+
     /// Transfers leadership of every group to other nodes, and accepts none back. Call before exit.
+    /// It returns within a few seconds even if no other voter accepts.
     pub async fn release_leadership(&self) {
-        todo!()
+        let context = &self.0.context;
+        context.is_releasing_leadership.store(true, Ordering::Relaxed);
+        // The later rounds catch a transfer to this node that was already in progress.
+        for _ in 0..3 {
+            join_all(self.list_replicas().into_iter().map(|replica| async move {
+                if let Ok(raft) = replica.get_raft() {
+                    leadership::transfer_to_any_voter(&replica, raft).await;
+                }
+            }))
+            .await;
+            tokio::time::sleep(context.config.heartbeat_interval / 2).await;
+        }
     }
-    /// Resolves when the write-ahead log has failed. The process should then exit.
+
+    /// Resolves when the write-ahead log or a replica has failed. The process should then exit.
     pub async fn wait_for_failure(&self) -> Error {
-        todo!()
+        let mut failure = self.0.context.failure.subscribe();
+        let reason = failure.wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone());
+        Error::Refused(reason.unwrap_or_default())
     }
-    /// Stops every group.
+
+    /// Stops every group. Records that are not yet durable may be lost, as in a crash.
     pub async fn shutdown(&self) {
-        todo!()
+        let replicas = self.list_replicas();
+        for replica in &replicas {
+            replica.is_stopped.send_replace(true);
+        }
+        self.0.context.router.close();
+        self.0.wal_writer.abort();
+        self.0.context.wal.close(&io::Error::other("the host is shut down"));
+        join_all(replicas.iter().map(|replica| self.stop_replica(replica.group_id))).await;
     }
 }

@@ -11,19 +11,30 @@
 
 #![warn(missing_docs)]
 
+mod config;
 mod disk;
 mod error;
 mod group;
 mod host;
+mod leadership;
+mod message;
 mod network;
+mod proposer;
+mod raft;
+mod recovery;
+mod replica;
+mod router;
 mod state_machine;
 pub mod testing;
 mod types;
+mod wal;
 
+pub use config::HostConfig;
 pub use disk::{Disk, FileDisk};
 pub use error::{Error, ProposeError};
-pub use group::{Group, GroupOptions, Proposal};
-pub use host::{Host, HostConfig};
+pub use group::{Group, GroupOptions};
+pub use host::Host;
 pub use network::Network;
+pub use proposer::Proposal;
 pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
 pub use types::{GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId};

@@ -1,0 +1,148 @@
+//! Publishes a replica's status, and moves leadership to where it should be.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, RaftMetrics, ServerState};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use crate::message::{Reply, Request};
+use crate::raft::{LogId, Raft, Types, get_term};
+use crate::replica::Replica;
+use crate::{Error, GroupStatus, Membership, NodeId};
+
+/// The number of entries by which the target of a transfer may lag. Writes pause while it catches up.
+const MAX_TRANSFER_LAG: u64 = 16;
+
+fn build_status(
+    replica: &Replica,
+    metrics: &RaftMetrics<Types>,
+    target: Option<LogId>,
+) -> GroupStatus {
+    let applied = replica.applied.get_log_id();
+    let term = metrics.vote.leader_id.term;
+    let membership = metrics.membership_config.membership();
+    let has_quorum = metrics
+        .last_quorum_acked
+        .is_some_and(|acked| acked.elapsed() < replica.host.config.get_quorum_timeout());
+    let is_serving = metrics.state == ServerState::Leader
+        && has_quorum
+        && applied.is_some_and(|log_id| get_term(&log_id) == term);
+    GroupStatus {
+        leader: metrics.current_leader.filter(|id| *id != replica.host.node_id || is_serving),
+        term,
+        is_serving,
+        is_recovered: applied.is_some() && applied >= target,
+        membership: Membership {
+            voters: membership.voter_ids().collect(),
+            learners: membership.non_write_voter_ids().collect(),
+            is_joint: membership.get_joint_config().len() > 1,
+        },
+    }
+}
+
+/// Keeps the status current, and returns when Raft stops. The replica is recovered once it has
+/// applied `recovery_target`.
+pub(crate) async fn publish_status(
+    replica: &Replica,
+    raft: &Raft,
+    recovery_target: Option<LogId>,
+) -> Error {
+    let metrics = raft.metrics();
+    let mut server_metrics = raft.server_metrics();
+    let mut applied_index = replica.applied.index.subscribe();
+    let mut timer = interval(replica.host.config.heartbeat_interval);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        raft.runtime_config().elect(replica.get_log_bound().is_none());
+        let current = metrics.borrow_watched().clone();
+        if let Err(error) = &current.running_state {
+            return Error::Refused(format!("group {} failed: {error}", replica.group_id));
+        }
+        let status = build_status(replica, &current, recovery_target);
+        let is_awaiting_entries =
+            !status.is_recovered || (current.state == ServerState::Leader && !status.is_serving);
+        replica.status.send_if_modified(|published| {
+            let is_modified = *published != status;
+            *published = status;
+            is_modified
+        });
+        tokio::select! {
+            biased;
+            _ = timer.tick() => {}
+            Ok(()) = server_metrics.changed() => {}
+            Ok(()) = applied_index.changed(), if is_awaiting_entries => {}
+        }
+    }
+}
+
+/// Transfers leadership to `target` if it is an up-to-date voter that accepts it.
+pub(crate) async fn transfer_leadership(
+    replica: &Replica,
+    raft: &Raft,
+    target: NodeId,
+) -> Result<(), Error> {
+    let term = replica.get_serving_term(None)?;
+    let host = &replica.host;
+    if target == host.node_id {
+        return Ok(());
+    }
+    let metrics = replica.get_metrics();
+    let is_up_to_date = (metrics.matched_indexes.get(&target))
+        .is_some_and(|index| index + MAX_TRANSFER_LAG >= metrics.last_log_index);
+    let is_voter = replica.status.borrow().membership.voters.contains(&target);
+    let offer = || host.router.send_request(target, replica.group_id, Request::OfferLeadership);
+    if !is_voter || !is_up_to_date || !matches!(offer().await, Reply::AcceptLeadership) {
+        return Err(Error::Refused(format!("node {target} is not an available, up-to-date voter")));
+    }
+    raft.trigger().transfer_leader(target).await.map_err(|_| Error::Stopped)?;
+    let mut status = replica.status.subscribe();
+    let new_leader = status.wait_for(|status| status.term > term && status.leader.is_some());
+    match timeout(host.config.get_transfer_timeout(0), new_leader).await {
+        Ok(Ok(status)) if status.leader == Some(target) => Ok(()),
+        _ => Err(Error::Refused(format!("node {target} did not become the leader"))),
+    }
+}
+
+/// Returns the voters in the order of preference for leadership.
+fn rank_voters(replica: &Replica, voters: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    let mut ranking: Vec<_> = voters.iter().copied().collect();
+    let voter_count = ranking.len().max(1);
+    let group_id = replica.group_id as usize;
+    let preferred = *replica.preferred_leader.lock();
+    let preferred_index = ranking.iter().position(|voter| Some(*voter) == preferred);
+    ranking.rotate_left(preferred_index.unwrap_or(group_id % voter_count));
+    // The groups of an absent node are spread over the other voters.
+    if let [_, others @ ..] = &mut ranking[..] {
+        others.rotate_left(group_id / voter_count % others.len().max(1));
+    }
+    ranking
+}
+
+/// Transfers leadership to the first voter in the order of preference that accepts it.
+pub(crate) async fn transfer_to_any_voter(replica: &Replica, raft: &Raft) {
+    let voters = replica.status.borrow().membership.voters.clone();
+    for target in rank_voters(replica, &voters) {
+        if target != replica.host.node_id
+            && transfer_leadership(replica, raft, target).await.is_ok()
+        {
+            return;
+        }
+    }
+}
+
+/// While this replica leads, periodically offers leadership to the preferred voter.
+pub(crate) async fn balance_leadership(replica: &Replica, raft: &Raft) {
+    let mut status = replica.status.subscribe();
+    while status.wait_for(|status| status.is_serving).await.is_ok() {
+        sleep(replica.host.config.heartbeat_interval * 5).await;
+        let voters = status.borrow().membership.voters.clone();
+        if replica.host.is_releasing_leadership.load(Ordering::Relaxed) {
+            transfer_to_any_voter(replica, raft).await;
+        } else if let Some(&target) = rank_voters(replica, &voters).first() {
+            // A refusal means that the preferred voter is not ready; the next round asks again.
+            let _ = transfer_leadership(replica, raft, target).await;
+        }
+    }
+}

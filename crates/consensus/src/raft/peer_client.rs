@@ -1,0 +1,141 @@
+//! openraft's calls to a peer, carried by the router.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::impls::EmptyNode;
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+
+use super::{SnapshotData, Types, Vote};
+use crate::message::{Reply, Request};
+use crate::router::Router;
+use crate::{GroupId, NodeId};
+
+/// The number of unanswered append requests per follower.
+const PIPELINE_DEPTH: usize = 8;
+
+type CallResult<T> = Result<T, RPCError<Types>>;
+
+pub(crate) struct PeerClientFactory {
+    pub router: Arc<Router>,
+    pub group_id: GroupId,
+}
+
+impl RaftNetworkFactory<Types> for PeerClientFactory {
+    type Network = PeerClient;
+
+    async fn new_client(&mut self, target: NodeId, _: &EmptyNode) -> PeerClient {
+        PeerClient { router: self.router.clone(), group_id: self.group_id, target }
+    }
+}
+
+pub(crate) struct PeerClient {
+    router: Arc<Router>,
+    group_id: GroupId,
+    target: NodeId,
+}
+
+impl PeerClient {
+    /// Enqueues `request` before returning, which keeps pipelined requests in order.
+    fn send_request(&self, request: Request) -> impl Future<Output = Reply> + use<> {
+        self.router.send_request(self.target, self.group_id, request)
+    }
+
+    fn build_error(&self) -> Unreachable<Types> {
+        Unreachable::from_string(format!("node {} is unavailable", self.target))
+    }
+
+    fn send_append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> impl Future<Output = CallResult<AppendResult<Types>>> {
+        let reply = self.send_request(Request::Append(request));
+        async move { reply.await.into_append_result().ok_or_else(|| self.build_error().into()) }
+    }
+
+    async fn send_vote(&self, request: Request) -> CallResult<VoteResponse<Types>> {
+        match self.send_request(request).await {
+            Reply::Vote(response) => Ok(response),
+            _ => Err(self.build_error().into()),
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for PeerClient {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> CallResult<AppendResult<Types>> {
+        self.send_append(request).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, CallResult<BoxStream<'s, CallResult<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let client = &*self;
+        let results = input.map(move |request| client.send_append(request));
+        Box::pin(std::future::ready(Ok(results.buffered(PIPELINE_DEPTH).boxed())))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> CallResult<VoteResponse<Types>> {
+        self.send_vote(Request::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> CallResult<VoteResponse<Types>> {
+        self.send_vote(Request::PreVote(request)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, SnapshotData>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let request = Request::InstallSnapshot(vote, snapshot.snapshot.snapshot);
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            reply = self.send_request(request) => match reply {
+                Reply::InstallSnapshot(response) => Ok(response),
+                _ => Err(self.build_error().into()),
+            },
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> CallResult<TransferLeaderResponse<Types>> {
+        match self.send_request(Request::TransferLeader(request)).await {
+            Reply::TransferLeader(response) => Ok(response),
+            _ => Err(self.build_error().into()),
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The recovery that precedes every start of a replica.
+//!
+//! A node cannot tell an old disk from a current one. Whatever it acknowledged or voted for, some
+//! other voter knows, so it asks them all before it takes part again. From the answers it adopts:
+//! - a vote that no earlier vote of its own can exceed;
+//! - a bound on the log that it may have acknowledged. Until its log reaches the bound, it does
+//!   not campaign and supports only candidates that reach it;
+//! - the newest snapshot, because the checkpoint of an older one may have been deleted.
+//!
+//! The bound is stored, and reported in place of a shorter log: a replica that is still catching
+//! up never vouches for less than it may have lost. An empty or damaged one vouches for nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+
+use crate::host::HostContext;
+use crate::message::{Reply, Request};
+use crate::raft::{Snapshot, StoredMembership, Vote, get_term};
+use crate::wal::{GroupLog, HardState, LogBound, Record, Wal};
+use crate::{GroupId, NodeId};
+
+/// A replica's durable state, as it answers a recovery query.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    is_trusted: bool,
+    vote: Option<Vote>,
+    bound: Option<LogBound>,
+    snapshot: Option<Snapshot>,
+}
+
+impl Report {
+    fn from_log(log: &GroupLog) -> Self {
+        let HardState { is_trusted, vote, snapshot, .. } = log.state.clone();
+        Self { is_trusted, vote, bound: log.get_upper_bound(), snapshot }
+    }
+}
+
+/// Answers a recovery query. The report is durable, since a bound on an entry that a power loss
+/// then removes from every log could never be reached.
+pub(crate) async fn build_report(wal: &Wal, group_id: GroupId) -> io::Result<Report> {
+    let report = wal.read_group(group_id, Report::from_log);
+    wal.flush().await?;
+    Ok(report)
+}
+
+/// The reports that one recovery has collected, the local one included.
+struct Reports {
+    node_id: NodeId,
+    by_node: BTreeMap<NodeId, Report>,
+}
+
+impl Reports {
+    fn is_vouching(&self, node_id: &NodeId) -> bool {
+        self.by_node.get(node_id).is_some_and(|report| report.is_trusted)
+    }
+
+    fn iter_bounds(&self) -> impl Iterator<Item = &LogBound> {
+        self.by_node.values().filter_map(|report| report.bound.as_ref())
+    }
+
+    fn get_newest_membership(&self) -> Option<&StoredMembership> {
+        self.iter_bounds().map(|bound| &bound.membership).max_by_key(|stored| *stored.log_id())
+    }
+
+    /// Keeps a node's first trusted report, unless the membership has changed since.
+    fn insert_report(&mut self, node_id: NodeId, report: Report) {
+        let get_membership_id = |report: &Report| *report.bound.as_ref()?.membership.log_id();
+        let is_newer = self.by_node.get(&node_id).is_none_or(|previous| {
+            !previous.is_trusted
+                || (report.is_trusted && get_membership_id(&report) > get_membership_id(previous))
+        });
+        if is_newer {
+            self.by_node.insert(node_id, report);
+        }
+    }
+
+    /// Returns the nodes to ask. Those that have answered are asked again, because the membership
+    /// may change to one without the voter that this recovery waits for.
+    fn list_peers(&self, seed_nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let voters = self.get_newest_membership().into_iter().flat_map(|stored| stored.voter_ids());
+        let nodes = voters.chain(seed_nodes.iter().copied());
+        nodes.filter(|node_id| *node_id != self.node_id).collect()
+    }
+
+    fn is_complete(&self) -> bool {
+        let Some(membership) = self.get_newest_membership() else { return false };
+        let voters: BTreeSet<_> = membership.voter_ids().collect();
+        if !voters.contains(&self.node_id) {
+            // A learner has promised nothing. A majority proves that it was not promoted, and
+            // lets it replace a dead voter.
+            return membership.get_joint_config().iter().all(|voters| {
+                2 * voters.iter().filter(|voter| self.is_vouching(voter)).count() > voters.len()
+            });
+        }
+        voters.iter().all(|voter| *voter == self.node_id || self.is_vouching(voter))
+            && voters.iter().any(|voter| self.is_vouching(voter))
+    }
+
+    /// Returns a vote that refuses every candidate of the highest term reported, and follows that
+    /// term's leader if it is another node.
+    fn select_vote(&self) -> Vote {
+        let votes = || self.by_node.values().filter_map(|report| report.vote);
+        let log_terms = self.iter_bounds().map(|bound| get_term(&bound.log_id));
+        let term = votes().map(|vote| vote.leader_id.term).chain(log_terms).max().unwrap_or(0);
+        let leader_vote = votes().find(|vote| {
+            vote.committed
+                && vote.leader_id.term == term
+                && vote.leader_id.voted_for != self.node_id
+        });
+        leader_vote.unwrap_or(Vote::new(term, self.node_id))
+    }
+
+    /// Returns the records that complete the recovery of `log`.
+    fn build_records(&self, log: &GroupLog) -> Vec<Record> {
+        let mut snapshot = None;
+        for report in self.by_node.values() {
+            report.snapshot.iter().for_each(|reported| reported.merge_into(&mut snapshot));
+        }
+        let purged = snapshot.as_ref().map(|snapshot| snapshot.log_id);
+        let log_id = self.iter_bounds().map(|bound| bound.log_id).max();
+        let bound = (log_id.zip(self.get_newest_membership().cloned()))
+            .map(|(log_id, membership)| LogBound { log_id, membership });
+        let mut records = Vec::new();
+        // The snapshot is committed, so a log that lacks its last entry has nothing to add to it.
+        if purged.is_some_and(|log_id| !log.contains_log_id(log_id)) {
+            records.push(Record::TruncateFrom(0));
+        }
+        let vote = Some(self.select_vote());
+        let state = HardState { vote, purged, snapshot, bound, is_trusted: true };
+        records.push(Record::State(Box::new(state)));
+        records
+    }
+}
+
+/// Queries peers until the recovery of `group_id` is complete, and stores its result.
+pub(crate) async fn recover_group(
+    host: &HostContext,
+    group_id: GroupId,
+    get_seed_nodes: impl Fn() -> BTreeSet<NodeId>,
+) -> io::Result<()> {
+    let own_report = host.wal.read_group(group_id, Report::from_log);
+    let mut reports =
+        Reports { node_id: host.node_id, by_node: [(host.node_id, own_report)].into() };
+    let mut queries = FuturesUnordered::new();
+    let mut queried_nodes = BTreeSet::new();
+    let mut retry_timer = tokio::time::interval(host.config.heartbeat_interval / 2);
+    retry_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut next_warning = tokio::time::Instant::now() + host.config.heartbeat_interval * 50;
+    while !reports.is_complete() {
+        tokio::select! {
+            biased;
+            Some((node_id, reply)) = queries.next() => {
+                queried_nodes.remove(&node_id);
+                if let Reply::Report(report) = reply {
+                    reports.insert_report(node_id, *report);
+                }
+            }
+            now = retry_timer.tick() => {
+                let peers = reports.list_peers(&get_seed_nodes());
+                if now >= next_warning {
+                    next_warning = now + host.config.heartbeat_interval * 300;
+                    let missing_nodes: Vec<_> =
+                        peers.iter().filter(|id| !reports.is_vouching(id)).collect();
+                    tracing::warn!(group_id, ?missing_nodes, "recovery is waiting for other voters");
+                }
+                for node_id in peers.into_iter().filter(|id| queried_nodes.insert(*id)) {
+                    let reply = host.router.send_request(node_id, group_id, Request::GetReport);
+                    queries.push(async move { (node_id, reply.await) });
+                }
+            }
+        }
+    }
+    let records = host.wal.read_group(group_id, |log| reports.build_records(log));
+    host.wal.write_records(group_id, records, None);
+    host.wal.flush().await
+}

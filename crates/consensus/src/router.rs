@@ -1,0 +1,196 @@
+//! Carries the messages of all groups to each peer, in batches.
+//!
+//! One batch per peer is in flight, and the peer accepts it without waiting for its disk. Replies
+//! travel in the peer's own batches. So messages keep their order, appends are pipelined, and a
+//! batch grows with the load. Messages without log entries overtake those with entries, so that
+//! catching up a replica does not delay heartbeats.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::config::SNAPSHOT_TIMEOUT;
+use crate::message::{Message, Reply, Request, encode_batch};
+use crate::{GroupId, HostConfig, Network, NodeId};
+
+/// The size at which a batch stops taking log entries.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The limit on each of a peer's queues. Further messages are lost.
+const MAX_QUEUED_MESSAGES: usize = 8192;
+
+#[derive(Default)]
+struct PeerState {
+    control_queue: VecDeque<Message>,
+    /// Append requests, each with its size.
+    entry_queue: VecDeque<(usize, Message)>,
+    reply_senders: HashMap<u64, oneshot::Sender<Reply>>,
+}
+
+impl PeerState {
+    /// Removes the messages of the next batch, and returns them with the size of their entries.
+    fn take_batch(&mut self) -> (Vec<Message>, usize) {
+        let mut messages: Vec<_> = self.control_queue.drain(..).collect();
+        let mut entry_bytes = 0;
+        while entry_bytes < MAX_BATCH_BYTES
+            && let Some((byte_count, message)) = self.entry_queue.pop_front()
+        {
+            if matches!(&message, Message::Request { request_id, .. }
+                if self.reply_senders.contains_key(request_id))
+            {
+                entry_bytes += byte_count;
+                messages.push(message);
+            }
+        }
+        (messages, entry_bytes)
+    }
+}
+
+#[derive(Default)]
+struct Peer {
+    state: Mutex<PeerState>,
+    message_queued: Notify,
+}
+
+impl Peer {
+    /// Returns whether the queue had space.
+    fn enqueue_message(&self, message: Message, entry_bytes: usize) -> bool {
+        let mut state = self.state.lock();
+        match entry_bytes {
+            0 if state.control_queue.len() < MAX_QUEUED_MESSAGES => {
+                state.control_queue.push_back(message);
+            }
+            1.. if state.entry_queue.len() < MAX_QUEUED_MESSAGES => {
+                state.entry_queue.push_back((entry_bytes, message));
+            }
+            _ => return false,
+        }
+        drop(state);
+        self.message_queued.notify_one();
+        true
+    }
+}
+
+/// Unregisters a request when its caller stops waiting.
+struct RequestGuard {
+    peer: Arc<Peer>,
+    request_id: u64,
+}
+
+impl Drop for RequestGuard {
+    fn drop(&mut self) {
+        self.peer.state.lock().reply_senders.remove(&self.request_id);
+    }
+}
+
+pub(crate) struct Router {
+    node_id: NodeId,
+    config: HostConfig,
+    network: Arc<dyn Network>,
+    next_request_id: AtomicU64,
+    peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
+    /// One task per peer; `None` after `close`.
+    sender_tasks: Mutex<Option<JoinSet<()>>>,
+}
+
+impl Router {
+    pub fn new(node_id: NodeId, config: HostConfig, network: Arc<dyn Network>) -> Self {
+        Self {
+            node_id,
+            config,
+            network,
+            next_request_id: AtomicU64::new(rand::random()),
+            peers: RwLock::default(),
+            sender_tasks: Mutex::new(Some(JoinSet::new())),
+        }
+    }
+
+    /// Enqueues `request` before returning. A loss or a timeout gives [`Reply::Unavailable`].
+    pub fn send_request(
+        &self,
+        target: NodeId,
+        group_id: GroupId,
+        request: Request,
+    ) -> impl Future<Output = Reply> + use<> {
+        let entry_bytes = request.estimate_entry_bytes();
+        let deadline = Instant::now()
+            + match request {
+                Request::InstallSnapshot(..) => SNAPSHOT_TIMEOUT,
+                Request::GetReport => self.config.get_transfer_timeout(MAX_BATCH_BYTES),
+                _ if entry_bytes > 0 => self.config.get_transfer_timeout(entry_bytes * 8),
+                _ => self.config.get_message_timeout(),
+            };
+        let peer = self.get_peer(target);
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, receiver) = oneshot::channel();
+        peer.state.lock().reply_senders.insert(request_id, sender);
+        let message = Message::Request { request_id, group_id, request };
+        let is_queued = peer.enqueue_message(message, entry_bytes);
+        let guard = is_queued.then_some(RequestGuard { peer, request_id });
+        async move {
+            let _guard = guard;
+            let reply = timeout_at(deadline, receiver).await;
+            reply.ok().and_then(Result::ok).unwrap_or(Reply::Unavailable)
+        }
+    }
+
+    pub fn send_reply(&self, target: NodeId, request_id: u64, reply: Reply) {
+        self.get_peer(target).enqueue_message(Message::Reply { request_id, reply }, 0);
+    }
+
+    /// Passes a reply from `sender` to the caller that waits for it, if any.
+    pub fn deliver_reply(&self, sender: NodeId, request_id: u64, reply: Reply) {
+        let reply_sender = self.get_peer(sender).state.lock().reply_senders.remove(&request_id);
+        if let Some(reply_sender) = reply_sender {
+            let _ = reply_sender.send(reply);
+        }
+    }
+
+    /// Stops sending.
+    pub fn close(&self) {
+        self.sender_tasks.lock().take();
+    }
+
+    fn get_peer(&self, target: NodeId) -> Arc<Peer> {
+        if let Some(peer) = self.peers.read().get(&target) {
+            return peer.clone();
+        }
+        let mut peers = self.peers.write();
+        let peer = peers.entry(target).or_insert_with(|| {
+            let peer = Arc::<Peer>::default();
+            if let Some(tasks) = &mut *self.sender_tasks.lock() {
+                let (config, network) = (self.config.clone(), self.network.clone());
+                tasks.spawn(send_batches(self.node_id, target, peer.clone(), config, network));
+            }
+            peer
+        });
+        peer.clone()
+    }
+}
+
+async fn send_batches(
+    node_id: NodeId,
+    target: NodeId,
+    peer: Arc<Peer>,
+    config: HostConfig,
+    network: Arc<dyn Network>,
+) {
+    loop {
+        let (messages, entry_bytes) = peer.state.lock().take_batch();
+        if messages.is_empty() {
+            peer.message_queued.notified().await;
+            continue;
+        }
+        let batch = encode_batch(node_id, &messages, entry_bytes + 64 * messages.len());
+        let duration = config.get_transfer_timeout(batch.len());
+        if let Ok(Ok(_)) = timeout(duration, network.send_request(target, batch.into())).await {
+            continue;
+        }
+        // The peer may have crashed, so no reply to an earlier batch is expected either.
+        peer.state.lock().reply_senders.clear();
+    }
+}

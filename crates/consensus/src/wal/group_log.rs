@@ -1,0 +1,170 @@
+//! The in-memory log of one group, and the records that change it.
+//!
+//! The same function applies a record when it is written and when it is replayed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{Entry, LogId, Payload, Snapshot, StoredMembership, Vote, estimate_entry_bytes};
+
+/// What a replica may once have acknowledged and does not hold now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LogBound {
+    pub log_id: LogId,
+    pub membership: StoredMembership,
+}
+
+/// Everything that is stored for a group, apart from its entries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub vote: Option<Vote>,
+    /// The last entry that was removed from the front of the log.
+    pub purged: Option<LogId>,
+    /// The newest snapshot known. It covers `purged`, and may be ahead of the log.
+    pub snapshot: Option<Snapshot>,
+    /// Cleared when the log reaches it.
+    pub bound: Option<LogBound>,
+    /// The group was bootstrapped or recovered on this disk, and no loss was detected since.
+    pub is_trusted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// Replaces the hard state.
+    State(Box<HardState>),
+    Vote(Vote),
+    /// Consecutive entries. They replace any entries from the first one's index on.
+    Append(Vec<Entry>),
+    TruncateFrom(u64),
+    Purge(LogId),
+    Snapshot(Box<Snapshot>),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct GroupLog {
+    pub state: HardState,
+    /// Consecutive entries, each with the segment that holds it.
+    entries: VecDeque<(u64, Entry)>,
+    entry_bytes: usize,
+}
+
+impl GroupLog {
+    /// Applies `record`, which is stored in `segment`.
+    pub fn apply_record(&mut self, record: Record, segment: u64) {
+        match record {
+            Record::State(state) => self.state = *state,
+            Record::Vote(vote) => self.state.vote = Some(vote),
+            Record::Append(entries) => {
+                entries.into_iter().for_each(|entry| self.append_entry(entry, segment));
+            }
+            Record::TruncateFrom(index) => self.truncate_from(index),
+            Record::Purge(log_id) => self.state.purged = self.state.purged.max(Some(log_id)),
+            Record::Snapshot(snapshot) => snapshot.merge_into(&mut self.state.snapshot),
+        }
+        let purged_index = self.state.purged.map(|log_id| log_id.index);
+        while let Some((_, entry)) =
+            self.entries.pop_front_if(|(_, entry)| Some(entry.log_id.index) <= purged_index)
+        {
+            self.entry_bytes -= estimate_entry_bytes(&entry);
+        }
+        let last_log_id = self.get_last_log_id();
+        self.state.bound.take_if(|bound| Some(bound.log_id) <= last_log_id);
+    }
+
+    fn append_entry(&mut self, entry: Entry, segment: u64) {
+        self.truncate_from(entry.log_id.index);
+        // Replay sees a gap where reclaimed segments held entries that a later record purges.
+        if self.entries.back().is_some_and(|(_, last)| last.log_id.index + 1 != entry.log_id.index)
+        {
+            self.truncate_from(0);
+        }
+        if let EntryPayload::Normal(Payload::Snapshot(snapshot)) = &entry.payload {
+            snapshot.merge_into(&mut self.state.snapshot);
+        }
+        self.entry_bytes += estimate_entry_bytes(&entry);
+        self.entries.push_back((segment, entry));
+    }
+
+    fn truncate_from(&mut self, index: u64) {
+        while let Some((_, entry)) =
+            self.entries.pop_back_if(|(_, entry)| entry.log_id.index >= index)
+        {
+            self.entry_bytes -= estimate_entry_bytes(&entry);
+        }
+    }
+
+    /// Marks the log as incomplete. Entries are kept if they follow the purged prefix.
+    pub fn mark_damaged(&mut self) {
+        self.state.is_trusted = false;
+        if self.has_gap() {
+            self.truncate_from(0);
+        }
+    }
+
+    /// Whether entries are missing between the purged prefix and the first entry.
+    pub fn has_gap(&self) -> bool {
+        let expected_index = self.state.purged.map_or(0, |log_id| log_id.index.saturating_add(1));
+        self.entries.front().is_some_and(|(_, first)| first.log_id.index != expected_index)
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.entries.back().map(|(_, entry)| entry.log_id).or(self.state.purged)
+    }
+
+    /// Returns the last log id that this replica may ever have acknowledged, and its membership.
+    pub fn get_upper_bound(&self) -> Option<LogBound> {
+        let own_membership =
+            self.entries.iter().rev().find_map(|(_, entry)| match &entry.payload {
+                EntryPayload::Membership(membership) => {
+                    Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
+                }
+                _ => None,
+            });
+        let HardState { snapshot, bound, .. } = &self.state;
+        let membership = own_membership
+            .into_iter()
+            .chain(snapshot.iter().map(|snapshot| snapshot.membership.clone()))
+            .chain(bound.iter().map(|bound| bound.membership.clone()))
+            .max_by_key(|membership| *membership.log_id())?;
+        let log_id = self
+            .get_last_log_id()
+            .max(snapshot.as_ref().map(|snapshot| snapshot.log_id))
+            .max(bound.as_ref().map(|bound| bound.log_id))?;
+        Some(LogBound { log_id, membership })
+    }
+
+    /// Returns the entries in `range`, up to the first that brings their size to `max_bytes`.
+    pub fn get_entries(&self, range: Range<u64>, max_bytes: usize) -> Vec<Entry> {
+        let first_index = self.entries.front().map_or(0, |(_, entry)| entry.log_id.index);
+        let to_offset =
+            |index: u64| index.saturating_sub(first_index).min(self.entries.len() as u64) as usize;
+        let start = to_offset(range.start);
+        let mut entries = Vec::new();
+        let mut byte_count = 0;
+        for (_, entry) in self.entries.range(start..to_offset(range.end).max(start)) {
+            entries.push(entry.clone());
+            byte_count += estimate_entry_bytes(entry);
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        entries
+    }
+
+    pub fn contains_log_id(&self, log_id: LogId) -> bool {
+        let entries = self.get_entries(log_id.index..log_id.index + 1, 0);
+        self.state.purged == Some(log_id) || entries.iter().any(|entry| entry.log_id == log_id)
+    }
+
+    pub fn get_entry_bytes(&self) -> usize {
+        self.entry_bytes
+    }
+
+    /// Returns the oldest segment that holds one of the entries.
+    pub fn get_oldest_segment(&self) -> Option<u64> {
+        self.entries.front().map(|(segment, _)| *segment)
+    }
+}

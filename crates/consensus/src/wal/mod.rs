@@ -1,0 +1,279 @@
+//! The write-ahead log that all groups of a node share.
+//!
+//! Invariants:
+//! - A record changes the in-memory log at once, and records become durable in the order written.
+//!   Everything that is waiting shares one write and one fsync.
+//! - After a failed write or fsync, nothing is ever reported as durable again.
+//! - A segment's first frame repeats the hard state of every group, so an older segment is needed
+//!   only for its live entries.
+//! - Opening copies the live state to a new segment, which drops a torn tail and makes durable
+//!   whatever a crashed process left in the page cache.
+
+mod format;
+mod group_log;
+mod replay;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use format::{FRAME_HEADER_BYTES, Item};
+pub(crate) use group_log::{GroupLog, HardState, LogBound, Record};
+
+use crate::{Disk, GroupId, NodeId};
+
+/// Receives the result of the fsync that covers a record.
+pub(crate) type SyncCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// Records that will be written with one fsync.
+struct Frame {
+    segment: u64,
+    offset: u64,
+    data: Vec<u8>,
+    callbacks: Vec<SyncCallback>,
+    /// Segments that are not needed once this frame is durable.
+    obsolete_segments: Vec<u64>,
+}
+
+struct State {
+    node_id: NodeId,
+    segment_bytes: u64,
+    groups: BTreeMap<GroupId, GroupLog>,
+    first_segment: u64,
+    segment: u64,
+    /// The size of the current segment, queued frames included.
+    offset: u64,
+    rotation_offset: u64,
+    /// Bounded by the groups' limits on pending proposals and unanswered append requests.
+    queue: VecDeque<Frame>,
+    /// The callbacks that wait for the frame being written, if there is one.
+    writing: Option<Vec<SyncCallback>>,
+}
+
+impl State {
+    fn get_open_frame(&mut self) -> &mut Frame {
+        if self.queue.back().is_none_or(|frame| frame.segment != self.segment) {
+            self.queue.push_back(Frame {
+                segment: self.segment,
+                offset: self.offset,
+                data: vec![0; FRAME_HEADER_BYTES],
+                callbacks: Vec::new(),
+                obsolete_segments: Vec::new(),
+            });
+        }
+        self.queue.back_mut().expect("the queue holds a frame")
+    }
+
+    fn write_item(&mut self, item: Item) {
+        let frame = self.get_open_frame();
+        format::encode_item(&item, &mut frame.data);
+        self.offset = frame.offset + frame.data.len() as u64;
+        if let Item::Record(group_id, record) = item {
+            self.groups.entry(group_id).or_default().apply_record(record, self.segment);
+        }
+    }
+
+    /// Selects the groups whose entries move to the next segment, so that old segments can go.
+    fn select_groups_to_copy(&self) -> Vec<GroupId> {
+        let live_bytes: usize = self.groups.values().map(GroupLog::get_entry_bytes).sum();
+        let allowed_segment_count = 4 + 3 * live_bytes as u64 / self.segment_bytes;
+        let mut candidates: Vec<_> = (self.groups.iter())
+            .filter_map(|(id, log)| Some((log.get_oldest_segment()?, log.get_entry_bytes(), *id)))
+            .filter(|(oldest_segment, ..)| self.segment - oldest_segment >= allowed_segment_count)
+            .collect();
+        candidates.sort_unstable();
+        // The budget limits the delay that copying adds to one fsync.
+        let mut remaining_bytes = self.segment_bytes as usize / 2;
+        let selected = candidates.into_iter().take_while(|(_, entry_bytes, _)| {
+            let has_budget = remaining_bytes > 0;
+            remaining_bytes = remaining_bytes.saturating_sub(*entry_bytes);
+            has_budget
+        });
+        selected.map(|(.., group_id)| group_id).collect()
+    }
+
+    /// Starts the next segment, with a copy of the entries of `copied_groups`.
+    fn start_segment(&mut self, copied_groups: &[GroupId]) {
+        self.segment += 1;
+        self.offset = 0;
+        let first_segment = (self.groups.iter())
+            .filter(|(group_id, _)| !copied_groups.contains(group_id))
+            .filter_map(|(_, log)| log.get_oldest_segment())
+            .min()
+            .unwrap_or(self.segment);
+        let mut items = vec![Item::Header { node_id: self.node_id, first_segment }];
+        for (&group_id, log) in &self.groups {
+            if copied_groups.contains(&group_id) {
+                let entries = log.get_entries(0..u64::MAX, usize::MAX);
+                items.push(Item::Record(group_id, Record::Append(entries)));
+            }
+            items.push(Item::Record(group_id, Record::State(Box::new(log.state.clone()))));
+        }
+        items.into_iter().for_each(|item| self.write_item(item));
+        let obsolete_segments = (self.first_segment..first_segment).collect();
+        self.get_open_frame().obsolete_segments = obsolete_segments;
+        self.first_segment = first_segment;
+        self.rotation_offset = self.offset + self.segment_bytes;
+    }
+}
+
+pub(crate) struct Wal {
+    state: Mutex<State>,
+    disk: Arc<dyn Disk>,
+    frame_queued: Notify,
+    /// Why the log accepts no more records. Changed only under the `state` lock.
+    failure: OnceLock<String>,
+}
+
+impl Wal {
+    /// Replays `disk`. Later records become durable only while [`Self::run_writer`] runs.
+    pub async fn open(
+        node_id: NodeId,
+        disk: Arc<dyn Disk>,
+        segment_bytes: u64,
+    ) -> io::Result<Self> {
+        let replay = replay::replay_disk(&*disk, node_id).await?;
+        let last_segment = replay.segments.last().copied().unwrap_or(0);
+        let group_ids: Vec<_> = replay.groups.keys().copied().collect();
+        let mut state = State {
+            node_id,
+            segment_bytes: segment_bytes.max(1),
+            groups: replay.groups,
+            first_segment: last_segment + 1,
+            segment: last_segment,
+            offset: 0,
+            rotation_offset: 0,
+            queue: VecDeque::new(),
+            writing: None,
+        };
+        state.start_segment(&group_ids);
+        for mut frame in std::mem::take(&mut state.queue) {
+            write_frame(&*disk, &mut frame).await?;
+        }
+        if replay.is_corrupt {
+            tracing::error!(node_id, "the write-ahead log is corrupt; refetching it from peers");
+        }
+        for segment in replay.segments {
+            match replay.is_corrupt {
+                true => disk.quarantine_segment(segment).await?,
+                false => disk.delete_segment(segment).await?,
+            }
+        }
+        let failure = OnceLock::new();
+        Ok(Self { state: Mutex::new(state), disk, frame_queued: Notify::new(), failure })
+    }
+
+    /// Calls `read` with the log of `group_id`, which includes records that are not yet durable.
+    pub fn read_group<T>(&self, group_id: GroupId, read: impl FnOnce(&GroupLog) -> T) -> T {
+        read(self.state.lock().groups.get(&group_id).unwrap_or(&GroupLog::default()))
+    }
+
+    /// Lists the groups that hold entries or a purged prefix, which excludes tombstones.
+    pub fn list_groups(&self) -> Vec<GroupId> {
+        let state = self.state.lock();
+        let stored = state.groups.iter().filter(|(_, log)| log.get_last_log_id().is_some());
+        stored.map(|(group_id, _)| *group_id).collect()
+    }
+
+    pub fn write_record(&self, group_id: GroupId, record: Record) {
+        self.write_records(group_id, [record], None);
+    }
+
+    pub fn write_record_with_callback(&self, id: GroupId, record: Record, callback: SyncCallback) {
+        self.write_records(id, [record], Some(callback));
+    }
+
+    /// Writes `records` atomically.
+    pub fn write_records(
+        &self,
+        group_id: GroupId,
+        records: impl IntoIterator<Item = Record>,
+        callback: Option<SyncCallback>,
+    ) {
+        let mut state = self.state.lock();
+        if let Err(error) = self.check_failure() {
+            return callback.into_iter().for_each(|callback| callback(Err(copy_error(&error))));
+        }
+        if state.offset >= state.rotation_offset {
+            let copied_groups = state.select_groups_to_copy();
+            state.start_segment(&copied_groups);
+        }
+        records.into_iter().for_each(|record| state.write_item(Item::Record(group_id, record)));
+        state.get_open_frame().callbacks.extend(callback);
+        drop(state);
+        self.frame_queued.notify_one();
+    }
+
+    /// Waits until every record written before the call is durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let state = &mut *self.state.lock();
+            self.check_failure()?;
+            let queued = state.queue.back_mut().map(|frame| &mut frame.callbacks);
+            let Some(callbacks) = queued.or(state.writing.as_mut()) else { return Ok(()) };
+            callbacks.push(Box::new(move |result| drop(sender.send(result))));
+        }
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    fn check_failure(&self) -> io::Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+    }
+
+    /// Fails every waiting and future write with `error`.
+    pub fn close(&self, error: &io::Error) {
+        let mut state = self.state.lock();
+        self.failure.get_or_init(|| error.to_string());
+        let mut callbacks = state.writing.take().unwrap_or_default();
+        callbacks.extend(state.queue.drain(..).flat_map(|frame| frame.callbacks));
+        drop(state);
+        callbacks.into_iter().for_each(|callback| callback(Err(copy_error(error))));
+    }
+
+    /// Writes queued frames until the disk fails, and returns that error.
+    pub async fn run_writer(&self) -> io::Error {
+        loop {
+            let Some(mut frame) = self.take_frame() else {
+                self.frame_queued.notified().await;
+                continue;
+            };
+            if let Err(error) = write_frame(&*self.disk, &mut frame).await {
+                self.close(&error);
+                return error;
+            }
+            let callbacks = self.state.lock().writing.take();
+            callbacks.into_iter().flatten().for_each(|callback| callback(Ok(())));
+            for segment in frame.obsolete_segments {
+                // Unlinking a large file is slow, and must not delay the next fsync.
+                let disk = self.disk.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = disk.delete_segment(segment).await {
+                        tracing::warn!(segment, %error, "cannot delete a log segment");
+                    }
+                });
+            }
+        }
+    }
+
+    fn take_frame(&self) -> Option<Frame> {
+        let mut state = self.state.lock();
+        let mut frame = state.queue.pop_front()?;
+        state.writing = Some(std::mem::take(&mut frame.callbacks));
+        Some(frame)
+    }
+}
+
+async fn write_frame(disk: &dyn Disk, frame: &mut Frame) -> io::Result<()> {
+    format::seal_frame(&mut frame.data, frame.segment, frame.offset);
+    disk.append_and_sync(frame.segment, std::mem::take(&mut frame.data)).await
+}
+
+fn copy_error(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
+}

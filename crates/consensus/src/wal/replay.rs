@@ -1,0 +1,75 @@
+//! Rebuilds the groups' logs from the segments on a disk.
+//!
+//! Replay stops at the first invalid frame, so its result is always a state that the node once
+//! had. Recovery makes such a state safe. Unless the frame is merely a torn tail, the logs are also
+//! marked as damaged, so that they vouch for nobody until they are recovered.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use super::GroupLog;
+use super::format::{DecodedSegment, Item, SegmentEnd, decode_segment};
+use crate::{Disk, GroupId, NodeId};
+
+#[derive(Default)]
+pub(super) struct Replay {
+    pub groups: BTreeMap<GroupId, GroupLog>,
+    /// The segments on the disk, in ascending order.
+    pub segments: Vec<u64>,
+    pub is_corrupt: bool,
+}
+
+pub(super) async fn replay_disk(disk: &dyn Disk, node_id: NodeId) -> io::Result<Replay> {
+    let mut replay = Replay { segments: disk.list_segments().await?, ..Default::default() };
+    replay.segments.sort_unstable();
+
+    // The newest valid header names the first segment that is needed. Segments after it were
+    // being created during a crash.
+    let mut needed_segments = None;
+    for &segment in replay.segments.iter().rev() {
+        let decoded = read_segment(disk, segment).await?;
+        if let Some(Item::Header { node_id: owner_id, first_segment }) = decoded.items.first() {
+            if *owner_id != node_id {
+                return Err(io::Error::other(format!(
+                    "the log belongs to node {owner_id}, not to node {node_id}"
+                )));
+            }
+            needed_segments = Some(*first_segment..=segment);
+            break;
+        }
+        replay.is_corrupt |= decoded.end == SegmentEnd::Corrupt;
+    }
+
+    for segment in needed_segments.clone().into_iter().flatten() {
+        if replay.segments.binary_search(&segment).is_err() {
+            replay.is_corrupt = true;
+            break;
+        }
+        let decoded = read_segment(disk, segment).await?;
+        let is_last = needed_segments.as_ref().is_some_and(|range| *range.end() == segment);
+        let is_intact = match decoded.end {
+            SegmentEnd::Complete => !decoded.items.is_empty(),
+            SegmentEnd::Torn => is_last,
+            SegmentEnd::Corrupt => false,
+        };
+        for item in decoded.items {
+            if let Item::Record(group_id, record) = item {
+                replay.groups.entry(group_id).or_default().apply_record(record, segment);
+            }
+        }
+        if !is_intact {
+            replay.is_corrupt = true;
+            break;
+        }
+    }
+
+    replay.is_corrupt |= replay.groups.values().any(GroupLog::has_gap);
+    if replay.is_corrupt {
+        replay.groups.values_mut().for_each(GroupLog::mark_damaged);
+    }
+    Ok(replay)
+}
+
+async fn read_segment(disk: &dyn Disk, segment: u64) -> io::Result<DecodedSegment> {
+    decode_segment(&disk.read_segment(segment).await?, segment)
+}

@@ -1,0 +1,203 @@
+use bytes::Bytes;
+use openraft::EntryPayload;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use super::*;
+use crate::FileDisk;
+use crate::raft::{Entry, Payload, RaftMembership, Vote, build_log_id};
+use crate::testing::{DiskImage, MemoryDisk};
+
+const SEGMENT_BYTES: u64 = 600;
+const GROUP_COUNT: GroupId = 3;
+
+type Content = Vec<(HardState, Vec<Entry>)>;
+
+fn run_async<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(future)
+}
+
+async fn open_wal(disk: Arc<dyn Disk>) -> Arc<Wal> {
+    let wal = Arc::new(Wal::open(1, disk, SEGMENT_BYTES).await.unwrap());
+    let writer = wal.clone();
+    tokio::spawn(async move { writer.run_writer().await });
+    wal
+}
+
+async fn read_image(image: DiskImage) -> Content {
+    let disk = MemoryDisk::new(0);
+    disk.set_image(image);
+    read_content(&Wal::open(1, disk.open_handle(), SEGMENT_BYTES).await.unwrap())
+}
+
+fn read_content(wal: &Wal) -> Content {
+    let read = |log: &GroupLog| (log.state.clone(), log.get_entries(0..u64::MAX, usize::MAX));
+    (0..GROUP_COUNT).map(|group_id| wal.read_group(group_id, read)).collect()
+}
+
+fn build_append(index: u64, size: usize) -> Record {
+    let payload = Payload::Commands(vec![Bytes::from(vec![size as u8; size])]);
+    Record::Append(vec![Entry {
+        log_id: build_log_id(1, index),
+        payload: EntryPayload::Normal(payload),
+    }])
+}
+
+fn build_trusted_state() -> Record {
+    Record::State(Box::new(HardState { is_trusted: true, ..Default::default() }))
+}
+
+/// Applies each (group, kind, value) as a valid record, and returns the content after each.
+async fn write_operations(wal: &Wal, operations: Vec<(GroupId, u8, u8)>) -> Vec<Content> {
+    let mut history = vec![read_content(wal)];
+    let initial = (0..GROUP_COUNT).map(|group_id| (group_id, u8::MAX, 0));
+    for (group_id, kind, value) in initial.chain(operations) {
+        let entries = wal.read_group(group_id, |log| log.get_entries(0..u64::MAX, usize::MAX));
+        let last_log_id = wal.read_group(group_id, GroupLog::get_last_log_id);
+        let selected = entries.get(value as usize % entries.len().max(1));
+        let record = match (kind, selected) {
+            (u8::MAX, _) => build_trusted_state(),
+            (0, _) => Record::Vote(Vote::new(value.into(), 1)),
+            (1, Some(entry)) => Record::TruncateFrom(entry.log_id.index),
+            (2, Some(entry)) => Record::Purge(entry.log_id),
+            _ => build_append(last_log_id.map_or(0, |log_id| log_id.index + 1), value.into()),
+        };
+        wal.write_record(group_id, record);
+        wal.flush().await.unwrap();
+        history.push(read_content(wal));
+    }
+    history
+}
+
+fn generate_operations() -> impl Strategy<Value = Vec<(GroupId, u8, u8)>> {
+    vec((0..GROUP_COUNT, 0..6u8, any::<u8>()), 1..150)
+}
+
+proptest! {
+    #[test]
+    fn replay_returns_what_was_written(operations in generate_operations()) {
+        run_async(async {
+            let disk = MemoryDisk::new(0);
+            let history = write_operations(&*open_wal(disk.open_handle()).await, operations).await;
+            assert_eq!(Some(&read_image(disk.get_image()).await), history.last());
+        });
+    }
+
+    #[test]
+    fn torn_tail_loses_only_the_last_record(operations in generate_operations(), length in 1..20usize) {
+        run_async(async {
+            let disk = MemoryDisk::new(0);
+            let history = write_operations(&*open_wal(disk.open_handle()).await, operations).await;
+            // A torn frame is never followed by the deletions that it allows.
+            let mut image = disk.get_image();
+            let (&segment, data) = image.last_key_value().unwrap();
+            let mut frame = vec![0; FRAME_HEADER_BYTES];
+            format::encode_item(&Item::Record(0, build_append(9, 50)), &mut frame);
+            format::seal_frame(&mut frame, segment, data.len() as u64);
+            image.get_mut(&segment).unwrap().extend(&frame[..frame.len() - length]);
+            assert_eq!(Some(&read_image(image).await), history.last());
+        });
+    }
+
+    #[test]
+    fn flipped_bit_gives_an_earlier_state_or_an_untrusted_log(
+        operations in generate_operations(), segment: Index, offset: Index, bit in 0..8u8,
+    ) {
+        run_async(async {
+            let disk = MemoryDisk::new(0);
+            let history = write_operations(&*open_wal(disk.open_handle()).await, operations).await;
+            let mut image = disk.get_image();
+            let segment_index = segment.index(image.len());
+            *offset.get_mut(image.values_mut().nth(segment_index).unwrap()) ^= 1 << bit;
+            let content = read_image(image).await;
+            let is_untrusted = content.iter().all(|(state, _)| !state.is_trusted);
+            assert!(is_untrusted || history[history.len() - 2..].contains(&content));
+        });
+    }
+
+    #[test]
+    fn arbitrary_bytes_decode_to_nothing(data: Vec<u8>) {
+        let data = [b"LZWL", &data[..]].concat();
+        prop_assert!(format::decode_segment(&data, 1).unwrap().items.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn idle_group_does_not_prevent_reclamation() {
+    let disk = MemoryDisk::new(0);
+    let wal = open_wal(disk.open_handle()).await;
+    wal.write_record(0, build_append(0, 10));
+    for index in 0..1000 {
+        wal.write_records(
+            1,
+            [build_append(index, 200), Record::Purge(build_log_id(1, index))],
+            None,
+        );
+        wal.flush().await.unwrap();
+        assert!(disk.get_image().len() <= 7);
+    }
+    assert_eq!(read_image(disk.get_image()).await, read_content(&wal));
+}
+
+#[tokio::test]
+async fn missing_segment_is_detected() {
+    let disk = MemoryDisk::new(0);
+    write_operations(&*open_wal(disk.open_handle()).await, vec![(0, 5, 200); 12]).await;
+    let mut image = disk.get_image();
+    image.remove(&2).unwrap();
+    assert!(!read_image(image).await[0].0.is_trusted);
+}
+
+#[tokio::test]
+async fn nothing_is_durable_after_a_failed_write() {
+    let disk = MemoryDisk::new(0);
+    let wal = open_wal(disk.open_handle()).await;
+    for is_failing in [true, false] {
+        disk.set_failing(is_failing);
+        wal.write_record(0, build_append(0, 10));
+        assert!(wal.flush().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn unknown_version_and_other_node_are_refused() {
+    let disk = MemoryDisk::new(0);
+    open_wal(disk.open_handle()).await;
+    let error = Wal::open(2, disk.open_handle(), SEGMENT_BYTES).await.err().unwrap();
+    assert!(error.to_string().contains("belongs to node 1"), "{error}");
+
+    let mut frame = disk.get_image()[&1].clone();
+    frame[4] = 2;
+    let checksum = format::compute_checksum(&frame, 1, 0);
+    frame[16..20].copy_from_slice(&checksum.to_le_bytes());
+    disk.set_image([(1, frame)].into());
+    let error = Wal::open(1, disk.open_handle(), SEGMENT_BYTES).await.err().unwrap();
+    assert!(error.to_string().contains("format version 2"), "{error}");
+}
+
+/// Records embed openraft's types, so an upgrade of openraft could change the stored format.
+#[test]
+fn encoding_of_version_1_is_stable() {
+    let membership = RaftMembership::new_with_defaults(vec![[1, 2].into()], [3]);
+    let entry = Entry { log_id: build_log_id(4, 5), payload: EntryPayload::Membership(membership) };
+    let mut encoded = Vec::new();
+    for record in
+        [Record::Vote(Vote::new_committed(6, 7)), Record::Append(vec![entry]), build_append(8, 1)]
+    {
+        format::encode_item(&Item::Record(9, record), &mut encoded);
+    }
+    let vote = [1, 9, 1, 6, 1, 7, 1];
+    let membership = [1, 9, 2, 1, 4, 5, 2, 1, 2, 1, 2, 3, 1, 2, 3];
+    let commands = [1, 9, 2, 1, 1, 8, 1, 0, 1, 1, 1];
+    assert_eq!(encoded, [&vote[..], &membership, &commands].concat());
+}
+
+#[tokio::test]
+async fn files_survive_reopening_and_are_locked() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(FileDisk::open(directory.path().join("wal")).unwrap());
+    assert!(FileDisk::open(directory.path().join("wal")).is_err());
+    let history = write_operations(&*open_wal(disk.clone()).await, vec![(1, 5, 200); 12]).await;
+    assert_eq!(Some(&read_content(&*open_wal(disk).await)), history.last());
+}

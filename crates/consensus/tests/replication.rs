@@ -1,0 +1,173 @@
+//! Proposals, reads, snapshots, leadership and membership. The clock is simulated.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::{CommandList, Fixture, GROUP_ID, wait_until};
+use futures::future::join_all;
+use lazypage_consensus::testing::TestCluster;
+use lazypage_consensus::{Group, ProposeError};
+use tokio::time::sleep;
+
+#[tokio::test(start_paused = true)]
+async fn commands_are_applied_in_call_order_and_share_entries() {
+    let fixture = Fixture::start(3).await;
+    let leader = &fixture.replicas[&1];
+    let proposals = (0..1000).map(|number: u32| leader.propose(number.to_string().into()));
+    assert_eq!(join_all(proposals).await, (1..=1000).map(Ok).collect::<Vec<_>>());
+    let index = leader.read_barrier().await.unwrap();
+    assert!(index < 20, "{index} entries");
+    fixture.replicas[&3].wait_for_applied(index).await.unwrap();
+    assert_eq!(fixture.replicas[&3].get_state_machine().commands.lock().len(), 1000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_proposals_name_the_reason() {
+    let fixture = Fixture::start(3).await;
+    let (leader, follower) = (&fixture.replicas[&1], &fixture.replicas[&2]);
+    wait_until(|| follower.get_status().leader == Some(1)).await;
+    let not_leader = Err(ProposeError::NotLeader { leader: Some(1) });
+    assert_eq!(follower.propose("a".into()).await, not_leader);
+    assert_eq!(leader.propose_in_term(leader.get_status().term + 1, "a".into()).await, not_leader);
+
+    let oversized = Bytes::from(vec![0; (32 << 20) + 1]);
+    assert!(matches!(leader.propose(oversized.clone()).await, Err(ProposeError::TooLarge { .. })));
+    let results = join_all((0..3).map(|_| leader.propose(oversized.slice(..30 << 20)))).await;
+    assert_eq!(results, [Ok(1), Ok(2), Err(ProposeError::Overloaded)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn isolated_leader_neither_commits_nor_confirms_a_read() {
+    let fixture = Fixture::start(3).await;
+    fixture.cluster.isolate_node(1);
+    let deposed = &fixture.replicas[&1];
+    let (proposal, barrier) = tokio::join!(deposed.propose("lost".into()), deposed.read_barrier());
+    assert_eq!(proposal, Err(ProposeError::Unknown));
+    assert!(barrier.is_err());
+    fixture.wait_for_leader(&[2, 3]).await.propose("kept".into()).await.unwrap();
+    fixture.cluster.heal_network();
+    fixture.wait_for_commands(&[1, 2, 3], &["kept"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_disks_never_acknowledge() {
+    let fixture = Fixture::start(3).await;
+    for node_id in [2, 3] {
+        fixture.cluster.get_disk(node_id).set_failing(true);
+    }
+    assert_eq!(fixture.replicas[&1].propose("a".into()).await, Err(ProposeError::Unknown));
+    fixture.cluster.get_host(2).wait_for_failure().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_disks_cause_no_election() {
+    let fixture = Fixture::start(3).await;
+    let term = fixture.replicas[&1].get_status().term;
+    for node_id in 1..=3 {
+        fixture.cluster.get_disk(node_id).set_max_sync_delay(Duration::from_secs(3));
+    }
+    for _ in 0..50 {
+        fixture.commit_on(1, "a").await;
+    }
+    assert_eq!(fixture.replicas[&1].get_status().term, term);
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshot_truncates_logs_and_catches_up_a_follower() {
+    let fixture = Fixture::start(3).await;
+    fixture.cluster.isolate_node(3);
+    let leader = &fixture.replicas[&1];
+    let command = "x".repeat(10_000);
+    leader.propose(command.clone().into()).await.unwrap();
+    let position = leader.create_snapshot().await.unwrap();
+    for node_id in [1, 2] {
+        wait_until(|| fixture.replicas[&node_id].get_metrics().log_bytes < 1000).await;
+    }
+    fixture.commit_on(1, "b").await;
+    fixture.cluster.heal_network();
+    fixture.wait_for_commands(&[3], &[&command, "b"]).await;
+    assert_eq!(fixture.replicas[&3].get_metrics().snapshot_index, position.index);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_are_spread_released_and_restored() {
+    let cluster = TestCluster::start(3).await;
+    let mut groups = Vec::new();
+    for group_id in 0..6 {
+        groups.push(cluster.create_group(group_id, |_| Arc::<CommandList>::default()).await);
+    }
+    let count_leaders = |groups: &[Vec<Group<CommandList>>]| {
+        [0, 1, 2]
+            .map(|index| groups.iter().filter(|group| group[index].get_status().is_serving).count())
+    };
+    assert_eq!(count_leaders(&groups), [2, 2, 2]);
+    cluster.get_host(1).release_leadership().await;
+    assert_eq!(count_leaders(&groups), [0, 3, 3]);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(count_leaders(&groups), [0, 3, 3]);
+
+    cluster.crash_node(1).await;
+    cluster.restart_node(1).await;
+    for (group_id, group) in (0..).zip(&mut groups) {
+        group[0] = cluster.start_replica(1, group_id, Arc::default());
+    }
+    wait_until(|| count_leaders(&groups) == [2, 2, 2]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leadership_transfer_leaves_no_outcome_unknown() {
+    let fixture = Fixture::start(3).await;
+    for node_id in 1..=3 {
+        fixture.cluster.get_disk(node_id).set_max_sync_delay(Duration::from_millis(20));
+    }
+    let leader = &fixture.replicas[&1];
+    let propose_all = join_all((0..200).map(|delay_ms| async move {
+        sleep(Duration::from_millis(delay_ms)).await;
+        leader.propose("a".into()).await
+    }));
+    let (results, transfer) = tokio::join!(propose_all, async {
+        sleep(Duration::from_millis(50)).await;
+        leader.transfer_leadership(2).await
+    });
+    transfer.unwrap();
+    assert!(!results.contains(&Err(ProposeError::Unknown)));
+    let committed_count = results.iter().flatten().count();
+    assert!((1..200).contains(&committed_count));
+    fixture.wait_for_commands(&[1, 2, 3], &vec!["a"; committed_count]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn learner_replaces_a_dead_voter() {
+    let mut fixture = Fixture::start(4).await;
+    fixture.commit_on(1, "a").await;
+    fixture.cluster.crash_node(3).await;
+    fixture.start_replica(4);
+    let leader = fixture.replicas[&1].clone();
+    leader.add_learner(4).await.unwrap();
+    fixture.wait_for_commands(&[4], &["a"]).await;
+    leader.change_voters([1, 2, 4].into()).await.unwrap();
+
+    fixture.restart_node(1).await;
+    fixture.wait_for_leader(&[1, 2, 4]).await.propose("b".into()).await.unwrap();
+    fixture.wait_for_commands(&[1, 2, 4], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_replica_can_join_again() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.commit_on(1, "a").await;
+    let leader = fixture.replicas[&1].clone();
+    leader.change_voters([1, 2].into()).await.unwrap();
+    let host = fixture.cluster.get_host(3);
+    host.remove_group(GROUP_ID).await.unwrap();
+    assert!(host.list_stored_groups().is_empty());
+    assert!(host.bootstrap_group(GROUP_ID, [3].into()).await.is_err());
+
+    fixture.start_replica(3);
+    leader.add_learner(3).await.unwrap();
+    leader.change_voters([1, 2, 3].into()).await.unwrap();
+    fixture.wait_for_commands(&[3], &["a"]).await;
+}
