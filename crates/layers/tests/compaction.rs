@@ -1,0 +1,149 @@
+//! Bounds that compaction keeps: stored bytes, layers, write amplification and requests.
+
+mod support;
+
+use lazypage_core::Lsn;
+use lazypage_layers::{
+    CacheOptions, CompactionPolicy, LayerError, Retention, VolumeFlush, plan_compaction,
+    plan_compaction_during,
+};
+use object_store::ObjectStoreExt;
+use support::*;
+
+/// Returns a flush of one commit that writes new content to `pages`.
+fn write_pages(lsn: Lsn, page_count: u32, pages: impl Iterator<Item = u32>) -> VolumeFlush {
+    let pages = pages.map(|page| (page, create_page(lsn << 32 | u64::from(page)))).collect();
+    let previous_count = if lsn == 1 { 0 } else { page_count };
+    create_flush(vec![create_commit(lsn, (previous_count, page_count), pages)])
+}
+
+#[tokio::test]
+async fn stored_bytes_follow_the_retained_snapshots() {
+    const PAGE_COUNT: u32 = 2000;
+    let snapshot_bytes = u64::from(PAGE_COUNT) * PAGE_BYTES as u64;
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    for lsn in 1..=10 {
+        fixture.flush_volumes(vec![write_pages(lsn, PAGE_COUNT, 0..PAGE_COUNT)]).await;
+    }
+    for leases in [&[2, 4, 6, 8][..], &[2, 4], &[]] {
+        fixture.volumes[0].retention = Retention::new(10, leases.iter().copied(), 0);
+        fixture.compact_volumes(&CompactionPolicy::default()).await;
+        let needed_bytes = snapshot_bytes * (leases.len() as u64 + 1);
+        let stored_bytes = fixture.get_stored_bytes().await;
+        assert!((needed_bytes..needed_bytes * 3 / 2).contains(&stored_bytes), "{stored_bytes}");
+    }
+}
+
+#[tokio::test]
+async fn truncation_frees_space_once_older_snapshots_expire() {
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    fixture.flush_volumes(vec![write_pages(1, 2000, 0..2000)]).await;
+    fixture.flush_volumes(vec![create_flush(vec![create_commit(2, (2000, 10), vec![])])]).await;
+    assert!(plan_compaction(&fixture.volumes, &CompactionPolicy::default()).is_empty());
+    fixture.volumes[0].retention = Retention::new(2, [], 0);
+    fixture.compact_volumes(&CompactionPolicy::default()).await;
+    assert!(fixture.get_stored_bytes().await < 15 * PAGE_BYTES as u64);
+}
+
+#[tokio::test]
+async fn small_changes_do_not_rewrite_the_base() {
+    const PAGE_COUNT: u32 = 20_000;
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    fixture.flush_volumes(vec![write_pages(1, PAGE_COUNT, 0..PAGE_COUNT)]).await;
+    let base = fixture.volumes[0].manifest.get_layers()[0].clone();
+    for lsn in 2..500 {
+        let pages = (0..5).map(|index| (lsn as u32 * 7919 + index * 13) % PAGE_COUNT);
+        fixture.flush_volumes(vec![write_pages(lsn, PAGE_COUNT, pages)]).await;
+        fixture.volumes[0].retention = Retention::new(lsn, [], 0);
+        fixture.compact_volumes(&CompactionPolicy::default()).await;
+        assert!(fixture.volumes[0].manifest.get_layers().len() <= 12);
+    }
+    assert_eq!(fixture.volumes[0].manifest.get_layers()[0], base);
+}
+
+#[tokio::test]
+async fn many_small_volumes_share_objects_and_requests() {
+    const VOLUME_COUNT: usize = 1000;
+    let mut fixture = Fixture::new(VOLUME_COUNT, CacheOptions::default());
+    for lsn in 1..=4 {
+        fixture.flush_volumes(vec![write_pages(lsn, 4, 0..4); VOLUME_COUNT]).await;
+    }
+    assert_eq!(fixture.store.get_statistics().put_requests, 4);
+    fixture.reopen_store();
+    fixture.compact_volumes(&CompactionPolicy::default()).await;
+    assert!(fixture.volumes.iter().all(|volume| volume.manifest.get_layers().len() == 1));
+    let statistics = fixture.store.get_statistics();
+    assert!(statistics.put_requests == 1 && statistics.get_requests <= 20, "{statistics:?}");
+}
+
+#[tokio::test]
+async fn an_idle_volume_does_not_keep_a_shared_object() {
+    let mut fixture = Fixture::new(2, CacheOptions::default());
+    fixture.flush_volumes(vec![write_pages(1, 1, 0..1), write_pages(1, 2000, 0..2000)]).await;
+    fixture.volumes.pop();
+    fixture.compact_volumes(&CompactionPolicy::default()).await;
+    assert!(fixture.get_stored_bytes().await < 2 * PAGE_BYTES as u64);
+    fixture.reopen_store();
+    let pages = fixture.store.read_pages(&fixture.volumes[0].manifest, 1, &[0]).await.unwrap();
+    assert_eq!(pages[0].page, create_page(1 << 32));
+}
+
+#[tokio::test]
+async fn a_forced_compaction_drops_records_below_the_floor() {
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    let commits = (1..=40_000).map(|lsn| create_commit(lsn, (0, 0), vec![])).collect();
+    fixture.flush_volumes(vec![create_flush(commits)]).await;
+    fixture.volumes[0].retention = Retention::new(40_000, [7], 10_000);
+    fixture.compact_volumes(&CompactionPolicy { force: true, ..Default::default() }).await;
+    let (store, manifest) = (&fixture.store, &fixture.volumes[0].manifest);
+    for lsn in (1..=40_000).step_by(99).chain([7, 9_999, 10_000, 40_000]) {
+        for from_lsn in [0, lsn] {
+            let outcome = store.find_outcome(manifest, create_transaction_id(lsn), from_lsn).await;
+            assert_eq!(outcome.unwrap().map(|found| found.lsn), (lsn >= 10_000).then_some(lsn));
+        }
+        let commit = store.get_commit(manifest, lsn).await.unwrap();
+        assert_eq!(commit.is_some(), lsn >= 10_000 || lsn == 7);
+    }
+}
+
+#[tokio::test]
+async fn tasks_on_disjoint_layers_apply_in_any_order_and_only_once() {
+    let policy = CompactionPolicy::default();
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    let mut replacements = Vec::new();
+    let mut busy_lsn = None;
+    for first_lsn in [1, 5] {
+        for lsn in first_lsn..first_lsn + 4 {
+            fixture.flush_volumes(vec![write_pages(lsn, 4, 0..4)]).await;
+        }
+        let tasks = plan_compaction_during(&fixture.volumes, &policy, |_| busy_lsn);
+        busy_lsn = Some(tasks[0].get_last_lsn());
+        replacements.extend(fixture.store.run_compaction(tasks, &fixture.namer).await.unwrap());
+    }
+    let manifest = &mut fixture.volumes[0].manifest;
+    for (_, replacement) in replacements.iter().rev() {
+        manifest.apply_replacement(replacement).unwrap();
+        assert_eq!(manifest.apply_replacement(replacement), Err(LayerError::StaleReplacement));
+    }
+    let ranges =
+        manifest.get_layers().iter().map(|layer| (layer.get_first_lsn(), layer.get_last_lsn()));
+    assert!(ranges.eq([(1, 4), (5, 8)]));
+    let older_layer = manifest.get_layers()[0].clone();
+    assert!(matches!(manifest.append_layer(older_layer), Err(LayerError::InvalidInput(_))));
+}
+
+#[tokio::test]
+async fn a_missing_input_does_not_stop_other_volumes() {
+    let mut fixture = Fixture::new(2, CacheOptions::default());
+    fixture.flush_volumes(vec![write_pages(1, 4, 0..4), VolumeFlush::default()]).await;
+    fixture.objects.delete(&fixture.list_objects().await[0].location).await.unwrap();
+    for lsn in 2..=5 {
+        fixture.flush_volumes(vec![write_pages(lsn, 4, 0..4); 2]).await;
+    }
+    fixture.reopen_store();
+    let tasks = plan_compaction(&fixture.volumes, &CompactionPolicy::default());
+    let alone = fixture.store.run_compaction(tasks[..1].to_vec(), &fixture.namer).await;
+    assert!(matches!(alone, Err(LayerError::ObjectMissing(_))));
+    let replacements = fixture.store.run_compaction(tasks, &fixture.namer).await.unwrap();
+    assert!(replacements.iter().map(|(key, _)| *key).eq([1]));
+}
