@@ -1,1 +1,4 @@
 //! The lazypage client crate.
+
+pub mod admin;
+pub mod json;

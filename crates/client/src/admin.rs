@@ -1,0 +1,127 @@
+//! Calls that need no replica: volumes, raw pages, history, leases, import and export.
+//!
+//! None of them takes a lease or keeps state on the device. All block the calling thread.
+
+#[cfg(unix)]
+mod export;
+#[cfg(unix)]
+mod import;
+mod pages;
+#[cfg(unix)]
+mod sqlite_file;
+#[cfg(unix)]
+mod transfer;
+mod volumes;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::executor::{block_on, block_on_stream};
+use lazypage_core::{
+    Error, ErrorKind, Outcome, Result, SnapshotId, TransactionId, error,
+    transport::{CallOptions, Transport},
+    wire::{Envelope, Frame, Operation, Request, VolumeRef},
+};
+pub use pages::ChangeSummary;
+#[cfg(unix)]
+pub use transfer::Progress;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A handle for stateless calls. Cloning it shares the transport.
+#[derive(Clone)]
+pub struct Admin {
+    transport: Arc<dyn Transport>,
+    token: String,
+    timeout: Duration,
+}
+
+impl Admin {
+    /// Creates a handle whose calls fail with `Unavailable` after `timeout` without progress.
+    pub fn new(transport: Arc<dyn Transport>, token: String, timeout: Duration) -> Self {
+        Self { transport, token, timeout }
+    }
+
+    /// Sends `request` and returns its whole reply. A transient failure is retried with backoff
+    /// until the timeout; every request is idempotent.
+    fn send_request(&self, request: Request, is_bulk: bool) -> Result<Vec<Frame>> {
+        let envelope = Envelope { token: self.token.clone(), request };
+        let mut deadline = self.transport.sleep(self.timeout);
+        let mut retry_delay = MIN_RETRY_DELAY;
+        loop {
+            let options = CallOptions { timeout: self.timeout, is_bulk };
+            let frames = block_on_stream(self.transport.start_call(envelope.clone(), options));
+            let result = frames.map(|frame| frame.and_then(reject_undecided)).collect();
+            let error: Error = match result {
+                Err(error) if ErrorKind::is_transient(error.kind) => error,
+                result => return result,
+            };
+            let requested_delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
+            let backoff = self.transport.sleep(retry_delay.max(requested_delay));
+            if let futures::future::Either::Left(_) =
+                block_on(futures::future::select(&mut deadline, backoff))
+            {
+                return Err(error);
+            }
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+        }
+    }
+
+    fn send_operation(
+        &self,
+        volume: &VolumeRef,
+        operation: Operation,
+        is_bulk: bool,
+    ) -> Result<Vec<Frame>> {
+        lazypage_core::limits::check_name(&volume.name)?;
+        self.send_request(Request::Volume { volume: volume.clone(), operation }, is_bulk)
+    }
+
+    /// Sends an operation that commits `transaction_id`, and returns the snapshot that it made.
+    fn send_commit(
+        &self,
+        volume: &VolumeRef,
+        transaction_id: TransactionId,
+        operation: Operation,
+        is_bulk: bool,
+    ) -> Result<SnapshotId> {
+        let read_outcome = |frames| {
+            find_frame(frames, "Outcome", |frame| match frame {
+                Frame::Outcome { outcome: Outcome::Committed { snapshot, .. }, .. } => {
+                    Some(Ok(snapshot))
+                }
+                Frame::Outcome { outcome: Outcome::Unchanged { lsn, .. }, .. } => {
+                    Some(self.get_snapshot(volume, Some(lsn)).map(|snapshot| snapshot.id))
+                }
+                Frame::Outcome { outcome: Outcome::Refused(error), .. } => Some(Err(error)),
+                _ => None,
+            })?
+        };
+        let result = self.send_operation(volume, operation, is_bulk).and_then(read_outcome);
+        result.map_err(|error| error.with_transaction_id(transaction_id))
+    }
+}
+
+fn reject_undecided(frame: Frame) -> Result<Frame> {
+    match frame {
+        Frame::Undecided { error, .. } => Err(error),
+        frame => Ok(frame),
+    }
+}
+
+fn find_frame<T>(
+    frames: Vec<Frame>,
+    frame_name: &str,
+    select: impl FnMut(Frame) -> Option<T>,
+) -> Result<T> {
+    let selected = frames.into_iter().find_map(select);
+    selected.ok_or_else(|| error!(Internal, "the reply lacks its {frame_name} frame"))
+}
+
+fn reference_by_name(name: &str) -> VolumeRef {
+    VolumeRef { name: name.to_owned(), id: None }
+}
+
+fn generate_id_bytes() -> [u8; 16] {
+    rand::random()
+}

@@ -1,0 +1,71 @@
+//! Writes one snapshot of a volume as a plain SQLite file.
+
+use std::{
+    fs::{File, Permissions},
+    io,
+    os::unix::fs::{FileExt, PermissionsExt},
+    path::Path,
+};
+
+use lazypage_core::{Lsn, Result, bail, error, wire::SnapshotInfo};
+
+use super::{Admin, Progress, sqlite_file::find_side_file, transfer::TransferPlan};
+
+const RANGE_BYTES: usize = 4 << 20;
+
+impl Admin {
+    /// Writes the snapshot `lsn` (by default the head) of the volume `name` to `path`.
+    ///
+    /// `path` is replaced atomically once the file is complete and durable. The export takes no
+    /// lease: name the snapshot first if the export may outlast the volume's retention.
+    pub fn export_file(
+        &self,
+        name: &str,
+        lsn: Option<Lsn>,
+        path: &Path,
+        on_progress: impl FnMut(Progress) + Send,
+    ) -> Result<SnapshotInfo> {
+        let path = &path.canonicalize().unwrap_or_else(|_| path.to_owned());
+        let convert_error =
+            |cause: io::Error| error!(Io, "cannot write {}: {cause}", path.display());
+        check_output_path(path)?;
+        let snapshot = self.get_snapshot_info(name, lsn)?;
+        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        let directory = directory.unwrap_or(Path::new("."));
+        let permissions =
+            path.metadata().map_or(Permissions::from_mode(0o666), |it| it.permissions());
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(".lazypage-export-").permissions(permissions);
+        let output = builder.tempfile_in(directory).map_err(convert_error)?;
+
+        let page_size = snapshot.page_size;
+        let pages_per_range = (RANGE_BYTES / page_size.as_usize()) as u32;
+        let plan = TransferPlan { page_size, page_count: snapshot.page_count, pages_per_range };
+        plan.run_transfer(on_progress, |_, indexes| {
+            let offset = u64::from(indexes.start) * page_size.as_usize() as u64;
+            let bytes = self.read_page_range(name, &snapshot, indexes)?;
+            output.as_file().write_all_at(&bytes, offset).map_err(convert_error)
+        })?;
+
+        output.as_file().sync_all().map_err(convert_error)?;
+        output.persist(path).map_err(|failure| convert_error(failure.error))?;
+        File::open(directory).and_then(|directory| directory.sync_all()).map_err(convert_error)?;
+        Ok(snapshot)
+    }
+}
+
+fn check_output_path(path: &Path) -> Result<()> {
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        bail!(InvalidArgument, "cannot export to {}: it is not a regular file", path.display());
+    }
+    if let Some(side_file) = find_side_file(path) {
+        bail!(
+            InvalidArgument,
+            "cannot export to {}: SQLite would apply the existing {} to the new file; \
+             close that database or choose another path",
+            path.display(),
+            side_file.display()
+        );
+    }
+    Ok(())
+}

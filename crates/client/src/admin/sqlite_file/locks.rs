@@ -1,0 +1,101 @@
+//! The advisory byte-range locks of SQLite's unix VFS, as a reader takes them.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant};
+
+use super::SourceError;
+
+pub(super) const PENDING_BYTE: u64 = 0x4000_0000;
+const PENDING_RANGE: Range<u64> = PENDING_BYTE..PENDING_BYTE + 1;
+const RESERVED_RANGE: Range<u64> = PENDING_BYTE + 1..PENDING_BYTE + 2;
+const SHARED_RANGE: Range<u64> = PENDING_BYTE + 2..PENDING_BYTE + 512;
+/// Read locks 0 and 1 of the `-shm` file. A checkpoint needs the first exclusively to write the
+/// main file, and a writer needs the second exclusively to restart the log.
+const WAL_READ_RANGE: Range<u64> = 123..125;
+const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+
+// Open file description locks also conflict with those of SQLite in this process.
+#[cfg(target_os = "linux")]
+const COMMANDS: (libc::c_int, libc::c_int) = (libc::F_OFD_SETLK, libc::F_OFD_GETLK);
+#[cfg(not(target_os = "linux"))]
+const COMMANDS: (libc::c_int, libc::c_int) = (libc::F_SETLK, libc::F_GETLK);
+const SET_LOCK: libc::c_int = COMMANDS.0;
+const GET_LOCK: libc::c_int = COMMANDS.1;
+
+/// Takes SQLite's SHARED lock until `file` is closed. Rollback-journal writers wait meanwhile.
+pub(super) fn lock_database_shared(file: &File, timeout: Duration) -> Result<(), SourceError> {
+    wait_for_read_lock(file, PENDING_RANGE, timeout)?;
+    wait_for_read_lock(file, SHARED_RANGE, timeout)?;
+    match call_fcntl(file, SET_LOCK, libc::F_UNLCK as _, PENDING_RANGE) {
+        Err(error) if !is_locking_unsupported(&error) => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Keeps the main file and the existing frames unchanged until `wal_index` is closed. Writers
+/// continue to append to the log.
+pub(super) fn lock_wal_index_shared(
+    wal_index: &File,
+    timeout: Duration,
+) -> Result<(), SourceError> {
+    wait_for_read_lock(wal_index, WAL_READ_RANGE, timeout)
+}
+
+/// Whether a live connection has a write transaction open.
+pub(super) fn has_reserved_lock(file: &File) -> io::Result<bool> {
+    match call_fcntl(file, GET_LOCK, libc::F_WRLCK as _, RESERVED_RANGE) {
+        Ok(lock) => Ok(lock.l_type != libc::F_UNLCK as libc::c_short),
+        Err(error) if is_locking_unsupported(&error) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+fn wait_for_read_lock(
+    file: &File,
+    range: Range<u64>,
+    timeout: Duration,
+) -> Result<(), SourceError> {
+    let started_at = Instant::now();
+    loop {
+        let Err(error) = call_fcntl(file, SET_LOCK, libc::F_RDLCK as _, range.clone()) else {
+            return Ok(());
+        };
+        if is_locking_unsupported(&error) {
+            return Ok(());
+        }
+        if !matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EACCES)) {
+            return Err(error.into());
+        }
+        if started_at.elapsed() >= timeout {
+            return Err(SourceError::Locked);
+        }
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+}
+
+/// On a file system without locks, the check after reading is the only guard.
+fn is_locking_unsupported(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOLCK | libc::EOPNOTSUPP | libc::ENOSYS))
+}
+
+fn call_fcntl(
+    file: &File,
+    command: libc::c_int,
+    lock_type: libc::c_short,
+    range: Range<u64>,
+) -> io::Result<libc::flock> {
+    // SAFETY: `flock` holds only integers, for which zero is a valid value.
+    let mut lock: libc::flock = unsafe { std::mem::zeroed() };
+    lock.l_type = lock_type;
+    lock.l_whence = libc::SEEK_SET as _;
+    lock.l_start = range.start as _;
+    lock.l_len = (range.end - range.start) as _;
+    // SAFETY: the descriptor is open, and `lock` outlives the call.
+    if unsafe { libc::fcntl(file.as_raw_fd(), command, &mut lock) } == -1 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(lock)
+}

@@ -1,0 +1,82 @@
+//! Indexes the committed frames of a `-wal` file, as SQLite's WAL recovery does.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+
+use super::{Overlay, SourceError, is_valid_page_size, read_u32, try_read_at};
+
+const WAL_HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
+/// The least significant bit selects the byte order of the checksums.
+const WAL_MAGIC: u32 = 0x377f_0682;
+const WAL_FORMAT_VERSION: u32 = 3_007_000;
+
+/// Returns the newest committed frame of each page, or `None` if the log holds no commit.
+pub(super) fn index_committed_frames(file: File) -> Result<Option<Overlay>, SourceError> {
+    // A live writer appends for as long as we read; stop at the commits that exist now.
+    let file_bytes = file.metadata()?.len();
+    let mut header = [0; WAL_HEADER_BYTES];
+    if !try_read_at(&file, &mut header, 0)? {
+        return Ok(None);
+    }
+    let (magic, page_size) = (read_u32(&header, 0), read_u32(&header, 8));
+    let mut checksum = Checksum { is_big_endian: magic & 1 == 1, sums: [0, 0] };
+    checksum.add_bytes(&header[..24]);
+    if magic & !1 != WAL_MAGIC || !is_valid_page_size(page_size) || !checksum.matches(&header[24..])
+    {
+        return Ok(None);
+    }
+    let format_version = read_u32(&header, 4);
+    if format_version != WAL_FORMAT_VERSION {
+        return Err(SourceError::Unsupported(format!(
+            "-wal format version {format_version}; expected {WAL_FORMAT_VERSION}"
+        )));
+    }
+
+    let mut page_offsets = BTreeMap::new();
+    let mut uncommitted_offsets = BTreeMap::new();
+    let mut page_count = 0;
+    let mut frame = vec![0; FRAME_HEADER_BYTES + page_size as usize];
+    let mut offset = WAL_HEADER_BYTES as u64;
+    while offset < file_bytes && try_read_at(&file, &mut frame, offset)? {
+        checksum.add_bytes(&frame[..8]);
+        checksum.add_bytes(&frame[FRAME_HEADER_BYTES..]);
+        let page_number = read_u32(&frame, 0);
+        let has_current_salt = frame[8..16] == header[16..24];
+        if page_number == 0 || !has_current_salt || !checksum.matches(&frame[16..24]) {
+            break;
+        }
+        uncommitted_offsets.insert(page_number - 1, offset + FRAME_HEADER_BYTES as u64);
+        let page_count_after_commit = read_u32(&frame, 4);
+        if page_count_after_commit != 0 {
+            page_offsets.extend(std::mem::take(&mut uncommitted_offsets));
+            page_count = page_count_after_commit;
+        }
+        offset += frame.len() as u64;
+    }
+    let file_header = header.to_vec();
+    Ok((page_count > 0).then(|| Overlay { file, page_size, page_count, page_offsets, file_header }))
+}
+
+/// SQLite's running checksum over the header and all frames.
+struct Checksum {
+    is_big_endian: bool,
+    sums: [u32; 2],
+}
+
+impl Checksum {
+    fn add_bytes(&mut self, bytes: &[u8]) {
+        for pair in bytes.chunks_exact(8) {
+            let mut words = [read_u32(pair, 0), read_u32(pair, 4)];
+            if !self.is_big_endian {
+                words = words.map(u32::swap_bytes);
+            }
+            self.sums[0] = self.sums[0].wrapping_add(words[0]).wrapping_add(self.sums[1]);
+            self.sums[1] = self.sums[1].wrapping_add(words[1]).wrapping_add(self.sums[0]);
+        }
+    }
+
+    fn matches(&self, stored: &[u8]) -> bool {
+        self.sums == [read_u32(stored, 0), read_u32(stored, 4)]
+    }
+}

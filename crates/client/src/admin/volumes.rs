@@ -1,0 +1,190 @@
+//! Management of volumes, their history, snapshots and leases, and of the cluster.
+
+use lazypage_core::{
+    LeaseId, Lsn, PageSize, Result, TransactionId, VolumeId,
+    limits::check_name,
+    wire::{
+        AdminReply, ClusterOperation, CommitInfo, Frame, LeaseInfo, NamedSnapshot, Operation,
+        Request, VolumeAdminOperation, VolumeInfo, VolumeRef,
+    },
+};
+
+use super::{Admin, find_frame, generate_id_bytes, reference_by_name};
+
+impl Admin {
+    /// Creates an empty volume at LSN 0. Fails with `VolumeExists` if the name is taken.
+    pub fn create_volume(&self, name: &str, page_size: PageSize) -> Result<VolumeInfo> {
+        let id = VolumeId(generate_id_bytes());
+        let operation = VolumeAdminOperation::Create { id, page_size, is_importing: false };
+        self.manage_volume(name, operation).and_then(read_volume_info)
+    }
+
+    /// Returns the state of a volume, linearizably.
+    pub fn get_volume_info(&self, name: &str) -> Result<VolumeInfo> {
+        self.manage_volume(name, VolumeAdminOperation::Info).and_then(read_volume_info)
+    }
+
+    /// Returns all volumes, ordered by name.
+    pub fn list_volumes(&self) -> Result<Vec<VolumeInfo>> {
+        let mut volumes = Vec::new();
+        for frame in self.manage_cluster(ClusterOperation::ListVolumes)? {
+            if let Frame::Admin(AdminReply::Volumes(batch)) = frame {
+                volumes.extend(batch);
+            }
+        }
+        volumes.sort_by(|left, right| left.name.cmp(&right.name));
+        Ok(volumes)
+    }
+
+    /// Deletes a volume with all its snapshots and leases.
+    pub fn delete_volume(&self, name: &str) -> Result<()> {
+        let id = Some(self.get_volume_info(name)?.head.volume_id);
+        self.delete_volume_by_id(&VolumeRef { name: name.to_owned(), id })
+    }
+
+    pub(super) fn delete_volume_by_id(&self, volume: &VolumeRef) -> Result<()> {
+        use lazypage_core::ErrorKind::{VolumeNotFound, VolumeRecreated};
+        match self.send_operation(volume, Operation::Admin(VolumeAdminOperation::Delete), false) {
+            // An earlier copy of this request may have deleted it.
+            Err(error) if !matches!(error.kind, VolumeNotFound | VolumeRecreated) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns up to `limit` commits at or before `until` (by default the head), newest first.
+    pub fn list_commits(
+        &self,
+        name: &str,
+        mut until: Option<Lsn>,
+        limit: u32,
+    ) -> Result<Vec<CommitInfo>> {
+        let mut commits: Vec<CommitInfo> = Vec::new();
+        // The server may cap one reply below `limit`.
+        while commits.len() < limit as usize {
+            let operation =
+                VolumeAdminOperation::Log { until, limit: limit - commits.len() as u32 };
+            let frames = self.manage_volume(name, operation)?;
+            let batch = find_frame(frames, "Log", |frame| match frame {
+                Frame::Admin(AdminReply::Log(batch)) => Some(batch),
+                _ => None,
+            })?;
+            until = batch.last().map(|commit| commit.lsn.saturating_sub(1));
+            commits.extend(batch);
+            if until.is_none_or(|lsn| lsn == 0) {
+                break;
+            }
+        }
+        Ok(commits)
+    }
+
+    /// Commits the content of the snapshot `to_lsn` on `base_lsn`, which must be the head, and
+    /// returns the new LSN. Pass the `transaction_id` of an earlier attempt to retry it.
+    pub fn restore_volume(
+        &self,
+        name: &str,
+        to_lsn: Lsn,
+        base_lsn: Lsn,
+        transaction_id: Option<TransactionId>,
+    ) -> Result<Lsn> {
+        let transaction_id = transaction_id.unwrap_or_else(|| TransactionId(generate_id_bytes()));
+        let operation =
+            Operation::Admin(VolumeAdminOperation::Restore { transaction_id, to_lsn, base_lsn });
+        Ok(self.send_commit(&reference_by_name(name), transaction_id, operation, true)?.lsn)
+    }
+
+    /// Retains the snapshot `lsn` (by default the head) under `snapshot_name`.
+    pub fn create_snapshot(
+        &self,
+        name: &str,
+        snapshot_name: &str,
+        lsn: Option<Lsn>,
+    ) -> Result<NamedSnapshot> {
+        check_name(snapshot_name)?;
+        let operation = VolumeAdminOperation::CreateSnapshot { name: snapshot_name.into(), lsn };
+        find_frame(self.manage_volume(name, operation)?, "Snapshots", |frame| match frame {
+            Frame::Admin(AdminReply::Snapshots(mut snapshots)) => snapshots.pop(),
+            _ => None,
+        })
+    }
+
+    /// Returns the named and the automatic snapshots.
+    pub fn list_snapshots(&self, name: &str) -> Result<Vec<NamedSnapshot>> {
+        let frames = self.manage_volume(name, VolumeAdminOperation::ListSnapshots)?;
+        find_frame(frames, "Snapshots", |frame| match frame {
+            Frame::Admin(AdminReply::Snapshots(snapshots)) => Some(snapshots),
+            _ => None,
+        })
+    }
+
+    /// Stops retaining the snapshot named `snapshot_name`.
+    pub fn delete_snapshot(&self, name: &str, snapshot_name: &str) -> Result<()> {
+        let operation = VolumeAdminOperation::DeleteSnapshot { name: snapshot_name.into() };
+        self.manage_volume(name, operation).map(drop)
+    }
+
+    /// Returns the leases on a volume, with the space that each holds.
+    pub fn list_leases(&self, name: &str) -> Result<Vec<LeaseInfo>> {
+        let mut leases = Vec::new();
+        for frame in self.manage_volume(name, VolumeAdminOperation::ListLeases)? {
+            if let Frame::Admin(AdminReply::Leases(batch)) = frame {
+                leases.extend(batch);
+            }
+        }
+        Ok(leases)
+    }
+
+    /// Ends a lease. Its device gets `SnapshotExpired` once the snapshot is collected.
+    pub fn revoke_lease(&self, name: &str, lease_id: LeaseId) -> Result<()> {
+        self.manage_volume(name, VolumeAdminOperation::RevokeLease { lease_id }).map(drop)
+    }
+
+    /// Logs expiries, flushes, compacts and collects now, and returns the state afterwards.
+    pub fn collect_garbage(&self, name: &str) -> Result<VolumeInfo> {
+        let operation = Operation::Admin(VolumeAdminOperation::CollectGarbage);
+        self.send_operation(&reference_by_name(name), operation, true).and_then(read_volume_info)
+    }
+
+    /// Refuses scripts written for a lower `user_version` from now on. `None` accepts all.
+    pub fn set_minimum_user_version(&self, name: &str, user_version: Option<i32>) -> Result<()> {
+        let operation = VolumeAdminOperation::SetMinimumUserVersion { user_version };
+        self.manage_volume(name, operation).map(drop)
+    }
+
+    /// Refuses the tokens of `device` from now on, and frees its leases.
+    pub fn revoke_device(&self, device: &str) -> Result<()> {
+        check_name(device)?;
+        self.manage_cluster(ClusterOperation::RevokeDevice { device: device.into() }).map(drop)
+    }
+
+    /// Returns the nodes, shards, leaders, lag, hot volumes and storage, as JSON.
+    pub fn get_cluster_status(&self) -> Result<String> {
+        self.manage_cluster(ClusterOperation::Status).and_then(read_json)
+    }
+
+    /// Submits a change of nodes or stores, and returns the server's JSON reply, if any.
+    pub fn change_topology(&self, json: String) -> Result<Option<String>> {
+        Ok(read_json(self.manage_cluster(ClusterOperation::ChangeTopology { json })?).ok())
+    }
+
+    fn manage_volume(&self, name: &str, operation: VolumeAdminOperation) -> Result<Vec<Frame>> {
+        self.send_operation(&reference_by_name(name), Operation::Admin(operation), false)
+    }
+
+    fn manage_cluster(&self, operation: ClusterOperation) -> Result<Vec<Frame>> {
+        self.send_request(Request::Cluster(operation), true)
+    }
+}
+
+fn read_volume_info(frames: Vec<Frame>) -> Result<VolumeInfo> {
+    find_frame(frames, "Volume", |frame| match frame {
+        Frame::Admin(AdminReply::Volume(info)) => Some(info),
+        _ => None,
+    })
+}
+
+fn read_json(frames: Vec<Frame>) -> Result<String> {
+    find_frame(frames, "Json", |frame| match frame {
+        Frame::Admin(AdminReply::Json(json)) => Some(json),
+        _ => None,
+    })
+}
