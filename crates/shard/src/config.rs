@@ -6,6 +6,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use lazypage_layers::CompactionPolicy;
+
 const MIB: u64 = 1 << 20;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -54,8 +56,8 @@ pub struct ShardConfig {
     pub checkpoint_log_bytes: u64,
     /// A checkpoint is written at most this long after a change.
     pub checkpoint_interval: Duration,
-    /// The limit on the bytes that background compaction of this shard rewrites per second.
-    pub compaction_bytes_per_second: u64,
+    /// When to compact. The rate limit is node-wide, in the layer store's options.
+    pub compaction: CompactionPolicy,
     /// How long a read waits for the local replica to catch up before it gets `Unavailable`.
     pub catch_up_timeout: Duration,
     /// The source of displayed times. Durations are measured with `tokio::time`.
@@ -77,7 +79,7 @@ impl Default for ShardConfig {
             max_backlog_bytes: 256 * MIB,
             checkpoint_log_bytes: 16 * MIB,
             checkpoint_interval: Duration::from_secs(30),
-            compaction_bytes_per_second: 64 * MIB,
+            compaction: CompactionPolicy::default(),
             catch_up_timeout: Duration::from_secs(2),
             wall_clock: WallClock::default(),
         }

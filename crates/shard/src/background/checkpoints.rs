@@ -1,0 +1,77 @@
+//! Writes checkpoints, which truncate the log and let the sweep delete garbage.
+
+use std::{sync::Arc, time::Duration};
+
+use lazypage_core::{Result, error};
+use tokio::time::{Instant, sleep};
+
+use super::schedule::ChangeTracker;
+use crate::{Shard, command::Operation, machine::CheckpointSummary};
+
+/// A checkpoint that the log's size calls for is at most this fraction of that size.
+const LOG_TO_CHECKPOINT_RATIO: u64 = 4;
+/// The limit on the mean rate of checkpoints that only the passing of time calls for.
+const TIMED_BYTES_PER_SECOND: f64 = 128.0 * 1024.0;
+
+impl Shard {
+    pub(super) async fn run_checkpoint_loop(&self, term: u64) {
+        let config = &self.config;
+        let generation = loop {
+            let result = self.ensure_generation(term).await;
+            if let Some(generation) = self.finish_step("initialization", result).await {
+                break generation.current;
+            }
+        };
+        let mut tracker = ChangeTracker::default();
+        let (mut previous_time, mut previous_bytes) = (Instant::now(), 0);
+        loop {
+            sleep(self.get_poll_interval()).await;
+            // A failed upload changes no state, but raises the watermark and leaves garbage.
+            let watermark = self.names.get_watermark(generation, term);
+            let now = Instant::now();
+            tracker
+                .observe_count(self.lock_state().change_counts.commands + watermark.sequence, now);
+
+            let log_limit = (config.checkpoint_log_bytes)
+                .max(previous_bytes * LOG_TO_CHECKPOINT_RATIO)
+                .min(config.max_backlog_bytes);
+            let min_interval =
+                Duration::from_secs_f64(previous_bytes as f64 / TIMED_BYTES_PER_SECOND);
+            // The idle delay is longer than the flush's, so that the checkpoint follows the flush.
+            let is_timed = now - previous_time >= min_interval
+                && tracker.is_due(config.checkpoint_interval, config.idle_delay * 3 / 2, now);
+            if is_timed || self.group.get_metrics().log_bytes >= log_limit {
+                let result = self.write_checkpoint().await;
+                if let Some(checkpoint) = self.finish_step("checkpoint", result).await {
+                    (previous_time, previous_bytes) = (Instant::now(), checkpoint.byte_count);
+                    tracker.clear_pending();
+                }
+            }
+        }
+    }
+
+    /// Flushes, so that the checkpoint holds few pages; logs the watermark; then stores and
+    /// commits a checkpoint.
+    pub(crate) async fn write_checkpoint(&self) -> Result<Arc<CheckpointSummary>> {
+        let _checkpoint_guard = self.background.checkpoint_lock.lock().await;
+        let term = self.get_serving_term()?;
+        let generation = self.ensure_generation(term).await?;
+        self.flush_tails(u64::MAX).await?;
+        let watermark = self.names.get_watermark(generation.current, term);
+        self.propose_in_term(term, Operation::AdvanceWatermark(watermark)).await?;
+
+        let shard_id = self.id;
+        let position = (self.group.create_snapshot().await)
+            .map_err(|cause| error!(Unavailable, "checkpoint of shard {shard_id}: {cause}"))?;
+        let stored = self.group.get_state_machine().stored_checkpoint.lock().take();
+        let checkpoint = stored.filter(|stored| stored.position == position).ok_or_else(|| {
+            error!(Unavailable, "the checkpoint of shard {shard_id} at {position:?} was superseded")
+        })?;
+        let mut counters = self.background.counters.lock();
+        counters.checkpoint_count += 1;
+        counters.checkpoint_bytes += checkpoint.byte_count;
+        let checkpoint = Arc::new(checkpoint);
+        self.background.committed_checkpoint.send_replace(Some(checkpoint.clone()));
+        Ok(checkpoint)
+    }
+}

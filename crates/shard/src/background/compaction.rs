@@ -1,0 +1,172 @@
+//! Runs the compaction tasks that the layer planner selects, and logs their results.
+//!
+//! A task keeps the versions that were retained when it was planned. Retention only shrinks, and
+//! only through applied commands, so its output is valid whenever it is applied. A long task runs
+//! beside the loop, which meanwhile merges the newer layers of that volume.
+
+use std::collections::BTreeMap;
+
+use lazypage_core::{Lsn, Result, VolumeId};
+use lazypage_layers::{
+    CompactionPolicy, CompactionTask, Retention, VolumeState, plan_compaction,
+    plan_compaction_during,
+};
+use parking_lot::Mutex;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+use super::schedule::ChangeTracker;
+use crate::{
+    Shard,
+    command::{Operation, VolumeOperation},
+    state::Volume,
+};
+
+/// A task that reads more than this runs beside the loop.
+const LONG_TASK_BYTES: u64 = 64 << 20;
+const MAX_LONG_TASK_COUNT: usize = 2;
+/// The rounds that a requested collection spends on objects that other volumes share.
+const MAX_FOLLOW_UP_ROUNDS: usize = 4;
+
+type Task = CompactionTask<VolumeId>;
+
+#[derive(Default)]
+pub(super) struct CompactionState {
+    /// Held from planning until the tasks are done or are in `busy_lsns`.
+    plan_lock: tokio::sync::Mutex<()>,
+    /// The highest input LSN of each volume's long task.
+    busy_lsns: Mutex<BTreeMap<VolumeId, Lsn>>,
+}
+
+/// Keeps the planner away from the inputs of a long task.
+struct BusyVolume {
+    shard: Shard,
+    volume_id: VolumeId,
+}
+
+impl BusyVolume {
+    fn mark_inputs(shard: &Shard, task: &Task) -> Self {
+        shard.background.compaction.busy_lsns.lock().insert(task.key, task.get_last_lsn());
+        Self { shard: shard.clone(), volume_id: task.key }
+    }
+
+    async fn run_task(self, task: Task) -> Result<()> {
+        self.shard.run_tasks(vec![task]).await
+    }
+}
+
+impl Drop for BusyVolume {
+    fn drop(&mut self) {
+        self.shard.background.compaction.busy_lsns.lock().remove(&self.volume_id);
+    }
+}
+
+fn describe_volume(volume: &Volume) -> VolumeState<VolumeId> {
+    let retention = &volume.retention;
+    VolumeState {
+        key: volume.head.snapshot.volume_id,
+        manifest: volume.manifest.clone(),
+        retention: Retention::new(
+            retention.get_snapshot_floor(),
+            retention.iter_old_pins(),
+            retention.get_record_floor(),
+        ),
+    }
+}
+
+impl Shard {
+    pub(super) async fn run_compaction_loop(&self) {
+        let mut tracker = ChangeTracker::default();
+        let mut long_tasks = JoinSet::new();
+        loop {
+            sleep(self.get_poll_interval()).await;
+            while let Some(joined) = long_tasks.try_join_next() {
+                tracker = ChangeTracker::default();
+                self.finish_step("compaction", joined.unwrap_or(Ok(()))).await;
+            }
+            tracker.observe_count(self.lock_state().change_counts.storage, Instant::now());
+            let delay = self.get_poll_interval();
+            if tracker.is_due(delay * 2, delay, Instant::now()) {
+                let result = self.run_plan(Some(&mut long_tasks)).await;
+                if self.finish_step("compaction", result).await == Some(false) {
+                    tracker.clear_pending();
+                }
+            }
+        }
+    }
+
+    /// Plans for the whole shard and runs the short tasks. Long ones are started in `long_tasks`,
+    /// or skipped without it. Returns whether any task ran or started.
+    async fn run_plan(&self, mut long_tasks: Option<&mut JoinSet<Result<()>>>) -> Result<bool> {
+        let state = &self.background.compaction;
+        let _plan_guard = state.plan_lock.lock().await;
+        // Read before the manifests, so that a long task is either busy or applied.
+        let busy_lsns = state.busy_lsns.lock().clone();
+        let volumes: Vec<_> =
+            self.lock_state().iter_volumes().map(|v| describe_volume(v)).collect();
+        let get_busy_lsn = |volume_id: &VolumeId| busy_lsns.get(volume_id).copied();
+        let (mut short_tasks, mut has_started) = (Vec::new(), false);
+        for task in plan_compaction_during(&volumes, &self.config.compaction, get_busy_lsn) {
+            let is_long = task.get_input_bytes() > LONG_TASK_BYTES;
+            match &mut long_tasks {
+                None if is_long => {}
+                Some(running)
+                    if is_long
+                        && running.len() < MAX_LONG_TASK_COUNT
+                        && !busy_lsns.contains_key(&task.key) =>
+                {
+                    running.spawn(BusyVolume::mark_inputs(self, &task).run_task(task));
+                    has_started = true;
+                }
+                _ => short_tasks.push(task),
+            }
+        }
+        if short_tasks.is_empty() {
+            return Ok(has_started);
+        }
+        self.run_tasks(short_tasks).await.and(Ok(true))
+    }
+
+    /// Merges a volume into one layer without garbage, then frees the objects that it shared.
+    pub(super) async fn compact_volume(&self, volume_id: VolumeId) -> Result<()> {
+        let state = &self.background.compaction;
+        let policy = CompactionPolicy { force: true, ..self.config.compaction.clone() };
+        let planned = loop {
+            let plan_guard = state.plan_lock.lock().await;
+            if !state.busy_lsns.lock().contains_key(&volume_id) {
+                let volume = describe_volume(self.lock_state().get_volume(volume_id)?);
+                let task = plan_compaction(&[volume], &policy).pop();
+                break task.map(|task| (BusyVolume::mark_inputs(self, &task), task));
+            }
+            drop(plan_guard);
+            sleep(self.get_poll_interval()).await;
+        };
+        if let Some((busy_volume, task)) = planned {
+            busy_volume.run_task(task).await?;
+        }
+        for _ in 0..MAX_FOLLOW_UP_ROUNDS {
+            // Another volume's failure is the loop's to report.
+            if !self.run_plan(None).await.unwrap_or(false) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_tasks(&self, tasks: Vec<Task>) -> Result<()> {
+        let names = self.reserve_names().await?;
+        let replacements = self.layer_store.run_compaction(tasks, &names).await?;
+        let outputs = replacements.iter().map(|(_, replacement)| replacement.get_output());
+        let compacted_bytes = names.count_new_bytes(outputs.flat_map(|layer| layer.iter_extents()));
+        let operations = (replacements.into_iter()).map(|(volume_id, replacement)| {
+            (volume_id, VolumeOperation::Compact(replacement.into()))
+        });
+        self.propose_in_term(names.term, Operation::Batch(operations.collect())).await?;
+        let mut counters = self.background.counters.lock();
+        counters.compaction_count += 1;
+        counters.compacted_bytes += compacted_bytes;
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! Moves the tails of all volumes into layers in one shared object.
+
+use std::sync::Arc;
+
+use lazypage_core::{PageSize, Result};
+use lazypage_layers::{CommitRecord, FlushCommit, Layer, VolumeFlush};
+use tokio::time::{Instant, timeout};
+
+use super::schedule::ChangeTracker;
+use crate::{
+    Shard,
+    command::{Operation, TailEntry, VolumeOperation},
+    state::Volume,
+};
+
+/// One background flush takes at most this many times the flush size, so a backlog drains in steps.
+const MAX_FLUSH_MULTIPLE: u64 = 8;
+
+/// Converts consecutive entries of a tail to the input of the layer writer.
+pub(crate) fn convert_tail(page_size: PageSize, entries: &[Arc<TailEntry>]) -> VolumeFlush {
+    let commits = entries.iter().filter_map(|entry| {
+        let commit = entry.commit.as_ref()?;
+        let (lsn, hash, time_ms) = (commit.id.lsn, commit.id.hash, entry.record.time_ms);
+        Some(FlushCommit {
+            record: CommitRecord { lsn, hash, page_count: commit.page_count, time_ms },
+            previous_page_count: commit.previous_page_count,
+            pages: commit.pages.clone(),
+            staged: commit.staged.as_deref().cloned(),
+        })
+    });
+    let outcomes = entries.iter().map(|entry| entry.record.clone()).collect();
+    VolumeFlush { page_size, commits: commits.collect(), outcomes }
+}
+
+/// Returns the oldest entries of a tail that make up `share` of its bytes, and at least one.
+fn select_entries(volume: &Volume, share: f64) -> Vec<Arc<TailEntry>> {
+    let entries = volume.tail.get_entries();
+    if share >= 1.0 {
+        return entries.to_vec();
+    }
+    let mut remaining_bytes = volume.tail.get_byte_count() as f64 * share;
+    let selected = entries.iter().take_while(|entry| {
+        let is_selected = remaining_bytes >= 0.0;
+        remaining_bytes -= entry.get_byte_count() as f64;
+        is_selected
+    });
+    selected.cloned().collect()
+}
+
+impl Shard {
+    pub(super) async fn run_flush_loop(&self) {
+        let config = &self.config;
+        let mut tracker = ChangeTracker::default();
+        loop {
+            let (write_count, unflushed_bytes) = {
+                let state = self.lock_state();
+                (state.change_counts.writes, state.get_unflushed_bytes())
+            };
+            tracker.observe_count(write_count, Instant::now());
+            if unflushed_bytes < config.flush_bytes.min(config.max_backlog_bytes)
+                && !tracker.is_due(config.flush_interval, config.idle_delay, Instant::now())
+            {
+                _ = timeout(self.get_poll_interval(), self.background.flush_signal.notified())
+                    .await;
+                continue;
+            }
+            let byte_limit = config.flush_bytes.saturating_mul(MAX_FLUSH_MULTIPLE);
+            let result = self.flush_tails(byte_limit).await;
+            if self.finish_step("flush", result).await.is_some() && unflushed_bytes <= byte_limit {
+                tracker.clear_pending();
+            }
+        }
+    }
+
+    /// Flushes the applied writes. Above `byte_limit`, it takes an equal share of each tail.
+    pub(super) async fn flush_tails(&self, byte_limit: u64) -> Result<()> {
+        let _flush_guard = self.background.flush_lock.lock().await;
+        let selections: Vec<_> = {
+            let state = self.lock_state();
+            let share = byte_limit as f64 / state.get_unflushed_bytes().max(1) as f64;
+            let select = |volume: &Arc<Volume>| {
+                let start_count = volume.get_flushed_outcome_count();
+                (volume.head.snapshot, start_count, select_entries(volume, share))
+            };
+            state.iter_unflushed_volumes().map(select).collect()
+        };
+        if selections.is_empty() {
+            return Ok(());
+        }
+        let names = self.reserve_names().await?;
+        let flushes =
+            selections.iter().map(|(head, _, entries)| convert_tail(head.page_size, entries));
+        let layers = self.layer_store.write_flush(flushes.collect(), &names).await?;
+
+        let flushed_bytes =
+            names.count_new_bytes(layers.iter().flatten().flat_map(Layer::iter_extents));
+        let operations = selections.iter().zip(layers).map(|((head, start, entries), layers)| {
+            let (start_count, end_count) = (*start, start + entries.len() as u64);
+            (head.volume_id, VolumeOperation::Flush { start_count, end_count, layers })
+        });
+        self.propose_in_term(names.term, Operation::Batch(operations.collect())).await?;
+        let mut counters = self.background.counters.lock();
+        counters.flush_count += 1;
+        counters.flushed_bytes += flushed_bytes;
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! The leader's background work: expiry, flush, compaction, checkpoints and the sweep.
+//!
+//! The loops run for one term and are cancelled at any await when it ends. That is safe because
+//! each step takes effect only through a command that the state machine validates, and objects
+//! that a cancelled step leaves behind are swept later.
+
+mod checkpoints;
+mod compaction;
+mod flush;
+mod schedule;
+mod sweep;
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+pub(crate) use flush::convert_tail;
+use lazypage_core::{Result, VolumeId};
+use parking_lot::Mutex;
+pub(crate) use sweep::list_layer_objects;
+use tokio::{
+    sync::{Notify, watch},
+    task::AbortHandle,
+    time::sleep,
+};
+
+use crate::{Shard, ShardStatistics, command::Operation, machine::CheckpointSummary};
+
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A failed step is retried after this many poll intervals.
+const RETRY_POLL_COUNT: u32 = 4;
+/// While anything may expire, the shard clock is logged at least this often. A change of leader
+/// delays expiries by at most this much.
+const CLOCK_LOG_INTERVAL_MS: u64 = 10 * 60 * 1000;
+
+/// What the background loops share with each other and with requests.
+#[derive(Default)]
+pub(crate) struct Background {
+    /// The counters of [`ShardStatistics`]; its gauges stay zero.
+    pub counters: Mutex<ShardStatistics>,
+    /// The size of the log at the last poll.
+    pub log_bytes: AtomicU64,
+    /// Notified when the tails reach the flush size.
+    pub flush_signal: Notify,
+    flush_lock: tokio::sync::Mutex<()>,
+    checkpoint_lock: tokio::sync::Mutex<()>,
+    compaction: compaction::CompactionState,
+    /// The newest checkpoint that this replica stored and knows to be committed.
+    committed_checkpoint: watch::Sender<Option<Arc<CheckpointSummary>>>,
+    supervisor: OnceLock<AbortHandle>,
+}
+
+impl Shard {
+    pub(crate) fn start_background_tasks(&self) {
+        let supervisor = tokio::spawn(self.clone().supervise_terms());
+        self.background.supervisor.get_or_init(|| supervisor.abort_handle());
+    }
+
+    /// Stops the background tasks, which otherwise keep the replica in memory. The host stops the
+    /// group.
+    pub fn stop_background_tasks(&self) {
+        self.background.supervisor.get().inspect(|supervisor| supervisor.abort());
+    }
+
+    /// Logs expiries, flushes, compacts the volume, writes a checkpoint and deletes garbage.
+    pub async fn collect_garbage_now(&self, volume_id: VolumeId) -> Result<()> {
+        self.propose_in_term(self.get_serving_term()?, Operation::Tick).await?;
+        self.get_head(volume_id)?;
+        self.flush_tails(u64::MAX).await?;
+        self.compact_volume(volume_id).await?;
+        self.sweep_objects(&*self.write_checkpoint().await?).await
+    }
+
+    /// Runs the loops during each term in which this replica serves as leader.
+    async fn supervise_terms(self) {
+        let mut status = self.group.watch_status();
+        while let Ok(term) = status.wait_for(|status| status.is_serving).await.map(|s| s.term) {
+            self.background.log_bytes.store(0, Ordering::Relaxed);
+            let loops = async {
+                tokio::join!(
+                    biased;
+                    self.run_expiry_loop(term),
+                    self.run_flush_loop(),
+                    self.run_compaction_loop(),
+                    self.run_checkpoint_loop(term),
+                    self.run_sweep_loop(),
+                )
+            };
+            let term_end = async {
+                status.wait_for(|status| !status.is_serving || status.term != term).await.is_ok()
+            };
+            tokio::select! {
+                biased;
+                is_open = term_end => if !is_open { return },
+                _ = loops => return,
+            }
+        }
+    }
+
+    async fn run_expiry_loop(&self, term: u64) {
+        loop {
+            let log_bytes = self.group.get_metrics().log_bytes;
+            self.background.log_bytes.store(log_bytes, Ordering::Relaxed);
+            let now_ms = self.read_clock(term);
+            let due_ms = {
+                let state = self.lock_state();
+                let log_due_ms = state.header.time.clock_ms + CLOCK_LOG_INTERVAL_MS;
+                state.get_next_deadline().map(|deadline_ms| deadline_ms.min(log_due_ms))
+            };
+            if due_ms.is_some_and(|due_ms| due_ms <= now_ms) {
+                self.finish_step("expiry", self.propose_in_term(term, Operation::Tick).await).await;
+            }
+            sleep(self.get_poll_interval()).await;
+        }
+    }
+
+    fn get_poll_interval(&self) -> Duration {
+        let config = &self.config;
+        let shortest = config.idle_delay.min(config.flush_interval).min(config.checkpoint_interval);
+        (shortest / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
+    }
+
+    /// Returns the value of a step. After an error, it reports that and waits before returning.
+    async fn finish_step<T>(&self, step: &'static str, result: Result<T>) -> Option<T> {
+        if let Err(error) = &result {
+            tracing::warn!(shard = self.id, step, %error, "a background step failed; retrying");
+            self.background.counters.lock().background_error_count += 1;
+            sleep(self.get_poll_interval() * RETRY_POLL_COUNT).await;
+        }
+        result.ok()
+    }
+}

@@ -1,0 +1,81 @@
+//! Deletes the objects that a committed checkpoint proves to be garbage.
+//!
+//! Replaced layers, deleted volumes, abandoned uploads and the output of crashed leaders are all
+//! one case: a listed object that the checkpoint does not refer to, at or below its watermark.
+//! That proof never becomes false, so a deposed or paused leader may still act on it.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lazypage_core::Result;
+use lazypage_layers::ObjectId;
+use object_store::{ObjectStore, path::Path};
+use tokio::time::sleep;
+
+use crate::{
+    Shard,
+    checkpoint::{CheckpointId, convert_storage_error, list_checkpoints},
+    machine::CheckpointSummary,
+    naming::extract_generation,
+};
+
+/// Lists the layer objects of `shard`, of all generations.
+pub(crate) async fn list_layer_objects(
+    store: &dyn ObjectStore,
+    shard: u32,
+) -> Result<Vec<ObjectId>> {
+    let listing = store.list(Some(&ObjectId::get_shard_prefix(shard)));
+    let objects: Vec<_> = listing.try_collect().await.map_err(convert_storage_error)?;
+    Ok(objects.iter().filter_map(|meta| ObjectId::from_path(&meta.location)).collect())
+}
+
+impl CheckpointSummary {
+    fn is_owned(&self, epoch: u64) -> bool {
+        extract_generation(epoch) >= self.oldest_owned_generation
+    }
+
+    fn is_garbage_object(&self, object: ObjectId) -> bool {
+        self.is_owned(object.term)
+            && Some(object) <= self.watermark
+            && !self.referenced_objects.contains(&object)
+    }
+
+    fn is_garbage_checkpoint(&self, id: CheckpointId) -> bool {
+        self.is_owned(id.epoch) && id < self.id
+    }
+}
+
+impl Shard {
+    pub(super) async fn run_sweep_loop(&self) {
+        let mut committed = self.background.committed_checkpoint.subscribe();
+        while committed.changed().await.is_ok() {
+            let Some(checkpoint) = committed.borrow_and_update().clone() else { continue };
+            if self.finish_step("sweep", self.sweep_objects(&checkpoint).await).await.is_none() {
+                committed.mark_changed();
+            }
+            // Listings are the cost of a sweep, so frequent checkpoints share one.
+            sleep(self.config.idle_delay).await;
+        }
+    }
+
+    pub(super) async fn sweep_objects(&self, checkpoint: &CheckpointSummary) -> Result<()> {
+        // Older checkpoints go first, so that none remains whose objects are gone.
+        let checkpoints = list_checkpoints(&*self.object_store, self.id).await?;
+        let garbage = checkpoints.into_iter().filter(|&id| checkpoint.is_garbage_checkpoint(id));
+        self.delete_objects(garbage.map(CheckpointId::to_path).collect()).await?;
+
+        let objects = list_layer_objects(&*self.object_store, self.id).await?;
+        let garbage = objects.into_iter().filter(|&object| checkpoint.is_garbage_object(object));
+        self.delete_objects(garbage.map(ObjectId::to_path).collect()).await
+    }
+
+    async fn delete_objects(&self, paths: Vec<Path>) -> Result<()> {
+        let mut results = self.object_store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) => self.background.counters.lock().deleted_object_count += 1,
+                Err(object_store::Error::NotFound { .. }) => {}
+                Err(cause) => return Err(convert_storage_error(cause)),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! Checkpoints: a shard's whole state as one object. A Raft snapshot is only a pointer to it.
+//!
+//! Layout: a version byte, the header, the volume count, each volume, and a 16-byte digest of all
+//! that. Encoding and decoding yield between volumes, so a large shard does not block its thread.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use lazypage_core::{Digest, Error, Result, bail, error};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use serde::{Deserialize, Serialize};
+use tokio::task::coop::consume_budget;
+
+use crate::{
+    format::{append_value, decode_value, strip_version, take_value},
+    state::{ShardHeader, ShardState, Volume},
+};
+
+const CHECKPOINT_VERSION: u8 = 1;
+const POINTER_VERSION: u8 = 1;
+const FORMAT_NAME: &str = "shard checkpoint";
+
+pub(crate) fn convert_storage_error(cause: object_store::Error) -> Error {
+    error!(Unavailable, "object storage request failed: {cause}")
+}
+
+/// The name of a checkpoint. A later checkpoint of a shard has a higher name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CheckpointId {
+    pub shard: u32,
+    pub epoch: u64,
+    pub sequence: u64,
+}
+
+impl CheckpointId {
+    fn get_shard_prefix(shard: u32) -> Path {
+        Path::from(format!("checkpoints/{shard:08x}"))
+    }
+
+    pub fn to_path(self) -> Path {
+        let prefix = Self::get_shard_prefix(self.shard);
+        Path::from(format!("{prefix}/{:016x}-{:016x}", self.epoch, self.sequence))
+    }
+
+    fn parse_path(shard: u32, path: &Path) -> Option<Self> {
+        let (epoch, sequence) = path.filename()?.split_once('-')?;
+        let parse_hex = |text| u64::from_str_radix(text, 16).ok();
+        let id = Self { shard, epoch: parse_hex(epoch)?, sequence: parse_hex(sequence)? };
+        (id.to_path() == *path).then_some(id)
+    }
+
+    pub fn encode_pointer(self) -> Bytes {
+        append_value(vec![POINTER_VERSION], &self).into()
+    }
+
+    pub fn decode_pointer(pointer: &[u8]) -> Result<Self> {
+        decode_value("checkpoint pointer", POINTER_VERSION, pointer)
+    }
+}
+
+/// Lists the checkpoints of `shard`, of all generations, in no particular order.
+pub(crate) async fn list_checkpoints(
+    store: &dyn ObjectStore,
+    shard: u32,
+) -> Result<Vec<CheckpointId>> {
+    let listing = store.list(Some(&CheckpointId::get_shard_prefix(shard)));
+    let objects: Vec<_> = listing.try_collect().await.map_err(convert_storage_error)?;
+    Ok(objects.iter().filter_map(|meta| CheckpointId::parse_path(shard, &meta.location)).collect())
+}
+
+/// The state of a shard after one command.
+#[derive(Debug)]
+pub struct Checkpoint {
+    pub(crate) header: ShardHeader,
+    pub(crate) volumes: Vec<Arc<Volume>>,
+}
+
+impl Checkpoint {
+    pub(crate) fn capture_state(state: &ShardState) -> Self {
+        Self { header: state.header.clone(), volumes: state.iter_volumes().cloned().collect() }
+    }
+
+    pub(crate) async fn encode(&self) -> Bytes {
+        let mut output =
+            append_value(vec![CHECKPOINT_VERSION], &(&self.header, self.volumes.len()));
+        for volume in &self.volumes {
+            output = append_value(output, volume);
+            consume_budget().await;
+        }
+        let digest = Digest::hash_bytes(&output);
+        output.extend_from_slice(&digest.0);
+        output.into()
+    }
+
+    pub(crate) async fn decode(input: &[u8]) -> Result<Self> {
+        strip_version(FORMAT_NAME, CHECKPOINT_VERSION, input)?;
+        let verified = input
+            .split_last_chunk()
+            .filter(|(content, digest)| Digest::hash_bytes(content) == Digest(**digest));
+        let Some(([_, body @ ..], _)) = verified else {
+            bail!(Corrupt, "a {FORMAT_NAME} of {} bytes does not match its digest", input.len());
+        };
+        let mut body = body;
+        let (header, volume_count): (_, usize) = take_value(FORMAT_NAME, &mut body)?;
+        let mut volumes = Vec::new();
+        for _ in 0..volume_count {
+            volumes.push(take_value(FORMAT_NAME, &mut body)?);
+            consume_budget().await;
+        }
+        Ok(Self { header, volumes })
+    }
+
+    /// Stores the checkpoint durably and returns its size.
+    pub(crate) async fn write_object(
+        &self,
+        store: &dyn ObjectStore,
+        id: CheckpointId,
+    ) -> Result<u64> {
+        let bytes = self.encode().await;
+        let byte_count = bytes.len() as u64;
+        store.put(&id.to_path(), bytes.into()).await.map_err(convert_storage_error)?;
+        Ok(byte_count)
+    }
+
+    pub(crate) async fn read_object(store: &dyn ObjectStore, id: CheckpointId) -> Result<Self> {
+        let object = store.get(&id.to_path()).await.map_err(convert_storage_error)?;
+        Self::decode(&object.bytes().await.map_err(convert_storage_error)?).await
+    }
+}

@@ -1,0 +1,171 @@
+//! The commands of a shard's log. Field and variant order is the stored format: append only.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lazypage_core::{
+    CompressedPage, ContentDigest, LeaseId, Lsn, OutcomeRecord, PageIndex, PageSize, Result,
+    SnapshotId, TransactionId, VolumeId, wire::SnapshotInfo,
+};
+use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    format::{append_value, decode_value},
+    state::Volume,
+};
+
+const COMMAND_VERSION: u8 = 1;
+
+/// The time at which the leader proposed a command.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Timestamp {
+    /// The shard clock, which decides expiries.
+    pub clock_ms: u64,
+    /// Unix time, which is only displayed.
+    pub wall_ms: u64,
+}
+
+/// How long the state that a commit supersedes is kept.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RetentionPeriods {
+    pub snapshot_ms: u64,
+    pub record_ms: u64,
+    pub hourly_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Command {
+    pub time: Timestamp,
+    pub operation: Operation,
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        let page_bytes = match &self.operation {
+            Operation::Volume(_, VolumeOperation::Write(write)) => {
+                write.entry.iter_pages().map(|(_, page)| page.0.len() + 8).sum()
+            }
+            _ => 0,
+        };
+        let mut output = Vec::with_capacity(256 + page_bytes);
+        output.push(COMMAND_VERSION);
+        append_value(output, self).into()
+    }
+
+    pub fn decode(input: &[u8]) -> Result<Self> {
+        decode_value("shard command", COMMAND_VERSION, input)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    /// Only advances the shard clock, as every command does.
+    Tick,
+    /// Sets the generation in object names. Only the first one has an effect.
+    Initialize {
+        generation: u32,
+        shard_count: u32,
+    },
+    /// With `import_timeout_ms`, the volume is hidden until its first commit.
+    CreateVolume {
+        id: VolumeId,
+        name: String,
+        page_size: PageSize,
+        import_timeout_ms: Option<u64>,
+    },
+    DeleteVolume(VolumeId),
+    Volume(VolumeId, VolumeOperation),
+    /// Operations on many volumes. Each succeeds or fails alone; the first failure is returned.
+    Batch(Vec<(VolumeId, VolumeOperation)>),
+    RevokeDevice(String),
+    /// No later command may add a reference to an object at or below this name.
+    AdvanceWatermark(ObjectId),
+    /// Adds a volume of an earlier generation.
+    AdoptVolume {
+        source_generation: u32,
+        volume: Arc<Volume>,
+    },
+    /// Lets the sweep delete unreferenced objects from this generation on.
+    AdoptGenerations {
+        oldest_generation: u32,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum VolumeOperation {
+    Write(Box<Write>),
+    TakeLease {
+        lease_id: LeaseId,
+        device: String,
+        duration_ms: u64,
+        released: Vec<LeaseId>,
+    },
+    ReleaseLeases(Vec<LeaseId>),
+    /// Without `snapshot`, names the head.
+    CreateName {
+        name: String,
+        snapshot: Option<SnapshotInfo>,
+    },
+    DeleteName(String),
+    SetMinimumUserVersion(Option<i32>),
+    AddChunk {
+        upload: UploadKey,
+        index: u32,
+        chunk: Box<StoredChunk>,
+        timeout_ms: u64,
+    },
+    /// Replaces the writes with outcome counts in `(start_count, end_count]` by `layers`.
+    Flush {
+        start_count: u64,
+        end_count: u64,
+        layers: Vec<Layer>,
+    },
+    Compact(Box<Replacement>),
+}
+
+/// The one kind of entry that changes a volume's content or records an outcome.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub base: SnapshotId,
+    pub base_outcome_count: u64,
+    pub periods: RetentionPeriods,
+    pub entry: TailEntry,
+}
+
+/// A write, as the tail keeps it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TailEntry {
+    pub record: OutcomeRecord,
+    pub commit: Option<TailCommit>,
+}
+
+impl TailEntry {
+    /// Returns the inline pages.
+    pub fn iter_pages(&self) -> impl Iterator<Item = &(PageIndex, CompressedPage)> {
+        self.commit.iter().flat_map(|commit| &commit.pages)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TailCommit {
+    pub id: SnapshotId,
+    /// Set when the write is applied.
+    pub previous_page_count: u32,
+    pub page_count: u32,
+    pub pages: Vec<(PageIndex, CompressedPage)>,
+    pub staged: Option<Box<StagedLayer>>,
+}
+
+/// Identifies the chunks of one attempt at a large commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct UploadKey {
+    pub base_lsn: Lsn,
+    pub transaction_id: TransactionId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredChunk {
+    pub content: ContentDigest,
+    pub location: StagedChunk,
+}

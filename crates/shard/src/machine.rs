@@ -1,0 +1,150 @@
+//! Connects the pure state to the Raft group: locking, head watches and checkpoints.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use lazypage_consensus::{BoxError, LogPosition, SnapshotFuture, StateMachine};
+use lazypage_core::{Error, Result, VolumeId, error};
+use lazypage_layers::ObjectId;
+use object_store::ObjectStore;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use crate::{
+    VolumeHead,
+    checkpoint::{Checkpoint, CheckpointId},
+    command::Command,
+    naming::compose_epoch,
+    state::{Response, ShardState},
+};
+
+/// What a sweep needs to know about a stored checkpoint.
+#[derive(Debug)]
+pub(crate) struct CheckpointSummary {
+    pub id: CheckpointId,
+    pub position: LogPosition,
+    pub byte_count: u64,
+    pub oldest_owned_generation: u32,
+    pub watermark: Option<ObjectId>,
+    pub referenced_objects: BTreeSet<ObjectId>,
+}
+
+/// The state machine of a shard's Raft group. [`crate::Shard`] is its interface.
+pub struct ShardMachine {
+    shard_id: u32,
+    object_store: Arc<dyn ObjectStore>,
+    pub(crate) state: RwLock<ShardState>,
+    /// Locked after `state`, so that a watch misses no change and sees none out of order.
+    head_senders: Mutex<BTreeMap<VolumeId, watch::Sender<VolumeHead>>>,
+    /// Set by a command that this build cannot decode. No later command is applied.
+    halt_error: OnceLock<Error>,
+    checkpoint_sequence: AtomicU64,
+    /// The checkpoint that this replica stored last. It may not be committed.
+    pub(crate) stored_checkpoint: Arc<Mutex<Option<CheckpointSummary>>>,
+}
+
+impl ShardMachine {
+    pub(crate) fn new(shard_id: u32, object_store: Arc<dyn ObjectStore>) -> Self {
+        Self {
+            shard_id,
+            object_store,
+            state: RwLock::default(),
+            head_senders: Mutex::default(),
+            halt_error: OnceLock::new(),
+            checkpoint_sequence: AtomicU64::new(0),
+            stored_checkpoint: Arc::default(),
+        }
+    }
+
+    /// Fails if the state no longer follows the log.
+    pub(crate) fn check_running(&self) -> Result<()> {
+        self.halt_error.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn watch_head(&self, volume_id: VolumeId) -> Result<watch::Receiver<VolumeHead>> {
+        let state = self.state.read();
+        let head = state.get_volume(volume_id)?.head;
+        let mut senders = self.head_senders.lock();
+        Ok(senders.entry(volume_id).or_insert_with(|| watch::Sender::new(head)).subscribe())
+    }
+
+    /// Sends the heads of `volume_ids`, and drops the channels that have no volume or receiver.
+    fn publish_heads(&self, state: &ShardState, volume_ids: &[VolumeId]) {
+        let mut senders = self.head_senders.lock();
+        for volume_id in volume_ids {
+            if let Some(sender) = senders.get(volume_id)
+                && !state
+                    .get_volume(*volume_id)
+                    .is_ok_and(|volume| sender.send(volume.head).is_ok())
+            {
+                senders.remove(volume_id);
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl StateMachine for ShardMachine {
+    type Response = Response;
+    type LoadedSnapshot = Checkpoint;
+
+    fn apply(&self, command: Bytes, position: LogPosition) -> Response {
+        self.check_running()?;
+        let command = Command::decode(&command).map_err(|cause| {
+            let (shard_id, index) = (self.shard_id, position.index);
+            let error =
+                error!(Unavailable, "shard {shard_id} halted at log index {index}: {cause}");
+            tracing::error!(%error);
+            self.halt_error.get_or_init(|| error).clone()
+        })?;
+        let mut state = self.state.write();
+        let response = state.apply_command(command);
+        self.publish_heads(&state, &state.changed_heads);
+        state.changed_heads.clear();
+        response
+    }
+
+    fn build_snapshot(&self, position: LogPosition) -> SnapshotFuture {
+        let checkpoint = Checkpoint::capture_state(&self.state.read());
+        let (shard, is_running) = (self.shard_id, self.check_running());
+        let sequence = self.checkpoint_sequence.fetch_add(1, Ordering::Relaxed);
+        let (store, slot) = (self.object_store.clone(), self.stored_checkpoint.clone());
+        Box::pin(async move {
+            is_running?;
+            let generation = checkpoint.header.generation.ok_or("the shard has no generation")?;
+            let epoch = compose_epoch(generation.current, position.term);
+            let id = CheckpointId { shard, epoch, sequence };
+            let byte_count = checkpoint.write_object(&*store, id).await?;
+            let extents = checkpoint.volumes.iter().flat_map(|volume| volume.iter_extents());
+            *slot.lock() = Some(CheckpointSummary {
+                id,
+                position,
+                byte_count,
+                oldest_owned_generation: generation.oldest_owned,
+                watermark: checkpoint.header.watermark,
+                referenced_objects: extents.map(|extent| extent.object).collect(),
+            });
+            Ok(id.encode_pointer())
+        })
+    }
+
+    async fn load_snapshot(&self, snapshot: Bytes) -> Result<Checkpoint, BoxError> {
+        let id = CheckpointId::decode_pointer(&snapshot)?;
+        Ok(Checkpoint::read_object(&*self.object_store, id).await?)
+    }
+
+    fn install_snapshot(&self, checkpoint: Checkpoint, _position: LogPosition) {
+        let restored = ShardState::restore(checkpoint.header, checkpoint.volumes);
+        let mut state = self.state.write();
+        *state = restored;
+        let watched: Vec<_> = self.head_senders.lock().keys().copied().collect();
+        self.publish_heads(&state, &watched);
+    }
+}

@@ -1,0 +1,57 @@
+//! A lower bound on LSNs that rises as time passes.
+//!
+//! Deadlines are rounded up to a fraction of the retention, so the size of a floor does not depend
+//! on the commit rate, and it never rises early.
+
+use std::collections::VecDeque;
+
+use lazypage_core::Lsn;
+use serde::{Deserialize, Serialize};
+
+/// The number of steps per retention period. The floor rises at most one step late.
+const STEP_COUNT: u64 = 16;
+
+/// Returns `now_ms + duration_ms`, rounded up to a multiple of `duration_ms / step_count`.
+pub(crate) fn round_deadline(now_ms: u64, duration_ms: u64, step_count: u64) -> u64 {
+    let step_ms = (duration_ms / step_count).max(1);
+    now_ms.saturating_add(duration_ms).div_ceil(step_ms).saturating_mul(step_ms)
+}
+
+/// A lower bound on LSNs, and the steps in which it will rise.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    lsn: Lsn,
+    /// (deadline, LSN), ascending in both.
+    steps: VecDeque<(u64, Lsn)>,
+}
+
+impl Floor {
+    pub fn get_lsn(&self) -> Lsn {
+        self.lsn
+    }
+
+    /// Schedules the floor to reach `lsn` no earlier than `retention_ms` after `now_ms`.
+    pub fn schedule_step(&mut self, lsn: Lsn, now_ms: u64, retention_ms: u64) {
+        let deadline_ms = round_deadline(now_ms, retention_ms, STEP_COUNT);
+        match self.steps.back_mut() {
+            Some(last) if last.0 >= deadline_ms => last.1 = lsn,
+            _ => self.steps.push_back((deadline_ms, lsn)),
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<u64> {
+        self.steps.front().map(|&(deadline_ms, _)| deadline_ms)
+    }
+
+    /// Translates every deadline to another clock.
+    pub fn translate_deadlines(&mut self, translate: impl Fn(u64) -> u64) {
+        self.steps.iter_mut().for_each(|step| step.0 = translate(step.0));
+    }
+
+    /// Takes the steps that are due at `now_ms`.
+    pub fn apply_expiry(&mut self, now_ms: u64) {
+        while let Some((_, lsn)) = self.steps.pop_front_if(|step| step.0 <= now_ms) {
+            self.lsn = lsn;
+        }
+    }
+}

@@ -1,0 +1,373 @@
+//! The replicated state of a shard: a pure function of its commands.
+//!
+//! Nothing here performs I/O or reads a clock. Volumes are copied on write, so a checkpoint
+//! captures the state by cloning one pointer per volume.
+
+mod floor;
+mod retention;
+mod tail;
+#[cfg(test)]
+mod tests;
+mod volume;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use lazypage_core::{
+    Error, PageSize, Result, SnapshotId, VolumeId, bail, error,
+    wire::{SnapshotInfo, VolumeRef},
+};
+use lazypage_layers::ObjectId;
+pub use retention::{MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS};
+use serde::{Deserialize, Serialize};
+pub(crate) use volume::Volume;
+
+use crate::{
+    VolumeHead,
+    command::{Command, Operation, Timestamp, VolumeOperation},
+};
+
+/// The number of deleted volume ids that a shard remembers, to refuse late duplicates of a create.
+const MAX_TOMBSTONE_COUNT: usize = 65_536;
+
+/// Separates the objects of this cluster from those of lost clusters in the same object storage.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Generation {
+    /// Part of the name of every object that the shard writes.
+    pub current: u32,
+    /// Objects of earlier generations are never deleted.
+    pub oldest_owned: u32,
+    pub shard_count: u32,
+}
+
+/// The state that belongs to no volume.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardHeader {
+    /// The highest shard clock so far, and the Unix time of the last command.
+    pub time: Timestamp,
+    /// Absent until the first leader has looked for earlier generations.
+    pub generation: Option<Generation>,
+    pub watermark: Option<ObjectId>,
+    tombstones: VecDeque<VolumeId>,
+}
+
+/// Counts of applied commands, by which background work detects changes. They are not replicated.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct ChangeCounts {
+    /// Writes that entered a tail.
+    pub writes: u64,
+    /// Changes that may give compaction work.
+    pub storage: u64,
+    /// All commands but watermark changes, which only a checkpoint causes.
+    pub commands: u64,
+}
+
+/// What a command returns: for a command on one volume, its head afterwards.
+pub(crate) type Response = Result<Option<SnapshotInfo>>;
+
+#[derive(Debug, Default)]
+pub(crate) struct ShardState {
+    pub header: ShardHeader,
+    volumes: BTreeMap<VolumeId, Arc<Volume>>,
+    pub change_counts: ChangeCounts,
+    /// The volumes whose head changed or that were deleted, until the caller takes them.
+    pub changed_heads: Vec<VolumeId>,
+    indexes: Indexes,
+}
+
+/// Derived from the volumes.
+#[derive(Debug, Default)]
+struct Indexes {
+    names: BTreeMap<Arc<str>, VolumeId>,
+    deadlines: BTreeSet<(u64, VolumeId)>,
+    unflushed_volumes: BTreeSet<VolumeId>,
+    unflushed_bytes: u64,
+}
+
+/// The fields of a volume that [`Indexes`] depends on. The default is that of an absent volume.
+#[derive(Clone, Copy, Default)]
+struct IndexedFields {
+    is_named: bool,
+    deadline_ms: Option<u64>,
+    tail_bytes: u64,
+}
+
+impl IndexedFields {
+    fn extract(volume: &Volume) -> Self {
+        Self {
+            is_named: !volume.head.is_importing,
+            deadline_ms: volume.get_next_deadline(),
+            tail_bytes: volume.tail.get_byte_count(),
+        }
+    }
+}
+
+impl Indexes {
+    fn update_volume(&mut self, volume: &Volume, old: IndexedFields, new: IndexedFields) {
+        let id = volume.head.snapshot.volume_id;
+        match (old.is_named, new.is_named) {
+            (false, true) => _ = self.names.insert(volume.name.clone(), id),
+            (true, false) => _ = self.names.remove(&volume.name),
+            _ => {}
+        }
+        if old.deadline_ms != new.deadline_ms {
+            old.deadline_ms.map(|deadline_ms| self.deadlines.remove(&(deadline_ms, id)));
+            self.deadlines.extend(new.deadline_ms.map(|deadline_ms| (deadline_ms, id)));
+        }
+        match (old.tail_bytes > 0, new.tail_bytes > 0) {
+            (false, true) => _ = self.unflushed_volumes.insert(id),
+            (true, false) => _ = self.unflushed_volumes.remove(&id),
+            _ => {}
+        }
+        self.unflushed_bytes = self.unflushed_bytes + new.tail_bytes - old.tail_bytes;
+    }
+}
+
+fn create_not_found_error(id: VolumeId) -> Error {
+    error!(VolumeNotFound, "no volume has the id {id}")
+}
+
+impl ShardState {
+    /// Rebuilds the state that a checkpoint holds.
+    pub fn restore(header: ShardHeader, volumes: Vec<Arc<Volume>>) -> Self {
+        let mut state = Self { header, ..Self::default() };
+        volumes.into_iter().for_each(|volume| state.insert_volume(volume));
+        state
+    }
+
+    pub fn get_volume(&self, id: VolumeId) -> Result<&Arc<Volume>> {
+        self.volumes.get(&id).ok_or_else(|| create_not_found_error(id))
+    }
+
+    pub fn iter_volumes(&self) -> impl ExactSizeIterator<Item = &Arc<Volume>> {
+        self.volumes.values()
+    }
+
+    pub fn iter_unflushed_volumes(&self) -> impl Iterator<Item = &Arc<Volume>> {
+        self.indexes.unflushed_volumes.iter().map(|id| &self.volumes[id])
+    }
+
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        self.indexes.unflushed_bytes
+    }
+
+    /// Returns a time on the shard clock at or before the next expiry.
+    pub fn get_next_deadline(&self) -> Option<u64> {
+        self.indexes.deadlines.first().map(|&(deadline_ms, _)| deadline_ms)
+    }
+
+    /// Finds a named volume, or an importing one by its name and id.
+    pub fn resolve_volume(&self, reference: &VolumeRef) -> Result<&Arc<Volume>> {
+        let name = reference.name.as_str();
+        let by_id = reference.id.and_then(|id| self.volumes.get(&id));
+        if let Some(volume) = by_id.filter(|volume| *volume.name == *name) {
+            return Ok(volume);
+        }
+        match (self.indexes.names.get(name), reference.id) {
+            (Some(&id), None) => self.get_volume(id),
+            (Some(id), Some(expected_id)) => {
+                bail!(VolumeRecreated, "volume {name:?} now has the id {id}, not {expected_id}")
+            }
+            (None, _) => bail!(VolumeNotFound, "no volume is named {name:?}"),
+        }
+    }
+
+    /// Advances the shard clock, expires what is due, and applies the command's operation.
+    pub fn apply_command(&mut self, command: Command) -> Response {
+        let clock_ms = self.header.time.clock_ms.max(command.time.clock_ms);
+        self.header.time = Timestamp { clock_ms, ..command.time };
+        self.apply_expiry(clock_ms);
+        self.change_counts.commands +=
+            u64::from(!matches!(command.operation, Operation::AdvanceWatermark(_)));
+        match command.operation {
+            Operation::Tick => {}
+            Operation::Initialize { generation: current, shard_count } => {
+                let generation = Generation { current, oldest_owned: current, shard_count };
+                self.header.generation.get_or_insert(generation);
+            }
+            Operation::CreateVolume { id, name, page_size, import_timeout_ms } => {
+                self.create_volume(id, &name, page_size, import_timeout_ms)?;
+            }
+            Operation::DeleteVolume(id) => self.delete_volume(id),
+            Operation::Volume(id, operation) => {
+                return self.apply_to_volume(id, operation).map(Some);
+            }
+            Operation::Batch(operations) => {
+                let mut response = Ok(None);
+                for (id, operation) in operations {
+                    if self.volumes.contains_key(&id) {
+                        response = response.and(self.apply_to_volume(id, operation).and(Ok(None)));
+                    }
+                }
+                return response;
+            }
+            Operation::RevokeDevice(device) => self.revoke_device(&device),
+            Operation::AdvanceWatermark(watermark) => {
+                self.header.watermark = self.header.watermark.max(Some(watermark));
+            }
+            Operation::AdoptVolume { source_generation, volume } => {
+                self.adopt_volume(source_generation, volume)?;
+            }
+            Operation::AdoptGenerations { oldest_generation } => {
+                if let Some(generation) = &mut self.header.generation {
+                    generation.oldest_owned = generation.oldest_owned.min(oldest_generation);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn apply_expiry(&mut self, now_ms: u64) {
+        while let Some(&(deadline_ms, id)) = self.indexes.deadlines.first()
+            && deadline_ms <= now_ms
+        {
+            if self.volumes[&id].import_deadline_ms.is_some_and(|deadline| deadline <= now_ms) {
+                self.remove_volume(id);
+            } else {
+                _ = self.update_volume(id, |volume| volume.apply_expiry(now_ms));
+            }
+        }
+    }
+
+    fn apply_to_volume(
+        &mut self,
+        id: VolumeId,
+        operation: VolumeOperation,
+    ) -> Result<SnapshotInfo> {
+        match &operation {
+            VolumeOperation::Write(write) => {
+                self.change_counts.writes += 1;
+                let volume = self.get_volume(id)?;
+                if volume.head.is_importing && write.entry.commit.is_some() {
+                    volume.check_base(write)?;
+                    // Deleting the volume makes the refusal final.
+                    let name = volume.name.clone();
+                    self.check_name_is_free(&name).inspect_err(|_| self.delete_volume(id))?;
+                }
+            }
+            VolumeOperation::Flush { .. } | VolumeOperation::Compact(_) => {
+                self.change_counts.storage += 1;
+            }
+            _ => {}
+        }
+        let (time, watermark) = (self.header.time, self.header.watermark);
+        self.update_volume(id, |volume| {
+            volume.apply_operation(operation, time, watermark).map(|()| volume.head.snapshot)
+        })?
+    }
+
+    /// Changes a volume and keeps the indexes in step.
+    fn update_volume<T>(
+        &mut self,
+        id: VolumeId,
+        update: impl FnOnce(&mut Volume) -> T,
+    ) -> Result<T> {
+        let volume = self.volumes.get_mut(&id).ok_or_else(|| create_not_found_error(id))?;
+        let volume = Arc::make_mut(volume);
+        let (old_fields, old_head) = (IndexedFields::extract(volume), volume.head);
+        let old_release_count = volume.retention.get_release_count();
+        let result = update(volume);
+        self.indexes.update_volume(volume, old_fields, IndexedFields::extract(volume));
+        self.change_counts.storage += volume.retention.get_release_count() - old_release_count;
+        if volume.head != old_head {
+            self.changed_heads.push(id);
+        }
+        Ok(result)
+    }
+
+    fn insert_volume(&mut self, volume: Arc<Volume>) {
+        let fields = IndexedFields::extract(&volume);
+        self.indexes.update_volume(&volume, IndexedFields::default(), fields);
+        self.volumes.insert(volume.head.snapshot.volume_id, volume);
+    }
+
+    fn remove_volume(&mut self, id: VolumeId) {
+        if let Some(volume) = self.volumes.remove(&id) {
+            let fields = IndexedFields::extract(&volume);
+            self.indexes.update_volume(&volume, fields, IndexedFields::default());
+            self.change_counts.storage += 1;
+            self.changed_heads.push(id);
+        }
+    }
+
+    fn check_name_is_free(&self, name: &str) -> Result<()> {
+        match self.indexes.names.get(name) {
+            Some(id) => bail!(VolumeExists, "volume {name:?} already exists, with the id {id}"),
+            None => Ok(()),
+        }
+    }
+
+    fn create_volume(
+        &mut self,
+        id: VolumeId,
+        name: &str,
+        page_size: PageSize,
+        import_timeout_ms: Option<u64>,
+    ) -> Result<()> {
+        if let Some(volume) = self.volumes.get(&id) {
+            if (&*volume.name, volume.head.snapshot.page_size) != (name, page_size) {
+                bail!(
+                    InvalidArgument,
+                    "id {id} belongs to a volume with another name or page size"
+                );
+            }
+            return Ok(());
+        }
+        self.check_name_is_free(name)?;
+        if self.header.tombstones.contains(&id) {
+            bail!(VolumeNotFound, "the volume with the id {id} was deleted; use a new id");
+        }
+        let now_ms = self.header.time.clock_ms;
+        let initial = SnapshotId::create_initial(id);
+        self.insert_volume(Arc::new(Volume {
+            name: name.into(),
+            head: VolumeHead {
+                snapshot: SnapshotInfo { volume_id: id, id: initial, page_size, page_count: 0 },
+                is_importing: import_timeout_ms.is_some(),
+                ..VolumeHead::default()
+            },
+            manifest: Default::default(),
+            tail: Default::default(),
+            retention: retention::Retention::new(now_ms),
+            uploads: BTreeMap::new(),
+            import_deadline_ms: import_timeout_ms.map(|timeout| now_ms.saturating_add(timeout)),
+        }));
+        Ok(())
+    }
+
+    fn delete_volume(&mut self, id: VolumeId) {
+        self.remove_volume(id);
+        let tombstones = &mut self.header.tombstones;
+        if !tombstones.contains(&id) {
+            if tombstones.len() == MAX_TOMBSTONE_COUNT {
+                tombstones.pop_front();
+            }
+            tombstones.push_back(id);
+        }
+    }
+
+    fn revoke_device(&mut self, device: &str) {
+        let holders = self.volumes.iter().filter(|(_, volume)| volume.retention.has_device(device));
+        for id in holders.map(|(&id, _)| id).collect::<Vec<_>>() {
+            _ = self.update_volume(id, |volume| {
+                volume.retention.release_matching_leases(|lease| *lease.device == *device);
+            });
+        }
+    }
+
+    fn adopt_volume(&mut self, source_generation: u32, volume: Arc<Volume>) -> Result<()> {
+        let id = volume.head.snapshot.volume_id;
+        if self.volumes.contains_key(&id) || self.header.tombstones.contains(&id) {
+            return Ok(());
+        }
+        if self.header.generation.is_none_or(|own| own.oldest_owned <= source_generation) {
+            bail!(InvalidArgument, "generation {source_generation} is already subject to sweeps");
+        }
+        self.check_name_is_free(&volume.name)?;
+        self.insert_volume(volume);
+        self.change_counts.storage += 1;
+        Ok(())
+    }
+}

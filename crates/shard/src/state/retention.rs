@@ -1,0 +1,314 @@
+//! Which snapshots of a volume are retained: recent, leased, named and hourly ones.
+//!
+//! Invariants:
+//! - A snapshot is retained if it is at or above the snapshot floor, or pinned.
+//! - A snapshot that is not retained never becomes retained again. Compaction relies on this.
+//! - Every lease, name and hourly snapshot holds one reference to the pin of its LSN.
+
+use std::{
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    sync::Arc,
+};
+
+use lazypage_core::{
+    LeaseId, Lsn, Result, SnapshotHash, SnapshotId, bail,
+    limits::check_limit,
+    wire::{NamedSnapshot, SnapshotInfo},
+};
+use serde::{Deserialize, Serialize};
+
+use super::floor::Floor;
+use crate::command::{RetentionPeriods, Timestamp};
+
+/// The limit on the (lease id, LSN) pairs that one device holds on one volume. A lease above it is
+/// refused: evicting an older one would break the promise made to a clone of the device.
+pub const MAX_LEASES_PER_DEVICE: u32 = 10_000;
+/// The limit on the named snapshots of one volume.
+pub const MAX_NAMED_SNAPSHOTS: usize = 10_000;
+
+const HOUR_MS: u64 = 60 * 60 * 1000;
+const HOURLY_PREFIX: &str = "hourly-";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Pin {
+    hash: SnapshotHash,
+    page_count: u32,
+    reference_count: u32,
+}
+
+/// The pinned snapshots, with what a reader needs in order to open them without I/O.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Pins(BTreeMap<Lsn, Pin>);
+
+impl Pins {
+    fn add_reference(&mut self, snapshot: SnapshotInfo) {
+        let pin =
+            Pin { hash: snapshot.id.hash, page_count: snapshot.page_count, reference_count: 0 };
+        self.0.entry(snapshot.id.lsn).or_insert(pin).reference_count += 1;
+    }
+
+    fn remove_reference(&mut self, lsn: Lsn) {
+        if let Entry::Occupied(mut entry) = self.0.entry(lsn) {
+            entry.get_mut().reference_count -= 1;
+            if entry.get().reference_count == 0 {
+                entry.remove();
+            }
+        }
+    }
+}
+
+/// One hold of a lease. Duplicates of a sync request may hold several LSNs under one id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lease {
+    pub device: Arc<str>,
+    pub deadline_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct HourlySnapshot {
+    lsn: Lsn,
+    created_at_ms: u64,
+    deadline_ms: u64,
+}
+
+/// The retention state of one volume. Deadlines are on the shard clock.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Retention {
+    snapshot_floor: Floor,
+    record_floor: Floor,
+    pins: Pins,
+    leases: BTreeMap<(LeaseId, Lsn), Lease>,
+    lease_counts: BTreeMap<Arc<str>, u32>,
+    /// At or before the deadline of every lease.
+    lease_deadline_ms: Option<u64>,
+    /// The LSN and the creation time of each name.
+    names: BTreeMap<String, (Lsn, u64)>,
+    hourly_snapshots: VecDeque<HourlySnapshot>,
+    last_hourly_ms: u64,
+    /// Counts the changes that may have made stored data collectable.
+    release_count: u64,
+}
+
+impl Retention {
+    pub fn new(now_ms: u64) -> Self {
+        Self { last_hourly_ms: now_ms, ..Self::default() }
+    }
+
+    /// Returns the LSN from which every snapshot is retained.
+    pub fn get_snapshot_floor(&self) -> Lsn {
+        self.snapshot_floor.get_lsn()
+    }
+
+    /// Returns the LSN from which every outcome record is kept.
+    pub fn get_record_floor(&self) -> Lsn {
+        self.record_floor.get_lsn().min(self.get_snapshot_floor())
+    }
+
+    pub fn get_release_count(&self) -> u64 {
+        self.release_count
+    }
+
+    /// Returns the retained LSNs below the snapshot floor, ascending.
+    pub fn iter_old_pins(&self) -> impl Iterator<Item = Lsn> {
+        self.pins.0.range(..self.get_snapshot_floor()).map(|(&lsn, _)| lsn)
+    }
+
+    /// Returns whether `lsn`, which must not be above the head, is retained.
+    pub fn is_retained(&self, lsn: Lsn) -> bool {
+        lsn >= self.get_snapshot_floor() || self.pins.0.contains_key(&lsn)
+    }
+
+    /// Returns the id and page count of a pinned snapshot.
+    pub fn get_pinned_snapshot(&self, lsn: Lsn) -> Option<(SnapshotId, u32)> {
+        self.pins.0.get(&lsn).map(|pin| (SnapshotId { lsn, hash: pin.hash }, pin.page_count))
+    }
+
+    /// Records that a commit superseded `previous`. The first commit of an hour keeps `previous`
+    /// as the hourly snapshot, so an idle volume needs no timer.
+    pub fn record_commit(
+        &mut self,
+        previous: SnapshotInfo,
+        time: Timestamp,
+        periods: RetentionPeriods,
+    ) {
+        let lsn = previous.id.lsn;
+        self.snapshot_floor.schedule_step(lsn + 1, time.clock_ms, periods.snapshot_ms);
+        self.record_floor.schedule_step(lsn + 1, time.clock_ms, periods.record_ms);
+        if periods.hourly_ms > 0 && time.clock_ms >= self.last_hourly_ms + HOUR_MS {
+            self.last_hourly_ms = time.clock_ms;
+            self.pins.add_reference(previous);
+            self.hourly_snapshots.push_back(HourlySnapshot {
+                lsn,
+                created_at_ms: time.wall_ms,
+                deadline_ms: time.clock_ms.saturating_add(periods.hourly_ms),
+            });
+        }
+    }
+
+    /// Holds `head` until `deadline_ms`, or extends an identical hold.
+    pub fn take_lease(
+        &mut self,
+        lease_id: LeaseId,
+        device: &str,
+        head: SnapshotInfo,
+        deadline_ms: u64,
+    ) -> Result<()> {
+        if let Some(lease) = self.leases.get_mut(&(lease_id, head.id.lsn)) {
+            lease.deadline_ms = lease.deadline_ms.max(deadline_ms);
+            return Ok(());
+        }
+        let (device, lease_count) = match self.lease_counts.get_key_value(device) {
+            Some((device, &lease_count)) => (device.clone(), lease_count),
+            None => (device.into(), 0),
+        };
+        if lease_count >= MAX_LEASES_PER_DEVICE {
+            bail!(
+                LimitExceeded,
+                "device {device:?} holds {lease_count} leases on this volume, which is the \
+                 limit; give each device its own token, or revoke leases"
+            );
+        }
+        self.lease_counts.insert(device.clone(), lease_count + 1);
+        self.leases.insert((lease_id, head.id.lsn), Lease { device, deadline_ms });
+        self.pins.add_reference(head);
+        self.lease_deadline_ms = self.lease_deadline_ms.into_iter().chain([deadline_ms]).min();
+        Ok(())
+    }
+
+    /// Removes every hold of `lease_id`.
+    pub fn release_lease(&mut self, lease_id: LeaseId) {
+        let holds = self.leases.range((lease_id, 0)..=(lease_id, Lsn::MAX));
+        self.remove_leases(holds.map(|(&key, _)| key).collect());
+    }
+
+    pub fn has_device(&self, device: &str) -> bool {
+        self.lease_counts.contains_key(device)
+    }
+
+    /// Removes every lease that satisfies `predicate`.
+    pub fn release_matching_leases(&mut self, predicate: impl Fn(&Lease) -> bool) {
+        let holds = self.leases.iter().filter(|(_, lease)| predicate(lease));
+        self.remove_leases(holds.map(|(&key, _)| key).collect());
+    }
+
+    fn remove_leases(&mut self, keys: Vec<(LeaseId, Lsn)>) {
+        for key in keys {
+            let Some(lease) = self.leases.remove(&key) else { continue };
+            if let Entry::Occupied(mut entry) = self.lease_counts.entry(lease.device) {
+                *entry.get_mut() -= 1;
+                if *entry.get() == 0 {
+                    entry.remove();
+                }
+            }
+            self.unpin_snapshot(key.1);
+        }
+        if self.leases.is_empty() {
+            self.lease_deadline_ms = None;
+        }
+    }
+
+    fn unpin_snapshot(&mut self, lsn: Lsn) {
+        self.pins.remove_reference(lsn);
+        self.release_count += u64::from(!self.is_retained(lsn));
+    }
+
+    pub fn get_leases(&self) -> &BTreeMap<(LeaseId, Lsn), Lease> {
+        &self.leases
+    }
+
+    /// Names a retained snapshot. Naming the same LSN again has no effect.
+    pub fn create_name(&mut self, name: &str, snapshot: SnapshotInfo, wall_ms: u64) -> Result<()> {
+        let lsn = snapshot.id.lsn;
+        match self.names.get(name) {
+            Some(&(named_lsn, _)) if named_lsn == lsn => return Ok(()),
+            Some((named_lsn, _)) => {
+                bail!(InvalidArgument, "snapshot name {name:?} already refers to LSN {named_lsn}")
+            }
+            None if name.starts_with(HOURLY_PREFIX) => {
+                bail!(InvalidArgument, "the prefix {HOURLY_PREFIX:?} of {name:?} is reserved")
+            }
+            None => {}
+        }
+        check_limit("the number of named snapshots", self.names.len() + 1, MAX_NAMED_SNAPSHOTS)?;
+        self.names.insert(name.to_owned(), (lsn, wall_ms));
+        self.pins.add_reference(snapshot);
+        Ok(())
+    }
+
+    /// Deletes a named or hourly snapshot.
+    pub fn delete_name(&mut self, name: &str) -> Result<()> {
+        let is_named = |snapshot: &HourlySnapshot| format_hourly_name(snapshot.lsn) == name;
+        let hourly_index = self.hourly_snapshots.iter().position(is_named);
+        let hourly = hourly_index.and_then(|index| self.hourly_snapshots.remove(index));
+        let named_lsn = self.names.remove(name).map(|(lsn, _)| lsn);
+        let Some(lsn) = named_lsn.or(hourly.map(|snapshot| snapshot.lsn)) else {
+            bail!(SnapshotNotFound, "no snapshot is named {name:?}");
+        };
+        self.unpin_snapshot(lsn);
+        Ok(())
+    }
+
+    /// Returns the named and hourly snapshots, ascending by LSN.
+    pub fn list_named_snapshots(&self) -> Vec<NamedSnapshot> {
+        let named = self.names.iter().map(|(name, &(lsn, created_at_ms))| NamedSnapshot {
+            name: name.clone(),
+            lsn,
+            created_at_ms,
+            is_automatic: false,
+        });
+        let hourly = self.hourly_snapshots.iter().map(|snapshot| NamedSnapshot {
+            name: format_hourly_name(snapshot.lsn),
+            lsn: snapshot.lsn,
+            created_at_ms: snapshot.created_at_ms,
+            is_automatic: true,
+        });
+        let mut snapshots: Vec<_> = named.chain(hourly).collect();
+        snapshots.sort_by_key(|snapshot| snapshot.lsn);
+        snapshots
+    }
+
+    /// Drops all leases, and moves the deadlines from a clock that reads `old_ms` to one that
+    /// reads `new_ms`.
+    pub fn move_to_new_cluster(&mut self, old_ms: u64, new_ms: u64) {
+        let translate =
+            |deadline_ms: u64| deadline_ms.saturating_sub(old_ms).saturating_add(new_ms);
+        self.release_matching_leases(|_| true);
+        self.snapshot_floor.translate_deadlines(translate);
+        self.record_floor.translate_deadlines(translate);
+        for snapshot in &mut self.hourly_snapshots {
+            snapshot.deadline_ms = translate(snapshot.deadline_ms);
+        }
+        self.last_hourly_ms = new_ms;
+    }
+
+    /// Returns a time at or before the next expiry.
+    pub fn get_next_deadline(&self) -> Option<u64> {
+        let deadlines = [
+            self.snapshot_floor.get_next_deadline(),
+            self.record_floor.get_next_deadline(),
+            self.lease_deadline_ms,
+            self.hourly_snapshots.front().map(|snapshot| snapshot.deadline_ms),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Expires everything that is due at `now_ms`.
+    pub fn apply_expiry(&mut self, now_ms: u64) {
+        let floors = (self.get_snapshot_floor(), self.get_record_floor());
+        self.snapshot_floor.apply_expiry(now_ms);
+        self.record_floor.apply_expiry(now_ms);
+        while let Some(hourly) = self.hourly_snapshots.pop_front_if(|s| s.deadline_ms <= now_ms) {
+            self.unpin_snapshot(hourly.lsn);
+        }
+        if self.lease_deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
+            self.release_matching_leases(|lease| lease.deadline_ms <= now_ms);
+            self.lease_deadline_ms = self.leases.values().map(|lease| lease.deadline_ms).min();
+        }
+        self.release_count +=
+            u64::from(floors != (self.get_snapshot_floor(), self.get_record_floor()));
+    }
+}
+
+fn format_hourly_name(lsn: Lsn) -> String {
+    format!("{HOURLY_PREFIX}{lsn}")
+}

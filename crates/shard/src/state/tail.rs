@@ -1,0 +1,128 @@
+//! The applied writes of a volume that are not yet in a layer.
+//!
+//! The indexes are derived from `entries`, and are rebuilt rather than stored.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use lazypage_core::{CompressedPage, Lsn, OutcomeRecord, PageIndex, PageSet, TransactionId};
+use lazypage_layers::StagedLayer;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    PageVersion,
+    command::{TailCommit, TailEntry},
+};
+
+/// An estimate of the memory of one entry and of one page, without their payloads.
+const ENTRY_OVERHEAD_BYTES: usize = 384;
+const PAGE_OVERHEAD_BYTES: usize = 128;
+
+impl TailEntry {
+    /// Returns an estimate of the entry's memory.
+    pub fn get_byte_count(&self) -> u64 {
+        let record_bytes = postcard::experimental::serialized_size(&self.record).unwrap_or(0);
+        let page_bytes = self.iter_pages().map(|(_, page)| page.0.len() + PAGE_OVERHEAD_BYTES);
+        (ENTRY_OVERHEAD_BYTES + record_bytes + page_bytes.sum::<usize>()) as u64
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<Arc<TailEntry>>", into = "Vec<Arc<TailEntry>>")]
+pub(crate) struct Tail {
+    /// In the order applied, so ascending by `record.lsn`.
+    entries: Vec<Arc<TailEntry>>,
+    byte_count: u64,
+    pages: BTreeMap<(PageIndex, Lsn), CompressedPage>,
+    entry_indexes: BTreeMap<TransactionId, usize>,
+    /// The pages that each shrinking commit removed, ascending by LSN.
+    truncations: Vec<(Lsn, Range<PageIndex>)>,
+    /// The staged part of each large commit, ascending by LSN.
+    staged_layers: Vec<(Lsn, StagedLayer)>,
+}
+
+impl From<Vec<Arc<TailEntry>>> for Tail {
+    fn from(entries: Vec<Arc<TailEntry>>) -> Self {
+        let mut tail = Self::default();
+        entries.into_iter().for_each(|entry| tail.push_entry(entry));
+        tail
+    }
+}
+
+impl From<Tail> for Vec<Arc<TailEntry>> {
+    fn from(tail: Tail) -> Self {
+        tail.entries
+    }
+}
+
+impl Tail {
+    pub fn get_entries(&self) -> &[Arc<TailEntry>] {
+        &self.entries
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    pub fn get_staged_layers(&self) -> &[(Lsn, StagedLayer)] {
+        &self.staged_layers
+    }
+
+    pub fn push_entry(&mut self, entry: Arc<TailEntry>) {
+        if let Some(commit) = &entry.commit {
+            let lsn = commit.id.lsn;
+            self.pages
+                .extend(commit.pages.iter().map(|(index, page)| ((*index, lsn), page.clone())));
+            if commit.page_count < commit.previous_page_count {
+                self.truncations.push((lsn, commit.page_count..commit.previous_page_count));
+            }
+            self.staged_layers.extend(commit.staged.iter().map(|layer| (lsn, (**layer).clone())));
+        }
+        self.byte_count += entry.get_byte_count();
+        self.entry_indexes.entry(entry.record.transaction_id).or_insert(self.entries.len());
+        self.entries.push(entry);
+    }
+
+    /// Removes the oldest `entry_count` entries.
+    pub fn remove_entries(&mut self, entry_count: usize) {
+        *self = self.entries.split_off(entry_count).into();
+    }
+
+    pub fn find_record(&self, transaction_id: TransactionId) -> Option<&OutcomeRecord> {
+        self.entry_indexes.get(&transaction_id).map(|&index| &self.entries[index].record)
+    }
+
+    /// Returns the commits above `since` and at or below `until`, ascending.
+    pub fn iter_commits(
+        &self,
+        since: Lsn,
+        until: Lsn,
+    ) -> impl DoubleEndedIterator<Item = (&OutcomeRecord, &TailCommit)> {
+        let start = self.entries.partition_point(|entry| entry.record.lsn <= since);
+        let end = self.entries.partition_point(|entry| entry.record.lsn <= until).max(start);
+        let entries = self.entries[start..end].iter();
+        entries.filter_map(|entry| Some((&entry.record, entry.commit.as_ref()?)))
+    }
+
+    /// Returns the newest inline or truncated version of a page at or below `lsn`.
+    pub fn find_page(&self, index: PageIndex, lsn: Lsn) -> Option<PageVersion> {
+        let written = self.pages.range((index, 0)..=(index, lsn)).next_back();
+        let written =
+            written.map(|(&(_, version), page)| PageVersion { version, page: page.clone() });
+        let truncated = self
+            .truncations
+            .iter()
+            .rfind(|(version, range)| *version <= lsn && range.contains(&index))
+            .map(|&(version, _)| PageVersion { version, page: CompressedPage::default() });
+        written.into_iter().chain(truncated).max_by_key(|page| page.version)
+    }
+
+    /// Returns the inline and truncated pages of the commits in (`since`, `until`].
+    pub fn summarize_changes(&self, since: Lsn, until: Lsn) -> PageSet {
+        let mut changed = PageSet::default();
+        for (_, commit) in self.iter_commits(since, until) {
+            changed.extend(commit.pages.iter().map(|&(index, _)| index));
+            changed.insert_range(commit.page_count..commit.previous_page_count);
+        }
+        changed
+    }
+}

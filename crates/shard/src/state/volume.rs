@@ -1,0 +1,268 @@
+//! The replicated state of one volume.
+//!
+//! Invariants:
+//! - A write is applied only if its base is the head and its base outcome count is the volume's.
+//! - Every applied write is either in `tail` or in `manifest`, and the tail holds the newest ones.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use lazypage_core::{
+    Lsn, Result, SnapshotId, bail, error,
+    limits::check_limit,
+    wire::{SnapshotInfo, VolumeInfo},
+};
+use lazypage_layers::{Extent, Layer, Manifest, ObjectId};
+use serde::{Deserialize, Serialize};
+
+use super::{floor::round_deadline, retention::Retention, tail::Tail};
+use crate::{
+    VolumeHead,
+    command::{StoredChunk, Timestamp, UploadKey, VolumeOperation, Write},
+};
+
+/// The limit on the unfinished uploads of one volume. Any commit ends those on older bases.
+const MAX_UPLOAD_COUNT: usize = 64;
+/// Lease deadlines are rounded up to this fraction of their duration, so they expire in batches.
+const LEASE_STEP_COUNT: u64 = 256;
+
+/// The chunks of a large commit that is not yet applied.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Upload {
+    pub chunks: BTreeMap<u32, StoredChunk>,
+    deadline_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Volume {
+    pub name: Arc<str>,
+    pub head: VolumeHead,
+    pub manifest: Manifest,
+    pub tail: Tail,
+    pub retention: Retention,
+    pub uploads: BTreeMap<UploadKey, Upload>,
+    /// When the volume is deleted if it is still importing.
+    pub import_deadline_ms: Option<u64>,
+}
+
+impl Volume {
+    /// Returns the outcome count before the first write of the tail.
+    pub fn get_flushed_outcome_count(&self) -> u64 {
+        self.head.outcome_count - self.tail.get_entries().len() as u64
+    }
+
+    /// Returns every byte range in object storage that the volume refers to.
+    pub fn iter_extents(&self) -> impl Iterator<Item = Extent> {
+        let staged = self.tail.get_staged_layers().iter().flat_map(|(_, l)| l.iter_extents());
+        let chunks = self.uploads.values().flat_map(|upload| upload.chunks.values());
+        let uploaded = chunks.flat_map(|chunk| chunk.location.iter_extents());
+        self.manifest.iter_extents().chain(staged).chain(uploaded)
+    }
+
+    /// Returns the bytes that the volume has in object storage, per copy.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.iter_extents().map(|extent| extent.length).sum()
+    }
+
+    /// Describes the volume. Unflushed bytes count as stored, so a flush does not raise the figure.
+    pub fn get_info(&self) -> VolumeInfo {
+        VolumeInfo {
+            name: self.name.to_string(),
+            head: self.head.snapshot,
+            leader: String::new(),
+            stored_bytes: self.get_stored_bytes() + self.tail.get_byte_count(),
+            minimum_user_version: self.head.minimum_user_version,
+        }
+    }
+
+    /// Refuses an LSN that is above the head or no longer retained.
+    pub fn check_readable(&self, lsn: Lsn) -> Result<()> {
+        let (name, head_lsn) = (&self.name, self.head.snapshot.id.lsn);
+        if lsn > head_lsn {
+            bail!(SnapshotNotFound, "LSN {lsn} is above the head {head_lsn} of volume {name:?}");
+        }
+        if !self.retention.is_retained(lsn) {
+            bail!(
+                SnapshotExpired,
+                "snapshot {lsn} of volume {name:?} has expired; the head is {head_lsn}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Describes a snapshot if that needs no read from a layer.
+    pub fn find_snapshot(&self, lsn: Lsn) -> Option<SnapshotInfo> {
+        let head = self.head.snapshot;
+        let (id, page_count) = if lsn == head.id.lsn {
+            (head.id, head.page_count)
+        } else if lsn == 0 {
+            (SnapshotId::create_initial(head.volume_id), 0)
+        } else {
+            let in_tail = self.tail.iter_commits(lsn - 1, lsn).next();
+            let in_tail = in_tail.map(|(_, commit)| (commit.id, commit.page_count));
+            in_tail.or_else(|| self.retention.get_pinned_snapshot(lsn))?
+        };
+        Some(SnapshotInfo { id, page_count, ..head })
+    }
+
+    /// Returns the manifest, extended by the staged layers in the tail at or below `lsn`.
+    pub fn get_read_manifest(&self, lsn: Lsn) -> Result<Manifest> {
+        let mut manifest = self.manifest.clone();
+        for (staged_lsn, layer) in self.tail.get_staged_layers() {
+            if *staged_lsn <= lsn {
+                manifest.append_layer(layer.to_layer(*staged_lsn))?;
+            }
+        }
+        Ok(manifest)
+    }
+
+    /// Returns a time at or before the next expiry.
+    pub fn get_next_deadline(&self) -> Option<u64> {
+        let uploads = self.uploads.values().map(|upload| upload.deadline_ms);
+        uploads.chain(self.import_deadline_ms).chain(self.retention.get_next_deadline()).min()
+    }
+
+    /// Expires the snapshots, records, leases and uploads that are due at `now_ms`.
+    pub fn apply_expiry(&mut self, now_ms: u64) {
+        self.retention.apply_expiry(now_ms);
+        self.uploads.retain(|_, upload| upload.deadline_ms > now_ms);
+    }
+
+    /// Applies `operation`. After an error the volume's content is unchanged.
+    pub fn apply_operation(
+        &mut self,
+        operation: VolumeOperation,
+        time: Timestamp,
+        watermark: Option<ObjectId>,
+    ) -> Result<()> {
+        match operation {
+            VolumeOperation::Write(write) => self.apply_write(*write, time, watermark)?,
+            VolumeOperation::TakeLease { lease_id, device, duration_ms, released } => {
+                released.into_iter().for_each(|id| self.retention.release_lease(id));
+                let deadline_ms = round_deadline(time.clock_ms, duration_ms, LEASE_STEP_COUNT);
+                self.retention.take_lease(lease_id, &device, self.head.snapshot, deadline_ms)?;
+            }
+            VolumeOperation::ReleaseLeases(released) => {
+                released.into_iter().for_each(|id| self.retention.release_lease(id));
+            }
+            VolumeOperation::CreateName { name, snapshot } => {
+                let snapshot = snapshot.unwrap_or(self.head.snapshot);
+                self.check_readable(snapshot.id.lsn)?;
+                self.retention.create_name(&name, snapshot, time.wall_ms)?;
+            }
+            VolumeOperation::DeleteName(name) => self.retention.delete_name(&name)?,
+            VolumeOperation::SetMinimumUserVersion(user_version) => {
+                self.head.minimum_user_version = user_version;
+            }
+            VolumeOperation::AddChunk { upload, index, chunk, timeout_ms } => {
+                self.check_upload(upload)?;
+                self.check_extents(chunk.location.iter_extents(), watermark)?;
+                let deadline_ms = time.clock_ms.saturating_add(timeout_ms);
+                let upload = self.uploads.entry(upload).or_default();
+                upload.chunks.insert(index, *chunk);
+                upload.deadline_ms = deadline_ms;
+                self.import_deadline_ms = self.import_deadline_ms.and(Some(deadline_ms));
+            }
+            VolumeOperation::Flush { start_count, end_count, layers } => {
+                self.check_extents(layers.iter().flat_map(Layer::iter_extents), watermark)?;
+                self.apply_flush(start_count, end_count, layers)?;
+            }
+            VolumeOperation::Compact(replacement) => {
+                self.check_extents(replacement.get_output().iter_extents(), watermark)?;
+                self.manifest.apply_replacement(&replacement)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a write whose base is not the head.
+    pub fn check_base(&self, write: &Write) -> Result<()> {
+        let (head, outcome_count) = (self.head.snapshot.id, self.head.outcome_count);
+        if (write.base, write.base_outcome_count) != (head, outcome_count) {
+            bail!(
+                Unavailable,
+                "the write was decided on LSN {} with outcome count {}, but the head is LSN {} \
+                 with outcome count {outcome_count}, or has another hash",
+                write.base.lsn,
+                write.base_outcome_count,
+                head.lsn
+            );
+        }
+        Ok(())
+    }
+
+    fn apply_write(
+        &mut self,
+        write: Write,
+        time: Timestamp,
+        watermark: Option<ObjectId>,
+    ) -> Result<()> {
+        self.check_base(&write)?;
+        let mut entry = write.entry;
+        if let Some(commit) = &mut entry.commit {
+            self.check_extents(commit.staged.iter().flat_map(|l| l.iter_extents()), watermark)?;
+            let previous = self.head.snapshot;
+            commit.previous_page_count = previous.page_count;
+            self.retention.record_commit(previous, time, write.periods);
+            self.head.snapshot =
+                SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };
+            self.head.is_importing = false;
+            self.import_deadline_ms = None;
+            self.uploads.retain(|key, _| key.base_lsn >= commit.id.lsn);
+        }
+        self.head.outcome_count += 1;
+        self.tail.push_entry(Arc::new(entry));
+        Ok(())
+    }
+
+    fn apply_flush(&mut self, start_count: u64, end_count: u64, layers: Vec<Layer>) -> Result<()> {
+        let flushed_count = self.get_flushed_outcome_count();
+        if start_count != flushed_count
+            || !(start_count..=self.head.outcome_count).contains(&end_count)
+        {
+            bail!(
+                Unavailable,
+                "a flush covers outcomes ({start_count}, {end_count}], but the tail starts after \
+                 {flushed_count}"
+            );
+        }
+        let mut manifest = self.manifest.clone();
+        for layer in layers {
+            manifest.append_layer(layer)?;
+        }
+        self.manifest = manifest;
+        self.tail.remove_entries((end_count - start_count) as usize);
+        Ok(())
+    }
+
+    /// Refuses a chunk that could never be committed, or that would start one upload too many.
+    pub fn check_upload(&self, upload: UploadKey) -> Result<()> {
+        let head_lsn = self.head.snapshot.id.lsn;
+        if upload.base_lsn < head_lsn {
+            bail!(StaleSnapshot, "base LSN {} is below the head {head_lsn}", upload.base_lsn);
+        }
+        let upload_count = self.uploads.len() + usize::from(!self.uploads.contains_key(&upload));
+        check_limit("the number of unfinished uploads", upload_count, MAX_UPLOAD_COUNT)
+    }
+
+    /// Refuses new references to objects that a sweep may have deleted.
+    ///
+    /// An object that the volume refers to now is in every checkpoint whose watermark covers it.
+    fn check_extents(
+        &self,
+        extents: impl Iterator<Item = Extent>,
+        watermark: Option<ObjectId>,
+    ) -> Result<()> {
+        let objects = extents.map(|extent| extent.object);
+        let mut unproven: BTreeSet<_> =
+            objects.filter(|&object| Some(object) <= watermark).collect();
+        if !unproven.is_empty() {
+            self.iter_extents().for_each(|extent| _ = unproven.remove(&extent.object));
+        }
+        unproven.first().map_or(Ok(()), |object| {
+            Err(error!(Unavailable, "object {object} is at or below the sweep watermark"))
+        })
+    }
+}

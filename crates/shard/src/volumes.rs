@@ -1,0 +1,77 @@
+//! Creating, finding and deleting volumes.
+
+use lazypage_core::{
+    PageSize, Result, VolumeId,
+    limits::check_name,
+    wire::{VolumeInfo, VolumeRef},
+};
+use tokio::sync::watch;
+
+use crate::{
+    Shard, VolumeHead,
+    command::{Operation, VolumeOperation},
+    shard::convert_to_millis,
+};
+
+impl Shard {
+    /// Resolves a name in the applied state: `VolumeNotFound` or `VolumeRecreated` may be stale.
+    pub fn resolve_volume(&self, volume: &VolumeRef) -> Result<VolumeHead> {
+        Ok(self.lock_state().resolve_volume(volume)?.head)
+    }
+
+    /// Returns the applied head.
+    pub fn get_head(&self, volume_id: VolumeId) -> Result<VolumeHead> {
+        Ok(self.lock_state().get_volume(volume_id)?.head)
+    }
+
+    /// Watches the applied head. The channel closes when the volume is deleted.
+    pub fn watch_head(&self, volume_id: VolumeId) -> Result<watch::Receiver<VolumeHead>> {
+        self.group.get_state_machine().watch_head(volume_id)
+    }
+
+    /// Describes a volume in the applied state. `leader` is left empty.
+    pub fn get_volume_info(&self, volume_id: VolumeId) -> Result<VolumeInfo> {
+        Ok(self.lock_state().get_volume(volume_id)?.get_info())
+    }
+
+    /// Describes the named volumes in the applied state. `leader` is left empty.
+    pub fn list_volumes(&self) -> Vec<VolumeInfo> {
+        let state = self.lock_state();
+        let named = state.iter_volumes().filter(|volume| !volume.head.is_importing);
+        named.map(|volume| volume.get_info()).collect()
+    }
+
+    /// Creates a volume. Repeating the call with the same `volume_id` has no effect.
+    pub async fn create_volume(
+        &self,
+        name: &str,
+        volume_id: VolumeId,
+        page_size: PageSize,
+        is_importing: bool,
+    ) -> Result<()> {
+        check_name(name)?;
+        let import_timeout_ms = is_importing.then(|| convert_to_millis(self.config.upload_timeout));
+        let operation = Operation::CreateVolume {
+            id: volume_id,
+            name: name.into(),
+            page_size,
+            import_timeout_ms,
+        };
+        self.propose_operation(operation).await.map(drop)
+    }
+
+    /// Deletes a volume, if it exists. Its objects are deleted after the next checkpoint.
+    pub async fn delete_volume(&self, volume_id: VolumeId) -> Result<()> {
+        self.propose_operation(Operation::DeleteVolume(volume_id)).await.map(drop)
+    }
+
+    /// Sets [`VolumeHead::minimum_user_version`].
+    pub async fn set_minimum_user_version(
+        &self,
+        volume_id: VolumeId,
+        user_version: Option<i32>,
+    ) -> Result<()> {
+        self.propose_to_volume(volume_id, VolumeOperation::SetMinimumUserVersion(user_version))
+            .await
+    }
+}

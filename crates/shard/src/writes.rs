@@ -1,0 +1,126 @@
+//! Proposing writes, and looking up their outcomes.
+
+use futures::FutureExt;
+use lazypage_core::{
+    Outcome, OutcomeRecord, Result, SnapshotId, VolumeId, bail,
+    limits::{MAX_PAGE_COUNT, check_limit},
+    wire::WriteRef,
+};
+
+use crate::{
+    OutcomeLookup, PageChange, Pending, Shard, WriteProposal,
+    command::{Operation, RetentionPeriods, TailCommit, TailEntry, VolumeOperation, Write},
+    shard::convert_to_millis,
+};
+
+/// Refuses pages that are out of order, repeated or past the end of the new snapshot.
+fn check_change(change: &PageChange) -> Result<()> {
+    let PageChange { page_count, pages, staged, .. } = change;
+    check_limit("the page count", *page_count, MAX_PAGE_COUNT)?;
+    let staged_pages = staged.as_ref().map(|staged| staged.get_page_set());
+    let is_staged = |index| staged_pages.is_some_and(|staged| staged.contains(index));
+    if !pages.is_sorted_by(|left, right| left.0 < right.0) || pages.iter().any(|p| is_staged(p.0)) {
+        bail!(InvalidArgument, "the pages of a commit are repeated or not in ascending order");
+    }
+    let last_index = pages.last().map(|page| page.0).max(staged_pages.and_then(|set| set.max()));
+    if let Some(index) = last_index.filter(|index| index >= page_count) {
+        bail!(PageOutOfRange, "page {index} is not below the commit's page count {page_count}");
+    }
+    Ok(())
+}
+
+/// Refuses a record that does not describe the head `id` that its write leaves.
+fn check_record(record: &OutcomeRecord, id: SnapshotId, is_commit: bool) -> Result<()> {
+    let committed = match record.outcome {
+        Outcome::Committed { snapshot, .. } => Some(snapshot),
+        _ => None,
+    };
+    if record.lsn != id.lsn || committed != is_commit.then_some(id) {
+        let (lsn, transaction_id) = (record.lsn, record.transaction_id);
+        bail!(
+            Internal,
+            "the record of {transaction_id} at LSN {lsn} does not match the head {id:?}"
+        );
+    }
+    Ok(())
+}
+
+impl Shard {
+    /// Enqueues a write, in call order.
+    ///
+    /// After an immediate error nothing was enqueued. After a later error the write is undecided:
+    /// drop everything that was chained on it. A base that is not the head gives `Unavailable`.
+    pub fn propose_write(&self, proposal: WriteProposal) -> Result<Pending<()>> {
+        let WriteProposal { term, volume_id, base, base_outcome_count, record, change } = proposal;
+        let unflushed_bytes = self.lock_state().get_unflushed_bytes();
+        if unflushed_bytes >= self.config.flush_bytes {
+            self.background.flush_signal.notify_one();
+        }
+        self.check_backlog("unflushed tail", unflushed_bytes, self.config.max_backlog_bytes)?;
+        self.check_log_size()?;
+
+        let (mut commit, mut reservation) = (None, None);
+        if let Some(change) = change {
+            check_change(&change)?;
+            let PageChange { page_count, content, pages, staged } = change;
+            let id = base.derive_next(record.transaction_id, page_count, content);
+            let layer;
+            (layer, reservation) = staged.map(|staged| (staged.layer, staged.reservation)).unzip();
+            commit =
+                Some(TailCommit { id, previous_page_count: 0, page_count, pages, staged: layer });
+        }
+        check_record(&record, commit.as_ref().map_or(base, |commit| commit.id), commit.is_some())?;
+
+        let periods = self.get_retention_periods();
+        let write =
+            Write { base, base_outcome_count, periods, entry: TailEntry { record, commit } };
+        let operation = Operation::Volume(volume_id, VolumeOperation::Write(Box::new(write)));
+        let pending = self.propose_in_term(term, operation);
+        drop(reservation);
+        Ok(pending.map(|response| response.map(drop)).boxed())
+    }
+
+    fn get_retention_periods(&self) -> RetentionPeriods {
+        let config = &self.config;
+        RetentionPeriods {
+            snapshot_ms: convert_to_millis(config.snapshot_retention),
+            record_ms: convert_to_millis(config.min_outcome_retention.max(config.lease_duration)),
+            hourly_ms: convert_to_millis(config.hourly_retention),
+        }
+    }
+
+    /// Looks up an outcome record in the applied state.
+    ///
+    /// Gives `OutcomeUnknown` if there is none and `created_lsn` is below the record floor. The
+    /// future is ready at once unless a layer must be fetched.
+    pub async fn find_outcome(
+        &self,
+        volume_id: VolumeId,
+        reference: WriteRef,
+    ) -> Result<OutcomeLookup> {
+        let WriteRef { id, created_lsn } = reference;
+        let (lookup, record_floor) = self
+            .read_volume(volume_id, |volume| {
+                let mut record = volume.tail.find_record(id).cloned();
+                let (manifest, outcome_count) =
+                    (volume.manifest.clone(), volume.head.outcome_count);
+                let record_floor = volume.retention.get_record_floor();
+                Ok(async move {
+                    if record.is_none() {
+                        let from_lsn = created_lsn.unwrap_or(0);
+                        record = self.layer_store.find_outcome(&manifest, id, from_lsn).await?;
+                    }
+                    Ok((OutcomeLookup { record, outcome_count }, record_floor))
+                })
+            })
+            .await?;
+        match created_lsn.filter(|&lsn| lsn < record_floor && lookup.record.is_none()) {
+            Some(lsn) => Err(lazypage_core::error!(
+                OutcomeUnknown,
+                "the write was created at LSN {lsn}, and outcome records start at {record_floor}"
+            )
+            .with_transaction_id(id)),
+            None => Ok(lookup),
+        }
+    }
+}
