@@ -1,1 +1,22 @@
-//! The lazypage store crate.
+//! Object storage for nodes: `lazypage store` and its client, or S3, behind one trait.
+//!
+//! Objects are immutable. Each has three copies on distinct stores, and a put is acknowledged when
+//! two are durable. The stores keep their own membership, and do not depend on the nodes.
+//! docs/object-storage.md describes the behaviour and the formats.
+
+mod client;
+mod config;
+mod membership;
+mod monitoring;
+mod protocol;
+mod server;
+mod topology;
+
+pub use client::{StoreClient, StoreReport};
+pub use config::{
+    ObjectStorageConfig, S3Config, StoreAddress, StoreConfig, StoreTuning, open_object_storage,
+};
+pub use membership::StoreState;
+pub use monitoring::serve_monitoring;
+pub use protocol::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreStatus};
+pub use server::{StoreServer, run_store};

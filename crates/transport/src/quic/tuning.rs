@@ -20,6 +20,7 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Side {
     Client,
+    #[cfg_attr(not(feature = "server"), allow(dead_code))]
     Server,
 }
 

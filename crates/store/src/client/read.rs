@@ -1,0 +1,130 @@
+//! Reads and listings. One intact copy answers a read; absence needs every store's answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use lazypage_core::Result;
+
+use super::StoreClient;
+use crate::protocol::{ByteRange, MAX_BATCH_LENGTH, ObjectInfo, Reply, Request, encode_message};
+use crate::topology::{Lane, StoreHandle};
+
+/// A read goes to one more store after this delay plus its length at `HEDGE_BYTES_PER_SECOND`.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+const HEDGE_BYTES_PER_SECOND: f64 = 50e6;
+/// Longer reads use a connection of their own.
+const MAX_SMALL_READ_BYTES: u64 = 256 << 10;
+/// The length assumed for a read to the end of an object.
+const MAX_ESTIMATED_READ_BYTES: u64 = 32 << 20;
+
+impl StoreClient {
+    /// Returns `None` if the object does not exist.
+    pub(super) async fn get_object(
+        &self,
+        key: &str,
+        range: ByteRange,
+    ) -> Result<Option<(ObjectInfo, Bytes)>> {
+        if let Ok(Some(found)) = self.search_stores(key, &range).await {
+            return Ok(Some(found));
+        }
+        // The object may have moved during the search, or to a store that is not yet known.
+        self.topology.refresh_membership().await?;
+        self.search_stores(key, &range).await
+    }
+
+    async fn search_stores(
+        &self,
+        key: &str,
+        range: &ByteRange,
+    ) -> Result<Option<(ObjectInfo, Bytes)>> {
+        let estimated_length = match range {
+            ByteRange::Bounded(range) => range.end.saturating_sub(range.start),
+            ByteRange::Suffix(length) => *length,
+        };
+        let estimated_length = estimated_length.min(MAX_ESTIMATED_READ_BYTES);
+        let lane =
+            if estimated_length <= MAX_SMALL_READ_BYTES { Lane::Small } else { Lane::Download };
+        let hedge_delay = MIN_HEDGE_DELAY
+            + Duration::from_secs_f64(estimated_length as f64 / HEDGE_BYTES_PER_SECOND);
+        let request =
+            encode_message(&Request::Get { key: key.to_owned(), range: range.clone() }, []);
+
+        let mut stores = self.topology.rank_stores(key);
+        stores.sort_by_cached_key(|store| (!store.0.is_reachable(), store.0.is_slow()));
+        let mut required_stores = self.topology.list_required_stores();
+        let mut stores = stores.into_iter().map(|store| store.0);
+        let mut reads = FuturesUnordered::new();
+        let mut last_error = None;
+        loop {
+            let latest_store = stores.next();
+            if let Some(store) = latest_store.clone() {
+                let request = request.clone();
+                reads.push(async move { (store.send_request(lane, request).await, store) });
+            }
+            let finished = tokio::select! {
+                biased;
+                finished = reads.next() => finished,
+                () = tokio::time::sleep(hedge_delay), if stores.len() > 0 => {
+                    latest_store.inspect(|store| store.mark_slow());
+                    continue;
+                }
+            };
+            match finished {
+                Some((Ok((Reply::Content(info), content)), _)) => return Ok(Some((info, content))),
+                Some((Ok((Reply::Absent, _)), store)) => {
+                    required_stores.retain(|required| !Arc::ptr_eq(required, &store));
+                    if required_stores.is_empty() {
+                        return Ok(None);
+                    }
+                }
+                Some((Ok(_), store)) => last_error = Some(store.build_reply_error()),
+                Some((Err(error), _)) => last_error = Some(error),
+                None => {
+                    let build_error = || {
+                        lazypage_core::error!(
+                            Unavailable,
+                            "the set of stores changed during a read"
+                        )
+                    };
+                    return Err(last_error.unwrap_or_else(build_error));
+                }
+            }
+        }
+    }
+
+    /// Returns the next objects after the key `after`, in order, and whether more may follow.
+    pub(super) async fn list_page(
+        &self,
+        prefix: &str,
+        after: &str,
+    ) -> Result<(Vec<ObjectInfo>, bool)> {
+        self.topology.refresh_membership().await?;
+        let request = encode_message(
+            &Request::List { prefix: prefix.to_owned(), after: after.to_owned() },
+            [],
+        );
+        let list_store = async |store: Arc<StoreHandle>| match store
+            .send_request(Lane::Download, request.clone())
+            .await?
+        {
+            (Reply::Listing(page), _) => Ok(page),
+            _ => Err(store.build_reply_error()),
+        };
+        let pages: Vec<Vec<ObjectInfo>> =
+            try_join_all(self.topology.list_required_stores().into_iter().map(list_store)).await?;
+        // Beyond the end of any full page, that store's objects are not yet known.
+        let full_pages = pages.iter().filter(|page| page.len() == MAX_BATCH_LENGTH);
+        let last_key = full_pages.filter_map(|page| Some(page.last()?.key.clone())).min();
+        let objects = pages
+            .into_iter()
+            .flatten()
+            .filter(|info| last_key.as_ref().is_none_or(|key| info.key <= *key));
+        let objects: BTreeMap<_, _> = objects.map(|info| (info.key.clone(), info)).collect();
+        Ok((objects.into_values().collect(), last_key.is_some()))
+    }
+}

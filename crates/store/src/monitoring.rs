@@ -1,0 +1,49 @@
+//! The HTTP endpoints for monitoring: Prometheus metrics, liveness and readiness.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::get;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use tokio::net::TcpListener;
+
+/// How often histogram samples are drained, whether or not anyone reads the metrics.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The recorder of the process. `None` if the application has installed another.
+static RECORDER: LazyLock<Option<PrometheusHandle>> =
+    LazyLock::new(|| PrometheusBuilder::new().install_recorder().ok());
+
+/// Installs the process's metrics recorder, and returns a future that serves `/metrics`,
+/// `/health/live` and `/health/ready` until it is dropped.
+pub fn serve_monitoring(
+    listener: TcpListener,
+    is_ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
+) -> impl Future<Output = ()> + Send {
+    let recorder = RECORDER.as_ref();
+    let get_readiness = move || {
+        std::future::ready(if is_ready() {
+            StatusCode::OK
+        } else {
+            StatusCode::SERVICE_UNAVAILABLE
+        })
+    };
+    let router = Router::new()
+        .route(
+            "/metrics",
+            get(async move || recorder.map(PrometheusHandle::render).unwrap_or_default()),
+        )
+        .route("/health/live", get(async || StatusCode::OK))
+        .route("/health/ready", get(get_readiness));
+    let run_upkeep = async move {
+        while let Some(recorder) = recorder {
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            recorder.run_upkeep();
+        }
+    };
+    async move {
+        let _ = tokio::join!(axum::serve(listener, router).into_future(), run_upkeep);
+    }
+}

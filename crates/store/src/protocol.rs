@@ -1,0 +1,163 @@
+//! The messages of the store service: a version byte, a postcard value, and a raw payload.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lazypage_core::{Result, bail, error};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::membership::Membership;
+
+const PROTOCOL_VERSION: u8 = 1;
+
+/// The largest object.
+pub const MAX_OBJECT_BYTES: usize = 250 << 20;
+/// The longest object name.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The most objects in one page of a listing, or in one check or delete request.
+pub(crate) const MAX_BATCH_LENGTH: usize = 1000;
+
+/// Describes one stored copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ObjectInfo {
+    pub key: String,
+    /// Random for each put. A tombstone names it, and so never affects a later put of `key`.
+    pub put_id: u128,
+    pub size: u64,
+    /// XXH3-128 of the content, computed by the writer.
+    pub checksum: u128,
+    pub creation_unix_ms: i64,
+}
+
+/// The bytes of an object that a read asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ByteRange {
+    /// Clamped to the object's size.
+    Bounded(Range<u64>),
+    /// The last bytes, up to this count.
+    Suffix(u64),
+}
+
+impl ByteRange {
+    pub fn resolve_range(&self, size: u64) -> Range<u64> {
+        match self {
+            Self::Bounded(range) => range.start.min(size)..range.end.max(range.start).min(size),
+            Self::Suffix(length) => size.saturating_sub(*length)..size,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Merges the sender's view. Reply: `Status`.
+    Gossip(Membership),
+    /// The payload is the content. A repair never replaces an intact copy. Reply: `Stored`.
+    Put { info: ObjectInfo, is_repair: bool },
+    /// Reply: `Content` or `Absent`.
+    Get { key: String, range: ByteRange },
+    /// Reply: `Listing`, with the keys that start with `prefix` and are greater than `after`.
+    List { prefix: String, after: String },
+    /// Reply: `Deleted`.
+    Delete { keys: Vec<String> },
+    /// With `verify_content`, reads the copies in full. Reply: `CopyStates`.
+    Check { objects: Vec<ObjectInfo>, verify_content: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Status {
+        status: StoreStatus,
+        membership: Membership,
+        dead_timeout: Duration,
+    },
+    Stored,
+    /// The key already has other content.
+    Conflict,
+    /// The payload is the requested range.
+    Content(ObjectInfo),
+    Absent,
+    Listing(Vec<ObjectInfo>),
+    Deleted,
+    CopyStates(Vec<CopyState>),
+    Failed(lazypage_core::Error),
+}
+
+/// What a store has of an object that another store holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CopyState {
+    /// A durable copy with the same content, not known to be corrupt.
+    Present,
+    /// No copy, or a corrupt one.
+    Missing,
+    /// A client has deleted this put.
+    Deleted,
+    /// The key has other content.
+    Conflicting,
+}
+
+/// What a store reports about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    /// The copies on its disk.
+    pub object_count: u64,
+    /// Their total size.
+    pub stored_bytes: u64,
+    /// Copies that have failed verification and are not yet replaced.
+    pub corrupt_object_count: u64,
+    /// Its objects that the last repair round could not confirm on all of their placements.
+    /// `None` until a round has finished with the current membership.
+    pub unconfirmed_object_count: Option<u64>,
+    /// Changes when the store restarts or loses a copy, which starts a repair round on the others.
+    pub repair_epoch: u64,
+}
+
+pub(crate) fn encode_message<'a>(
+    message: &impl Serialize,
+    payload: impl IntoIterator<Item = &'a Bytes> + Clone,
+) -> Bytes {
+    let mut output = postcard::to_extend(message, vec![PROTOCOL_VERSION])
+        .expect("store messages hold only types that postcard can encode");
+    output.reserve_exact(payload.clone().into_iter().map(Bytes::len).sum());
+    payload.into_iter().for_each(|part| output.extend_from_slice(part));
+    output.into()
+}
+
+/// Returns the message and its payload.
+pub(crate) fn decode_message<T: DeserializeOwned>(input: &Bytes) -> Result<(T, Bytes)> {
+    let Some((&PROTOCOL_VERSION, body)) = input.split_first() else {
+        let version = input.first();
+        bail!(UnsupportedVersion, "store message version {version:?} is not {PROTOCOL_VERSION}");
+    };
+    let (message, payload) = postcard::take_from_bytes(body)
+        .map_err(|cause| error!(InvalidArgument, "cannot decode a store message: {cause}"))?;
+    Ok((message, input.slice_ref(payload)))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn message_round_trips_and_mutations_do_not_panic(
+            key: String, put_id: u128, payload: Vec<u8>, position: Index, value: u8,
+        ) {
+            let request = Request::Put { info: ObjectInfo { key, put_id, ..Default::default() }, is_repair: true };
+            let payload = Bytes::from(payload);
+            let encoded = encode_message(&request, [&payload]);
+            prop_assert_eq!(decode_message(&encoded), Ok((request, payload.clone())));
+
+            let mut mutated = encoded.to_vec();
+            *position.get_mut(&mut mutated) = value;
+            for input in [Bytes::from(mutated), payload] {
+                let is_accepted = decode_message::<Request>(&input).is_ok() | decode_message::<Reply>(&input).is_ok();
+                prop_assert!(!is_accepted || input[0] == PROTOCOL_VERSION);
+            }
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! The copies on one store's disk, with an index in memory. All functions may block.
+//!
+//! A copy enters the index only after its file and directory entry are fsynced. A corrupt copy
+//! stays on disk until an intact one replaces it, since its other blocks may be the last ones.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use lazypage_core::limits::check_limit;
+use lazypage_core::{Error, ErrorKind, Result, bail, error};
+use parking_lot::{Mutex, MutexGuard};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::object_file::{
+    MAX_HEADER_BYTES, decode_header, encode_header, encode_preamble, read_verified, verify_header,
+};
+use super::tombstones::Tombstones;
+use crate::membership::Membership;
+use crate::protocol::{ByteRange, CopyState, MAX_BATCH_LENGTH, ObjectInfo};
+use crate::{MAX_KEY_BYTES, StoreStatus};
+
+const OBJECTS_DIRECTORY: &str = "objects";
+const MEMBERSHIP_FILE: &str = "membership";
+const TEMPORARY_EXTENSION: &str = "tmp";
+const KEY_LOCK_COUNT: usize = 1024;
+const VERIFY_STEP_BYTES: u64 = 1 << 20;
+
+pub(super) struct Disk {
+    data_directory: PathBuf,
+    index: Mutex<Index>,
+    /// Serialize the changes to one key's file and index entry.
+    key_locks: Vec<Mutex<()>>,
+    _process_lock: File,
+}
+
+#[derive(Default)]
+struct Index {
+    entries: BTreeMap<String, Entry>,
+    tombstones: Tombstones,
+    status: StoreStatus,
+}
+
+#[derive(Clone)]
+struct Entry {
+    info: ObjectInfo,
+    is_corrupt: bool,
+    /// `None` for a copy that was found at startup.
+    write_time: Option<Instant>,
+}
+
+impl Index {
+    fn insert_entry(&mut self, entry: Entry) {
+        self.remove_entry(&entry.info.key);
+        self.status.object_count += 1;
+        self.status.stored_bytes += entry.info.size;
+        self.status.corrupt_object_count += u64::from(entry.is_corrupt);
+        self.entries.insert(entry.info.key.clone(), entry);
+    }
+
+    fn remove_entry(&mut self, key: &str) {
+        if let Some(entry) = self.entries.remove(key) {
+            self.status.object_count -= 1;
+            self.status.stored_bytes -= entry.info.size;
+            self.status.corrupt_object_count -= u64::from(entry.is_corrupt);
+        }
+    }
+}
+
+impl Disk {
+    /// Locks `data_directory`, creating it if necessary, and reads the header of every copy.
+    pub fn open(data_directory: &Path) -> Result<Self> {
+        let objects_directory = data_directory.join(OBJECTS_DIRECTORY);
+        create_directory(&objects_directory)?;
+        let process_lock = File::open(data_directory)?;
+        process_lock
+            .try_lock()
+            .map_err(|cause| error!(Io, "another store is using it: {cause}"))?;
+        let disk = Self {
+            data_directory: data_directory.to_owned(),
+            index: Mutex::default(),
+            key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::default()).collect(),
+            _process_lock: process_lock,
+        };
+        // A crash may have left a rename that is visible but not durable.
+        File::open(&objects_directory)?.sync_all()?;
+        for directory_entry in fs::read_dir(&objects_directory)? {
+            let path = directory_entry?.path();
+            if path.extension().is_some_and(|extension| extension == TEMPORARY_EXTENSION) {
+                fs::remove_file(&path)?;
+                continue;
+            }
+            if let Some(info) = read_header::<ObjectInfo>(&path, MAX_HEADER_BYTES)?
+                && disk.get_path(&info.key) == path
+            {
+                disk.index.lock().insert_entry(Entry { info, is_corrupt: false, write_time: None });
+            }
+        }
+        disk.index.lock().status.repair_epoch = rand::random::<u32>().into();
+        Ok(disk)
+    }
+
+    fn get_path(&self, key: &str) -> PathBuf {
+        self.data_directory.join(format!("{OBJECTS_DIRECTORY}/{:032x}", xxh3_128(key.as_bytes())))
+    }
+
+    fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
+        self.key_locks[xxh3_64(key.as_bytes()) as usize % KEY_LOCK_COUNT].lock()
+    }
+
+    fn get_entry(&self, key: &str) -> Option<Entry> {
+        self.index.lock().entries.get(key).cloned()
+    }
+
+    pub fn get_status(&self) -> StoreStatus {
+        self.index.lock().status.clone()
+    }
+
+    /// Stores a copy durably. Returns `false` if the key has other content.
+    pub fn write_object(&self, info: ObjectInfo, content: &[u8], is_repair: bool) -> Result<bool> {
+        check_limit("the object name's length in bytes", info.key.len(), MAX_KEY_BYTES)?;
+        if content.len() as u64 != info.size || xxh3_128(content) != info.checksum {
+            bail!(Corrupt, "the content of {} does not match its checksum", info.key);
+        }
+        let _key_guard = self.lock_key(&info.key);
+        match self.get_copy_state(&info) {
+            CopyState::Deleted => {
+                bail!(InvalidArgument, "this put of {} has been deleted", info.key)
+            }
+            CopyState::Conflicting => return Ok(false),
+            CopyState::Present if is_repair => return Ok(true),
+            // A client's put replaces an equal copy, whose put id may have a tombstone elsewhere.
+            CopyState::Present | CopyState::Missing => {}
+        }
+        replace_file(&self.get_path(&info.key), &[&encode_preamble(&info, content), content])?;
+        let entry = Entry { info, is_corrupt: false, write_time: Some(Instant::now()) };
+        self.index.lock().insert_entry(entry);
+        Ok(true)
+    }
+
+    /// Returns `None` if there is no copy.
+    pub fn read_object(&self, key: &str, range: &ByteRange) -> Result<Option<(ObjectInfo, Bytes)>> {
+        self.inspect_file(key, |file, info| {
+            read_verified(file, info, range.resolve_range(info.size))
+        })
+    }
+
+    /// Verifies a whole copy, if there is one.
+    pub fn verify_object(&self, key: &str) -> Result<()> {
+        let verify_file = |file: &File, info: &ObjectInfo| {
+            verify_header(file, info)?;
+            (0..info.size).step_by(VERIFY_STEP_BYTES as usize).try_for_each(|start| {
+                read_verified(file, info, start..info.size.min(start + VERIFY_STEP_BYTES)).map(drop)
+            })
+        };
+        self.inspect_file(key, verify_file).map(drop)
+    }
+
+    /// Applies `read_file` to the copy of `key`, and marks the copy if it turns out to be corrupt.
+    fn inspect_file<T>(
+        &self,
+        key: &str,
+        read_file: impl Fn(&File, &ObjectInfo) -> Result<T>,
+    ) -> Result<Option<(ObjectInfo, T)>> {
+        let try_read = || {
+            let Some(Entry { info, .. }) = self.get_entry(key) else { return Ok(None) };
+            let file = File::open(self.get_path(key)).map_err(|cause| match cause.kind() {
+                io::ErrorKind::NotFound => error!(Corrupt, "the file of {key} has disappeared"),
+                _ => Error::from(cause),
+            })?;
+            read_file(&file, &info).map(|value| Some((info, value)))
+        };
+        try_read().or_else(|_: Error| {
+            // Only under the lock is a failure not a race with a replacement or a delete.
+            let _key_guard = self.lock_key(key);
+            try_read().inspect_err(|error| self.mark_corrupt(key, error))
+        })
+    }
+
+    fn mark_corrupt(&self, key: &str, error: &Error) {
+        if let Some(entry) = self.get_entry(key).filter(|entry| !entry.is_corrupt)
+            && error.kind == ErrorKind::Corrupt
+        {
+            tracing::error!(%error, "a stored copy is corrupt");
+            metrics::counter!("lazypage_store_corruptions_total").increment(1);
+            let mut index = self.index.lock();
+            index.insert_entry(Entry { is_corrupt: true, ..entry });
+            index.status.repair_epoch += 1;
+        }
+    }
+
+    /// Compares the local copy with `info`, by the index alone.
+    pub fn get_copy_state(&self, info: &ObjectInfo) -> CopyState {
+        let index = self.index.lock();
+        match index.entries.get(&info.key) {
+            _ if index.tombstones.contains_id(info.put_id) => CopyState::Deleted,
+            Some(entry) if entry.info.checksum != info.checksum => CopyState::Conflicting,
+            Some(entry) if !entry.is_corrupt => CopyState::Present,
+            _ => CopyState::Missing,
+        }
+    }
+
+    /// Returns one page of the copies whose key starts with `prefix` and is greater than `after`.
+    pub fn list_objects(&self, prefix: &str, after: &str) -> Vec<ObjectInfo> {
+        let start = if after < prefix { Bound::Included(prefix) } else { Bound::Excluded(after) };
+        let index = self.index.lock();
+        let entries = index.entries.range::<str, _>((start, Bound::Unbounded));
+        let entries = entries.take_while(|(key, _)| key.starts_with(prefix)).take(MAX_BATCH_LENGTH);
+        entries.map(|(_, entry)| entry.info.clone()).collect()
+    }
+
+    /// Whether the copy of `key` was written less than `age` ago.
+    pub fn is_newer_than(&self, key: &str, age: Duration) -> bool {
+        let write_time = self.index.lock().entries.get(key).and_then(|entry| entry.write_time);
+        write_time.is_some_and(|time| time.elapsed() < age)
+    }
+
+    /// Deletes the copy of `key`, if `put_id` is `None` or matches, and records a tombstone.
+    pub fn delete_object(&self, key: &str, put_id: Option<u128>) -> Result<()> {
+        self.remove_file(key, put_id, true)
+    }
+
+    /// Removes a copy that three other stores hold. The object itself continues to exist.
+    pub fn remove_surplus_copy(&self, info: &ObjectInfo) -> Result<()> {
+        self.remove_file(&info.key, Some(info.put_id), false)
+    }
+
+    fn remove_file(&self, key: &str, put_id: Option<u128>, add_tombstone: bool) -> Result<()> {
+        let _key_guard = self.lock_key(key);
+        let is_selected = |entry: &Entry| put_id.is_none_or(|put_id| put_id == entry.info.put_id);
+        let Some(entry) = self.get_entry(key).filter(is_selected) else { return Ok(()) };
+        let mut index = self.index.lock();
+        index.remove_entry(key);
+        if add_tombstone {
+            index.tombstones.insert_id(entry.info.put_id);
+        }
+        drop(index);
+        match fs::remove_file(self.get_path(key)) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cause.into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn read_membership(&self) -> Result<Membership> {
+        let path = self.data_directory.join(MEMBERSHIP_FILE);
+        Ok(if path.exists() {
+            read_header(&path, u64::MAX)?.unwrap_or_default()
+        } else {
+            Membership::default()
+        })
+    }
+
+    pub fn write_membership(&self, membership: &Membership) -> Result<()> {
+        replace_file(&self.data_directory.join(MEMBERSHIP_FILE), &[&encode_header(membership)])
+    }
+}
+
+/// Returns `None` for a corrupt or unreadable file, which the other stores will replace.
+fn read_header<T: serde::de::DeserializeOwned>(path: &Path, max_length: u64) -> Result<Option<T>> {
+    let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES as usize);
+    let read_result =
+        File::open(path).and_then(|file| file.take(max_length).read_to_end(&mut bytes));
+    match read_result.map_err(Error::from).and_then(|_| decode_header(&bytes)) {
+        Ok(header) => Ok(Some(header)),
+        Err(error) if error.kind == ErrorKind::UnsupportedVersion => {
+            bail!(UnsupportedVersion, "{}: {}", path.display(), error.message)
+        }
+        Err(error) => {
+            tracing::error!(path = %path.display(), %error, "ignoring a corrupt file");
+            Ok(None)
+        }
+    }
+}
+
+/// Creates `path` and its missing ancestors durably.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.exists()) else { return Ok(()) };
+    create_directory(parent)?;
+    fs::create_dir_all(&path)?;
+    File::open(parent)?.sync_all()
+}
+
+/// Replaces `path` atomically and durably. The caller excludes other writers of `path`.
+fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
+    let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
+    let directory = path.parent().unwrap_or(path);
+    let write_file = || {
+        // The disk may have been replaced while the store was running.
+        create_directory(directory)?;
+        let mut file = File::create(&temporary_path)?;
+        parts.iter().try_for_each(|part| file.write_all(part))?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)?;
+        File::open(directory)?.sync_all()
+    };
+    write_file().map_err(|cause| {
+        let _ = fs::remove_file(&temporary_path);
+        error!(Io, "cannot write {}: {cause}", path.display())
+    })
+}

@@ -1,0 +1,233 @@
+//! `lazypage store`: serves requests from its disk, and runs repair and scrubbing.
+
+mod disk;
+mod object_file;
+mod plan;
+mod repair;
+mod tombstones;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lazypage_core::limits::check_limit;
+use lazypage_core::{Error, Result, bail, error};
+use lazypage_transport::keys::PeerIdentity;
+use lazypage_transport::peer::{PeerServer, Responder, Service};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use self::disk::Disk;
+use crate::membership::Membership;
+use crate::protocol::{MAX_BATCH_LENGTH, Reply, Request, decode_message, encode_message};
+use crate::topology::Topology;
+use crate::{StoreConfig, StoreState, StoreStatus, StoreTuning, serve_monitoring};
+
+/// Reads and writes have separate limits, so that slow fsyncs do not hold up reads.
+const MAX_CONCURRENT_READS: usize = 64;
+const MAX_CONCURRENT_WRITES: usize = 32;
+
+/// Runs a store until `shutdown` completes.
+pub async fn run_store(config: StoreConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
+    let server = StoreServer::start(config).await?;
+    shutdown.await;
+    server.stop().await;
+    Ok(())
+}
+
+/// A running store. Dropping it stops it.
+pub struct StoreServer {
+    peer_server: PeerServer,
+    tasks: JoinSet<()>,
+    store: Arc<Store>,
+}
+
+struct Store {
+    name: String,
+    tuning: StoreTuning,
+    disk: Disk,
+    topology: Arc<Topology>,
+    read_permits: Semaphore,
+    write_permits: Semaphore,
+    saved_membership: Mutex<Membership>,
+    /// The membership of the last repair round, and its count of unconfirmed objects.
+    last_round: Mutex<Option<(Membership, u64)>>,
+}
+
+impl StoreServer {
+    /// Indexes the disk and starts serving on the current tokio runtime.
+    pub async fn start(config: StoreConfig) -> Result<Self> {
+        if !config.stores.iter().any(|store| store.name == config.name) {
+            bail!(InvalidArgument, "`stores` has no entry for this store, {:?}", config.name);
+        }
+        let identity = PeerIdentity::load(&config.key_dir)?;
+        let data_dir = config.data_dir.clone();
+        let disk = run_blocking(move || Disk::open(&data_dir)).await.map_err(|error| Error {
+            message: format!(
+                "cannot open data_dir {}: {}",
+                config.data_dir.display(),
+                error.message
+            ),
+            ..error
+        })?;
+        let saved_membership = disk.read_membership()?;
+        let topology = Topology::start(&config.stores, &identity, Some(&config.tuning))?;
+        topology.merge_membership(saved_membership.clone());
+        let store = Arc::new(Store {
+            name: config.name,
+            tuning: config.tuning,
+            disk,
+            topology,
+            read_permits: Semaphore::new(MAX_CONCURRENT_READS),
+            write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
+            saved_membership: Mutex::new(saved_membership),
+            last_round: Mutex::default(),
+        });
+
+        let peer_server = PeerServer::bind(config.listen, &identity).await?;
+        let handler_store = store.clone();
+        let handle_request = move |request, responder| {
+            tokio::spawn(handler_store.clone().serve_request(request, responder));
+        };
+        peer_server.register_handler(Service::Store, Arc::new(handle_request));
+        let mut tasks = JoinSet::new();
+        if let Some(address) = config.metrics_listen {
+            let listener = TcpListener::bind(address).await;
+            let listener =
+                listener.map_err(|cause| error!(Io, "cannot listen on {address}: {cause}"))?;
+            tasks.spawn(serve_monitoring(listener, || true));
+        }
+        tasks.spawn(store.clone().run_repair());
+        tasks.spawn(store.clone().run_scrub());
+        tracing::info!(name = store.name, address = %peer_server.get_local_address(), "store started");
+        Ok(Self { peer_server, tasks, store })
+    }
+
+    /// The bound address, with the actual port.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.peer_server.get_local_address()
+    }
+
+    /// Stops serving, and returns when the data directory is unlocked.
+    pub async fn stop(mut self) {
+        drop(self.peer_server);
+        self.tasks.shutdown().await;
+        while let Err(store) = Arc::try_unwrap(self.store) {
+            self.store = store;
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let result = tokio::task::spawn_blocking(operation).await;
+    result.map_err(|cause| error!(Internal, "a disk operation did not finish: {cause}"))?
+}
+
+impl Store {
+    /// Runs `operation` on a thread that may block.
+    async fn access_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let store = self.clone();
+        run_blocking(move || operation(&store)).await
+    }
+
+    async fn serve_request(self: Arc<Self>, request: Bytes, responder: Responder) {
+        let (request, payload) = match decode_message::<Request>(&request) {
+            Ok(decoded) => decoded,
+            Err(error) => return self.send_reply(responder, Err(error)),
+        };
+        let is_write = matches!(request, Request::Put { .. } | Request::Delete { .. });
+        let _permit = match request {
+            Request::Gossip(_) => None,
+            _ if is_write => self.write_permits.acquire().await.ok(),
+            _ => self.read_permits.acquire().await.ok(),
+        };
+        if is_write || !responder.is_cancelled() {
+            let answer_request = move |store: &Store| {
+                store.send_reply(responder, store.execute_request(request, payload));
+                Ok(())
+            };
+            let _ = self.access_disk(answer_request).await;
+        }
+    }
+
+    fn send_reply(&self, responder: Responder, result: Result<(Reply, Bytes)>) {
+        let (reply, payload) = result.unwrap_or_else(|error| (Reply::Failed(error), Bytes::new()));
+        responder.send_reply(encode_message(&(&self.name, reply), [&payload]));
+    }
+
+    fn execute_request(&self, request: Request, payload: Bytes) -> Result<(Reply, Bytes)> {
+        let reply = match request {
+            Request::Gossip(membership) => self.handle_gossip(membership),
+            Request::Put { info, is_repair } => {
+                self.check_active()?;
+                let is_stored = self.disk.write_object(info, &payload, is_repair)?;
+                // A drain that began meanwhile may have been reported complete without this copy.
+                self.check_active()?;
+                metrics::counter!("lazypage_store_written_bytes_total")
+                    .increment(payload.len() as u64);
+                if is_stored { Reply::Stored } else { Reply::Conflict }
+            }
+            Request::Get { key, range } => match self.disk.read_object(&key, &range)? {
+                Some((info, content)) => {
+                    metrics::counter!("lazypage_store_read_bytes_total")
+                        .increment(content.len() as u64);
+                    return Ok((Reply::Content(info), content));
+                }
+                None => Reply::Absent,
+            },
+            Request::List { prefix, after } => {
+                Reply::Listing(self.disk.list_objects(&prefix, &after))
+            }
+            Request::Delete { keys } => {
+                check_limit("the key count of a delete", keys.len(), MAX_BATCH_LENGTH)?;
+                keys.iter().try_for_each(|key| self.disk.delete_object(key, None))?;
+                Reply::Deleted
+            }
+            Request::Check { objects, verify_content } => {
+                check_limit("the object count of a check", objects.len(), MAX_BATCH_LENGTH)?;
+                if verify_content {
+                    self.check_active()?;
+                    objects.iter().try_for_each(|info| self.disk.verify_object(&info.key))?;
+                }
+                Reply::CopyStates(
+                    objects.iter().map(|info| self.disk.get_copy_state(info)).collect(),
+                )
+            }
+        };
+        Ok((reply, Bytes::new()))
+    }
+
+    fn check_active(&self) -> Result<()> {
+        match self.topology.get_state(&self.name) {
+            Some(StoreState::Active) => Ok(()),
+            _ => bail!(Unavailable, "it is draining or removed, and accepts no objects"),
+        }
+    }
+
+    fn handle_gossip(&self, membership: Membership) -> Reply {
+        self.topology.merge_membership(membership);
+        let mut saved_membership = self.saved_membership.lock();
+        let membership = self.topology.get_membership();
+        if *saved_membership != membership {
+            // A store with a full disk still serves reads, and relearns the membership at restart.
+            match self.disk.write_membership(&membership) {
+                Ok(()) => *saved_membership = membership.clone(),
+                Err(error) => tracing::warn!(%error, "cannot save the membership"),
+            }
+        }
+        let last_round = self.last_round.lock().clone().filter(|round| round.0 == membership);
+        let status = StoreStatus {
+            unconfirmed_object_count: last_round.map(|round| round.1),
+            ..self.disk.get_status()
+        };
+        Reply::Status { status, membership, dead_timeout: self.tuning.dead_timeout }
+    }
+}

@@ -1,0 +1,233 @@
+//! Background work. A repair round asks the placements of each local copy what they hold, and acts
+//! as `plan` decides; the same loop repairs, rebalances and drains. Scrubbing finds corrupt copies.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use lazypage_core::{Result, bail};
+use tokio::time::{sleep, timeout};
+
+use super::Store;
+use super::plan::{Action, PlacementState, choose_action};
+use crate::StoreState;
+use crate::membership::{COPY_COUNT, rank_stores};
+use crate::protocol::{ByteRange, CopyState, ObjectInfo, Reply, Request, encode_message};
+use crate::topology::{Lane, StoreHandle};
+
+const MAX_CONCURRENT_COPIES: usize = 4;
+/// A loop that has nothing to fix pauses for this many times the duration of its last pass.
+const IDLE_PAUSE_FACTOR: u32 = 20;
+
+type Placements = Vec<Arc<StoreHandle>>;
+
+impl Store {
+    pub(super) async fn run_repair(self: Arc<Self>) {
+        let mut changes = self.topology.changes.subscribe();
+        loop {
+            changes.mark_unchanged();
+            let start_time = Instant::now();
+            let membership = self.topology.get_membership();
+            let unconfirmed_count = self.run_repair_round().await;
+            *self.last_round.lock() = Some((membership, unconfirmed_count));
+            let status = self.disk.get_status();
+            metrics::gauge!("lazypage_store_objects").set(status.object_count as f64);
+            metrics::gauge!("lazypage_store_stored_bytes").set(status.stored_bytes as f64);
+            metrics::gauge!("lazypage_store_corrupt_objects")
+                .set(status.corrupt_object_count as f64);
+            metrics::gauge!("lazypage_store_unconfirmed_objects").set(unconfirmed_count as f64);
+
+            let idle_pause = start_time.elapsed() * IDLE_PAUSE_FACTOR;
+            sleep(self.tuning.repair_interval).await;
+            let _ = timeout(idle_pause.min(self.tuning.dead_timeout), changes.changed()).await;
+        }
+    }
+
+    /// Returns the count of local objects that are not confirmed on all of their placements.
+    async fn run_repair_round(self: &Arc<Self>) -> u64 {
+        let is_active = match self.topology.get_state(&self.name) {
+            Some(StoreState::Removed) => return 0,
+            state => state == Some(StoreState::Active),
+        };
+        // A dead store is replaced by the next in rank. A drain does not count on that: it is
+        // complete only with as many copies as the active stores could hold.
+        let stores = self.topology.list_stores().into_iter();
+        let mut stores: Placements =
+            stores.filter(|store| store.1 == StoreState::Active).map(|store| store.0).collect();
+        stores.sort_by_cached_key(|store| self.topology.is_dead(store));
+        let live_count = stores.iter().filter(|store| !self.topology.is_dead(store)).count();
+        stores.truncate(live_count.max(COPY_COUNT));
+
+        let mut unconfirmed_count = 0;
+        let mut after = String::new();
+        loop {
+            let mut objects = self.disk.list_objects("", &after);
+            let Some(last) = objects.last() else { return unconfirmed_count };
+            after.clone_from(&last.key);
+            // The writer of a new object may still be sending its third copy.
+            objects.retain(|info| {
+                !is_active || !self.disk.is_newer_than(&info.key, self.tuning.repair_interval)
+            });
+            unconfirmed_count += self.repair_objects(objects, &stores, is_active).await;
+        }
+    }
+
+    async fn repair_objects(
+        self: &Arc<Self>,
+        objects: Vec<ObjectInfo>,
+        stores: &Placements,
+        is_active: bool,
+    ) -> u64 {
+        let get_placements = |info: &ObjectInfo| {
+            let mut placements = stores.clone();
+            rank_stores(&info.key, &mut placements, |store| &store.name);
+            placements.truncate(COPY_COUNT);
+            placements
+        };
+        let placements: Vec<_> = objects.iter().map(get_placements).collect();
+        let check_store = async |store: &Arc<StoreHandle>| {
+            let is_placed =
+                |index: &usize| placements[*index].iter().any(|other| Arc::ptr_eq(other, store));
+            let indexes: Vec<_> = (0..objects.len()).filter(is_placed).collect();
+            let selected = indexes.iter().map(|&index| objects[index].clone()).collect();
+            let states = check_copies(store, selected, false).await.unwrap_or_default();
+            let name = store.name.clone();
+            indexes
+                .into_iter()
+                .zip(states)
+                .map(move |(index, state)| ((index, name.clone()), state))
+        };
+        let remote_stores =
+            stores.iter().filter(|store| store.name != self.name && store.is_reachable());
+        let checks: Vec<_> = remote_stores.map(check_store).collect();
+        let states: HashMap<_, _> = join_all(checks).await.into_iter().flatten().collect();
+
+        let mut actions = Vec::new();
+        for (index, (info, placements)) in objects.into_iter().zip(placements).enumerate() {
+            let get_state =
+                |store: &Arc<StoreHandle>| match states.get(&(index, store.name.clone())) {
+                    Some(state) => PlacementState::Remote(*state),
+                    None if store.name == self.name => PlacementState::Local,
+                    None => PlacementState::Unknown,
+                };
+            let action =
+                choose_action(&placements.iter().map(get_state).collect::<Vec<_>>(), is_active);
+            if action != Action::Keep {
+                actions.push(self.clone().perform_action(action, info, placements));
+            }
+        }
+        let results = stream::iter(actions).buffer_unordered(MAX_CONCURRENT_COPIES);
+        results.filter(|is_confirmed| std::future::ready(!is_confirmed)).count().await as u64
+    }
+
+    /// Returns whether the object needs no further attention from this store.
+    async fn perform_action(
+        self: Arc<Self>,
+        action: Action,
+        info: ObjectInfo,
+        placements: Placements,
+    ) -> bool {
+        let key = info.key.clone();
+        let is_final = matches!(action, Action::Keep | Action::Delete | Action::RemoveSurplus);
+        let result = match action {
+            Action::Keep | Action::Wait => Ok(()),
+            Action::Copy(indexes) => {
+                self.send_copies(
+                    key.clone(),
+                    indexes.iter().map(|&index| &placements[index]).collect(),
+                )
+                .await
+            }
+            Action::Delete => {
+                self.access_disk(move |store| {
+                    store.disk.delete_object(&info.key, Some(info.put_id))
+                })
+                .await
+            }
+            Action::RemoveSurplus => self.remove_surplus(info, &placements).await,
+        };
+        if let Err(error) = &result {
+            tracing::warn!(key, %error, "cannot repair an object");
+        }
+        is_final && result.is_ok()
+    }
+
+    async fn send_copies(
+        self: &Arc<Self>,
+        key: String,
+        destinations: Vec<&Arc<StoreHandle>>,
+    ) -> Result<()> {
+        let encode_put = move |store: &Store| {
+            let found = store.disk.read_object(&key, &ByteRange::Suffix(u64::MAX))?;
+            Ok(found.map(|(info, content)| {
+                encode_message(&Request::Put { info, is_repair: true }, [&content])
+            }))
+        };
+        let Some(request) = self.access_disk(encode_put).await? else { return Ok(()) };
+        let puts: Vec<_> = destinations
+            .iter()
+            .map(|store| store.send_request(Lane::Upload, request.clone()))
+            .collect();
+        join_all(puts).await.into_iter().try_for_each(|result| {
+            result.map(|_| metrics::counter!("lazypage_store_repaired_copies_total").increment(1))
+        })
+    }
+
+    /// The index of a placement is not enough to give up a copy: each must verify its content.
+    async fn remove_surplus(
+        self: &Arc<Self>,
+        info: ObjectInfo,
+        placements: &Placements,
+    ) -> Result<()> {
+        // A store that has taken itself for dead is not ranked by the rule that makes this safe.
+        let mut ranking: Vec<_> =
+            placements.iter().map(|store| &store.name).chain([&self.name]).collect();
+        rank_stores(&info.key, &mut ranking, |name| name);
+        if ranking.last() != Some(&&self.name) {
+            return Ok(());
+        }
+        for store in placements {
+            if check_copies(store, vec![info.clone()], true).await? != [CopyState::Present] {
+                bail!(Unavailable, "store {} no longer has an intact copy", store.name);
+            }
+        }
+        self.access_disk(move |store| store.disk.remove_surplus_copy(&info)).await
+    }
+
+    pub(super) async fn run_scrub(self: Arc<Self>) {
+        loop {
+            let mut busy_duration = Duration::ZERO;
+            let mut after = String::new();
+            while let objects = self.disk.list_objects("", &after)
+                && !objects.is_empty()
+            {
+                for info in objects {
+                    after.clone_from(&info.key);
+                    let start_time = Instant::now();
+                    // `verify_object` logs and marks a corrupt copy.
+                    let _ =
+                        self.access_disk(move |store| store.disk.verify_object(&info.key)).await;
+                    busy_duration += start_time.elapsed();
+                    if busy_duration >= Duration::from_millis(50) {
+                        sleep(std::mem::take(&mut busy_duration) * IDLE_PAUSE_FACTOR).await;
+                    }
+                }
+            }
+            sleep(self.tuning.scrub_interval).await;
+        }
+    }
+}
+
+async fn check_copies(
+    store: &StoreHandle,
+    objects: Vec<ObjectInfo>,
+    verify_content: bool,
+) -> Result<Vec<CopyState>> {
+    let request = encode_message(&Request::Check { objects, verify_content }, []);
+    match store.send_request(Lane::Download, request).await? {
+        (Reply::CopyStates(states), _) => Ok(states),
+        _ => Err(store.build_reply_error()),
+    }
+}

@@ -1,0 +1,296 @@
+//! A process's view of the stores: membership, reachability and channels, refreshed by gossip.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lazypage_core::limits::check_name;
+use lazypage_core::{Error, Result, bail, error};
+use lazypage_transport::keys::PeerIdentity;
+use lazypage_transport::peer::{PeerClient, Service};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use crate::membership::{Member, Membership, rank_stores};
+use crate::protocol::{Reply, Request, decode_message, encode_message};
+use crate::{StoreAddress, StoreState, StoreStatus, StoreTuning};
+
+const GOSSIP_INTERVAL: Duration = Duration::from_millis(500);
+const GOSSIP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A store that is connected but does not answer has a stuck disk; a dead one fails sooner.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A separate TCP connection for each kind of traffic.
+#[derive(Clone, Copy)]
+pub(crate) enum Lane {
+    Small,
+    Upload,
+    Download,
+}
+
+/// One store, by name. The handle outlives changes of its state.
+pub(crate) struct StoreHandle {
+    pub name: String,
+    pub address: String,
+    peers: PeerClient,
+    health: Mutex<Health>,
+}
+
+#[derive(Default)]
+struct Health {
+    /// Set by a failed gossip, and cleared by the next that succeeds.
+    unreachable_since: Option<Instant>,
+    /// Set when a read was hedged, and cleared by any reply.
+    is_slow: bool,
+    status: Option<StoreStatus>,
+}
+
+/// A store that is not removed, with its state.
+pub(crate) type Placement = (Arc<StoreHandle>, StoreState);
+
+pub(crate) struct Topology {
+    peers: PeerClient,
+    configured_addresses: HashMap<String, String>,
+    /// Only stores spread their view, so a node's configuration cannot add a member.
+    is_store: bool,
+    view: RwLock<View>,
+    /// Signals each change of membership, of reachability or of a store's repair epoch.
+    pub changes: watch::Sender<()>,
+}
+
+struct View {
+    membership: Membership,
+    handles: HashMap<String, Arc<StoreHandle>>,
+    has_heard_from_store: bool,
+    dead_timeout: Duration,
+}
+
+impl StoreHandle {
+    /// Sends an encoded request. `Reply::Failed` becomes an error.
+    pub async fn send_request(&self, lane: Lane, request: Bytes) -> Result<(Reply, Bytes)> {
+        self.send_with_timeout(lane, request, REQUEST_TIMEOUT).await
+    }
+
+    async fn send_with_timeout(
+        &self,
+        lane: Lane,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<(Reply, Bytes)> {
+        let channel = self.peers.get_channel(&self.address, Service::Store, lane as u8);
+        let reply = channel.call_unary(request, timeout).await;
+        let reply = reply.map_err(|cause| error!(Unavailable, "store {}: {cause}", self.name))?;
+        // A wrong address must not let one store count as two.
+        let ((name, reply), payload) = decode_message::<(String, Reply)>(&reply)?;
+        if name != self.name {
+            bail!(Unavailable, "the store at {} is {name}, not {}", self.address, self.name);
+        }
+        self.health.lock().is_slow = false;
+        match reply {
+            Reply::Failed(error) => {
+                Err(Error { message: format!("store {name}: {}", error.message), ..error })
+            }
+            reply => Ok((reply, payload)),
+        }
+    }
+
+    pub fn build_reply_error(&self) -> Error {
+        error!(Internal, "store {} sent a reply of the wrong kind", self.name)
+    }
+
+    pub fn mark_slow(&self) {
+        self.health.lock().is_slow = true;
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.health.lock().is_slow
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.health.lock().unreachable_since.is_none()
+    }
+}
+
+impl Topology {
+    /// Starts gossip with each member. `store_tuning` is `None` in a client.
+    pub fn start(
+        stores: &[StoreAddress],
+        identity: &PeerIdentity,
+        store_tuning: Option<&StoreTuning>,
+    ) -> Result<Arc<Self>> {
+        let configured_addresses: HashMap<_, _> =
+            stores.iter().map(|store| (store.name.clone(), store.address.clone())).collect();
+        if stores.is_empty() || configured_addresses.len() != stores.len() {
+            bail!(
+                InvalidArgument,
+                "`stores` must list at least one store, and each name only once"
+            );
+        }
+        stores.iter().try_for_each(|store| check_name(&store.name))?;
+        let view = View {
+            membership: Membership::default(),
+            handles: HashMap::new(),
+            has_heard_from_store: false,
+            dead_timeout: store_tuning.cloned().unwrap_or_default().dead_timeout,
+        };
+        let topology = Arc::new(Self {
+            peers: PeerClient::new(identity),
+            configured_addresses,
+            is_store: store_tuning.is_some(),
+            view: RwLock::new(view),
+            changes: watch::Sender::new(()),
+        });
+        let build_entry = |store: &StoreAddress| {
+            let member =
+                Member { version: 0, state: StoreState::Active, address: store.address.clone() };
+            (store.name.clone(), member)
+        };
+        topology.merge_membership(Membership(stores.iter().map(build_entry).collect()));
+        Ok(topology)
+    }
+
+    pub fn get_membership(&self) -> Membership {
+        self.view.read().membership.clone()
+    }
+
+    pub fn get_state(&self, name: &str) -> Option<StoreState> {
+        self.view.read().membership.0.get(name).map(|member| member.state)
+    }
+
+    pub fn merge_membership(self: &Arc<Self>, membership: Membership) {
+        let view = &mut *self.view.write();
+        if !view.membership.merge_entries(membership) {
+            return;
+        }
+        for (name, member) in &view.membership.0 {
+            let address = self.configured_addresses.get(name).unwrap_or(&member.address);
+            let is_removed = member.state == StoreState::Removed;
+            if let Some(handle) = view.handles.get(name)
+                && (is_removed || handle.address != *address)
+            {
+                self.peers.remove_peer(&handle.address);
+                view.handles.remove(name);
+            }
+            if !is_removed && !view.handles.contains_key(name) {
+                let (name, address, peers) = (name.clone(), address.clone(), self.peers.clone());
+                let handle =
+                    Arc::new(StoreHandle { name, address, peers, health: Mutex::default() });
+                tokio::spawn(run_gossip(Arc::downgrade(self), Arc::downgrade(&handle)));
+                view.handles.insert(handle.name.clone(), handle);
+            }
+        }
+        self.changes.send_replace(());
+    }
+
+    /// Returns the stores that are not removed, by name.
+    pub fn list_stores(&self) -> Vec<Placement> {
+        let view = self.view.read();
+        let members = view.membership.0.iter();
+        members
+            .filter_map(|(name, member)| Some((view.handles.get(name)?.clone(), member.state)))
+            .collect()
+    }
+
+    /// Returns the stores that are not removed, in their order for `key`.
+    pub fn rank_stores(&self, key: &str) -> Vec<Placement> {
+        let mut stores = self.list_stores();
+        rank_stores(key, &mut stores, |store| &store.0.name);
+        stores
+    }
+
+    /// Whether `store` has been unreachable for so long that its copies are rebuilt elsewhere.
+    pub fn is_dead(&self, store: &StoreHandle) -> bool {
+        let dead_timeout = self.view.read().dead_timeout;
+        store.health.lock().unreachable_since.is_some_and(|time| time.elapsed() >= dead_timeout)
+    }
+
+    /// Returns the stores that must all deny an object for it not to exist. An acknowledged object
+    /// has two copies, so one dead store is left out.
+    pub fn list_required_stores(&self) -> Vec<Arc<StoreHandle>> {
+        let mut stores: Vec<_> = self.list_stores().into_iter().map(|store| store.0).collect();
+        if let Some(index) =
+            stores.iter().position(|store| self.is_dead(store)).filter(|_| stores.len() > 1)
+        {
+            stores.remove(index);
+        }
+        stores
+    }
+
+    /// Makes sure that the view is more than the configuration, which may list only some stores.
+    pub async fn wait_for_membership(self: &Arc<Self>) -> Result<()> {
+        if self.view.read().has_heard_from_store {
+            return Ok(());
+        }
+        self.refresh_membership().await
+    }
+
+    /// Merges the view of the first store that answers.
+    pub async fn refresh_membership(self: &Arc<Self>) -> Result<()> {
+        let stores = self.list_stores();
+        let mut replies: FuturesUnordered<_> = stores
+            .iter()
+            .map(|store| self.exchange_gossip(&store.0, Membership::default()))
+            .collect();
+        let mut last_error = error!(Unavailable, "every store has been removed");
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(_) => return Ok(()),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
+    /// Sends `membership` to `store`, merges its view, and records its reachability.
+    pub async fn exchange_gossip(
+        self: &Arc<Self>,
+        store: &StoreHandle,
+        membership: Membership,
+    ) -> Result<StoreStatus> {
+        let request = encode_message(&Request::Gossip(membership), []);
+        let result = match store.send_with_timeout(Lane::Small, request, GOSSIP_TIMEOUT).await {
+            Ok((Reply::Status { status, membership, dead_timeout }, _)) => {
+                self.merge_membership(membership);
+                let mut view = self.view.write();
+                view.has_heard_from_store = true;
+                if !self.is_store {
+                    view.dead_timeout = dead_timeout;
+                }
+                Ok(status)
+            }
+            Ok(_) => Err(store.build_reply_error()),
+            Err(error) => Err(error),
+        };
+        let mut health = store.health.lock();
+        let get_epoch = |status: Option<&StoreStatus>| status.map(|status| status.repair_epoch);
+        if get_epoch(health.status.as_ref()) != get_epoch(result.as_ref().ok()) {
+            self.changes.send_replace(());
+            if let Err(error) = &result {
+                tracing::warn!(store = store.name, %error, "a store is unreachable");
+            }
+        }
+        health.status = result.as_ref().ok().cloned();
+        health.unreachable_since =
+            result.is_err().then(|| health.unreachable_since.unwrap_or_else(Instant::now));
+        result
+    }
+}
+
+/// Runs until the topology is dropped, or the store has left it.
+async fn run_gossip(topology: Weak<Topology>, store: Weak<StoreHandle>) {
+    let mut was_dead = false;
+    while let (Some(topology), Some(store)) = (topology.upgrade(), store.upgrade()) {
+        let membership =
+            if topology.is_store { topology.get_membership() } else { Membership::default() };
+        let _ = topology.exchange_gossip(&store, membership).await;
+        let is_dead = topology.is_dead(&store);
+        if std::mem::replace(&mut was_dead, is_dead) != is_dead {
+            topology.changes.send_replace(());
+        }
+        drop((topology, store));
+        tokio::time::sleep(GOSSIP_INTERVAL).await;
+    }
+}
