@@ -26,29 +26,32 @@ pub struct GroupOptions {
 
 /// The local replica of a group. Clones share the replica.
 pub struct Group<S> {
-    replica: Arc<Replica>,
+    handle: GroupHandle,
     state_machine: Arc<S>,
 }
 
 impl<S> Clone for Group<S> {
     fn clone(&self) -> Self {
-        Self { replica: self.replica.clone(), state_machine: self.state_machine.clone() }
+        Self { handle: self.handle.clone(), state_machine: self.state_machine.clone() }
+    }
+}
+
+impl<S> std::ops::Deref for Group<S> {
+    type Target = GroupHandle;
+
+    fn deref(&self) -> &GroupHandle {
+        &self.handle
     }
 }
 
 impl<S: StateMachine> Group<S> {
     pub(crate) fn new(replica: Arc<Replica>, state_machine: Arc<S>) -> Self {
-        Self { replica, state_machine }
+        Self { handle: GroupHandle { replica }, state_machine }
     }
 
-    /// Returns the group's id.
-    pub fn get_group_id(&self) -> GroupId {
-        self.replica.group_id
-    }
-
-    /// Returns the id of the node that hosts this replica.
-    pub fn get_node_id(&self) -> NodeId {
-        self.replica.host.node_id
+    /// Returns the part of the replica that does not depend on the type of its state machine.
+    pub fn get_handle(&self) -> GroupHandle {
+        self.handle.clone()
     }
 
     /// Returns the state machine.
@@ -65,6 +68,24 @@ impl<S: StateMachine> Group<S> {
     /// Like `propose`, but the command is appended only if this node leads `term`.
     pub fn propose_in_term(&self, term: u64, command: Bytes) -> Proposal<S::Response> {
         self.replica.proposals.enqueue_command(self.replica.get_serving_term(Some(term)), command)
+    }
+}
+
+/// The operations on a replica that are the same for every state machine.
+#[derive(Clone)]
+pub struct GroupHandle {
+    replica: Arc<Replica>,
+}
+
+impl GroupHandle {
+    /// Returns the group's id.
+    pub fn get_group_id(&self) -> GroupId {
+        self.replica.group_id
+    }
+
+    /// Returns the id of the node that hosts this replica.
+    pub fn get_node_id(&self) -> NodeId {
+        self.replica.host.node_id
     }
 
     /// On the leader, waits until every command committed before the call is applied (ReadIndex).

@@ -38,6 +38,7 @@ fn build_status(
             voters: membership.voter_ids().collect(),
             learners: membership.non_write_voter_ids().collect(),
             is_joint: membership.get_joint_config().len() > 1,
+            is_committed: *metrics.membership_config.log_id() <= applied,
         },
     }
 }

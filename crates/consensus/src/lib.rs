@@ -32,7 +32,7 @@ mod wal;
 pub use config::HostConfig;
 pub use disk::{Disk, FileDisk};
 pub use error::{Error, ProposeError};
-pub use group::{Group, GroupOptions};
+pub use group::{Group, GroupHandle, GroupOptions};
 pub use host::Host;
 pub use network::Network;
 pub use proposer::Proposal;

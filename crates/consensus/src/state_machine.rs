@@ -30,7 +30,7 @@ pub trait StateMachine: Send + Sync + 'static {
 
     /// Captures the state before returning; the future then stores it.
     ///
-    /// Called on the leader only, by [`crate::Group::create_snapshot`]. `position` is that of the
+    /// Called on the leader only, by [`crate::GroupHandle::create_snapshot`]. `position` is that of the
     /// last applied entry, and its term is the caller's term as leader. The result is replicated
     /// through the log, so it should be small: a pointer to a checkpoint in object storage.
     fn build_snapshot(&self, position: LogPosition) -> SnapshotFuture;

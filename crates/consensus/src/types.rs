@@ -32,6 +32,8 @@ pub struct Membership {
     pub learners: BTreeSet<NodeId>,
     /// Whether a joint change is in progress.
     pub is_joint: bool,
+    /// Whether this replica knows that the membership is committed.
+    pub is_committed: bool,
 }
 
 /// The role of the local replica. It changes rarely, so it is cheap to watch.
@@ -42,7 +44,7 @@ pub struct GroupStatus {
     /// The current term.
     pub term: u64,
     /// This replica leads `term` and has applied every entry of earlier terms. It may have been
-    /// deposed without knowing: only a proposal or [`crate::Group::read_barrier`] proves otherwise.
+    /// deposed without knowing: only a proposal or [`crate::GroupHandle::read_barrier`] proves otherwise.
     pub is_serving: bool,
     /// Recovery is complete and the replica has caught up with what its peers reported.
     pub is_recovered: bool,

@@ -1,0 +1,117 @@
+//! The work of every node: keeping its replicas in line with the topology.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, Host, NodeId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::controller::Controller;
+use crate::machine::MetadataMachine;
+use crate::{
+    Directory, METADATA_GROUP_ID, PlacementConfig, ReplicaReport, ShardHost, Topology, membership,
+};
+
+pub(crate) struct Agent {
+    pub host: Host,
+    pub directory: Arc<Directory>,
+    pub config: PlacementConfig,
+    pub shard_host: Arc<dyn ShardHost>,
+    pub replicas: Mutex<BTreeMap<GroupId, GroupHandle>>,
+    /// Present while this node holds a replica of the metadata group.
+    pub controller: Mutex<Option<Arc<Controller>>>,
+    /// When the controller last confirmed that the local topology is the newest.
+    pub confirmation_time: Mutex<Option<Instant>>,
+}
+
+impl Agent {
+    pub fn build_reports(&self) -> BTreeMap<GroupId, ReplicaReport> {
+        let build_report =
+            |it: &GroupHandle| ReplicaReport { status: it.get_status(), metrics: it.get_metrics() };
+        self.replicas.lock().iter().map(|(id, group)| (*id, build_report(group))).collect()
+    }
+
+    pub fn list_assigned_groups(&self, topology: &Topology) -> BTreeSet<GroupId> {
+        let assigned =
+            topology.groups.iter().filter(|(_, it)| it.has_host(self.host.get_node_id()));
+        assigned.map(|(group_id, _)| *group_id).collect()
+    }
+
+    /// Starts the replicas in `group_ids` that are not running, and passes the topology to all.
+    pub fn start_replicas(&self, group_ids: impl IntoIterator<Item = GroupId>) {
+        let topology = self.directory.get_topology();
+        let list_seed_nodes = |group_id| -> BTreeSet<NodeId> {
+            let assignment = topology.groups.get(&group_id);
+            assignment.into_iter().flat_map(|assignment| assignment.list_hosts()).collect()
+        };
+        let mut replicas = self.replicas.lock();
+        for group_id in group_ids {
+            if replicas.contains_key(&group_id) {
+                continue;
+            }
+            let options = GroupOptions { seed_nodes: list_seed_nodes(group_id) };
+            match self.start_replica(group_id, options) {
+                Ok(group) => _ = replicas.insert(group_id, group),
+                Err(error) => tracing::error!(group_id, %error, "cannot start a replica"),
+            }
+        }
+        for (group_id, group) in &*replicas {
+            group.set_seed_nodes(list_seed_nodes(*group_id));
+            group.set_preferred_leader(
+                topology.groups.get(group_id).and_then(|it| it.preferred_leader),
+            );
+        }
+    }
+
+    fn start_replica(&self, id: GroupId, options: GroupOptions) -> Result<GroupHandle, BoxError> {
+        if id != METADATA_GROUP_ID {
+            return self.shard_host.start_shard(id, options);
+        }
+        let machine = Arc::new(MetadataMachine::new(self.directory.clone()));
+        let group = self.host.start_group(id, machine, options)?;
+        let controller =
+            Controller::new(group.clone(), self.directory.clone(), self.config.clone());
+        *self.controller.lock() = Some(Arc::new(controller));
+        Ok(group.get_handle())
+    }
+
+    /// Starts and removes local replicas, and advances the membership of the groups led here.
+    pub async fn reconcile_replicas(&self) {
+        // An old topology may start a replica, which is harmless, but never removes one.
+        let is_confirmed = (*self.confirmation_time.lock())
+            .is_some_and(|time| time.elapsed() < self.config.get_liveness_timeout());
+        let topology = self.directory.get_topology();
+        let assigned_groups = self.list_assigned_groups(&topology);
+        self.start_replicas(assigned_groups.iter().copied());
+        if !is_confirmed {
+            return;
+        }
+        let replicas = self.replicas.lock().clone();
+        join_all(replicas.iter().map(async |(&group_id, group)| {
+            let result = match topology.groups.get(&group_id) {
+                Some(assignment) if assigned_groups.contains(&group_id) => {
+                    membership::advance_membership(group, assignment).await
+                }
+                Some(_) => self.remove_replica(group_id).await,
+                None => Ok(()),
+            };
+            if let Err(error) = result {
+                tracing::info!(group_id, %error, "a step of a replica move failed; retrying");
+            }
+        }))
+        .await;
+    }
+
+    async fn remove_replica(&self, group_id: GroupId) -> Result<(), lazypage_consensus::Error> {
+        tracing::info!(group_id, "removing the local replica");
+        match group_id {
+            METADATA_GROUP_ID => *self.controller.lock() = None,
+            _ => self.shard_host.stop_shard(group_id),
+        }
+        self.host.remove_group(group_id).await?;
+        self.replicas.lock().remove(&group_id);
+        Ok(())
+    }
+}

@@ -1,0 +1,191 @@
+//! The work of the metadata group's leader: tracking nodes, and committing new topologies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lazypage_consensus::{Group, GroupId, NodeId};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::Instant;
+
+use crate::format::encode_value;
+use crate::machine::MetadataMachine;
+use crate::protocol::{Operation, Outcome, Request};
+use crate::{
+    Change, ClusterStatus, Directory, Error, NodeAddress, NodeStatus, Observation, PlacementConfig,
+    ReplicaReport, Topology, membership, plan_topology,
+};
+
+/// The size of the metadata log at which it is replaced by a snapshot.
+const MAX_LOG_BYTES: u64 = 256 << 10;
+
+/// The heartbeats received since this node last began to serve.
+#[derive(Default)]
+struct Heartbeats {
+    /// The term, and the time from which silence is measured.
+    serving_since: Option<(u64, Instant)>,
+    by_node: BTreeMap<NodeId, (Instant, NodeStatus)>,
+}
+
+pub(crate) struct Controller {
+    group: Group<MetadataMachine>,
+    directory: Arc<Directory>,
+    config: PlacementConfig,
+    heartbeats: Mutex<Heartbeats>,
+    /// Held from reading the topology until its successor is committed.
+    update_lock: tokio::sync::Mutex<()>,
+}
+
+impl Controller {
+    pub fn new(
+        group: Group<MetadataMachine>,
+        directory: Arc<Directory>,
+        config: PlacementConfig,
+    ) -> Self {
+        Self {
+            group,
+            directory,
+            config,
+            heartbeats: Mutex::default(),
+            update_lock: Default::default(),
+        }
+    }
+
+    /// Returns the heartbeats if this node serves. A node's silence counts only while it does.
+    fn lock_heartbeats(&self) -> Option<MutexGuard<'_, Heartbeats>> {
+        let status = self.group.get_status();
+        let mut heartbeats = self.heartbeats.lock();
+        let term = status.is_serving.then_some(status.term);
+        if heartbeats.serving_since.map(|(term, _)| term) != term {
+            let serving_since = term.map(|term| (term, Instant::now()));
+            *heartbeats = Heartbeats { serving_since, by_node: BTreeMap::new() };
+        }
+        status.is_serving.then_some(heartbeats)
+    }
+
+    pub async fn handle_request(&self, request: Request) -> Outcome {
+        let status = self.group.get_status();
+        if !status.is_serving {
+            return Outcome::NotLeader(status.leader);
+        }
+        let result = match request.operation {
+            Operation::GetStatus => return Outcome::Status(self.build_status()),
+            Operation::Change(change) => self.apply_change(change).await,
+            Operation::Heartbeat(address, replicas) => {
+                self.record_heartbeat(address, request.topology_version, replicas).await
+            }
+        };
+        result.map_or_else(Outcome::Failed, |()| Outcome::Done)
+    }
+
+    async fn record_heartbeat(
+        &self,
+        address: NodeAddress,
+        topology_version: u64,
+        replicas: BTreeMap<GroupId, ReplicaReport>,
+    ) -> Result<(), Error> {
+        let node_id = address.id;
+        let topology = self.directory.get_topology();
+        let recorded = topology.nodes.get(&node_id).map(|node| &node.address);
+        if recorded != Some(&address) {
+            if let Some(recorded) = recorded
+                && self.build_status().nodes.get(&node_id).is_some_and(|node| node.is_live)
+            {
+                let other = &recorded.peer_address;
+                return Err(Error::Refused(format!("node {node_id} already runs at {other}")));
+            }
+            self.apply_change(Change::AddNode(address)).await?;
+        }
+        if let Some(mut heartbeats) = self.lock_heartbeats() {
+            let status = NodeStatus { is_live: true, topology_version, replicas };
+            heartbeats.by_node.insert(node_id, (Instant::now(), status));
+            heartbeats.by_node.retain(|id, _| !topology.removed_nodes.contains(id));
+        }
+        Ok(())
+    }
+
+    fn build_status(&self) -> ClusterStatus {
+        let topology = self.directory.get_topology();
+        let heartbeats = self.lock_heartbeats();
+        let get_node_status = |node_id| {
+            let (time, status) = heartbeats.as_ref()?.by_node.get(node_id)?;
+            let is_live = time.elapsed() < self.config.get_liveness_timeout();
+            Some(NodeStatus { is_live, ..status.clone() })
+        };
+        let nodes = topology.nodes.keys().map(|id| (*id, get_node_status(id).unwrap_or_default()));
+        ClusterStatus { nodes: nodes.collect(), topology: topology.clone() }
+    }
+
+    fn build_observation(&self, topology: &Topology) -> Observation {
+        let status = self.build_status();
+        let mut observation = Observation::default();
+        for (&group_id, assignment) in &topology.groups {
+            if let Some(version) = assignment.moving_since
+                && let Some((leader, report)) = status.find_leader(group_id)
+                && status.nodes[&leader].topology_version >= version
+                && membership::is_settled(&report.status.membership, assignment)
+            {
+                observation.settled_groups.insert(group_id);
+            }
+        }
+        let Some(heartbeats) = self.lock_heartbeats() else { return observation };
+        for (node_id, node) in status.nodes {
+            let last_heartbeat = heartbeats.by_node.get(&node_id).map(|(time, _)| *time);
+            let silent_since = last_heartbeat.or(heartbeats.serving_since.map(|(_, time)| time));
+            if node.is_live {
+                observation.live_nodes.insert(node_id);
+            } else if silent_since.is_some_and(|it| it.elapsed() >= self.config.dead_node_timeout) {
+                observation.dead_nodes.insert(node_id);
+            }
+        }
+        observation
+    }
+
+    async fn apply_change(&self, change: Change) -> Result<(), Error> {
+        // A change that is already in effect commits nothing, so this proves leadership.
+        self.group.read_barrier().await.map_err(Error::from_cause)?;
+        self.update_topology(|current| {
+            let mut next = current.clone();
+            next.apply_change(change).map(|()| next)
+        })
+        .await
+    }
+
+    /// Commits the planner's next moves, if this node leads.
+    pub async fn run_planner(&self) -> Result<(), Error> {
+        if self.lock_heartbeats().is_none() {
+            return Ok(());
+        }
+        self.update_topology(|current| {
+            Ok(plan_topology(current, &self.build_observation(current)))
+        })
+        .await?;
+        if self.group.get_metrics().log_bytes > MAX_LOG_BYTES {
+            self.group.create_snapshot().await.map_err(Error::from_cause)?;
+        }
+        Ok(())
+    }
+
+    async fn update_topology(
+        &self,
+        build_next: impl FnOnce(&Topology) -> Result<Topology, Error>,
+    ) -> Result<(), Error> {
+        let _guard = self.update_lock.lock().await;
+        let term = self.group.get_status().term;
+        let current = self.directory.get_topology();
+        if current.version == 0 {
+            return Err(Error::Unavailable("the controller has not learnt the topology".into()));
+        }
+        let mut next = build_next(&current)?;
+        // The first topology is only in the nodes' directories until it is committed here.
+        if next == *current && current.version > 1 {
+            return Ok(());
+        }
+        next.version += 1;
+        let proposal = self.group.propose_in_term(term, encode_value(&next));
+        if !proposal.await.map_err(Error::from_cause)? {
+            return Err(Error::Unavailable("the topology changed concurrently".into()));
+        }
+        tracing::info!(next.version, is_settled = next.is_settled(), "committed a topology");
+        Ok(())
+    }
+}

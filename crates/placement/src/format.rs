@@ -1,0 +1,53 @@
+//! The encoding of topologies and messages: `version (1) | CRC-32C (4) | postcard value`.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+
+const FORMAT_VERSION: u8 = 1;
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    let payload = postcard::to_stdvec(value).expect("the value has a postcard encoding");
+    [&[FORMAT_VERSION][..], &crc32c::crc32c(&payload).to_le_bytes(), &payload].concat().into()
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error> {
+    match data.split_first_chunk::<5>() {
+        Some(([version, checksum @ ..], payload))
+            if crc32c::crc32c(payload).to_le_bytes() == *checksum =>
+        {
+            if *version != FORMAT_VERSION {
+                return Err(Error::Refused(format!(
+                    "placement data has format version {version}; expected {FORMAT_VERSION}"
+                )));
+            }
+            postcard::from_bytes(payload).map_err(|error| Error::Refused(error.to_string()))
+        }
+        _ => Err(Error::Refused("placement data is truncated or fails its checksum".into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Topology;
+
+    proptest! {
+        #[test]
+        fn topology_round_trips_and_mutations_are_refused(
+            version: u64, revoked_devices: std::collections::BTreeSet<String>,
+            index: prop::sample::Index, bit in 0..8u8, arbitrary: Vec<u8>,
+        ) {
+            let topology = Topology { version, revoked_devices, ..Default::default() };
+            let mut data = encode_value(&topology).to_vec();
+            prop_assert_eq!(decode_value(&data), Ok(topology));
+            *index.get_mut(&mut data) ^= 1 << bit;
+            prop_assert!(decode_value::<Topology>(&data).is_err());
+            prop_assert!(decode_value::<Topology>(&arbitrary).is_err());
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Decides which nodes hold each Raft group, and moves replicas and leaders accordingly.
+//!
+//! The metadata group stores the [`Topology`]. Its leader runs the controller: it receives every
+//! node's heartbeats, applies operators' changes and the planner's moves, and returns the topology
+//! in its replies. Each node's agent starts and removes local replicas, and the leader of each
+//! group changes that group's membership.
+//!
+//! Invariants:
+//! - The topology states intent. Safety rests on each group's own Raft membership.
+//! - Only committed topologies are distributed, and a node's topology version never decreases.
+//! - Shards start and serve while the metadata group is unavailable.
+
+#![warn(missing_docs)]
+
+mod agent;
+mod controller;
+mod directory;
+mod format;
+mod machine;
+mod membership;
+mod planner;
+mod protocol;
+mod service;
+mod topology;
+
+pub use directory::Directory;
+pub use planner::{Observation, plan_topology};
+pub use protocol::{ClusterStatus, NodeStatus, ReplicaReport};
+pub use service::{Placement, PlacementConfig, ShardHost, bootstrap_cluster};
+pub use topology::{
+    Assignment, Change, MAX_REVOKED_DEVICES, METADATA_GROUP_ID, Node, NodeAddress, NodeState,
+    Topology,
+};
+
+/// Why an operation failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+pub enum Error {
+    /// The request is invalid, and had no effect.
+    #[error("{0}")]
+    Refused(String),
+    /// The request may or may not have had an effect. Every change can be repeated.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Error {
+    pub(crate) fn from_cause(cause: impl std::fmt::Display) -> Self {
+        Self::Unavailable(cause.to_string())
+    }
+}

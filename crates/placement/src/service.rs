@@ -1,0 +1,278 @@
+//! The placement service of a node: its public operations and its background tasks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, Host, Network, NodeId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::agent::Agent;
+use crate::format::{decode_value, encode_value};
+use crate::protocol::{Operation, Outcome, Reply, Request};
+use crate::{Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, NodeAddress, Topology};
+
+/// How long an operator's request is retried while the metadata group has no leader.
+const OPERATOR_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Settings of the placement service.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlacementConfig {
+    /// The interval between a node's heartbeats. It bounds the delay of a revocation.
+    #[serde(with = "humantime_serde")]
+    pub heartbeat_interval: Duration,
+    /// How long a node is silent before its replicas are moved to other nodes.
+    #[serde(with = "humantime_serde")]
+    pub dead_node_timeout: Duration,
+}
+
+impl Default for PlacementConfig {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(500),
+            dead_node_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+impl PlacementConfig {
+    pub(crate) fn get_liveness_timeout(&self) -> Duration {
+        self.heartbeat_interval * 6
+    }
+}
+
+/// The owner of the node's shard replicas.
+pub trait ShardHost: Send + Sync + 'static {
+    /// Starts the local replica of a shard on the [`Host`], and begins to route requests to it.
+    fn start_shard(
+        &self,
+        shard_id: GroupId,
+        options: GroupOptions,
+    ) -> Result<GroupHandle, BoxError>;
+
+    /// Stops routing requests to a replica. The placement service then removes its group.
+    fn stop_shard(&self, shard_id: GroupId);
+}
+
+/// Writes a new cluster's first state to this node. Call it once on each of `nodes`, with the same
+/// arguments, before [`Placement::start`]. A node that joins later, or lost its disk, skips it.
+pub async fn bootstrap_cluster(
+    host: &Host,
+    directory: &Directory,
+    nodes: &[NodeAddress],
+    shard_count: u32,
+) -> Result<(), Error> {
+    let topology = Topology::build_initial(nodes, shard_count)?;
+    if directory.get_topology().version > 0 || !host.list_stored_groups().is_empty() {
+        return Err(Error::Refused("this node already belongs to a cluster".into()));
+    }
+    let local_groups = topology.groups.iter().filter(|(_, it)| it.has_host(host.get_node_id()));
+    let writes = local_groups.map(|(id, it)| host.bootstrap_group(*id, it.replicas.clone()));
+    futures::future::try_join_all(writes).await.map_err(Error::from_cause)?;
+    directory.update_topology(Arc::new(topology));
+    directory.save_topology().await.map_err(Error::from_cause)
+}
+
+struct Service {
+    agent: Agent,
+    address: NodeAddress,
+    network: Arc<dyn Network>,
+    /// The node that is thought to lead the metadata group, and the number of wrong guesses.
+    controller_hint: Mutex<(Option<NodeId>, usize)>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+/// The placement service of one node. Clones share it, and it runs until [`Placement::stop`].
+#[derive(Clone)]
+pub struct Placement(Arc<Service>);
+
+impl Placement {
+    /// Starts the replicas that are stored on or assigned to this node, and joins the cluster if
+    /// the node is new. `network` must deliver to [`Placement::handle_request`] on other nodes.
+    pub fn start(
+        host: Host,
+        directory: Arc<Directory>,
+        network: Arc<dyn Network>,
+        shard_host: Arc<dyn ShardHost>,
+        config: PlacementConfig,
+    ) -> Result<Self, Error> {
+        let node_id = host.get_node_id();
+        let address = (directory.get_address(node_id)).ok_or_else(|| {
+            Error::Refused(format!("no address is configured for node {node_id}"))
+        })?;
+        let agent = Agent {
+            host,
+            directory,
+            config,
+            shard_host,
+            replicas: Mutex::default(),
+            controller: Mutex::default(),
+            confirmation_time: Mutex::default(),
+        };
+        agent.start_replicas(agent.host.list_stored_groups());
+        let (controller_hint, tasks) = Default::default();
+        let service = Arc::new(Service { agent, address, network, controller_hint, tasks });
+        let running = service.clone();
+        service.tasks.lock().spawn(async move {
+            futures::join!(
+                running.send_heartbeats(),
+                running.reconcile_replicas(),
+                running.run_planner(),
+                running.save_topologies(),
+            );
+        });
+        Ok(Self(service))
+    }
+
+    /// Handles a request from another node's placement service.
+    pub async fn handle_request(&self, request: Bytes) -> Result<Bytes, Error> {
+        Ok(encode_value(&self.0.handle_request(decode_value(&request)?).await))
+    }
+
+    /// Commits `change`. Replicas then move in the background.
+    pub async fn submit_change(&self, change: Change) -> Result<(), Error> {
+        self.0.call_with_retries(Operation::Change(change)).await.map(drop)
+    }
+
+    /// Returns the controller's view of the cluster.
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus, Error> {
+        match self.0.call_with_retries(Operation::GetStatus).await? {
+            Outcome::Status(status) => Ok(status),
+            other => Err(Error::Unavailable(format!("unexpected reply {other:?}"))),
+        }
+    }
+
+    /// Returns whether this node is a member, and each replica assigned to it has recovered.
+    /// In a rolling restart, wait for this before stopping the next node.
+    pub fn is_ready(&self) -> bool {
+        let agent = &self.0.agent;
+        let topology = agent.directory.get_topology();
+        let replicas = agent.replicas.lock();
+        topology.nodes.contains_key(&self.0.address.id)
+            && (agent.list_assigned_groups(&topology).iter())
+                .all(|id| replicas.get(id).is_some_and(|group| group.get_status().is_recovered))
+    }
+
+    /// Stops the background tasks. The replicas run until their host is shut down.
+    pub fn stop(&self) {
+        self.0.tasks.lock().abort_all();
+    }
+}
+
+impl Service {
+    async fn handle_request(&self, request: Request) -> Reply {
+        let known_version = request.topology_version;
+        let controller = self.agent.controller.lock().clone();
+        let outcome = match controller {
+            Some(controller) => controller.handle_request(request).await,
+            None => Outcome::NotLeader(self.controller_hint.lock().0),
+        };
+        let topology = Some(self.agent.directory.get_topology());
+        Reply { topology: topology.filter(|it| it.version > known_version), outcome }
+    }
+
+    /// Returns the hint, or else the next of the metadata group's replicas and the other nodes.
+    fn select_controller(&self) -> NodeId {
+        let topology = self.agent.directory.get_topology();
+        let assignment = topology.groups.get(&METADATA_GROUP_ID);
+        let mut candidates = assignment.map(|it| it.list_hosts()).unwrap_or_default();
+        candidates.extend(self.agent.directory.list_nodes());
+        candidates.push(self.address.id);
+        let (hint, guess_count) = *self.controller_hint.lock();
+        hint.unwrap_or(candidates[guess_count % candidates.len()])
+    }
+
+    /// Makes one attempt. It fails with `Unavailable` if another node should be tried.
+    async fn call_controller(&self, operation: Operation) -> Result<Outcome, Error> {
+        let target = self.select_controller();
+        let topology_version = self.agent.directory.get_topology().version;
+        let request = Request { topology_version, operation };
+        let exchange = async {
+            if target == self.address.id {
+                return Some(self.handle_request(request).await);
+            }
+            decode_value(&self.network.send_request(target, encode_value(&request)).await.ok()?)
+                .ok()
+        };
+        let reply =
+            timeout(self.agent.config.heartbeat_interval * 3, exchange).await.ok().flatten();
+        let Reply { topology, outcome } =
+            reply.unwrap_or(Reply { topology: None, outcome: Outcome::NotLeader(None) });
+        topology.into_iter().for_each(|topology| self.agent.directory.update_topology(topology));
+
+        let mut hint = self.controller_hint.lock();
+        if let Outcome::NotLeader(leader) = outcome {
+            // One hint is followed at a time, so that stale hints cannot form a cycle.
+            *hint = if hint.0.is_none() { (leader, hint.1 + 1) } else { (None, hint.1) };
+            return Err(Error::Unavailable("the metadata group has no reachable leader".into()));
+        }
+        *hint = (Some(target), 0);
+        *self.agent.confirmation_time.lock() = Some(Instant::now());
+        match outcome {
+            Outcome::Failed(error) => Err(error),
+            outcome => Ok(outcome),
+        }
+    }
+
+    async fn call_with_retries(&self, operation: Operation) -> Result<Outcome, Error> {
+        let deadline = Instant::now() + OPERATOR_TIMEOUT;
+        loop {
+            match self.call_controller(operation.clone()).await {
+                Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+    }
+
+    async fn send_heartbeats(&self) {
+        loop {
+            let heartbeat = Operation::Heartbeat(self.address.clone(), self.agent.build_reports());
+            let delay = match self.call_controller(heartbeat).await {
+                Ok(_) => self.agent.config.heartbeat_interval,
+                Err(Error::Unavailable(_)) => RETRY_DELAY,
+                Err(Error::Refused(reason)) => {
+                    tracing::error!(reason, "the cluster refuses this node");
+                    self.agent.config.get_liveness_timeout()
+                }
+            };
+            sleep(delay).await;
+        }
+    }
+
+    async fn reconcile_replicas(&self) {
+        let mut topology = self.agent.directory.watch_topology();
+        loop {
+            self.agent.reconcile_replicas().await;
+            let _ = timeout(self.agent.config.heartbeat_interval / 2, topology.changed()).await;
+        }
+    }
+
+    async fn run_planner(&self) {
+        loop {
+            sleep(self.agent.config.heartbeat_interval).await;
+            let controller = self.agent.controller.lock().clone();
+            if let Some(controller) = controller
+                && let Err(error) = controller.run_planner().await
+            {
+                tracing::info!(%error, "cannot commit the next topology; retrying");
+            }
+        }
+    }
+
+    async fn save_topologies(&self) {
+        let mut topology = self.agent.directory.watch_topology();
+        loop {
+            if let Err(error) = self.agent.directory.save_topology().await {
+                tracing::error!(%error, "cannot store the topology");
+                sleep(self.agent.config.get_liveness_timeout()).await;
+            } else {
+                let _ = topology.changed().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The cluster's nodes, the intended location of each group, and operators' changes to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lazypage_consensus::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, planner};
+
+/// The Raft group that stores the topology. Shards are the groups from 0.
+pub const METADATA_GROUP_ID: GroupId = GroupId::MAX;
+/// The limit on revoked devices. Restore a device once its tokens have expired.
+pub const MAX_REVOKED_DEVICES: usize = 10_000;
+const MAX_NODES: usize = 1024;
+const MAX_SHARDS: u32 = 4096;
+const MAX_TEXT_BYTES: usize = 300;
+/// The number of replicas of a shard, if the cluster has that many nodes.
+pub(crate) const REPLICA_COUNT: usize = 3;
+
+/// One node of the cluster, as the other processes see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddress {
+    /// Never reused after the node is removed.
+    pub id: NodeId,
+    /// The process name.
+    pub name: String,
+    /// `host:port` for other nodes (TCP).
+    pub peer_address: String,
+    /// `host:port` for devices (QUIC on UDP, and HTTPS on TCP).
+    pub device_address: String,
+}
+
+/// Whether a node should hold replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It holds its share of replicas.
+    Active,
+    /// Its replicas move to other nodes.
+    Draining,
+    /// Its replicas move to other nodes, and then it leaves the cluster for good.
+    Removing,
+}
+
+/// A member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// The addresses that the node last reported.
+    pub address: NodeAddress,
+    /// What the operator asked for.
+    pub state: NodeState,
+}
+
+/// Where a group should be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The intended voters.
+    pub replicas: BTreeSet<NodeId>,
+    /// Nodes that keep their replica until the group's membership equals `replicas`.
+    pub leaving: BTreeSet<NodeId>,
+    /// The replica that leads when it is up.
+    pub preferred_leader: Option<NodeId>,
+    /// The topology version that last changed `replicas`, until the group has followed.
+    pub moving_since: Option<u64>,
+}
+
+impl Assignment {
+    /// Lists the nodes that hold a replica, the most likely leader first.
+    pub fn list_hosts(&self) -> Vec<NodeId> {
+        let others = self.replicas.iter().chain(&self.leaving).copied();
+        let others = others.filter(|node_id| Some(*node_id) != self.preferred_leader);
+        self.preferred_leader.into_iter().chain(others).collect()
+    }
+
+    /// Returns whether `node_id` holds a replica.
+    pub fn has_host(&self, node_id: NodeId) -> bool {
+        self.replicas.contains(&node_id) || self.leaving.contains(&node_id)
+    }
+}
+
+/// The state of the metadata group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// Grows with each change. It is 0 on a node that has not yet learnt a topology.
+    pub version: u64,
+    /// The members of the cluster.
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// Ids that may not join again.
+    pub removed_nodes: BTreeSet<NodeId>,
+    /// Every shard, and the metadata group.
+    pub groups: BTreeMap<GroupId, Assignment>,
+    /// Devices whose tokens are refused.
+    pub revoked_devices: BTreeSet<String>,
+}
+
+/// An operator's request. Repeating one has no further effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// Adds a node, or updates its addresses. A node requests this itself when it starts.
+    AddNode(NodeAddress),
+    /// Moves all replicas off a node.
+    DrainNode(NodeId),
+    /// Ends the draining of a node.
+    ActivateNode(NodeId),
+    /// Drains a node, running or dead, and then forgets it.
+    RemoveNode(NodeId),
+    /// Refuses a device's tokens.
+    RevokeDevice(String),
+    /// Accepts a revoked device's tokens again.
+    RestoreDevice(String),
+}
+
+fn require(condition: bool, describe_failure: impl FnOnce() -> String) -> Result<(), Error> {
+    if condition { Ok(()) } else { Err(Error::Refused(describe_failure())) }
+}
+
+fn check_text_length(text: &str) -> Result<(), Error> {
+    require(text.len() <= MAX_TEXT_BYTES, || {
+        format!("a name or address of {} bytes exceeds the limit of {MAX_TEXT_BYTES}", text.len())
+    })
+}
+
+impl Topology {
+    /// Returns the first topology of a cluster. It depends only on the arguments.
+    pub fn build_initial(nodes: &[NodeAddress], shard_count: u32) -> Result<Self, Error> {
+        require(!nodes.is_empty() && (1..=MAX_SHARDS).contains(&shard_count), || {
+            format!("a cluster needs a node and 1 to {MAX_SHARDS} shards, not {shard_count}")
+        })?;
+        let group_ids = (0..shard_count).chain([METADATA_GROUP_ID]);
+        let groups = group_ids.map(|group_id| (group_id, Assignment::default())).collect();
+        let mut topology = Self { version: 1, groups, ..Default::default() };
+        for address in nodes {
+            topology.apply_change(Change::AddNode(address.clone()))?;
+        }
+        planner::assign_initial_replicas(&mut topology);
+        Ok(topology)
+    }
+
+    /// Lists the nodes that should hold replicas.
+    pub fn list_active_nodes(&self) -> BTreeSet<NodeId> {
+        let active = self.nodes.iter().filter(|(_, node)| node.state == NodeState::Active);
+        active.map(|(node_id, _)| *node_id).collect()
+    }
+
+    /// Returns whether no replica is being moved.
+    pub fn is_settled(&self) -> bool {
+        self.groups.values().all(|assignment| assignment.moving_since.is_none())
+    }
+
+    /// Applies `change` without advancing the version, or refuses it and changes nothing.
+    pub fn apply_change(&mut self, change: Change) -> Result<(), Error> {
+        match change {
+            Change::AddNode(address) => self.add_node(address),
+            Change::DrainNode(node_id) => self.set_node_state(node_id, NodeState::Draining),
+            Change::ActivateNode(node_id) => self.set_node_state(node_id, NodeState::Active),
+            Change::RemoveNode(node_id) if self.removed_nodes.contains(&node_id) => Ok(()),
+            Change::RemoveNode(node_id) => self.set_node_state(node_id, NodeState::Removing),
+            Change::RevokeDevice(device) => {
+                check_text_length(&device)?;
+                let devices = &mut self.revoked_devices;
+                require(devices.len() < MAX_REVOKED_DEVICES || devices.contains(&device), || {
+                    format!("{MAX_REVOKED_DEVICES} devices are revoked; restore some first")
+                })?;
+                devices.insert(device);
+                Ok(())
+            }
+            Change::RestoreDevice(device) => {
+                self.revoked_devices.remove(&device);
+                Ok(())
+            }
+        }
+    }
+
+    fn add_node(&mut self, address: NodeAddress) -> Result<(), Error> {
+        let NodeAddress { id, name, peer_address, device_address } = &address;
+        [name, peer_address, device_address]
+            .into_iter()
+            .try_for_each(|it| check_text_length(it))?;
+        require(!self.removed_nodes.contains(id), || {
+            format!("node {id} was removed from the cluster; give the machine a new id")
+        })?;
+        require(self.nodes.len() < MAX_NODES || self.nodes.contains_key(id), || {
+            format!("the cluster has reached the limit of {MAX_NODES} nodes")
+        })?;
+        let state = self.nodes.get(id).map_or(NodeState::Active, |node| node.state);
+        self.nodes.insert(*id, Node { address, state });
+        Ok(())
+    }
+
+    fn set_node_state(&mut self, node_id: NodeId, state: NodeState) -> Result<(), Error> {
+        let active_nodes = self.list_active_nodes();
+        let Some(node) = self.nodes.get_mut(&node_id) else {
+            return Err(Error::Refused(format!("node {node_id} is not in the cluster")));
+        };
+        let is_deactivation = state != NodeState::Active && active_nodes.contains(&node_id);
+        require(!is_deactivation || active_nodes.len() > REPLICA_COUNT, || {
+            format!(
+                "without node {node_id}, fewer than {REPLICA_COUNT} nodes would be active; add a node first"
+            )
+        })?;
+        node.state = state;
+        Ok(())
+    }
+}

@@ -1,0 +1,315 @@
+//! Changes of nodes under load, on real groups with a simulated network, disks and clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use lazypage_consensus::testing::{DiskImage, TestCluster};
+use lazypage_consensus::{
+    BoxError, Group, GroupHandle, GroupId, GroupOptions, Host, LogPosition, Network, NodeId,
+    ProposeError, SnapshotFuture, StateMachine,
+};
+use lazypage_placement::{
+    Change, ClusterStatus, Directory, Error, NodeAddress, Placement, ShardHost, bootstrap_cluster,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+const SHARD_COUNT: u32 = 12;
+
+#[derive(Default)]
+struct Counter(AtomicU64);
+
+#[async_trait]
+impl StateMachine for Counter {
+    type Response = u64;
+    type LoadedSnapshot = u64;
+
+    fn apply(&self, _: Bytes, _: LogPosition) -> u64 {
+        self.0.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    fn build_snapshot(&self, _: LogPosition) -> SnapshotFuture {
+        Box::pin(std::future::ready(Ok(self.0.load(Ordering::Relaxed).to_string().into())))
+    }
+
+    async fn load_snapshot(&self, snapshot: Bytes) -> Result<u64, BoxError> {
+        Ok(str::from_utf8(&snapshot)?.parse()?)
+    }
+
+    fn install_snapshot(&self, value: u64, _: LogPosition) {
+        self.0.store(value, Ordering::Relaxed);
+    }
+}
+
+struct Shards(Host, Mutex<BTreeMap<GroupId, Group<Counter>>>);
+
+impl ShardHost for Shards {
+    fn start_shard(&self, id: GroupId, options: GroupOptions) -> Result<GroupHandle, BoxError> {
+        let group = self.0.start_group(id, Arc::default(), options)?;
+        self.1.lock().insert(id, group.clone());
+        Ok(group.get_handle())
+    }
+
+    fn stop_shard(&self, id: GroupId) {
+        self.1.lock().remove(&id);
+    }
+}
+
+#[derive(Clone)]
+struct Node {
+    placement: Placement,
+    directory: Arc<Directory>,
+    shards: Arc<Shards>,
+}
+
+/// The running nodes, and the load on them.
+#[derive(Default)]
+struct Registry {
+    nodes: Mutex<BTreeMap<NodeId, Node>>,
+    commit_count: AtomicU64,
+    unknown_count: AtomicU64,
+    longest_commit: Mutex<Duration>,
+}
+
+#[async_trait]
+impl Network for Registry {
+    async fn send_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
+        let node = self.nodes.lock().get(&target).cloned().ok_or("the node is down")?;
+        Ok(node.placement.handle_request(request).await?)
+    }
+}
+
+impl Registry {
+    /// Increments a shard's counter for ever, and panics if an acknowledged increment is lost.
+    async fn generate_load(self: Arc<Self>, shard_id: GroupId) {
+        let (mut last_value, mut last_time) = (0, Instant::now());
+        loop {
+            sleep(Duration::from_millis(20)).await;
+            let nodes = self.nodes.lock().clone();
+            let mut groups =
+                nodes.values().filter_map(|it| it.shards.1.lock().get(&shard_id).cloned());
+            let Some(leader) = groups.find(|group| group.get_status().is_serving) else { continue };
+            match leader.propose(Bytes::new()).await {
+                Ok(value) => {
+                    assert!(value > last_value, "shard {shard_id}: {value} after {last_value}");
+                    let elapsed = std::mem::replace(&mut last_time, Instant::now()).elapsed();
+                    let longest_commit = elapsed.max(*self.longest_commit.lock());
+                    *self.longest_commit.lock() = longest_commit;
+                    self.commit_count.fetch_add(1, Ordering::Relaxed);
+                    last_value = value;
+                    if value % 100 == 0 {
+                        let _ = leader.create_snapshot().await;
+                    }
+                }
+                Err(ProposeError::Unknown) => {
+                    _ = self.unknown_count.fetch_add(1, Ordering::Relaxed)
+                }
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+struct Fixture {
+    cluster: TestCluster,
+    registry: Arc<Registry>,
+    initial_nodes: Vec<NodeAddress>,
+    load: tokio::task::JoinSet<()>,
+}
+
+fn build_address(id: NodeId) -> NodeAddress {
+    NodeAddress {
+        id,
+        name: format!("node{id}"),
+        peer_address: format!("peer{id}"),
+        device_address: String::new(),
+    }
+}
+
+impl Fixture {
+    async fn start(node_count: u64) -> Self {
+        let cluster = TestCluster::start(8).await;
+        let initial_nodes = (1..=node_count).map(build_address).collect();
+        let mut fixture =
+            Self { cluster, registry: Arc::default(), initial_nodes, load: Default::default() };
+        for node_id in 1..=node_count {
+            let directory = Directory::open(None, &fixture.initial_nodes);
+            let host = fixture.cluster.get_host(node_id);
+            bootstrap_cluster(&host, &directory, &fixture.initial_nodes, SHARD_COUNT)
+                .await
+                .unwrap();
+            fixture.cluster.get_disk(node_id).set_max_sync_delay(Duration::from_millis(5));
+            fixture.start_service(host, directory);
+        }
+        fixture.wait_for_balance((1..=node_count).collect()).await;
+        for shard_id in 0..SHARD_COUNT {
+            fixture.load.spawn(fixture.registry.clone().generate_load(shard_id));
+        }
+        fixture
+    }
+
+    fn start_service(&self, host: Host, directory: Arc<Directory>) {
+        let shards = Arc::new(Shards(host.clone(), Mutex::default()));
+        let (node_id, network) = (host.get_node_id(), self.registry.clone());
+        let placement =
+            Placement::start(host, directory.clone(), network, shards.clone(), Default::default());
+        self.registry
+            .nodes
+            .lock()
+            .insert(node_id, Node { placement: placement.unwrap(), directory, shards });
+    }
+
+    async fn crash_node(&self, node_id: NodeId) {
+        self.registry.nodes.lock().remove(&node_id).inspect(|node| node.placement.stop());
+        self.cluster.crash_node(node_id).await;
+    }
+
+    /// Starts a node without a stored topology.
+    async fn start_node(&self, node_id: NodeId) {
+        self.crash_node(node_id).await;
+        let addresses = [&self.initial_nodes[..], &[build_address(node_id)]].concat();
+        self.start_service(
+            self.cluster.restart_node(node_id).await,
+            Directory::open(None, &addresses),
+        );
+    }
+
+    fn get_node(&self, node_id: NodeId) -> Node {
+        self.registry.nodes.lock()[&node_id].clone()
+    }
+
+    /// Waits until exactly `node_ids` hold and lead equal shares of the shards.
+    async fn wait_for_balance(&self, node_ids: BTreeSet<NodeId>) -> ClusterStatus {
+        let leader_count = SHARD_COUNT as usize / node_ids.len();
+        let mut last_counts = BTreeMap::new();
+        for _ in 0..600 {
+            sleep(Duration::from_millis(200)).await;
+            let nodes = self.registry.nodes.lock().clone();
+            let count_replicas = |node: &Node| {
+                let shards = node.shards.1.lock();
+                (shards.len(), shards.values().filter(|it| it.get_status().is_serving).count())
+            };
+            last_counts = nodes.iter().map(|(id, node)| (*id, count_replicas(node))).collect();
+            let is_balanced = last_counts.iter().all(|(id, counts)| match node_ids.contains(id) {
+                true => {
+                    *counts == (3 * leader_count, leader_count) && nodes[id].placement.is_ready()
+                }
+                false => *counts == (0, 0),
+            });
+            if is_balanced
+                && let Ok(status) =
+                    self.get_node(*node_ids.first().unwrap()).placement.get_cluster_status().await
+                && status.topology.is_settled()
+            {
+                return status;
+            }
+        }
+        panic!("expected balance over {node_ids:?}; (replicas, leaders): {last_counts:?}");
+    }
+
+    /// Checks that no increment was lost, and returns the longest interval without a commit.
+    async fn finish_load(mut self) -> Duration {
+        sleep(Duration::from_secs(2)).await;
+        assert!(self.load.try_join_next().is_none(), "a load task panicked");
+        assert!(self.registry.commit_count.load(Ordering::Relaxed) > 500);
+        *self.registry.longest_commit.lock()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_are_added_drained_and_removed_without_an_unknown_outcome() {
+    let fixture = Fixture::start(3).await;
+    for node_id in 4..=6 {
+        fixture.start_node(node_id).await;
+    }
+    fixture.wait_for_balance((1..=6).collect()).await;
+    let placement = fixture.get_node(6).placement;
+    for change in [Change::DrainNode(1), Change::RemoveNode(2), Change::RemoveNode(3)] {
+        placement.submit_change(change).await.unwrap();
+    }
+    assert!(matches!(placement.submit_change(Change::DrainNode(4)).await, Err(Error::Refused(_))));
+    let status = fixture.wait_for_balance((4..=6).collect()).await;
+    assert_eq!(status.topology.removed_nodes, [2, 3].into());
+    placement.submit_change(Change::ActivateNode(1)).await.unwrap();
+    fixture.wait_for_balance([1, 4, 5, 6].into()).await;
+    assert_eq!(fixture.registry.unknown_count.load(Ordering::Relaxed), 0);
+    assert!(fixture.finish_load().await < Duration::from_millis(500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_node_is_replaced_and_rejoins_when_it_returns() {
+    let fixture = Fixture::start(4).await;
+    fixture.crash_node(1).await;
+    fixture.wait_for_balance((2..=4).collect()).await;
+    // A restart needs all other voters, so this proves that node 1 is no longer one.
+    fixture.start_node(2).await;
+    fixture.wait_for_balance((2..=4).collect()).await;
+    fixture.start_node(1).await;
+    fixture.wait_for_balance((1..=4).collect()).await;
+    assert!(fixture.finish_load().await < Duration::from_secs(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_node_learns_its_shards_from_peers() {
+    let fixture = Fixture::start(4).await;
+    fixture.crash_node(2).await;
+    fixture.cluster.get_disk(2).set_image(DiskImage::new());
+    fixture.start_node(2).await;
+    fixture.wait_for_balance((1..=4).collect()).await;
+    fixture.finish_load().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rolling_restart_leaves_no_outcome_unknown() {
+    let fixture = Fixture::start(3).await;
+    for node_id in 1..=3 {
+        fixture.cluster.get_host(node_id).release_leadership().await;
+        fixture.start_node(node_id).await;
+        while !fixture.get_node(node_id).placement.is_ready() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+    fixture.wait_for_balance((1..=3).collect()).await;
+    assert_eq!(fixture.registry.unknown_count.load(Ordering::Relaxed), 0);
+    assert!(fixture.finish_load().await < Duration::from_millis(500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn revocation_reaches_every_node_and_survives_a_restart_of_all() {
+    let fixture = Fixture::start(4).await;
+    let count_refusing_nodes =
+        || (1..=4).filter(|id| fixture.get_node(*id).directory.is_device_revoked("stolen")).count();
+    fixture
+        .get_node(4)
+        .placement
+        .submit_change(Change::RevokeDevice("stolen".into()))
+        .await
+        .unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(count_refusing_nodes(), 4);
+    for node_id in 1..=4 {
+        fixture.crash_node(node_id).await;
+    }
+    for node_id in 1..=4 {
+        fixture.start_node(node_id).await;
+    }
+    fixture.wait_for_balance((1..=4).collect()).await;
+    assert_eq!(count_refusing_nodes(), 4);
+}
+
+#[tokio::test]
+async fn stored_topology_is_read_back_and_prevents_a_second_bootstrap() {
+    let data_directory = tempfile::tempdir().unwrap();
+    let path = data_directory.path().join("topology");
+    let nodes = [build_address(1)];
+    for is_first in [true, false] {
+        let directory = Directory::open(Some(path.clone()), &[]);
+        assert_eq!(directory.get_address(1).is_none(), is_first);
+        let host = TestCluster::start(1).await.get_host(1);
+        assert_eq!(bootstrap_cluster(&host, &directory, &nodes, 2).await.is_ok(), is_first);
+    }
+}
