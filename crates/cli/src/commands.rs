@@ -1,0 +1,106 @@
+//! The command tree. Each submodule declares its own arguments and returns a [`Report`].
+
+mod cluster;
+mod credentials;
+mod local_cluster;
+mod page;
+mod server;
+mod transfer;
+mod volume;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Subcommand;
+use lazypage_core::Lsn;
+
+use crate::{context::GlobalArguments, output::Report};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start, inspect, change or stop a cluster
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Create a volume from a SQLite file, which is only read
+    Import { file: PathBuf, volume: String },
+    /// Write a volume as a plain SQLite file
+    Export {
+        volume: String,
+        file: PathBuf,
+        /// The snapshot to write [default: the head]
+        #[arg(long, value_name = "LSN")]
+        snapshot: Option<Lsn>,
+    },
+    /// Create, inspect, restore or delete volumes
+    #[command(subcommand)]
+    Volume(volume::VolumeCommand),
+    /// Retain snapshots by name
+    #[command(subcommand)]
+    Snapshot(volume::SnapshotCommand),
+    /// Inspect or end the leases of sleeping devices
+    #[command(subcommand)]
+    Lease(volume::LeaseCommand),
+    /// Flush, compact and collect a volume's garbage now
+    Gc { volume: String },
+    /// Commit or read raw pages
+    #[command(subcommand)]
+    Page(page::PageCommand),
+    /// List the pages that were written between two snapshots
+    Changes(page::ChangesArguments),
+    /// Create access tokens
+    #[command(subcommand)]
+    Token(credentials::TokenCommand),
+    /// Cut off a device
+    #[command(subcommand)]
+    Device(volume::DeviceCommand),
+    /// Generate and rotate certificates and token keys
+    Keys {
+        #[command(subcommand)]
+        command: credentials::KeysCommand,
+        /// The cluster's key directory
+        #[arg(long, global = true, value_name = "DIR", default_value = "keys")]
+        key_dir: PathBuf,
+    },
+    /// Run one machine's node and store in the foreground, from the cluster file in --config
+    Serve(server::ServeArguments),
+    /// Run one node in the foreground, from its --config file
+    Node,
+    /// Run one object store in the foreground, from its --config file
+    Store,
+}
+
+impl Command {
+    pub fn is_server(&self) -> bool {
+        matches!(self, Self::Serve(_) | Self::Node | Self::Store)
+    }
+}
+
+pub fn run_command(command: Command, global: &GlobalArguments) -> Result<Report> {
+    match command {
+        Command::Cluster(command) => cluster::run_cluster_command(global, command),
+        Command::Import { file, volume } => {
+            transfer::run_import_command(&global.connect_admin()?, &file, &volume)
+        }
+        Command::Export { volume, file, snapshot } => {
+            transfer::run_export_command(&global.connect_admin()?, &volume, &file, snapshot)
+        }
+        Command::Volume(command) => volume::run_volume_command(&global.connect_admin()?, command),
+        Command::Snapshot(command) => {
+            volume::run_snapshot_command(&global.connect_admin()?, command)
+        }
+        Command::Lease(command) => volume::run_lease_command(&global.connect_admin()?, command),
+        Command::Gc { volume } => volume::run_gc_command(&global.connect_admin()?, &volume),
+        Command::Page(command) => page::run_page_command(&global.connect_admin()?, command),
+        Command::Changes(arguments) => {
+            page::run_changes_command(&global.connect_admin()?, arguments)
+        }
+        Command::Token(command) => credentials::run_token_command(global, command),
+        Command::Device(command) => volume::run_device_command(&global.connect_admin()?, command),
+        Command::Keys { command, key_dir } => credentials::run_keys_command(&key_dir, command),
+        Command::Serve(arguments) => {
+            server::run_serve_command(&global.get_server_config_path()?, &arguments)
+        }
+        Command::Node => server::run_node_command(&global.get_server_config_path()?),
+        Command::Store => server::run_store_command(&global.get_server_config_path()?),
+    }
+}

@@ -1,0 +1,162 @@
+//! `token` and `keys`. Both work on local key files, without the network.
+
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Subcommand, ValueEnum};
+use lazypage_cluster::{AdminSettings, issue_token, read_toml_file};
+use lazypage_core::{Access, TransactionId, error, limits::check_name};
+use lazypage_transport::{
+    ClientConfig,
+    keys::{self, CertificateRole, RotationStep},
+    token::{self, ALL_VOLUMES, TokenIssuer, TokenVerifier},
+};
+use serde_json::json;
+
+use super::server::get_parent_directory;
+use crate::{context::GlobalArguments, output::Report};
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Sign a token; pass it to a device, or in LAZYPAGE_TOKEN
+    Create {
+        /// A volume that the token may access, or '*' for all; may be repeated
+        #[arg(long = "volume", value_name = "VOLUME", required = true)]
+        volumes: Vec<String>,
+        /// read; submit (also checked and script writes); write (also pages and DDL); admin
+        #[arg(long, value_name = "LEVEL", value_parser = parse_access)]
+        access: Access,
+        /// The name recorded in the device's commits and leases [default: a random name]
+        #[arg(long, value_name = "ID")]
+        device: Option<String>,
+        /// How long the token is valid
+        #[arg(long, value_name = "DURATION", default_value = "90d", value_parser = humantime::parse_duration)]
+        expires: Duration,
+        /// Sign with a key from `lazypage keys add-issuer` instead of the administrator's
+        #[arg(long, value_name = "FILE", env = "LAZYPAGE_ISSUER_KEY")]
+        issuer_key: Option<PathBuf>,
+        /// Also write a client configuration that holds this token and no other secret
+        #[arg(long, value_name = "FILE")]
+        write_config: Option<PathBuf>,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum KeysCommand {
+    /// Create the keys that are missing; existing keys are kept
+    Generate,
+    /// List the keys that may sign tokens
+    ListIssuers,
+    /// Create and trust a key that signs tokens up to an access level
+    AddIssuer {
+        /// The highest level that its tokens may have
+        #[arg(long, value_name = "LEVEL", value_parser = parse_access)]
+        max_access: Access,
+        /// Where to write the private key
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Stop trusting a key, and so all tokens that it signed
+    RemoveIssuer {
+        #[arg(allow_hyphen_values = true)]
+        key_id: String,
+    },
+    /// Perform one step of a certificate rotation; distribute the files after each
+    Rotate { certificate: Certificate, step: Step },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Certificate {
+    /// Presented by nodes to devices
+    Device,
+    /// Presented by servers to each other
+    Peer,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Step {
+    /// Generate a new root and trust both
+    Stage,
+    /// Present the new certificate
+    Activate,
+    /// Stop trusting the old root
+    Retire,
+}
+
+pub fn run_token_command(global: &GlobalArguments, command: TokenCommand) -> Result<Report> {
+    let TokenCommand::Create { volumes, access, device, expires, issuer_key, write_config } =
+        command;
+    volumes.iter().try_for_each(|volume| check_name(volume))?;
+    let issuer = match issuer_key {
+        Some(path) => TokenIssuer::load_file(&path)?,
+        None => load_admin_issuer(global)?,
+    };
+    let device = device.unwrap_or_else(|| format!("device-{}", TransactionId(rand::random())));
+    let token = issue_token(&issuer, &device, &volumes, access, expires)?;
+    if let Some(path) = write_config {
+        let config = ClientConfig { token: token.clone(), ..global.load_client_config()? };
+        lazypage_cluster::write_file(&std::path::absolute(path)?, &config.encode_toml()?)?;
+    }
+    Ok(Report::new(json!({ "token": token, "device": device }), token))
+}
+
+/// A configuration that is used with a weaker token does not lend that token its issuer key.
+fn load_admin_issuer(global: &GlobalArguments) -> Result<TokenIssuer> {
+    let config_path = global.get_client_config_path()?;
+    let settings: AdminSettings = read_toml_file(&config_path)?;
+    let key_directory = settings.key_dir.ok_or_else(|| {
+        let path = config_path.display();
+        error!(PermissionDenied, "{path} has no key_dir; use the admin's file or --issuer-key")
+    })?;
+    let key_directory = get_parent_directory(&config_path)?.join(key_directory);
+    let token = global.load_client_config()?.token;
+    let claims = TokenVerifier::load(&key_directory)?.verify_token(&token, SystemTime::now())?;
+    claims.check_access(ALL_VOLUMES, Access::Admin)?;
+    Ok(TokenIssuer::load(&key_directory)?)
+}
+
+pub fn run_keys_command(key_directory: &Path, command: KeysCommand) -> Result<Report> {
+    const NEXT_STEP: &str = "copy the changed files to every machine and restart its servers";
+    if !matches!(command, KeysCommand::Generate) {
+        token::list_token_keys(key_directory).context("--key-dir is not a key directory")?;
+    }
+    Ok(match command {
+        KeysCommand::Generate => {
+            keys::generate_keys(key_directory)?;
+            Report::new(json!({}), format!("the keys are in {}", key_directory.display()))
+        }
+        KeysCommand::ListIssuers => {
+            let issuers = token::list_token_keys(key_directory)?.into_iter().map(|key| json!(key));
+            Report::from_list("issuers", issuers.collect(), &["id", "max_access", "public_key"])
+        }
+        KeysCommand::AddIssuer { max_access, output } => {
+            ensure!(!output.exists(), "{} exists; a key is never overwritten", output.display());
+            let key_id = token::add_token_key(key_directory, max_access, &output)?;
+            Report::new(json!({ "id": key_id }), format!("added issuer {key_id}; {NEXT_STEP}"))
+        }
+        KeysCommand::RemoveIssuer { key_id } => {
+            token::remove_token_key(key_directory, &key_id)?;
+            Report::new(json!({ "id": key_id }), format!("removed issuer {key_id}; {NEXT_STEP}"))
+        }
+        KeysCommand::Rotate { certificate, step } => {
+            let role = match certificate {
+                Certificate::Device => CertificateRole::Device,
+                Certificate::Peer => CertificateRole::Peer,
+            };
+            let step = match step {
+                Step::Stage => RotationStep::Stage,
+                Step::Activate => RotationStep::Activate,
+                Step::Retire => RotationStep::Retire,
+            };
+            keys::rotate_certificate(key_directory, role, step)?;
+            Report::new(json!({}), format!("done; {NEXT_STEP}"))
+        }
+    })
+}
+
+fn parse_access(text: &str) -> Result<Access, String> {
+    text.parse().map_err(|error: lazypage_core::Error| error.message)
+}

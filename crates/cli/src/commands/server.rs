@@ -1,0 +1,130 @@
+//! `node`, `store` and `serve`: servers in the foreground, until SIGTERM or SIGINT.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use lazypage_cluster::{Deployment, NodeConfig, Role, StoreConfig, read_toml_file};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::Report;
+
+#[derive(Args)]
+pub struct ServeArguments {
+    /// This machine's id in the cluster file
+    #[arg(long, value_name = "ID")]
+    machine: u64,
+    /// Run only this role, to give the node and the store a process each
+    #[arg(long, value_parser = ["node", "store"])]
+    role: Option<String>,
+    /// Create the cluster. Use it once, on each initial machine; never on a replacement
+    #[arg(long)]
+    bootstrap: bool,
+}
+
+pub fn run_serve_command(config_path: &Path, arguments: &ServeArguments) -> Result<Report> {
+    let deployment = load_deployment(config_path)?;
+    let machine = deployment.get_machine(arguments.machine)?;
+    let has_role = |role: Role| {
+        deployment.list_machines(role).any(|other| other.id == machine.id)
+            && arguments.role.as_ref().is_none_or(|selected| selected == role.as_str())
+    };
+    let node_config = has_role(Role::Node).then(|| deployment.build_node_config(machine));
+    let store_config = has_role(Role::Store).then(|| deployment.build_store_config(machine));
+    ensure!(
+        node_config.is_some() || store_config.is_some(),
+        "machine {} has no such role",
+        machine.id
+    );
+    run_server(async {
+        let (node_stopped_sender, node_stopped) = tokio::sync::oneshot::channel::<()>();
+        let (node_shutdown, store_shutdown) = (listen_for_shutdown()?, listen_for_shutdown()?);
+        let serve_node = async {
+            let _node_stopped_sender = node_stopped_sender;
+            let Some(config) = node_config else { return Ok(()) };
+            if arguments.bootstrap {
+                bootstrap_empty_node(&config).await?;
+            }
+            lazypage_node::run_node(config, node_shutdown).await
+        };
+        let serve_store = async {
+            let Some(config) = store_config else { return Ok(()) };
+            // The node may need its store while it hands over its shards.
+            let shutdown = async { drop(tokio::join!(store_shutdown, node_stopped)) };
+            anyhow::Ok(lazypage_store::run_store(config, shutdown).await?)
+        };
+        tokio::try_join!(serve_node, serve_store).map(drop)
+    })
+}
+
+/// Refusing a restart keeps the flag out of service definitions, where it would make a node that
+/// has lost its disk vote as if it had never stored anything.
+async fn bootstrap_empty_node(config: &NodeConfig) -> Result<()> {
+    ensure!(
+        std::fs::read_dir(&config.data_dir).map_or(true, |mut entries| entries.next().is_none()),
+        "{} is not empty; --bootstrap is only for the first start, so remove the flag",
+        config.data_dir.display()
+    );
+    lazypage_node::bootstrap_node(config).await
+}
+
+/// Reads a cluster file, and resolves its paths.
+pub fn load_deployment(path: &Path) -> Result<Deployment> {
+    Ok(Deployment::read_file(path)?.with_base_directory(&get_parent_directory(path)?))
+}
+
+pub fn run_node_command(config_path: &Path) -> Result<Report> {
+    let mut config: NodeConfig = read_toml_file(config_path)?;
+    let directory = get_parent_directory(config_path)?;
+    config.data_dir = directory.join(&config.data_dir);
+    config.key_dir = directory.join(&config.key_dir);
+    run_server(async { lazypage_node::run_node(config, listen_for_shutdown()?).await })
+}
+
+pub fn run_store_command(config_path: &Path) -> Result<Report> {
+    let mut config: StoreConfig = read_toml_file(config_path)?;
+    let directory = get_parent_directory(config_path)?;
+    config.data_dir = directory.join(&config.data_dir);
+    config.key_dir = directory.join(&config.key_dir);
+    run_server(async { Ok(lazypage_store::run_store(config, listen_for_shutdown()?).await?) })
+}
+
+/// Returns the directory that the relative paths in a configuration file start from.
+pub fn get_parent_directory(config_path: &Path) -> Result<std::path::PathBuf> {
+    let path = std::path::absolute(config_path)?;
+    Ok(path.parent().with_context(|| format!("{} is not a file", path.display()))?.to_owned())
+}
+
+fn run_server(server: impl Future<Output = Result<()>>) -> Result<Report> {
+    raise_open_file_limit();
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(server);
+    // Everything acknowledged is durable, so a blocked background task need not delay the exit.
+    runtime.shutdown_background();
+    result.map(|()| Report::new(json!({}), ""))
+}
+
+/// Installs the signal handlers now, and returns a future that completes on the first signal.
+pub fn listen_for_shutdown() -> Result<impl Future<Output = ()> + Send + use<>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// The usual soft limit of 1,024 is below the number of HTTPS connections that a node serves.
+fn raise_open_file_limit() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls access only `limit`, which outlives them.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
+            limit.rlim_cur = limit.rlim_max.min(1 << 20).max(limit.rlim_cur);
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! `volume`, `snapshot`, `lease`, `device` and `gc`.
+
+use anyhow::Result;
+use clap::Subcommand;
+use lazypage_client::admin::Admin;
+use lazypage_core::{
+    LeaseId, Lsn, PageSize, TransactionId,
+    wire::{LeaseInfo, NamedSnapshot, VolumeInfo},
+};
+use serde_json::{Value, json};
+
+use crate::output::{Report, format_time};
+
+const VOLUME_FIELDS: &[&str] =
+    &["name", "lsn", "page_count", "page_size", "stored_bytes", "leader", "volume_id"];
+
+#[derive(Subcommand)]
+pub enum VolumeCommand {
+    /// Create an empty volume at LSN 0
+    Create {
+        volume: String,
+        /// A power of two from 512 to 65536
+        #[arg(long, value_name = "BYTES", default_value = "4096", value_parser = parse_page_size)]
+        page_size: PageSize,
+    },
+    /// Show the latest LSN, the size and the leader
+    Info { volume: String },
+    /// List all volumes
+    List,
+    /// Delete a volume with its snapshots and leases
+    Delete { volume: String },
+    /// List commits, newest first
+    Log {
+        volume: String,
+        /// The newest LSN to list [default: the head]
+        #[arg(long, value_name = "LSN")]
+        until: Option<Lsn>,
+        /// The number of commits to list
+        #[arg(long, default_value_t = 1000)]
+        limit: u32,
+    },
+    /// Make a new commit with the content of an earlier snapshot
+    Restore {
+        volume: String,
+        /// The snapshot whose content to restore
+        #[arg(long, value_name = "LSN")]
+        to: Lsn,
+        /// The current head; the restore is refused if the head has moved
+        #[arg(long, value_name = "LSN")]
+        base: Lsn,
+        /// Identifies the commit, so that a retry is applied once
+        #[arg(long, value_name = "UUID")]
+        transaction_id: Option<TransactionId>,
+    },
+    /// Refuse scripts that were written for a lower `PRAGMA user_version`
+    RequireUserVersion {
+        volume: String,
+        /// The lowest accepted version; omit it to accept all
+        user_version: Option<i32>,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum SnapshotCommand {
+    /// Retain a snapshot under a name until it is deleted
+    Create {
+        volume: String,
+        name: String,
+        /// The snapshot to name [default: the head]
+        #[arg(long, visible_alias = "lsn", value_name = "LSN")]
+        snapshot: Option<Lsn>,
+    },
+    /// List named and automatic snapshots
+    List { volume: String },
+    /// Stop retaining a named snapshot
+    Delete { volume: String, name: String },
+}
+
+#[derive(Subcommand)]
+pub enum LeaseCommand {
+    /// List the leases on a volume and the space that each holds
+    List { volume: String },
+    /// End a lease; its device resets to the latest snapshot on its next sync
+    Revoke { volume: String, lease_id: LeaseId },
+}
+
+#[derive(Subcommand)]
+pub enum DeviceCommand {
+    /// Refuse all tokens of a device from now on, and free its leases
+    Revoke { device: String },
+}
+
+pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Report> {
+    Ok(match command {
+        VolumeCommand::Create { volume, page_size } => {
+            report_volume(&admin.create_volume(&volume, page_size)?)
+        }
+        VolumeCommand::Info { volume } => report_volume(&admin.get_volume_info(&volume)?),
+        VolumeCommand::List => {
+            let volumes = admin.list_volumes()?.iter().map(convert_volume).collect();
+            Report::from_list("volumes", volumes, VOLUME_FIELDS)
+        }
+        VolumeCommand::Delete { volume } => {
+            admin.delete_volume(&volume)?;
+            Report::new(json!({ "name": volume }), format!("deleted volume {volume}"))
+        }
+        VolumeCommand::Log { volume, until, limit } => {
+            let commits = admin.list_commits(&volume, until, limit)?.into_iter().map(|commit| {
+                json!({
+                    "lsn": commit.lsn,
+                    "time": format_time(commit.time_ms),
+                    "time_ms": commit.time_ms,
+                    "device": commit.device,
+                    "transaction_id": commit.transaction_id.to_string(),
+                })
+            });
+            let columns = ["lsn", "time", "device", "transaction_id"];
+            Report::from_list("commits", commits.collect(), &columns)
+        }
+        VolumeCommand::Restore { volume, to, base, transaction_id } => {
+            let lsn = admin.restore_volume(&volume, to, base, transaction_id)?;
+            Report::new(json!({ "lsn": lsn }), format!("LSN {lsn} has the content of LSN {to}"))
+        }
+        VolumeCommand::RequireUserVersion { volume, user_version } => {
+            admin.set_minimum_user_version(&volume, user_version)?;
+            let json = json!({ "minimum_user_version": user_version });
+            Report::from_fields(json, &["minimum_user_version"])
+        }
+    })
+}
+
+pub fn run_snapshot_command(admin: &Admin, command: SnapshotCommand) -> Result<Report> {
+    Ok(match command {
+        SnapshotCommand::Create { volume, name, snapshot } => {
+            let snapshot = admin.create_snapshot(&volume, &name, snapshot)?;
+            Report::new(convert_snapshot(&snapshot), format!("named LSN {} {name}", snapshot.lsn))
+        }
+        SnapshotCommand::List { volume } => {
+            let snapshots = admin.list_snapshots(&volume)?.iter().map(convert_snapshot).collect();
+            Report::from_list(
+                "snapshots",
+                snapshots,
+                &["name", "lsn", "created_at", "is_automatic"],
+            )
+        }
+        SnapshotCommand::Delete { volume, name } => {
+            admin.delete_snapshot(&volume, &name)?;
+            Report::new(json!({ "name": name }), format!("deleted snapshot {name}"))
+        }
+    })
+}
+
+pub fn run_lease_command(admin: &Admin, command: LeaseCommand) -> Result<Report> {
+    Ok(match command {
+        LeaseCommand::List { volume } => {
+            let leases = admin.list_leases(&volume)?.iter().map(convert_lease).collect();
+            let columns = ["lease_id", "device", "lsn", "expires_at", "held_bytes"];
+            Report::from_list("leases", leases, &columns)
+        }
+        LeaseCommand::Revoke { volume, lease_id } => {
+            admin.revoke_lease(&volume, lease_id)?;
+            let json = json!({ "lease_id": lease_id.to_string() });
+            Report::new(json, format!("revoked lease {lease_id}"))
+        }
+    })
+}
+
+pub fn run_device_command(admin: &Admin, command: DeviceCommand) -> Result<Report> {
+    let DeviceCommand::Revoke { device } = command;
+    admin.revoke_device(&device)?;
+    Ok(Report::new(json!({ "device": device }), format!("revoked device {device}")))
+}
+
+pub fn run_gc_command(admin: &Admin, volume: &str) -> Result<Report> {
+    Ok(report_volume(&admin.collect_garbage(volume)?))
+}
+
+fn parse_page_size(text: &str) -> Result<PageSize> {
+    PageSize::new(text.parse()?).map_err(|error| anyhow::anyhow!(error.message))
+}
+
+fn report_volume(info: &VolumeInfo) -> Report {
+    Report::from_fields(convert_volume(info), VOLUME_FIELDS)
+}
+
+fn convert_volume(info: &VolumeInfo) -> Value {
+    json!({
+        "name": info.name,
+        "volume_id": info.head.volume_id.to_string(),
+        "lsn": info.head.id.lsn,
+        "snapshot_hash": info.head.id.hash.to_string(),
+        "page_count": info.head.page_count,
+        "page_size": info.head.page_size,
+        "leader": info.leader,
+        "stored_bytes": info.stored_bytes,
+        "minimum_user_version": info.minimum_user_version,
+    })
+}
+
+fn convert_snapshot(snapshot: &NamedSnapshot) -> Value {
+    json!({
+        "name": snapshot.name,
+        "lsn": snapshot.lsn,
+        "created_at": format_time(snapshot.created_at_ms),
+        "is_automatic": snapshot.is_automatic,
+    })
+}
+
+fn convert_lease(lease: &LeaseInfo) -> Value {
+    json!({
+        // A string, because many JSON parsers round integers above 2^53.
+        "lease_id": lease.lease_id.to_string(),
+        "device": lease.device,
+        "lsn": lease.lsn,
+        "expires_at": format_time(lease.expires_at_ms),
+        "held_bytes": lease.held_bytes,
+    })
+}

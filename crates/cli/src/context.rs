@@ -1,0 +1,55 @@
+//! The flags that every command accepts, and the connections that they describe.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use clap::Args;
+use lazypage_client::admin::Admin;
+use lazypage_transport::{ClientConfig, NativeTransport};
+
+use crate::{logging::LogFormat, output::UsageError};
+
+const CONFIG_VARIABLE: &str = "LAZYPAGE_CONFIG";
+
+#[derive(Args)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalArguments {
+    /// The configuration file [default for client commands: $LAZYPAGE_CONFIG]
+    #[arg(long, global = true, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Exit with code 6 after this long without progress
+    #[arg(long, global = true, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
+    pub timeout: Duration,
+    /// Print one JSON value, for a failure too
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// The format of logs [default: text on a terminal, otherwise json]
+    #[arg(long, global = true, value_name = "FORMAT", hide_short_help = true)]
+    pub log_format: Option<LogFormat>,
+}
+
+impl GlobalArguments {
+    /// Returns `--config`, for a command that `LAZYPAGE_CONFIG` does not apply to.
+    pub fn get_server_config_path(&self) -> Result<PathBuf> {
+        Ok(self.config.clone().ok_or_else(|| UsageError("--config FILE is required".into()))?)
+    }
+
+    pub fn get_client_config_path(&self) -> Result<PathBuf> {
+        let variable = std::env::var_os(CONFIG_VARIABLE).filter(|path| !path.is_empty());
+        Ok(self.config.clone().or(variable.map(PathBuf::from)).ok_or_else(|| {
+            UsageError(format!(
+                "pass --config FILE or set {CONFIG_VARIABLE}; \
+                 `lazypage cluster up --data-dir D` writes D/client.toml"
+            ))
+        })?)
+    }
+
+    pub fn load_client_config(&self) -> Result<ClientConfig> {
+        Ok(ClientConfig::load(&self.get_client_config_path()?)?)
+    }
+
+    pub fn connect_admin(&self) -> Result<Admin> {
+        let config = self.load_client_config()?;
+        Ok(Admin::new(Arc::new(NativeTransport::new(&config)?), config.token, self.timeout))
+    }
+}

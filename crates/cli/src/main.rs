@@ -1,0 +1,52 @@
+//! `lazypage`: the servers, local clusters and the client, in one executable. See docs/cli.md.
+
+mod commands;
+mod context;
+mod logging;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::{commands::Command, context::GlobalArguments, output::UsageError};
+
+/// Pages are allocated on one thread and freed on another, which glibc's allocator serializes.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const AFTER_HELP: &str = "\
+Getting started:
+  lazypage demo
+  lazypage cluster up --data-dir cluster --detach
+  export LAZYPAGE_CONFIG=cluster/client.toml
+  lazypage import jobs.db jobs
+  lazypage sql jobs 'SELECT count(*) FROM sqlite_schema' --replica tablet
+
+Exit codes:
+  1 error   2 usage   3 stale snapshot   4 snapshot expired or volume re-created   5 conflict
+  6 unavailable, overloaded or not resident   7 permission denied   8 outcome unknown";
+
+/// SQLite databases that devices replicate lazily, page by page
+#[derive(Parser)]
+#[command(name = "lazypage", version, after_help = AFTER_HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    global: GlobalArguments,
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, global } = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|it| it == "--json") => {
+            let message = error.to_string().trim_start_matches("error: ").trim_end().to_owned();
+            return output::print_result(Err(UsageError(message).into()), true);
+        }
+        Err(error) => error.exit(),
+    };
+    let filter = if command.is_server() { logging::SERVER_FILTER } else { logging::CLIENT_FILTER };
+    logging::initialize_logging(filter, global.log_format);
+    output::print_result(commands::run_command(command, &global), global.json)
+}

@@ -1,0 +1,192 @@
+//! What a command prints, and its exit code.
+//!
+//! With `--json`, standard output is exactly one JSON value, for a failure too. Progress and logs
+//! go to standard error.
+
+use std::{
+    io::Write,
+    process::ExitCode,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use lazypage_client::json::convert_error;
+use lazypage_core::{Error, ErrorKind};
+use serde_json::{Value, json};
+
+pub const USAGE_EXIT_CODE: u8 = 2;
+
+/// The result of a command, in both output formats.
+pub struct Report {
+    pub json: Value,
+    pub text: Vec<u8>,
+    pub exit_code: u8,
+}
+
+impl Report {
+    /// A success. A line break is added to non-empty `text`.
+    pub fn new(json: Value, text: impl Into<String>) -> Self {
+        let mut text = text.into();
+        if !text.is_empty() && !text.ends_with('\n') {
+            text.push('\n');
+        }
+        Self { json, text: text.into(), exit_code: 0 }
+    }
+
+    /// A success whose command has printed its output itself.
+    pub fn already_printed() -> Self {
+        Self::new(Value::Null, "")
+    }
+
+    /// A list of JSON objects under `field`, shown as a table of `columns`.
+    pub fn from_list(field: &str, items: Vec<Value>, columns: &[&str]) -> Self {
+        let text = format_objects(&items, columns);
+        Self::new(json!({ field: items }), text)
+    }
+
+    /// A JSON object, shown as one line per entry of `fields`.
+    pub fn from_fields(json: Value, fields: &[&str]) -> Self {
+        let rows = fields.iter().map(|&field| vec![field.to_owned(), format_cell(&json[field])]);
+        let text = format_table(rows.collect());
+        Self::new(json, text)
+    }
+}
+
+/// A mistake in the command line that the argument parser cannot detect.
+#[derive(Debug)]
+pub struct UsageError(pub String);
+
+impl std::fmt::Display for UsageError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for UsageError {}
+
+/// Prints the result of a command and returns its exit code.
+pub fn print_result(result: anyhow::Result<Report>, is_json: bool) -> ExitCode {
+    let report = result.unwrap_or_else(|error| {
+        let report = describe_failure(&error);
+        if !is_json {
+            let _ = std::io::stderr().write_all(&report.text);
+        }
+        Report { text: Vec::new(), ..report }
+    });
+    match print_report(&report, is_json) {
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => {
+            eprintln!("error: cannot write to standard output: {error}");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::from(report.exit_code),
+    }
+}
+
+pub fn print_report(report: &Report, is_json: bool) -> std::io::Result<()> {
+    let mut output = std::io::stdout().lock();
+    if is_json && !report.json.is_null() {
+        output.write_all(format!("{}\n", report.json).as_bytes())?;
+    } else {
+        output.write_all(&report.text)?;
+    }
+    output.flush()
+}
+
+pub fn describe_failure(failure: &anyhow::Error) -> Report {
+    if let Some(UsageError(message)) = failure.downcast_ref() {
+        let json = json!({ "error": "Usage", "message": message });
+        return Report {
+            exit_code: USAGE_EXIT_CODE,
+            ..Report::new(json, format!("error: {message}"))
+        };
+    }
+    let error = failure.downcast_ref::<Error>().cloned().unwrap_or_else(|| {
+        let is_io = failure.chain().any(|cause| cause.is::<std::io::Error>());
+        let kind = if is_io { ErrorKind::Io } else { ErrorKind::InvalidArgument };
+        Error::new(kind, format!("{failure:#}"))
+    });
+    let mut text = format!("error: {error}\n");
+    if let Some(advice) = get_advice(&error) {
+        text += &format!("hint: {advice}\n");
+    }
+    Report { exit_code: get_exit_code(error.kind), ..Report::new(convert_error(&error), text) }
+}
+
+pub fn get_exit_code(kind: ErrorKind) -> u8 {
+    match kind {
+        ErrorKind::StaleSnapshot => 3,
+        ErrorKind::SnapshotExpired | ErrorKind::VolumeRecreated => 4,
+        ErrorKind::Conflict => 5,
+        ErrorKind::Unavailable | ErrorKind::Overloaded | ErrorKind::NotResident => 6,
+        ErrorKind::PermissionDenied | ErrorKind::TokenExpired => 7,
+        ErrorKind::OutcomeUnknown => 8,
+        _ => 1,
+    }
+}
+
+fn get_advice(error: &Error) -> Option<String> {
+    let advice = match (error.kind, error.transaction_id) {
+        (ErrorKind::Unavailable | ErrorKind::Overloaded, Some(id)) => {
+            return Some(format!("the write may yet be applied; retry with --transaction-id {id}"));
+        }
+        (ErrorKind::Unavailable, None) => "check that the cluster is running, or raise --timeout",
+        (ErrorKind::StaleSnapshot, _) => "nothing was applied; read the latest snapshot and retry",
+        (ErrorKind::NotResident, _) => "run the query once without --offline to fetch its pages",
+        (ErrorKind::PermissionDenied | ErrorKind::TokenExpired, _) => {
+            "`lazypage token create` makes a token; pass it in LAZYPAGE_TOKEN"
+        }
+        (ErrorKind::OutcomeUnknown, _) => "check the data before you write again",
+        _ => return None,
+    };
+    Some(advice.to_owned())
+}
+
+pub fn format_time(unix_time_ms: u64) -> String {
+    // The last millisecond of the year 9999, beyond which RFC 3339 has no representation.
+    const MAX_TIME_MS: u64 = 253_402_300_799_999;
+    let time = UNIX_EPOCH + Duration::from_millis(unix_time_ms.min(MAX_TIME_MS));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// Formats JSON objects as a table with a header of `columns`.
+pub fn format_objects(items: &[Value], columns: &[&str]) -> String {
+    let header = columns.iter().map(|&column| column.to_owned()).collect();
+    let format_row = |item: &Value| columns.iter().map(|&it| format_cell(&item[it])).collect();
+    format_table(std::iter::once(header).chain(items.iter().map(format_row)).collect())
+}
+
+fn format_cell(value: &Value) -> String {
+    match value {
+        Value::Null => "-".to_owned(),
+        Value::String(text) => text.clone(),
+        Value::Array(items) => items.iter().map(format_cell).collect::<Vec<_>>().join(", "),
+        value => value.to_string(),
+    }
+}
+
+/// Aligns columns. Control characters are escaped, so stored text cannot drive the terminal.
+pub fn format_table(mut rows: Vec<Vec<String>>) -> String {
+    // One long value must not pad every other row to its length.
+    const MAX_PADDED_WIDTH: usize = 60;
+    let mut widths = Vec::new();
+    for row in &mut rows {
+        widths.resize(widths.len().max(row.len()), 0);
+        for (cell, width) in row.iter_mut().zip(&mut widths) {
+            if cell.contains(char::is_control) {
+                let escape = |it: char| {
+                    if it.is_control() { it.escape_debug().to_string() } else { it.into() }
+                };
+                *cell = cell.chars().map(escape).collect();
+            }
+            *width = cell.chars().count().min(MAX_PADDED_WIDTH).max(*width);
+        }
+    }
+    let mut text = String::new();
+    for row in rows {
+        if let Some((last_cell, cells)) = row.split_last() {
+            text.extend(cells.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")));
+            text += last_cell;
+        }
+        text.push('\n');
+    }
+    text
+}

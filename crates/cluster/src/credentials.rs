@@ -1,0 +1,49 @@
+//! Tokens with a lifetime, and the administrator's client configuration.
+
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use lazypage_core::Access;
+use lazypage_transport::{
+    ClientConfig, keys,
+    token::{ALL_VOLUMES, Claims, TokenIssuer},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::write_file;
+
+pub(crate) const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+/// The key that an administrator's client configuration has in addition to a device's.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AdminSettings {
+    /// Where `lazypage token create` finds the issuer key.
+    pub key_dir: Option<PathBuf>,
+}
+
+/// Returns a token that is valid for at least `lifetime`, and for less than a second more.
+pub fn issue_token(
+    issuer: &TokenIssuer,
+    device: &str,
+    volumes: &[impl AsRef<str>],
+    access: Access,
+    lifetime: Duration,
+) -> Result<String> {
+    let expiry = SystemTime::now().duration_since(UNIX_EPOCH)?.saturating_add(lifetime);
+    let expiry_unix_s = expiry.as_secs().saturating_add((!lifetime.is_zero()).into());
+    let volumes = volumes.iter().map(|name| name.as_ref().to_owned()).collect();
+    Ok(issuer.issue_token(&Claims { device: device.into(), volumes, access, expiry_unix_s })?)
+}
+
+/// Writes a client configuration with a new admin token, readable by its owner only.
+pub fn write_admin_config(path: &Path, endpoints: Vec<String>, key_directory: &Path) -> Result<()> {
+    let issuer = TokenIssuer::load(key_directory)?;
+    let token = issue_token(&issuer, "admin", &[ALL_VOLUMES], Access::Admin, ADMIN_TOKEN_LIFETIME)?;
+    let ca = keys::read_device_roots(key_directory)?;
+    let config = ClientConfig { endpoints, ca, token, ..ClientConfig::default() };
+    let settings = AdminSettings { key_dir: Some(std::path::absolute(key_directory)?) };
+    write_file(&std::path::absolute(path)?, &(toml::to_string(&settings)? + &config.encode_toml()?))
+}

@@ -1,0 +1,376 @@
+//! Creates and opens a cluster on loopback, and edits its configuration.
+//!
+//! Invariant: nodes are bootstrapped only before the settings file exists, and no process starts
+//! before it does. A node whose data is lost later therefore recovers from its peers.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use lazypage_client::admin::Admin;
+use lazypage_core::Access;
+use lazypage_node::{NodeConfig, Tuning};
+use lazypage_store::{S3Config, StoreConfig, StoreTuning};
+use lazypage_transport::{
+    ClientConfig, NativeTransport, keys,
+    token::{ALL_VOLUMES, TokenIssuer},
+};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tempfile::TempDir;
+
+use crate::{
+    Deployment, Layout, Machine, Role,
+    credentials::{ADMIN_TOKEN_LIFETIME, issue_token, write_admin_config},
+    deployment::{DEFAULT_SHARD_COUNT, PORTS_PER_MACHINE},
+    layout::write_file,
+    ports::{PortAllocator, is_port_free},
+    read_toml_file,
+};
+
+const MAX_MACHINE_COUNT: usize = 100;
+/// Overrides the search for the `lazypage` executable.
+const BINARY_VARIABLE: &str = "LAZYPAGE_BINARY";
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How to create a cluster. Opening one uses only `binary` and `is_detached`.
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub node_count: usize,
+    /// By default, as many as nodes.
+    pub store_count: Option<usize>,
+    pub shard_count: u32,
+    /// The first of five consecutive ports per node. By default, free ports are chosen.
+    pub base_port: Option<u16>,
+    pub tuning: Tuning,
+    pub store_tuning: StoreTuning,
+    /// Replaces the stores.
+    pub s3: Option<S3Config>,
+    /// The `lazypage` executable. By default, [`find_lazypage_binary`].
+    pub binary: Option<PathBuf>,
+    /// Whether processes outlive the [`LocalCluster`] and the process that started them.
+    pub is_detached: bool,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            node_count: 3,
+            store_count: None,
+            shard_count: DEFAULT_SHARD_COUNT,
+            base_port: None,
+            tuning: Tuning::default(),
+            store_tuning: StoreTuning::default(),
+            s3: None,
+            binary: None,
+            is_detached: false,
+        }
+    }
+}
+
+impl ClusterOptions {
+    /// The defaults with few shards, so that many clusters can start at once.
+    pub fn for_tests() -> Self {
+        Self { shard_count: 4, ..Self::default() }
+    }
+}
+
+/// A cluster on this machine. Unless it is detached, dropping it kills its processes.
+pub struct LocalCluster {
+    layout: Layout,
+    deployment: Mutex<Deployment>,
+    binary: Option<PathBuf>,
+    is_detached: bool,
+    port_allocator: Mutex<PortAllocator>,
+    pub(crate) environments: Mutex<BTreeMap<String, BTreeMap<String, OsString>>>,
+    temporary_directory: Option<TempDir>,
+}
+
+impl LocalCluster {
+    /// Creates a cluster in a temporary directory, starts it, and waits until it is ready.
+    pub fn start_temporary(options: ClusterOptions) -> Result<Self> {
+        let cluster = Self::create_temporary(options)?;
+        cluster.start_all()?;
+        Ok(cluster)
+    }
+
+    /// Like [`Self::create`], in a directory under `TMPDIR` that is deleted on drop.
+    pub fn create_temporary(options: ClusterOptions) -> Result<Self> {
+        let directory = TempDir::with_prefix("lazypage-cluster-")?;
+        let mut cluster = Self::create(directory.path(), options)?;
+        cluster.temporary_directory = Some(directory);
+        Ok(cluster)
+    }
+
+    /// Returns whether `directory` holds a cluster.
+    pub fn exists(directory: &Path) -> bool {
+        Layout::new(directory).is_ok_and(|layout| layout.settings_file().exists())
+    }
+
+    /// Generates keys and configuration files, and bootstraps the nodes. Starts nothing.
+    pub fn create(directory: &Path, options: ClusterOptions) -> Result<Self> {
+        let layout = Layout::new(directory)?;
+        let mut port_allocator = PortAllocator::default();
+        let deployment = plan_deployment(&options, &mut port_allocator)?;
+        layout.create_directories()?;
+        let _lock = layout.lock_cluster()?;
+        ensure!(!Self::exists(directory), "{} already holds a cluster", directory.display());
+        for role in [Role::Node, Role::Store] {
+            for machine in deployment.list_machines(role) {
+                let data_directory = layout.data_directory(&machine.get_process_name(role));
+                ensure!(
+                    fs::read_dir(&data_directory).map_or(true, |mut it| it.next().is_none()),
+                    "{} has data but {} is missing; restore that file or choose another directory",
+                    data_directory.display(),
+                    layout.settings_file().display()
+                );
+            }
+        }
+
+        keys::generate_keys(&layout.keys_directory())?;
+        let mut cluster = Self::new(layout, deployment.clone(), options);
+        *cluster.port_allocator.get_mut() = port_allocator;
+        for machine in &deployment.machines {
+            cluster.write_machine_configs(&deployment, machine)?;
+        }
+        cluster.bootstrap_nodes()?;
+        cluster.write_client_config()?;
+        write_file(&cluster.layout.settings_file(), &toml::to_string(&deployment)?)?;
+        Ok(cluster)
+    }
+
+    /// Opens the cluster in `directory` with its saved settings. Starts nothing.
+    pub fn open(directory: &Path, options: ClusterOptions) -> Result<Self> {
+        ensure!(
+            Self::exists(directory),
+            "{0} holds no cluster; `lazypage cluster up --data-dir {0}` creates one",
+            directory.display()
+        );
+        let layout = Layout::new(directory)?;
+        layout.create_directories()?;
+        let deployment = Deployment::read_file(&layout.settings_file())?;
+        Ok(Self::new(layout, deployment, options))
+    }
+
+    fn new(layout: Layout, deployment: Deployment, options: ClusterOptions) -> Self {
+        Self {
+            layout,
+            deployment: Mutex::new(deployment),
+            binary: options.binary,
+            is_detached: options.is_detached,
+            port_allocator: Mutex::default(),
+            environments: Mutex::default(),
+            temporary_directory: None,
+        }
+    }
+
+    /// Returns the paths of the cluster's files.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Returns the machines and their addresses.
+    pub fn get_deployment(&self) -> Deployment {
+        self.deployment.lock().clone()
+    }
+
+    /// Returns whether the processes outlive this value.
+    pub fn is_detached(&self) -> bool {
+        self.is_detached
+    }
+
+    /// Chooses whether processes outlive this value. One that was started while the cluster was
+    /// not detached still dies with this process.
+    pub fn set_detached(&mut self, is_detached: bool) {
+        self.is_detached = is_detached;
+    }
+
+    /// Returns the `lazypage` executable that runs the servers.
+    pub fn get_binary(&self) -> Result<PathBuf> {
+        self.binary.clone().map_or_else(find_lazypage_binary, Ok)
+    }
+
+    /// Returns the endpoints and roots, with an admin token.
+    pub fn get_client_config(&self) -> Result<ClientConfig> {
+        let token =
+            self.issue_token("admin", &[ALL_VOLUMES], Access::Admin, ADMIN_TOKEN_LIFETIME)?;
+        let endpoints = self.get_deployment().list_endpoints();
+        let ca = keys::read_device_roots(&self.layout.keys_directory())?;
+        Ok(ClientConfig { endpoints, ca, token, ..ClientConfig::default() })
+    }
+
+    /// Writes [`Layout::client_config_file`] again, with a new admin token.
+    pub fn write_client_config(&self) -> Result<()> {
+        let (endpoints, layout) = (self.get_deployment().list_endpoints(), &self.layout);
+        write_admin_config(&layout.client_config_file(), endpoints, &layout.keys_directory())
+    }
+
+    /// Returns a token for `device`. `"*"` in `volumes` matches every volume.
+    pub fn issue_token(
+        &self,
+        device: &str,
+        volumes: &[&str],
+        access: Access,
+        lifetime: Duration,
+    ) -> Result<String> {
+        let issuer = TokenIssuer::load(&self.layout.keys_directory())?;
+        issue_token(&issuer, device, volumes, access, lifetime)
+    }
+
+    /// Returns a handle for volumes, import, export and raw pages, with a transport of its own.
+    pub fn connect_admin(&self) -> Result<Admin> {
+        let config = self.get_client_config()?;
+        Ok(Admin::new(Arc::new(NativeTransport::new(&config)?), config.token, ADMIN_TIMEOUT))
+    }
+
+    /// Returns the saved configuration of a node. Its paths are relative to that file.
+    pub fn read_node_config(&self, name: &str) -> Result<NodeConfig> {
+        read_toml_file(&self.layout.config_file(name))
+    }
+
+    /// Returns the saved configuration of a store. Its paths are relative to that file.
+    pub fn read_store_config(&self, name: &str) -> Result<StoreConfig> {
+        read_toml_file(&self.layout.config_file(name))
+    }
+
+    /// Changes the saved configuration of one node, for its next start. To put a proxy between two
+    /// processes, change the target's address in the configuration of the one that connects.
+    pub fn edit_node_config(&self, name: &str, edit: impl FnOnce(&mut NodeConfig)) -> Result<()> {
+        self.edit_config(name, edit)
+    }
+
+    /// Changes the saved configuration of every node, for its next start.
+    pub fn edit_node_configs(&self, mut edit: impl FnMut(&mut NodeConfig)) -> Result<()> {
+        self.list_names(Role::Node).iter().try_for_each(|name| self.edit_config(name, &mut edit))
+    }
+
+    /// Changes the saved configuration of one store, for its next start.
+    pub fn edit_store_config(&self, name: &str, edit: impl FnOnce(&mut StoreConfig)) -> Result<()> {
+        self.edit_config(name, edit)
+    }
+
+    fn edit_config<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        edit: impl FnOnce(&mut T),
+    ) -> Result<()> {
+        let path = self.layout.config_file(name);
+        let mut config = read_toml_file(&path)?;
+        edit(&mut config);
+        write_file(&path, &toml::to_string(&config)?)
+    }
+
+    /// Paths are written relative to the file, so that a copy of the directory is a separate cluster.
+    fn write_machine_configs(&self, deployment: &Deployment, machine: &Machine) -> Result<()> {
+        let deployment = deployment.clone().with_base_directory(Path::new(".."));
+        for &role in &machine.roles {
+            let name = machine.get_process_name(role);
+            let text = match role {
+                Role::Node => toml::to_string(&deployment.build_node_config(machine))?,
+                Role::Store => toml::to_string(&deployment.build_store_config(machine))?,
+            };
+            fs::create_dir_all(self.layout.data_directory(&name))?;
+            write_file(&self.layout.config_file(&name), &text)?;
+        }
+        Ok(())
+    }
+
+    fn bootstrap_nodes(&self) -> Result<()> {
+        let deployment = self.get_deployment().with_base_directory(self.layout.root());
+        // A thread of its own allows a caller that is inside a tokio runtime.
+        let bootstrap_machine = |machine| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(lazypage_node::bootstrap_node(&deployment.build_node_config(machine)))
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (deployment.list_machines(Role::Node))
+                .map(|machine| scope.spawn(move || bootstrap_machine(machine)))
+                .collect();
+            threads.into_iter().try_for_each(|it| it.join().ok().context("bootstrap panicked")?)
+        })
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if self.is_detached {
+            return;
+        }
+        if std::thread::panicking() {
+            for process in self.list_processes() {
+                eprintln!(
+                    "--- end of {}'s log\n{}",
+                    process.name,
+                    self.read_log_tail(&process.name)
+                );
+            }
+        }
+        if let Err(error) = self.kill_all() {
+            eprintln!("cannot stop the cluster in {}: {error:#}", self.layout.root().display());
+        }
+    }
+}
+
+fn plan_deployment(options: &ClusterOptions, allocator: &mut PortAllocator) -> Result<Deployment> {
+    let node_count = options.node_count;
+    let store_count = options.store_count.unwrap_or(node_count);
+    let machine_count = node_count.max(store_count);
+    ensure!(
+        machine_count <= MAX_MACHINE_COUNT,
+        "{machine_count} nodes or stores were requested; a local cluster has at most {MAX_MACHINE_COUNT}"
+    );
+    let mut machines = Vec::new();
+    for index in 0..machine_count {
+        let base_port = match options.base_port {
+            Some(base_port) => check_ports(base_port, index as u16)?,
+            None => allocator.allocate_ports(PORTS_PER_MACHINE)?,
+        };
+        let roles = [(Role::Node, node_count), (Role::Store, store_count)];
+        let roles = roles.into_iter().filter(|&(_, count)| index < count).map(|(role, _)| role);
+        machines.push(Machine::on_loopback(index as u64 + 1, base_port, roles.collect()));
+    }
+    let deployment = Deployment {
+        shard_count: options.shard_count,
+        tuning: options.tuning.clone(),
+        store_tuning: options.store_tuning.clone(),
+        s3: options.s3.clone(),
+        ..Deployment::new(machines)
+    };
+    deployment.validate()?;
+    Ok(deployment)
+}
+
+/// Returns the first port of the machine `machine_index`, if all its ports are free.
+fn check_ports(base_port: u16, machine_index: u16) -> Result<u16> {
+    let end_port = base_port.checked_add((machine_index + 1) * PORTS_PER_MACHINE);
+    let end_port = end_port.with_context(|| format!("base port {base_port} is too high"))?;
+    for port in end_port - PORTS_PER_MACHINE..end_port {
+        ensure!(
+            is_port_free(port),
+            "port {port} is in use; choose a base port other than {base_port}"
+        );
+    }
+    Ok(end_port - PORTS_PER_MACHINE)
+}
+
+/// Returns `LAZYPAGE_BINARY`, or the `lazypage` executable beside the current one or, as for a
+/// test, one directory above it.
+pub fn find_lazypage_binary() -> Result<PathBuf> {
+    if let Some(path) = std::env::var_os(BINARY_VARIABLE) {
+        return Ok(std::path::absolute(path)?);
+    }
+    let current_path = std::env::current_exe()?;
+    let directories = current_path.ancestors().skip(1).take(2);
+    directories.map(|directory| directory.join("lazypage")).find(|it| it.is_file()).with_context(|| {
+        format!(
+            "no `lazypage` executable is beside {}; run `cargo build -p lazypage` or set {BINARY_VARIABLE}",
+            current_path.display()
+        )
+    })
+}
