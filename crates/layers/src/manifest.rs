@@ -3,6 +3,7 @@
 //! Invariant: each layer's `first_lsn` is at least the previous layer's `last_lsn`. Two layers may
 //! share an LSN, because an outcome record need not come with a commit.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use lazypage_core::{Digest, Lsn, PageSize};
@@ -79,6 +80,19 @@ impl Layer {
             })
         });
         resolved.ok_or_else(|| LayerError::corrupt(format!("{blob:?} is outside every extent")))
+    }
+
+    /// Iterates over the object ranges that hold `range` of the layer.
+    pub(crate) fn resolve_range(&self, range: Range<u64>) -> impl Iterator<Item = Extent> + '_ {
+        let first =
+            self.extents.partition_point(|(start, extent)| start + extent.length <= range.start);
+        let overlapping =
+            self.extents[first..].iter().take_while(move |(start, _)| *start < range.end);
+        overlapping.map(move |(start, extent)| {
+            let skipped = range.start.saturating_sub(*start);
+            let length = extent.length.min(range.end - start) - skipped;
+            Extent { offset: extent.offset + skipped, length, ..*extent }
+        })
     }
 
     pub(crate) fn compute_fingerprint(&self) -> Digest {

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lazypage_core::{CompressedPage, Lsn, PageIndex, PageSize};
+use lazypage_core::{CompressedPage, Lsn, PageIndex};
 
 use crate::cache::decoded::DecodedKey;
 use crate::format::chain::{decode_chain, split_chain};
@@ -15,6 +15,9 @@ use crate::format::index::IndexBlock;
 use crate::format::root::Root;
 use crate::format::verify_checksum;
 use crate::{Extent, Layer, LayerStore, Manifest, Result};
+
+/// Missing pages that are fetched together. Each may hold two cache blocks meanwhile.
+const FETCH_BATCH_PAGES: usize = 1024;
 
 /// The content of a page and the LSN that wrote or truncated it, or 0 if none did.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -25,27 +28,28 @@ pub struct PageVersion {
 
 /// Where a version is stored. A zero page from a truncation, or never written, has no chain.
 #[derive(Clone, Copy, Default)]
-struct VersionLocation {
+struct VersionLocation<'a> {
     lsn: Lsn,
-    chain: Option<ChainPosition>,
+    chain: Option<ChainPosition<'a>>,
 }
 
 #[derive(Clone, Copy)]
-struct ChainPosition {
+struct ChainPosition<'a> {
+    layer: &'a Layer,
+    layer_offset: u64,
     extent: Extent,
     position: usize,
-    page_size: PageSize,
 }
 
-impl ChainPosition {
+impl ChainPosition<'_> {
     /// The cache key of the reconstructed version. A chain has more bytes than versions.
     fn get_cache_key(&self) -> DecodedKey {
         (self.extent.object, self.extent.offset + self.position as u64)
     }
 }
 
-enum Probe {
-    Found(VersionLocation),
+enum Probe<'a> {
+    Found(VersionLocation<'a>),
     Absent,
     /// The answer depends on this index block.
     NeedsBlock(Extent),
@@ -57,12 +61,12 @@ fn iter_visible_layers(manifest: &Manifest, lsn: Lsn) -> impl Iterator<Item = &L
         .filter(move |layer| layer.first_lsn <= lsn && layer.statistics.changed_page_count > 0)
 }
 
-fn probe_layer(
-    (layer, root): (&Layer, &Root),
+fn probe_layer<'a>(
+    (layer, root): (&'a Layer, &Root),
     page: PageIndex,
     lsn: Lsn,
     get_block: impl FnOnce(&Extent) -> Option<Arc<IndexBlock>>,
-) -> Result<Probe> {
+) -> Result<Probe<'a>> {
     let lsn_offset = lsn - layer.first_lsn;
     let mut location =
         root.truncations.find_previous(page, lsn).map(|lsn| VersionLocation { lsn, chain: None });
@@ -75,7 +79,8 @@ fn probe_layer(
                 let chain = ChainPosition {
                     extent: layer.resolve_blob(version.chain)?,
                     position: version.position,
-                    page_size: layer.page_size,
+                    layer,
+                    layer_offset: version.chain.offset,
                 };
                 location = Some(VersionLocation { lsn, chain: Some(chain) });
             }
@@ -94,19 +99,27 @@ impl LayerStore {
     ) -> Result<Vec<PageVersion>> {
         let locations = self.locate_versions(manifest, lsn, pages).await?;
         let mut versions = Vec::with_capacity(pages.len());
-        let (mut missing, mut extents) = (Vec::new(), Vec::new());
+        let mut missing = Vec::new();
         for (slot, location) in locations.iter().enumerate() {
             let page = self.try_read_version(location).unwrap_or_else(|| {
                 missing.extend(location.chain.map(|chain| (slot, chain)));
-                extents.extend(location.chain.map(|chain| chain.extent));
                 CompressedPage::default()
             });
             versions.push(PageVersion { lsn: location.lsn, page });
         }
-        if !missing.is_empty() {
-            let payloads = self.load_payloads(&extents).await?;
-            for ((slot, chain), payload) in missing.into_iter().zip(payloads) {
-                versions[slot].page = self.extract_version(&chain, &payload)?;
+        for batch in missing.chunks(FETCH_BATCH_PAGES) {
+            // Only the first miss in each layer: later ones would see this batch's own fetches.
+            let mut layers: Vec<&Layer> = Vec::new();
+            for (_, chain) in batch {
+                if !layers.iter().any(|&layer| std::ptr::eq(layer, chain.layer)) {
+                    layers.push(chain.layer);
+                    self.read_ahead(chain.layer, chain.layer_offset);
+                }
+            }
+            let extents: Vec<_> = batch.iter().map(|(_, chain)| chain.extent).collect();
+            for ((slot, chain), payload) in batch.iter().zip(self.load_payloads(&extents).await?) {
+                // A copy, so that the result does not keep a whole block allocated for each page.
+                versions[*slot].page = self.extract_version(chain, &payload.to_vec().into())?;
             }
         }
         Ok(versions)
@@ -145,12 +158,12 @@ impl LayerStore {
         self.try_locate_version(manifest, lsn, page).map(|location| location.lsn)
     }
 
-    fn try_locate_version(
+    fn try_locate_version<'a>(
         &self,
-        manifest: &Manifest,
+        manifest: &'a Manifest,
         lsn: Lsn,
         page: PageIndex,
-    ) -> Option<VersionLocation> {
+    ) -> Option<VersionLocation<'a>> {
         for layer in iter_visible_layers(manifest, lsn) {
             let root: Arc<Root> =
                 self.get_cached_metadata(&layer.resolve_blob(layer.root).ok()?)?;
@@ -166,12 +179,12 @@ impl LayerStore {
 
     /// Resolves all pages in rounds. Each round loads, in parallel, one index block for each page
     /// that is still unresolved.
-    async fn locate_versions(
+    async fn locate_versions<'a>(
         &self,
-        manifest: &Manifest,
+        manifest: &'a Manifest,
         lsn: Lsn,
         pages: &[PageIndex],
-    ) -> Result<Vec<VersionLocation>> {
+    ) -> Result<Vec<VersionLocation<'a>>> {
         let layers = self.open_layers(iter_visible_layers(manifest, lsn).collect()).await?;
         let mut locations = vec![VersionLocation::default(); pages.len()];
         // The slot of each unresolved page, and the depth of the layer at which it continues.
@@ -220,7 +233,7 @@ impl LayerStore {
         if chain.position == 0 {
             return Ok(split_chain(payload)?.0);
         }
-        let mut versions = decode_chain(payload, chain.position + 1, chain.page_size)?;
+        let mut versions = decode_chain(payload, chain.position + 1, chain.layer.page_size)?;
         let page = versions.swap_remove(chain.position).into_compressed();
         self.decoded.insert_value(chain.get_cache_key(), Arc::new(page.clone()), page.0.len());
         Ok(page)

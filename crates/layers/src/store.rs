@@ -47,6 +47,28 @@ impl LayerStore {
         blobs.into_iter().zip(extents).map(verify_blob).collect()
     }
 
+    /// Starts loading the bytes of `layer` from `offset` on if those before it are resident, as in
+    /// a scan. The window is four times the resident length, so it needs no state for each reader.
+    pub(crate) fn read_ahead(&self, layer: &Layer, offset: u64) {
+        let options = self.blocks.get_options();
+        let (step, limit) = (options.min_fetch_bytes.max(1), options.get_read_ahead_limit());
+        let is_resident = |offset: u64| {
+            layer.resolve_range(offset..offset + 1).any(|extent| self.blocks.is_resident(&extent))
+        };
+        if is_resident(offset + limit / 8) && is_resident(offset) {
+            return;
+        }
+        let mut distance = step;
+        while distance <= offset.min(limit / 4) && is_resident(offset - distance) {
+            distance *= 2;
+        }
+        // One resident predecessor is common in random reads too.
+        if distance > 2 * step {
+            let window = layer.resolve_range(offset..offset + limit.min(2 * distance));
+            self.blocks.prefetch_extents(&window.collect::<Vec<_>>());
+        }
+    }
+
     pub(crate) fn get_cached_metadata<T: Metadata>(&self, extent: &Extent) -> Option<Arc<T>> {
         self.decoded.get_value((extent.object, extent.offset))
     }

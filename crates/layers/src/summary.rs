@@ -61,26 +61,23 @@ impl LayerStore {
         offsets: RangeInclusive<u64>,
     ) -> Result<RoaringBitmap> {
         let (low, high) = offsets.into_inner();
-        let extents = (root.index_blocks.iter())
+        let entries: Vec<_> = (root.index_blocks.iter())
             .filter(|entry| entry.max_lsn_offset >= low && entry.min_lsn_offset <= high)
-            .map(|entry| layer.resolve_blob(entry.blob))
-            .collect::<Result<Vec<_>>>()?;
-        let mut builder = BitmapBuilder::default();
-        for batch in extents.chunks(SCAN_BATCH_BLOCKS) {
-            let blocks: Vec<Arc<IndexBlock>> = self.load_metadata(batch).await?;
-            for block in blocks {
-                for (chain, (&page, &newest)) in block.pages.iter().zip(&block.newest).enumerate() {
-                    let is_changed = if newest <= high {
-                        newest >= low
-                    } else {
-                        block.iter_lsn_offsets(chain).any(|offset| (low..=high).contains(&offset))
-                    };
-                    builder.add_page(page, is_changed);
+            .collect();
+        let (mut newest_pages, mut older_pages) = <(BitmapBuilder, BitmapBuilder)>::default();
+        for batch in entries.chunks(SCAN_BATCH_BLOCKS) {
+            let extents = batch.iter().map(|entry| layer.resolve_blob(entry.blob));
+            let extents = extents.collect::<Result<Vec<_>>>()?;
+            let blocks: Vec<Arc<IndexBlock>> = self.load_metadata(&extents).await?;
+            for (entry, block) in batch.iter().zip(blocks) {
+                newest_pages.add_pages(&block.pages, &block.newest, low, high);
+                // An older version matters only if the first of its chain is above the range.
+                if entry.max_lsn_offset > high {
+                    older_pages.add_pages(&block.older_pages, &block.older, low, high);
                 }
             }
         }
-        builder.flush_container();
-        Ok(builder.bitmap)
+        Ok(newest_pages.finish_bitmap() | older_pages.finish_bitmap())
     }
 }
 
@@ -99,13 +96,21 @@ impl Default for BitmapBuilder {
 }
 
 impl BitmapBuilder {
-    #[inline]
-    fn add_page(&mut self, page: u32, is_included: bool) {
-        if page >> 16 != self.container {
-            self.flush_container();
-            self.container = page >> 16;
+    /// Adds each of `pages` whose entry in `offsets` is in `low..=high`.
+    fn add_pages(&mut self, pages: &[u32], offsets: &[u64], low: u64, high: u64) {
+        for (&page, &offset) in pages.iter().zip(offsets) {
+            if page >> 16 != self.container {
+                self.flush_container();
+                self.container = page >> 16;
+            }
+            let is_included = offset.wrapping_sub(low) <= high - low;
+            self.bits[usize::from(page as u16 >> 3)] |= u8::from(is_included) << (page & 7);
         }
-        self.bits[usize::from(page as u16 >> 3)] |= u8::from(is_included) << (page & 7);
+    }
+
+    fn finish_bitmap(mut self) -> RoaringBitmap {
+        self.flush_container();
+        self.bitmap
     }
 
     #[cold]

@@ -193,7 +193,7 @@ async fn measure_cold_reads(fixture: &Fixture, pool: &PagePool, write_counts: &[
                 }
             };
             stream::iter(pages.chunks(batch_size))
-                .for_each_concurrent(concurrency, |batch| read_batch(batch))
+                .for_each_concurrent(concurrency, &read_batch)
                 .await;
             let (elapsed, statistics) = (start.elapsed(), store.get_statistics());
             println!(

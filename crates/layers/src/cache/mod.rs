@@ -141,6 +141,12 @@ impl BlockCache {
         assemble_extent(extent, |key| self.memory.get(key))
     }
 
+    /// Returns whether the first byte of `extent` is in memory or being loaded.
+    pub fn is_resident(&self, extent: &Extent) -> bool {
+        let key = BlockKey { object: extent.object, index: extent.offset / BLOCK_SIZE };
+        self.memory.contains_key(&key) || self.pending.lock().contains_key(&key)
+    }
+
     /// Returns the bytes of each extent. Missing blocks are coalesced into parallel requests.
     pub async fn read_extents(self: &Arc<Self>, extents: &[Extent]) -> Result<Vec<Bytes>> {
         let mut blocks = HashMap::new();
@@ -177,8 +183,13 @@ impl BlockCache {
 
     /// Stores a new object, then caches its blocks.
     pub async fn write_object(&self, object: ObjectId, data: Bytes) -> Result<()> {
-        let result = self.store.put(&object.to_path(), data.clone().into()).await;
-        result.map_err(|error| LayerError::storage(format!("put {object}: {error}")))?;
+        let path = object.to_path();
+        let request = self.store.put(&path, data.clone().into());
+        match tokio::time::timeout(self.options.request_timeout, request).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(error)) => return Err(LayerError::storage(format!("put {object}: {error}"))),
+            Err(_) => return Err(LayerError::storage(format!("put {object}: timed out"))),
+        }
         {
             let mut statistics = self.statistics.lock();
             statistics.put_requests += 1;
@@ -238,7 +249,7 @@ impl BlockCache {
             let is_cached = |key: &BlockKey| {
                 pending.contains_key(key) || self.memory.contains_key(key) || self.is_on_disk(key)
             };
-            self.add_read_ahead(&missing, is_cached, &mut requested);
+            self.add_neighbours(&missing, is_cached, &mut requested);
         }
         for run in self.group_runs(&requested) {
             let keys = run.iter_keys();
@@ -253,32 +264,23 @@ impl BlockCache {
         sources
     }
 
-    /// Adds to `requested` the rest of each missing block's aligned group and, if the preceding
-    /// groups are cached, as in a scan, a window of four times their length.
-    fn add_read_ahead(
+    /// Adds to `requested` the rest of each missing block's aligned group, up to a total limit.
+    fn add_neighbours(
         &self,
         missing: &BTreeMap<BlockKey, u64>,
         is_cached: impl Fn(&BlockKey) -> bool,
         requested: &mut BTreeMap<BlockKey, u64>,
     ) {
         let group_blocks = (self.options.min_fetch_bytes / BLOCK_SIZE).max(1);
-        let window_limit =
-            self.options.max_read_ahead_bytes.min(self.options.memory_bytes / 16) / BLOCK_SIZE;
-        let mut window_budget = window_limit;
+        let block_limit =
+            missing.len() + (self.options.get_read_ahead_limit() / BLOCK_SIZE) as usize;
         for (key, &object_length) in missing.iter().filter(|(key, _)| !self.is_on_disk(key)) {
-            let group_start = key.index - key.index % group_blocks;
-            let mut distance = group_blocks;
-            while distance <= group_start.min(window_budget)
-                && is_cached(&BlockKey { index: group_start - distance, ..*key })
-            {
-                distance *= 2;
+            if requested.len() >= block_limit {
+                break;
             }
-            let cached_blocks = distance / 2;
-            let window = if cached_blocks > group_blocks { cached_blocks * 4 } else { 0 };
-            let window = window.min(window_budget);
-            window_budget -= window;
-            let end = (group_start + group_blocks + window).min(object_length.div_ceil(BLOCK_SIZE));
-            let keys = (group_start..end).map(|index| BlockKey { index, ..*key });
+            let start = key.index - key.index % group_blocks;
+            let end = (start + group_blocks).min(object_length.div_ceil(BLOCK_SIZE));
+            let keys = (start..end).map(|index| BlockKey { index, ..*key });
             requested.extend(keys.filter(|key| !is_cached(key)).map(|key| (key, object_length)));
         }
     }

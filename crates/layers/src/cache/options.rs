@@ -24,7 +24,7 @@ pub struct CacheOptions {
     pub max_read_ahead_bytes: u64,
     /// The limit on concurrent reads from object storage.
     pub max_concurrent_requests: usize,
-    /// The timeout of one read from object storage.
+    /// The timeout of one request to object storage.
     pub request_timeout: Duration,
     /// Writers start a new object when the current one reaches this size.
     pub target_object_bytes: u64,
@@ -42,7 +42,7 @@ impl Default for CacheOptions {
             whole_layer_bytes: 1 << 20,
             max_read_ahead_bytes: 16 << 20,
             max_concurrent_requests: 128,
-            request_timeout: Duration::from_secs(30),
+            request_timeout: Duration::from_secs(60),
             target_object_bytes: 16 << 20,
             compaction_bytes_per_second: Some(100 << 20),
         }
@@ -52,6 +52,10 @@ impl Default for CacheOptions {
 impl CacheOptions {
     pub(crate) fn get_decoded_bytes(&self) -> u64 {
         self.memory_bytes / 4
+    }
+
+    pub(crate) fn get_read_ahead_limit(&self) -> u64 {
+        self.max_read_ahead_bytes.min(self.memory_bytes / 16)
     }
 }
 
@@ -76,6 +80,9 @@ pub(super) fn build_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
 ) -> Cache<K, V, W> {
     let options = OptionsBuilder::new()
         .weight_capacity(byte_limit)
+        // New blocks share the other half. With the default 3%, blocks that were flushed or read
+        // ahead are evicted before their first use.
+        .hot_allocation(0.5)
         .estimated_items_capacity((byte_limit / mean_item_bytes).max(1) as usize)
         .shards(1 << (byte_limit >> 23).clamp(1, 64).ilog2())
         .build()

@@ -50,6 +50,7 @@ pub(super) async fn merge_layers(
     let mut writer = LayerWriter::new(sink, header);
     for (layer, root) in &inputs {
         for entry in &root.record_blocks {
+            store.read_ahead(layer, entry.blob.offset);
             let block: RecordBlock = load_uncached(store, layer, entry.blob).await?;
             for record in &block.records {
                 if is_needed(record, retention) {
@@ -176,6 +177,9 @@ impl ChainCursor<'_> {
         {
             self.next_block += 1;
             let block: IndexBlock = load_uncached(store, self.layer, entry.blob).await?;
+            if !block.pages.is_empty() {
+                store.read_ahead(self.layer, block.get_chain_range(0).offset);
+            }
             let extents = (0..block.pages.len())
                 .map(|chain| self.layer.resolve_blob(block.get_chain_range(chain)))
                 .collect::<Result<Vec<_>>>()?;

@@ -152,7 +152,7 @@ fn estimate_superseded_garbage(
     page_bytes as f64 / page_count.max(1) as f64 * overwritten_count as f64 * expired_share
 }
 
-/// Selects the shortest suffix of `layers` whose merge leaves half the permitted garbage or less.
+/// If garbage exceeds its limit, selects the run of layers that drops the most for each byte read.
 fn select_garbage_merge(
     layers: &[Layer],
     retention: &Retention,
@@ -170,20 +170,28 @@ fn select_garbage_merge(
             && inner.iter().all(|&garbage| garbage == 0.0);
         return (!is_compact).then_some(0..layers.len());
     }
-    let superseded: f64 = (1..layers.len())
+    let superseded: Vec<_> = (0..layers.len())
         .map(|index| estimate_superseded_garbage(&layers[index], &layers[..index], retention))
-        .sum();
-    let mut garbage = superseded + inner.iter().sum::<f64>();
+        .collect();
+    let garbage: f64 = inner.iter().chain(&superseded).sum();
     let byte_count: u64 = layers.iter().map(Layer::get_byte_count).sum();
     let limit = (byte_count as f64 * policy.max_garbage_ratio).max(policy.min_garbage_bytes as f64);
     if garbage <= limit {
         return None;
     }
-    let start = (1..layers.len()).rev().find(|&index| {
-        garbage -= inner[index];
-        garbage <= limit / 2.0
-    });
-    Some(start.unwrap_or(0)..layers.len())
+    let (mut best_yield, mut best_range) = (0.0, 0..layers.len());
+    for start in 0..layers.len() {
+        let (mut dropped_bytes, mut input_bytes) = (0.0, 0.0);
+        for index in start..layers.len() {
+            // A superseded version may be in any older layer, so all of them must take part.
+            dropped_bytes += inner[index] + if start == 0 { superseded[index] } else { 0.0 };
+            input_bytes += layers[index].get_byte_count() as f64;
+            if dropped_bytes >= garbage / 4.0 && dropped_bytes / input_bytes > best_yield {
+                (best_yield, best_range) = (dropped_bytes / input_bytes, start..index + 1);
+            }
+        }
+    }
+    Some(best_range)
 }
 
 /// Selects the longest run of layers in which the largest is at most a third of the total, so that

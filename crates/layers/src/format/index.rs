@@ -69,15 +69,16 @@ impl IndexBlockBuilder {
     }
 }
 
-/// A decoded index block. It is columnar, so that a summary scans only `pages` and `newest`.
+/// A decoded index block. It is columnar, so that a summary scans only pages and LSNs.
 #[derive(Debug, Default)]
 pub(crate) struct IndexBlock {
     pub pages: Vec<PageIndex>,
     /// The LSN offset of each chain's first version.
     pub newest: Vec<u64>,
     chains: Vec<ChainEntry>,
-    /// The LSN offsets of all later versions.
-    older: Vec<u64>,
+    /// The LSN offsets and pages of all later versions.
+    pub older: Vec<u64>,
+    pub older_pages: Vec<PageIndex>,
 }
 
 #[derive(Debug)]
@@ -110,7 +111,7 @@ impl IndexBlock {
     /// Finds the newest version of `page` at or below `lsn_offset`.
     pub fn find_version(&self, page: PageIndex, lsn_offset: u64) -> Option<IndexedVersion> {
         let start = self.pages.partition_point(|&other| other < page);
-        let end = start + self.pages[start..].partition_point(|&other| other == page);
+        let end = start + self.pages[start..].iter().take_while(|&&other| other == page).count();
         // The version is in the last chain that starts above `lsn_offset`, or starts the next one.
         let newer_count = self.newest[start..end].partition_point(|&newest| newest > lsn_offset);
         (start + newer_count.saturating_sub(1)..end).find_map(|chain| {
@@ -144,12 +145,13 @@ impl Metadata for IndexBlock {
                 let gap = take_value(&mut payload)?;
                 lsn_offset = lsn_offset.checked_sub(gap).ok_or_else(malformed)?;
                 block.older.push(lsn_offset);
+                block.older_pages.push(page);
             }
         }
         Ok(block)
     }
 
     fn get_memory_bytes(&self) -> usize {
-        self.pages.capacity() * (12 + size_of::<ChainEntry>()) + self.older.capacity() * 8
+        self.pages.capacity() * (12 + size_of::<ChainEntry>()) + self.older.capacity() * 12
     }
 }

@@ -1,4 +1,4 @@
-//! The stored form of a layer: a sequence of blobs, each a payload followed by its CRC-32C.
+//! The stored form of a layer: a sequence of blobs, each a payload followed by its checksum.
 //!
 //! The root is the last blob. It starts with the format version, and locates all other metadata.
 //! Nothing here performs I/O.
@@ -33,9 +33,13 @@ pub(crate) trait Metadata: Sized + Send + Sync + 'static {
     fn get_memory_bytes(&self) -> usize;
 }
 
+fn compute_checksum(payload: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(payload) as u32
+}
+
 /// Turns a payload into a blob.
 pub(crate) fn append_checksum(mut payload: Vec<u8>) -> Vec<u8> {
-    let checksum = crc32c::crc32c(&payload);
+    let checksum = compute_checksum(&payload);
     payload.extend_from_slice(&checksum.to_le_bytes());
     payload
 }
@@ -43,7 +47,7 @@ pub(crate) fn append_checksum(mut payload: Vec<u8>) -> Vec<u8> {
 /// Returns the payload of `blob`.
 pub(crate) fn verify_checksum(mut blob: Bytes) -> Result<Bytes> {
     match blob.split_last_chunk() {
-        Some((payload, checksum)) if crc32c::crc32c(payload) == u32::from_le_bytes(*checksum) => {
+        Some((payload, checksum)) if compute_checksum(payload) == u32::from_le_bytes(*checksum) => {
             blob.truncate(payload.len());
             Ok(blob)
         }

@@ -25,7 +25,9 @@ fn run_decoders(payload: &[u8]) {
         root.truncations.find_previous(3, 5);
     }
     if let Ok(block) = IndexBlock::decode_payload(payload) {
-        block.pages.iter().for_each(|&page| drop(block.find_version(page, 5)));
+        for &page in &block.pages {
+            block.find_version(page, 5);
+        }
     }
     if let Ok(filter) = OutcomeFilter::decode_payload(payload) {
         filter.iter_candidates(TransactionId::default()).count();
