@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
 use lazypage_core::transport::{CallOptions, FrameStream};
@@ -79,7 +80,25 @@ struct CallState {
     progress_time: Instant,
     /// The targets tried in this round, in order.
     attempted_targets: Vec<Target>,
+    /// The targets that have the request, on a connection that seems alive.
+    active_targets: Vec<Target>,
     last_error: Option<Error>,
+}
+
+fn has_endpoint(targets: &[Target], endpoint_index: usize) -> bool {
+    targets.iter().any(|target| target.endpoint_index == endpoint_index)
+}
+
+impl CallState {
+    /// Returns whether every endpoint has had its turn, and if so makes all eligible again.
+    fn start_round_if_exhausted(&mut self, endpoint_count: usize) -> bool {
+        let is_exhausted =
+            (0..endpoint_count).all(|index| has_endpoint(&self.attempted_targets, index));
+        if is_exhausted {
+            self.attempted_targets.clone_from(&self.active_targets);
+        }
+        is_exhausted
+    }
 }
 
 /// The request on one connection.
@@ -102,6 +121,7 @@ impl Call {
         let state = CallState {
             progress_time: Instant::now(),
             attempted_targets: Vec::new(),
+            active_targets: Vec::new(),
             last_error: None,
         };
         Self {
@@ -174,40 +194,32 @@ impl Call {
 
     /// Returns the first attempt that yields a frame other than `Unavailable`, with that frame.
     async fn find_answer(&self) -> Result<(Attempt, Frame)> {
-        let mut attempts = FuturesUnordered::new();
-        let mut active_endpoints = Vec::new();
-        let mut acquisition = Some(self.acquire_connection(Vec::new()).boxed());
-        let mut retry_delay = MIN_RETRY_DELAY;
-        // Failed attempts are not progress, or a cluster that refuses every request would keep
-        // the call alive for ever.
         let start_time = Instant::now();
+        let mut attempts = FuturesUnordered::new();
+        let mut acquisition = Some(self.acquire_connection(Duration::ZERO).boxed());
+        let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let mut delay = Duration::ZERO;
             tokio::select! {
                 biased;
-                Some((target, result)) = attempts.next() => {
-                    let target: Target = target;
-                    active_endpoints.retain(|index| *index != target.endpoint_index);
-                    match result {
-                        Ok(answer) => {
-                            let mut state = self.state.lock();
-                            state.last_error = None;
-                            self.pool.record_answer(target, &state.attempted_targets);
-                            return Ok(answer);
+                Some(result) = attempts.next() => match result {
+                    Err(Error { kind: ErrorKind::Unavailable, .. }) => {
+                        // A failed attempt is not progress, or nodes that refuse every request
+                        // would keep the call alive without end.
+                        if start_time.elapsed() >= self.options.timeout {
+                            if attempts.is_empty() {
+                                return result;
+                            }
+                            continue;
                         }
-                        Err::<_, Error>(error) if error.kind != ErrorKind::Unavailable => return Err(error),
-                        Err(error) => self.record_error(&self.pool.add_target(target, error)),
                     }
-                    if attempts.is_empty() {
-                        self.state.lock().progress_time = start_time;
-                    }
-                }
-                Some(result) = futures::future::OptionFuture::from(acquisition.as_mut()) => {
+                    result => return result,
+                },
+                Some(result) = OptionFuture::from(acquisition.as_mut()) => {
                     acquisition = None;
                     match result {
                         Ok((target, connection)) => {
-                            active_endpoints.push(target.endpoint_index);
-                            attempts.push(self.run_attempt(target, connection).map(move |result| (target, result)));
+                            self.state.lock().active_targets.push(target);
+                            attempts.push(self.run_attempt(target, connection));
                             continue;
                         }
                         Err(error) if !error.kind.is_transient() && attempts.is_empty() => return Err(error),
@@ -217,52 +229,28 @@ impl Call {
                 () = self.stall_signal.notified() => {}
             }
             if acquisition.is_none() && attempts.len() < MAX_CONCURRENT_ATTEMPTS {
-                if self.start_round_if_exhausted(&active_endpoints) {
+                let mut delay = Duration::ZERO;
+                if self.state.lock().start_round_if_exhausted(self.pool.get_endpoint_count()) {
                     delay = retry_delay.mul_f64(rand::random_range(0.5..1.0));
                     retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
                 }
-                let excluded_endpoints = active_endpoints.clone();
-                let acquire = async move {
-                    if !delay.is_zero() {
-                        sleep(delay).await;
-                    }
-                    self.acquire_connection(excluded_endpoints).await
-                };
-                acquisition = Some(acquire.boxed());
+                acquisition = Some(self.acquire_connection(delay).boxed());
             }
         }
     }
 
-    /// Returns whether every endpoint has had its turn, and if so makes all eligible again.
-    fn start_round_if_exhausted(&self, active_endpoints: &[usize]) -> bool {
-        let targets = self.pool.order_targets(None, false);
-        let attempted_targets = &mut self.state.lock().attempted_targets;
-        let is_exhausted = targets.iter().all(|target| {
-            attempted_targets
-                .iter()
-                .any(|attempted| attempted.endpoint_index == target.endpoint_index)
-        });
-        if is_exhausted {
-            attempted_targets.retain(|target| active_endpoints.contains(&target.endpoint_index));
+    /// Skips endpoints that are working on the request, and prefers those that are not yet tried.
+    async fn acquire_connection(&self, delay: Duration) -> Result<(Target, SharedConnection)> {
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
-        is_exhausted
-    }
-
-    /// Prefers endpoints that this round has not tried. Never completes if all are excluded.
-    async fn acquire_connection(
-        &self,
-        excluded_endpoints: Vec<usize>,
-    ) -> Result<(Target, SharedConnection)> {
         let mut targets = self.pool.order_targets(self.volume.as_deref(), self.options.is_bulk);
-        targets.retain(|target| !excluded_endpoints.contains(&target.endpoint_index));
-        let attempted_targets = self.state.lock().attempted_targets.clone();
-        targets.make_contiguous().sort_by_key(|target| {
-            attempted_targets
-                .iter()
-                .any(|attempted| attempted.endpoint_index == target.endpoint_index)
-        });
-        if targets.is_empty() {
-            bail!(Unavailable, "every endpoint already has the request");
+        {
+            let state = self.state.lock();
+            targets.retain(|target| !has_endpoint(&state.active_targets, target.endpoint_index));
+            let was_tried =
+                |target: &Target| has_endpoint(&state.attempted_targets, target.endpoint_index);
+            targets.make_contiguous().sort_by_key(was_tried);
         }
         let report_attempt = |target, error: Option<&Error>| match error {
             Some(error) => self.record_error(error),
@@ -287,10 +275,20 @@ impl Call {
             is_uploaded: false,
             has_partial_frame: false,
         };
-        match self.read_frame(&mut attempt, !self.options.is_bulk).await? {
-            Frame::Error(error) if error.kind == ErrorKind::Unavailable => Err(error),
-            frame => Ok((attempt, frame)),
-        }
+        let error = match self.read_frame(&mut attempt, !self.options.is_bulk).await {
+            Ok(Frame::Error(error)) if error.kind == ErrorKind::Unavailable => error,
+            Err(error) => error,
+            Ok(frame) => {
+                let mut state = self.state.lock();
+                state.last_error = None;
+                self.pool.record_answer(target, &state.attempted_targets);
+                return Ok((attempt, frame));
+            }
+        };
+        self.state.lock().active_targets.retain(|active| *active != target);
+        let error = self.pool.add_target(target, error);
+        self.record_error(&error);
+        Err(error)
     }
 
     /// Returns the next frame other than `Route` and `KeepAlive`. With `may_hedge`, signals once
@@ -349,7 +347,12 @@ impl Call {
                     } else if may_hedge && Instant::now() >= stall_time {
                         may_hedge = false;
                         if !attempt.is_uploaded {
+                            // A new connection to the same node may work, as after a NAT rebinding.
                             self.pool.discard_connection(attempt.target);
+                            self.state
+                                .lock()
+                                .active_targets
+                                .retain(|active| *active != attempt.target);
                         }
                         self.stall_signal.notify_one();
                     }

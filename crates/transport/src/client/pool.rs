@@ -96,6 +96,10 @@ impl ConnectionPool {
         })
     }
 
+    pub fn get_endpoint_count(&self) -> usize {
+        self.endpoints.len()
+    }
+
     pub fn close_connections(&self) {
         let mut state = self.state.lock();
         self.generation.send_modify(|generation| *generation += 1);

@@ -1,0 +1,181 @@
+//! Measures the network part of a wake on an emulated link, with each technique switched off in
+//! turn. The servers answer at once, so the result is a lower bound for the whole system.
+//!
+//! `cargo run --release -p lazypage-transport --example wake -- LINK WAKE DEVICE_COUNT [VARIANT...]`
+
+#[allow(dead_code)]
+#[path = "../tests/transport/support.rs"]
+mod support;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lazypage_core::transport::Transport;
+use lazypage_link::{BlockedPeers, Link, LinkProfile};
+use lazypage_transport::{ClientConfig, NativeTransport, Protocol, QuicTuning, TransportOptions};
+use support::{TestCluster, build_link_options, run_exchange};
+
+const WAKE_INTERVAL: Duration = Duration::from_micros(2000);
+/// IP and UDP headers, and about 30 bytes of QUIC, per 1,200-byte datagram.
+const WIRE_OVERHEAD: f64 = 1228.0 / 1170.0;
+
+fn parse_link(name: &str) -> LinkProfile {
+    let bad = LinkProfile::create_bad();
+    match name {
+        "bad" => bad,
+        "lossless" => LinkProfile { loss_percent: 0.0, ..bad },
+        "burst" => LinkProfile { loss_burst_packets: 3.0, ..bad },
+        "heavy-loss" => LinkProfile { loss_percent: 8.0, ..bad },
+        "shallow" => LinkProfile { queue_ms: 100.0, ..bad },
+        "slow" => LinkProfile { rtt_ms: 600.0, down_kbit_s: 256.0, up_kbit_s: 64.0, ..bad },
+        "good" => LinkProfile {
+            rtt_ms: 50.0,
+            down_kbit_s: 20e3,
+            up_kbit_s: 5e3,
+            loss_percent: 0.1,
+            ..bad
+        },
+        _ => panic!(
+            "LINK is {name}; expected bad, lossless, burst, heavy-loss, shallow, slow or good"
+        ),
+    }
+}
+
+/// Returns the bytes up and down of each sequential exchange.
+fn parse_wake(name: &str) -> Vec<(usize, usize)> {
+    match name {
+        "queued" => vec![(2500, 12_000)],
+        "warm" => vec![(1000, 16_000), (1000, 2000), (1000, 1000)],
+        "cold" => vec![(600, 5000), (1000, 60_000), (1000, 8000), (1000, 1000)],
+        "download" => vec![(100, 2_000_000)],
+        "upload" => vec![(500_000, 100)],
+        _ => panic!("WAKE is {name}; expected queued, warm, cold, download or upload"),
+    }
+}
+
+#[derive(Clone, Default)]
+struct Variant {
+    tuning: QuicTuning,
+    post_quantum: bool,
+    has_dead_node: bool,
+    connect_hedge_delay: Option<Duration>,
+}
+
+/// `changes` is a comma-separated list of departures from the defaults.
+fn parse_variant(changes: &str) -> Variant {
+    let mut variant = Variant::default();
+    for change in changes.split(',') {
+        let (name, value) = change.split_once('=').unwrap_or((change, "1"));
+        let value: u64 = value.parse().expect("a variant's value must be an integer");
+        match name {
+            "default" => {}
+            "stock" => {
+                variant.post_quantum = true;
+                variant.tuning = QuicTuning {
+                    send_parity: false,
+                    coalesce_first_request: false,
+                    tolerate_random_loss: false,
+                    client_window_bytes: 12_000,
+                    server_window_bytes: 12_000,
+                    initial_rtt: Duration::from_millis(333),
+                };
+            }
+            "parity" => variant.tuning.send_parity = value > 0,
+            "coalesce" => variant.tuning.coalesce_first_request = value > 0,
+            "loss-tolerance" => variant.tuning.tolerate_random_loss = value > 0,
+            "client-window" => variant.tuning.client_window_bytes = value,
+            "server-window" => variant.tuning.server_window_bytes = value,
+            "initial-rtt-ms" => variant.tuning.initial_rtt = Duration::from_millis(value),
+            "hedge-ms" => variant.connect_hedge_delay = Some(Duration::from_millis(value)),
+            "post-quantum" => variant.post_quantum = value > 0,
+            "dead-node" => variant.has_dead_node = value > 0,
+            _ => panic!("unknown variant {name}"),
+        }
+    }
+    variant
+}
+
+/// Propagation and transmission time with no loss, for one padded datagram each way in the handshake.
+fn compute_limit_ms(link: &LinkProfile, exchanges: &[(usize, usize)]) -> f64 {
+    let compute_duration = |&(up_bytes, down_bytes): &(usize, usize)| {
+        let transmission = up_bytes as f64 / link.up_kbit_s + down_bytes as f64 / link.down_kbit_s;
+        link.rtt_ms + 8.0 * WIRE_OVERHEAD * transmission
+    };
+    [(1170, 1170)].iter().chain(exchanges).map(compute_duration).sum()
+}
+
+async fn measure_variant(
+    profile: &LinkProfile,
+    exchanges: &[(usize, usize)],
+    device_count: u32,
+    changes: &str,
+) {
+    let variant = parse_variant(changes);
+    let cluster = TestCluster::start_with(3, |config| config.tuning = variant.tuning.clone()).await;
+    let config = Arc::new(ClientConfig {
+        post_quantum: variant.post_quantum,
+        ..cluster.build_config(Protocol::Quic)
+    });
+    let blocked_peers = BlockedPeers::default();
+    if variant.has_dead_node {
+        blocked_peers.set_addresses(vec![cluster.servers[0].get_local_address()]);
+    }
+    let first_wake_time = Instant::now() + Duration::from_millis(200);
+    let start_device = |index: u32| {
+        let link =
+            Link::new(profile.clone(), rand::random()).with_blocked_peers(blocked_peers.clone());
+        let (config, variant, exchanges) = (config.clone(), variant.clone(), exchanges.to_vec());
+        let wake_time = first_wake_time + WAKE_INTERVAL * index;
+        tokio::spawn(async move {
+            tokio::time::sleep_until(wake_time.into()).await;
+            let mut options =
+                TransportOptions { tuning: variant.tuning, ..build_link_options(&link) };
+            options.connect_hedge_delay =
+                variant.connect_hedge_delay.unwrap_or(options.connect_hedge_delay);
+            let transport = NativeTransport::with_options(&config, options).unwrap();
+            for (up_bytes, down_bytes) in exchanges {
+                if run_exchange(&transport, up_bytes, down_bytes).await.is_err() {
+                    return (f64::INFINITY, link.get_counters());
+                }
+            }
+            let duration_ms = wake_time.elapsed().as_secs_f64() * 1e3;
+            // The last parity datagrams are still on their way.
+            transport.sleep(Duration::from_millis(500)).await;
+            (duration_ms, link.get_counters())
+        })
+    };
+    let mut results =
+        futures::future::try_join_all((0..device_count).map(start_device)).await.unwrap();
+    results.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let quantiles = [0.5, 0.9, 0.99, 0.999]
+        .map(|quantile| results[(quantile * results.len() as f64) as usize].0);
+    let [down_kb, up_kb] = [true, false].map(|is_down| {
+        let directions =
+            results.iter().map(|(_, counters)| if is_down { &counters.down } else { &counters.up });
+        directions.map(|direction| direction.byte_count).sum::<u64>() as f64
+            / f64::from(device_count)
+            / 1e3
+    });
+    let [p50, p90, p99, p999] = quantiles;
+    println!(
+        "| {changes} | {p50:.0} | {p90:.0} | {p99:.0} | {p999:.0} | {down_kb:.1} | {up_kb:.1} |"
+    );
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [link, wake, device_count, variants @ ..] = &arguments[..] else {
+        panic!("usage: wake LINK WAKE DEVICE_COUNT [VARIANT...]")
+    };
+    let (profile, exchanges) = (parse_link(link), parse_wake(wake));
+    println!(
+        "{link} link, {wake} wake: the limit is {:.0} ms",
+        compute_limit_ms(&profile, &exchanges)
+    );
+    println!("| Variant | p50 ms | p90 | p99 | p99.9 | KB down | KB up |");
+    for changes in variants {
+        measure_variant(&profile, &exchanges, device_count.parse().expect("DEVICE_COUNT"), changes)
+            .await;
+    }
+}

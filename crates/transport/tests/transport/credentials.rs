@@ -1,0 +1,132 @@
+//! Tokens, certificates, their rotation, and the client configuration.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use lazypage_core::{Access, ErrorKind, Result};
+use lazypage_transport::keys::*;
+use lazypage_transport::server::{DeviceServer, DeviceServerConfig};
+use lazypage_transport::token::*;
+use lazypage_transport::{ClientConfig, NativeTransport, Protocol};
+use proptest::prelude::*;
+
+use crate::support::*;
+
+fn build_claims(access: Access) -> Claims {
+    Claims { device: "tablet".into(), volumes: vec!["jobs".into()], access, expiry_unix_s: 1000 }
+}
+
+fn verify_at(verifier: &TokenVerifier, token: &str, unix_s: u64) -> Result<Claims, ErrorKind> {
+    let result = verifier.verify_token(token, UNIX_EPOCH + Duration::from_secs(unix_s));
+    result.map(Arc::unwrap_or_clone).map_err(|error| error.kind)
+}
+
+#[test]
+fn token_is_valid_until_its_expiry_even_when_cached() {
+    let keys = create_key_directory();
+    let token =
+        TokenIssuer::load(keys.path()).unwrap().issue_token(&build_claims(Access::Write)).unwrap();
+    let verifier = TokenVerifier::load(keys.path()).unwrap();
+    assert_eq!(verify_at(&verifier, &token, 999), Ok(build_claims(Access::Write)));
+    assert_eq!(verify_at(&verifier, &token, 1000), Err(ErrorKind::TokenExpired));
+    let other_verifier = TokenVerifier::load(create_key_directory().path()).unwrap();
+    assert_eq!(verify_at(&other_verifier, &token, 0), Err(ErrorKind::PermissionDenied));
+}
+
+#[test]
+fn claims_limit_volume_and_access() {
+    let claims = build_claims(Access::Submit);
+    assert!(claims.check_access("jobs", Access::Read).is_ok());
+    for (volume, access) in
+        [("jobs", Access::Write), ("jobs2", Access::Read), (ALL_VOLUMES, Access::Read)]
+    {
+        assert_eq!(
+            claims.check_access(volume, access).unwrap_err().kind,
+            ErrorKind::PermissionDenied
+        );
+    }
+}
+
+#[test]
+fn capped_key_cannot_exceed_its_level_and_can_be_removed() {
+    let keys = create_key_directory();
+    let key_path = keys.path().join("backend.pem");
+    let key_id = add_token_key(keys.path(), Access::Submit, &key_path).unwrap();
+    let issuer = TokenIssuer::load_file(&key_path).unwrap();
+    let verify_access = |access| {
+        let token = issuer.issue_token(&build_claims(access)).unwrap();
+        verify_at(&TokenVerifier::load(keys.path()).unwrap(), &token, 0)
+    };
+    assert!(verify_access(Access::Submit).is_ok());
+    assert_eq!(verify_access(Access::Write), Err(ErrorKind::PermissionDenied));
+    remove_token_key(keys.path(), &key_id).unwrap();
+    assert_eq!(verify_access(Access::Read), Err(ErrorKind::PermissionDenied));
+}
+
+#[test]
+fn changed_or_arbitrary_token_is_refused() {
+    let keys = create_key_directory();
+    let token =
+        TokenIssuer::load(keys.path()).unwrap().issue_token(&build_claims(Access::Read)).unwrap();
+    let verifier = TokenVerifier::load(keys.path()).unwrap();
+    verify_at(&verifier, &token, 0).unwrap();
+    proptest!(|(index in 0..token.len(), replacement in "[A-Za-z0-9._-]?", arbitrary: String)| {
+        let mut changed = token.clone();
+        changed.replace_range(index..=index, &replacement);
+        prop_assume!(changed != token);
+        for candidate in [changed, arbitrary, token[..index].to_owned()] {
+            prop_assert_eq!(verify_at(&verifier, &candidate, 0), Err(ErrorKind::PermissionDenied));
+        }
+    });
+}
+
+/// Starts a server from `key_directory`, and calls it with a client that trusts `ca`.
+async fn call_new_server(key_directory: &Path, ca: &str, protocol: Protocol) -> Result<()> {
+    let server_config = DeviceServerConfig::new(([127, 0, 0, 1], 0).into(), key_directory);
+    let server = DeviceServer::bind(server_config, Arc::<ScriptedHandler>::default()).await?;
+    let endpoints = vec![server.get_local_address().to_string()];
+    let config = ClientConfig { endpoints, ca: ca.to_owned(), protocol, ..ClientConfig::default() };
+    run_exchange(&NativeTransport::new(&config)?, 1, 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_keeps_updated_devices_working_and_others_get_a_clear_error() {
+    let keys = create_key_directory();
+    let rotate = |step| rotate_certificate(keys.path(), CertificateRole::Device, step);
+    let old_roots = read_device_roots(keys.path()).unwrap();
+    rotate(RotationStep::Activate).unwrap_err();
+    rotate(RotationStep::Stage).unwrap();
+    let both_roots = read_device_roots(keys.path()).unwrap();
+    call_new_server(keys.path(), &old_roots, Protocol::Auto).await.unwrap();
+    call_new_server(keys.path(), &both_roots, Protocol::Auto).await.unwrap();
+
+    rotate(RotationStep::Activate).unwrap();
+    call_new_server(keys.path(), &both_roots, Protocol::Auto).await.unwrap();
+    for protocol in [Protocol::Auto, Protocol::Quic, Protocol::Https] {
+        let error = call_new_server(keys.path(), &old_roots, protocol).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::PermissionDenied, "{error}");
+    }
+    rotate(RotationStep::Retire).unwrap();
+    let new_roots = read_device_roots(keys.path()).unwrap();
+    assert!(!new_roots.contains(&old_roots));
+    generate_keys(keys.path()).unwrap();
+    call_new_server(keys.path(), &new_roots, Protocol::Auto).await.unwrap();
+}
+
+#[test]
+fn client_config_round_trips_and_never_prints_the_token() {
+    let config = ClientConfig {
+        endpoints: vec!["node1.example:7400".into(), "[::1]:7400".into()],
+        ca: "line 1\nline 2\n".into(),
+        token: "secret".into(),
+        ..ClientConfig::default()
+    };
+    let text = config.encode_toml().unwrap();
+    assert_eq!(ClientConfig::parse_toml(&text), Ok(config.clone()));
+    assert!(!format!("{config:?}").contains("secret"));
+    for invalid_text in [text.replace("\"secret\"", "\"secret"), text.replace(":7400", "")] {
+        assert!(!ClientConfig::parse_toml(&invalid_text).unwrap_err().message.contains("secret"));
+    }
+    assert_eq!(NativeTransport::new(&config).err().unwrap().kind, ErrorKind::InvalidArgument);
+}

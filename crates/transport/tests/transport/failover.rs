@@ -1,0 +1,141 @@
+//! Calls while nodes are dead, stuck or unreachable over UDP.
+
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+
+use lazypage_core::error;
+use lazypage_core::transport::Transport;
+use lazypage_link::{BlockedPeers, Link, LinkProfile};
+use lazypage_transport::quinn::AsyncUdpSocket;
+use lazypage_transport::{NativeTransport, Protocol, SocketFactory, TransportOptions};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+
+use crate::support::*;
+
+/// Makes one call, and returns the index of the node that answered it first.
+async fn find_current_node(cluster: &TestCluster, transport: &NativeTransport) -> usize {
+    run_exchange(transport, 1, 1).await.unwrap();
+    cluster.handlers.iter().position(|handler| handler.started_count.load(SeqCst) > 0).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_reaches_the_only_healthy_node() {
+    let behaviors =
+        [Behavior::Fail(error!(Unavailable, "no quorum")), Behavior::Stall, Behavior::Ignore];
+    for behavior in behaviors {
+        let cluster = TestCluster::start(3).await;
+        let transport = NativeTransport::new(&cluster.build_config(Protocol::Auto)).unwrap();
+        let current_index = find_current_node(&cluster, &transport).await;
+        for offset in [0, 1] {
+            *cluster.handlers[(current_index + offset) % 3].behavior.lock() = behavior.clone();
+        }
+        run_exchange(&transport, 1, 1000).await.unwrap();
+        // The attempts that lost are cancelled.
+        for handler in &cluster.handlers {
+            wait_until(|| {
+                handler.finished_count.load(SeqCst) == handler.started_count.load(SeqCst)
+            })
+            .await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_survives_a_stopped_node() {
+    for protocol in [Protocol::Quic, Protocol::Https] {
+        let mut cluster = TestCluster::start(2).await;
+        let transport = NativeTransport::new(&cluster.build_config(protocol)).unwrap();
+        let current_index = find_current_node(&cluster, &transport).await;
+        drop(cluster.servers.remove(current_index));
+        run_exchange(&transport, 1, 1000).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn call_survives_a_black_hole_before_and_after_the_handshake() {
+    let cluster = TestCluster::start(2).await;
+    let blocked_peers = BlockedPeers::default();
+    let link = Link::new(LinkProfile::default(), 1).with_blocked_peers(blocked_peers.clone());
+    let config = cluster.build_config(Protocol::Auto);
+    let transport = NativeTransport::with_options(&config, build_link_options(&link)).unwrap();
+    let current_index = find_current_node(&cluster, &transport).await;
+    for blocked_index in [current_index, 1 - current_index] {
+        blocked_peers.set_addresses(vec![cluster.servers[blocked_index].get_local_address()]);
+        run_exchange(&transport, 1, 1000).await.unwrap();
+        transport.disconnect();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn routing_hint_is_followed_only_to_a_configured_endpoint() {
+    let cluster = TestCluster::start(2).await;
+    *cluster.handlers[0].behavior.lock() = Behavior::Route(cluster.endpoints[1].clone());
+    let mut config = cluster.build_config(Protocol::Quic);
+    let run_two_wakes = async |transport: NativeTransport| {
+        run_exchange(&transport, 1, 1).await.unwrap();
+        transport.disconnect();
+        run_exchange(&transport, 1, 1).await.unwrap();
+    };
+    for wake_count in 1..=10 {
+        run_two_wakes(NativeTransport::new(&config).unwrap()).await;
+        assert!(cluster.handlers[1].started_count.load(SeqCst) >= wake_count);
+    }
+    config.endpoints.truncate(1);
+    cluster.handlers[1].started_count.store(0, SeqCst);
+    run_two_wakes(NativeTransport::new(&config).unwrap()).await;
+    assert_eq!(cluster.handlers[1].started_count.load(SeqCst), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocked_udp_falls_back_to_https_through_a_proxy() {
+    let cluster = TestCluster::start(1).await;
+    let node_address = cluster.servers[0].get_local_address();
+    let (listener, _unread_socket) = loop {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
+            break (listener, socket);
+        }
+    };
+    let mut config = cluster.build_config(Protocol::Auto);
+    config.endpoints = vec![listener.local_addr().unwrap().to_string()];
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut node = TcpStream::connect(node_address).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut node).await },
+            );
+        }
+    });
+    run_exchange(&NativeTransport::new(&config).unwrap(), 1000, 100_000).await.unwrap();
+}
+
+struct RecordingFactory {
+    inner: Arc<dyn SocketFactory>,
+    sockets: Mutex<Vec<Weak<dyn AsyncUdpSocket>>>,
+}
+
+impl SocketFactory for RecordingFactory {
+    fn create_socket(&self, address: SocketAddr) -> std::io::Result<Arc<dyn AsyncUdpSocket>> {
+        let socket = self.inner.create_socket(address)?;
+        self.sockets.lock().push(Arc::downgrade(&socket));
+        Ok(socket)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_socket_is_held_while_disconnected() {
+    let cluster = TestCluster::start(3).await;
+    let options = build_link_options(&Link::new(LinkProfile::default(), 1));
+    let inner = options.socket_factory.clone().unwrap();
+    let factory = Arc::new(RecordingFactory { inner, sockets: Mutex::default() });
+    let options = TransportOptions { socket_factory: Some(factory.clone()), ..options };
+    let transport =
+        NativeTransport::with_options(&cluster.build_config(Protocol::Auto), options).unwrap();
+    assert!(factory.sockets.lock().is_empty());
+    run_exchange(&transport, 1, 1).await.unwrap();
+    assert!(factory.sockets.lock().iter().any(|socket| socket.strong_count() > 0));
+    transport.disconnect();
+    wait_until(|| factory.sockets.lock().iter().all(|socket| socket.strong_count() == 0)).await;
+}

@@ -1,0 +1,8 @@
+//! Tests of the transport crate, over real sockets on loopback.
+
+mod browser;
+mod calls;
+mod credentials;
+mod failover;
+mod peer;
+mod support;

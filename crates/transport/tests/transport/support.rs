@@ -1,0 +1,218 @@
+//! Device servers with a scripted handler, shared with the benchmarks in `examples/`.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use lazypage_core::transport::{CallOptions, FrameStream, Transport};
+use lazypage_core::wire::{
+    Chunk, Envelope, FetchedPage, Frame, Operation, Request, VolumeRef, decode_envelope,
+};
+use lazypage_core::{CompressedPage, Error, PageContent, Result};
+use lazypage_link::Link;
+use lazypage_transport::keys::{generate_keys, read_device_roots};
+use lazypage_transport::quinn::AsyncUdpSocket;
+use lazypage_transport::server::{
+    DeviceServer, DeviceServerConfig, FrameSink, RequestContext, RequestHandler,
+};
+use lazypage_transport::{ClientConfig, Protocol, SocketFactory, TransportOptions};
+use parking_lot::Mutex;
+use rand::RngCore;
+use tempfile::TempDir;
+
+pub const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+pub const FRAME_BYTES: usize = 64 << 10;
+
+static RANDOM_BYTES: LazyLock<Bytes> = LazyLock::new(|| {
+    let mut bytes = vec![0; 31 << 20];
+    rand::rng().fill_bytes(&mut bytes);
+    bytes.into()
+});
+
+/// What a [`ScriptedHandler`] does with a request.
+#[derive(Clone, Default)]
+pub enum Behavior {
+    /// Sends as many bytes as the request asks for.
+    #[default]
+    Answer,
+    /// Sends a routing hint, and then answers.
+    Route(String),
+    Fail(Error),
+    /// Sends keep-alive frames until the call is cancelled.
+    Stall,
+    /// Sends nothing until the call is cancelled.
+    Ignore,
+    /// Ends the reply without `Done`.
+    Truncate,
+}
+
+#[derive(Default)]
+pub struct ScriptedHandler {
+    pub behavior: Mutex<Behavior>,
+    pub started_count: AtomicUsize,
+    pub finished_count: AtomicUsize,
+    pub sent_bytes: AtomicUsize,
+}
+
+#[async_trait]
+impl RequestHandler for ScriptedHandler {
+    async fn handle_request(&self, request: Bytes, _: RequestContext, sink: FrameSink) {
+        self.started_count.fetch_add(1, SeqCst);
+        if let Err(error) = self.send_reply(request, &sink).await {
+            let _ = sink.send_frame(&Frame::Error(error)).await;
+        }
+        self.finished_count.fetch_add(1, SeqCst);
+    }
+}
+
+impl ScriptedHandler {
+    async fn send_reply(&self, request: Bytes, sink: &FrameSink) -> Result<()> {
+        let Request::Volume { operation: Operation::Stage(chunk), .. } =
+            decode_envelope(&request)?.request
+        else {
+            panic!("the request is not from build_envelope")
+        };
+        assert!(RANDOM_BYTES.starts_with(&chunk.pages[0].1.0), "the upload has changed");
+        let behavior = self.behavior.lock().clone();
+        match &behavior {
+            Behavior::Answer | Behavior::Truncate => {}
+            Behavior::Route(endpoint) => {
+                sink.send_frame(&Frame::Route { endpoint: endpoint.clone() }).await?
+            }
+            Behavior::Fail(error) => return Err(error.clone()),
+            Behavior::Ignore => sink.wait_for_cancellation().await,
+            Behavior::Stall => loop {
+                sink.send_frame(&Frame::KeepAlive).await?;
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            },
+        }
+        let reply_bytes = chunk.base_lsn as usize;
+        for (index, offset) in (0..reply_bytes).step_by(FRAME_BYTES).enumerate() {
+            let length = FRAME_BYTES.min(reply_bytes - offset);
+            sink.send_frame(&build_frame(index, length)).await?;
+            self.sent_bytes.fetch_add(length, SeqCst);
+        }
+        if matches!(behavior, Behavior::Truncate) {
+            Ok(())
+        } else {
+            sink.send_frame(&Frame::Done).await
+        }
+    }
+}
+
+fn build_frame(index: usize, length: usize) -> Frame {
+    let content = PageContent::Full(CompressedPage(RANDOM_BYTES.slice(index..index + length)));
+    Frame::Pages(vec![FetchedPage { index: index as u32, version: 1, content }])
+}
+
+/// A request of about `upload_bytes` that asks for `reply_bytes`, both incompressible.
+pub fn build_envelope(upload_bytes: usize, reply_bytes: usize) -> Envelope {
+    let chunk = Chunk {
+        transaction_id: Default::default(),
+        base_lsn: reply_bytes as u64,
+        index: 0,
+        pages: vec![(0, CompressedPage(RANDOM_BYTES.slice(..upload_bytes)))],
+    };
+    let volume = VolumeRef { name: "volume".into(), id: None };
+    Envelope {
+        token: String::new(),
+        request: Request::Volume { volume, operation: Operation::Stage(chunk) },
+    }
+}
+
+/// Reads a reply to its end, and asserts that it is the expected `reply_bytes`.
+pub async fn verify_reply(mut frames: FrameStream, reply_bytes: usize) -> Result<()> {
+    for (index, offset) in (0..reply_bytes).step_by(FRAME_BYTES).enumerate() {
+        let expected = build_frame(index, FRAME_BYTES.min(reply_bytes - offset));
+        assert!(frames.try_next().await? == Some(expected), "frame {index} differs");
+    }
+    assert!(frames.try_next().await?.is_none(), "the reply is too long");
+    Ok(())
+}
+
+/// Makes one interactive call and verifies its reply.
+pub async fn run_exchange(
+    transport: &dyn Transport,
+    upload_bytes: usize,
+    reply_bytes: usize,
+) -> Result<()> {
+    let options = CallOptions { timeout: LONG_TIMEOUT, is_bulk: false };
+    verify_reply(
+        transport.start_call(build_envelope(upload_bytes, reply_bytes), options),
+        reply_bytes,
+    )
+    .await
+}
+
+pub fn create_key_directory() -> TempDir {
+    let key_directory = TempDir::new().unwrap();
+    generate_keys(key_directory.path()).unwrap();
+    key_directory
+}
+
+pub struct TestCluster {
+    pub key_directory: TempDir,
+    pub servers: Vec<DeviceServer>,
+    pub handlers: Vec<Arc<ScriptedHandler>>,
+    pub endpoints: Vec<String>,
+}
+
+impl TestCluster {
+    pub async fn start(node_count: usize) -> Self {
+        Self::start_with(node_count, |_| {}).await
+    }
+
+    pub async fn start_with(
+        node_count: usize,
+        edit_config: impl Fn(&mut DeviceServerConfig),
+    ) -> Self {
+        LazyLock::force(&RANDOM_BYTES);
+        let key_directory = create_key_directory();
+        let mut config = DeviceServerConfig::new(([127, 0, 0, 1], 0).into(), key_directory.path());
+        edit_config(&mut config);
+        let handlers: Vec<Arc<ScriptedHandler>> = (0..node_count).map(|_| Arc::default()).collect();
+        let mut servers = Vec::new();
+        for handler in &handlers {
+            servers.push(DeviceServer::bind(config.clone(), handler.clone()).await.unwrap());
+        }
+        let endpoints =
+            servers.iter().map(|server| server.get_local_address().to_string()).collect();
+        Self { key_directory, servers, handlers, endpoints }
+    }
+
+    pub fn build_config(&self, protocol: Protocol) -> ClientConfig {
+        let ca = read_device_roots(self.key_directory.path()).unwrap();
+        ClientConfig { endpoints: self.endpoints.clone(), ca, protocol, ..ClientConfig::default() }
+    }
+}
+
+struct LinkFactory(Link);
+
+impl SocketFactory for LinkFactory {
+    fn create_socket(&self, _: SocketAddr) -> std::io::Result<Arc<dyn AsyncUdpSocket>> {
+        self.0.bind_socket(([127, 0, 0, 1], 0).into())
+    }
+}
+
+/// Options that run a transport on the current runtime, behind `link`.
+pub fn build_link_options(link: &Link) -> TransportOptions {
+    link.set_up();
+    TransportOptions {
+        runtime: Some(tokio::runtime::Handle::current()),
+        socket_factory: Some(Arc::new(LinkFactory(link.clone()))),
+        ..TransportOptions::default()
+    }
+}
+
+pub async fn wait_until(mut is_satisfied: impl FnMut() -> bool) {
+    let poll_condition = async {
+        while !is_satisfied() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(LONG_TIMEOUT, poll_condition).await.expect("the condition never held");
+}
