@@ -1,1 +1,181 @@
+//! Tests of the pure state and of its stored formats.
 
+use futures::executor::block_on;
+use lazypage_core::{CompressedPage, Digest, ErrorKind, Outcome, OutcomeRecord, TransactionId};
+use lazypage_layers::{CacheOptions, LayerStore};
+use proptest::{collection::vec, prelude::*};
+
+use super::*;
+use crate::{
+    checkpoint::{Checkpoint, CheckpointId},
+    command::{RetentionPeriods, StoredChunk, TailCommit, TailEntry, UploadKey, Write},
+};
+
+const ID: VolumeId = VolumeId([1; 16]);
+const MINUTE_MS: u64 = 60_000;
+const HOUR_MS: u64 = 60 * MINUTE_MS;
+const PERIODS: RetentionPeriods = RetentionPeriods {
+    snapshot_ms: 15 * MINUTE_MS,
+    record_ms: 48 * HOUR_MS,
+    hourly_ms: 24 * HOUR_MS,
+};
+
+fn create_command(clock_ms: u64, operation: Operation) -> Command {
+    Command { time: Timestamp { clock_ms, wall_ms: clock_ms }, operation }
+}
+
+fn create_state() -> ShardState {
+    let mut state = ShardState::default();
+    state.create_volume(ID, "jobs", PageSize::default(), None).unwrap();
+    state
+}
+
+fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
+    let head = state.get_volume(ID).unwrap().head;
+    let (base, transaction_id) =
+        (head.snapshot.id, TransactionId(u128::from(clock_ms).to_le_bytes()));
+    let id = base.derive_next(transaction_id, 1, Default::default());
+    let record = OutcomeRecord {
+        transaction_id,
+        digest: Digest::default(),
+        device: "tablet".into(),
+        time_ms: clock_ms,
+        lsn: id.lsn,
+        outcome: Outcome::Committed { snapshot: id, rows: Default::default() },
+    };
+    let pages = vec![(0, CompressedPage::compress(&[7; 4096]))];
+    let commit =
+        Some(TailCommit { id, previous_page_count: 0, page_count: 1, pages, staged: None });
+    let entry = TailEntry { record, commit };
+    let write = Write { base, base_outcome_count: head.outcome_count, periods: PERIODS, entry };
+    create_command(clock_ms, Operation::Volume(ID, VolumeOperation::Write(write.into())))
+}
+
+fn take_lease(state: &mut ShardState, device: &str, lease_id: u64, released: Vec<u64>) -> Response {
+    let device = device.into();
+    let operation = VolumeOperation::TakeLease { lease_id, device, duration_ms: HOUR_MS, released };
+    state.apply_command(create_command(0, Operation::Volume(ID, operation)))
+}
+
+fn encode_sample_checkpoint() -> Vec<u8> {
+    let mut state = create_state();
+    state.apply_command(create_commit(&state, 2 * HOUR_MS)).unwrap();
+    take_lease(&mut state, "tablet", 1, Vec::new()).unwrap();
+    block_on(Checkpoint::capture_state(&state).encode()).into()
+}
+
+#[test]
+fn recent_and_hourly_snapshots_expire_on_time() {
+    let mut state = create_state();
+    for minute in 1..=30 * 60 {
+        state.apply_command(create_commit(&state, minute * MINUTE_MS)).unwrap();
+    }
+    // The commit of minute N made LSN N and superseded LSN N - 1.
+    let retention = &state.get_volume(ID).unwrap().retention;
+    assert!((1784..=1785).contains(&retention.get_snapshot_floor()));
+    let hourly_lsns: Vec<_> = retention.list_named_snapshots().iter().map(|s| s.lsn).collect();
+    assert_eq!(hourly_lsns, (7..=30).map(|hour| hour * 60 - 1).collect::<Vec<_>>());
+    assert!(
+        retention.is_retained(419) && !retention.is_retained(359) && !retention.is_retained(420)
+    );
+    assert_eq!(retention.get_record_floor(), 0);
+
+    state.apply_command(create_command(100 * HOUR_MS, Operation::Tick)).unwrap();
+    let retention = &state.get_volume(ID).unwrap().retention;
+    assert_eq!((retention.iter_old_pins().count(), retention.get_record_floor()), (0, 1800));
+    assert_eq!(state.get_next_deadline(), None);
+}
+
+#[test]
+fn a_device_at_its_lease_limit_is_refused_until_it_releases_one() {
+    let mut state = create_state();
+    let limit = u64::from(MAX_LEASES_PER_DEVICE);
+    (0..limit).for_each(|id| _ = take_lease(&mut state, "tablet", id, Vec::new()).unwrap());
+    let error = take_lease(&mut state, "tablet", limit, Vec::new()).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::LimitExceeded);
+    take_lease(&mut state, "other", limit + 1, Vec::new()).unwrap();
+    take_lease(&mut state, "tablet", limit, vec![0]).unwrap();
+    assert_eq!(state.get_volume(ID).unwrap().retention.get_leases().len() as u64, limit + 1);
+}
+
+#[tokio::test]
+async fn a_new_reference_at_or_below_the_watermark_is_refused() {
+    let object_store = Arc::new(object_store::memory::InMemory::new());
+    let layer_store = LayerStore::open(object_store, CacheOptions::default()).unwrap();
+    let name_object = |sequence| ObjectId { shard: 0, term: 1, sequence };
+    let mut state = create_state();
+    state.apply_command(create_command(0, Operation::AdvanceWatermark(name_object(5)))).unwrap();
+    state.apply_command(create_command(0, Operation::AdvanceWatermark(name_object(1)))).unwrap();
+    for (sequence, is_accepted) in [(4, false), (5, false), (6, true)] {
+        let (pages, namer) = (vec![(0, CompressedPage::default())], || name_object(sequence));
+        let location = layer_store.write_staged_chunk(PageSize::default(), pages, &namer).await;
+        let operation = VolumeOperation::AddChunk {
+            upload: UploadKey { base_lsn: 0, transaction_id: TransactionId::default() },
+            index: 0,
+            chunk: StoredChunk { content: Default::default(), location: location.unwrap() }.into(),
+            timeout_ms: 1,
+        };
+        let response = state.apply_command(create_command(0, Operation::Volume(ID, operation)));
+        assert_eq!(response.is_ok(), is_accepted, "sequence {sequence}");
+    }
+}
+
+#[test]
+fn a_captured_checkpoint_is_unaffected_by_later_commands() {
+    let mut state = create_state();
+    let checkpoint = Checkpoint::capture_state(&state);
+    state.apply_command(create_commit(&state, 1)).unwrap();
+    assert_eq!(checkpoint.volumes[0].head.outcome_count, 0);
+}
+
+#[test]
+fn formats_round_trip_and_refuse_an_unknown_version() {
+    let mut command = create_commit(&create_state(), 1).encode().to_vec();
+    assert_eq!(Command::decode(&command).unwrap().encode(), command);
+    let mut checkpoint = encode_sample_checkpoint();
+    let decoded = block_on(Checkpoint::decode(&checkpoint)).unwrap();
+    let restored = ShardState::restore(decoded.header, decoded.volumes);
+    assert!(restored.get_unflushed_bytes() > 0 && restored.get_next_deadline().is_some());
+    assert_eq!(block_on(Checkpoint::capture_state(&restored).encode()), checkpoint);
+    let id = CheckpointId { shard: 1, epoch: 2, sequence: 3 };
+    let mut pointer = id.encode_pointer().to_vec();
+    assert_eq!(CheckpointId::decode_pointer(&pointer).unwrap(), id);
+
+    (command[0], checkpoint[0], pointer[0]) = (200, 200, 200);
+    let errors = [
+        Command::decode(&command).unwrap_err(),
+        block_on(Checkpoint::decode(&checkpoint)).unwrap_err(),
+        CheckpointId::decode_pointer(&pointer).unwrap_err(),
+    ];
+    assert!(errors.iter().all(|error| error.kind == ErrorKind::UnsupportedVersion));
+}
+
+proptest! {
+    #[test]
+    fn arbitrary_bytes_never_panic_a_decoder(body in vec(any::<u8>(), 0..200)) {
+        let mut input = [&[1], &body[..]].concat();
+        if let Ok(command) = Command::decode(&input) {
+            prop_assert!(Command::decode(&command.encode()).is_ok());
+        }
+        _ = CheckpointId::decode_pointer(&input);
+        prop_assert!(block_on(Checkpoint::decode(&input)).is_err());
+        input.extend(Digest::hash_bytes(&input).0);
+        _ = block_on(Checkpoint::decode(&input));
+    }
+
+    #[test]
+    fn a_mutated_checkpoint_is_refused(index: prop::sample::Index, mask in 1..=u8::MAX) {
+        let mut checkpoint = encode_sample_checkpoint();
+        *index.get_mut(&mut checkpoint) ^= mask;
+        prop_assert!(block_on(Checkpoint::decode(&checkpoint)).is_err());
+    }
+
+    #[test]
+    fn a_mutated_command_never_panics_the_state(index: prop::sample::Index, mask in 1..=u8::MAX) {
+        let mut state = create_state();
+        let mut input = create_commit(&state, 1).encode().to_vec();
+        *index.get_mut(&mut input) ^= mask;
+        let is_applied = Command::decode(&input).is_ok_and(|c| state.apply_command(c).is_ok());
+        prop_assert_eq!(state.get_volume(ID).unwrap().head.outcome_count, u64::from(is_applied));
+    }
+}

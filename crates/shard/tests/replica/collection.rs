@@ -1,0 +1,216 @@
+//! Retention, leases, compaction and the sweep.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use lazypage_core::ErrorKind::*;
+use lazypage_layers::ObjectId;
+use lazypage_shard::{ShardConfig, WallClock};
+use object_store::ObjectStoreExt;
+
+use crate::support::*;
+
+const PAGE_COUNT: u32 = 400;
+const VOLUME_BYTES: u64 = PAGE_COUNT as u64 * PAGE_BYTES as u64;
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_shard_flushes_truncates_its_log_and_then_does_nothing() {
+    let mut cluster = TestShard::start(create_short_retention_config()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    for _ in 0..3 {
+        model.commit_pages(&shard, PAGE_COUNT, 0..PAGE_COUNT).await;
+    }
+    sleep_seconds(15).await;
+    let statistics = shard.get_statistics();
+    assert_eq!(statistics.unflushed_bytes, 0);
+    assert!(statistics.log_bytes < 1000, "{statistics:?}");
+    assert!(cluster.store.count_layer_bytes().await < VOLUME_BYTES * 5 / 4);
+    assert_eq!(cluster.store.list_objects("checkpoints").await.len(), 1);
+    sleep_seconds(120).await;
+    assert_eq!(shard.get_statistics(), statistics);
+
+    // The head of an idle volume survives any amount of collection.
+    for _ in 0..5 {
+        shard.collect_garbage_now(model.id).await.unwrap();
+    }
+    let shard = cluster.restart_all_nodes().await;
+    model.verify_snapshot(&shard, 3).await.unwrap();
+    assert_error(shard.open_snapshot(model.id, 2).await, SnapshotExpired);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_holds_its_snapshot_until_it_is_released_revoked_or_expired() {
+    let config =
+        ShardConfig { lease_duration: Duration::from_secs(100), ..create_short_retention_config() };
+    let mut cluster = TestShard::start(config).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    // Lease 1 is duplicated, and holds LSNs 1 and 2. Leases 2 and 3 are clones at LSN 3.
+    for leases in [&[(1, "a")][..], &[(1, "a")], &[(2, "b"), (3, "b")], &[(4, "c")], &[], &[]] {
+        model.commit_pages(&shard, PAGE_COUNT, 0..PAGE_COUNT).await;
+        for &(lease_id, device) in leases {
+            shard.take_lease(model.id, device, lease_id, Vec::new()).await.unwrap();
+        }
+    }
+    sleep_seconds(2).await;
+    let shard = cluster.restart_all_nodes().await;
+    let assert_retained = async |expected: &[u64]| {
+        shard.collect_garbage_now(model.id).await.unwrap();
+        for lsn in 0..=6 {
+            let result = model.verify_snapshot(&shard, lsn).await.map_err(|error| error.kind);
+            assert_eq!(
+                result,
+                expected.contains(&lsn).then_some(()).ok_or(SnapshotExpired),
+                "{lsn}"
+            );
+        }
+        let needed_bytes = expected.len() as u64 * VOLUME_BYTES;
+        let stored_bytes = cluster.store.count_layer_bytes().await;
+        assert!((needed_bytes..needed_bytes * 11 / 10).contains(&stored_bytes), "{stored_bytes}");
+    };
+    assert_retained(&[1, 2, 3, 4, 6]).await;
+    let leases = shard.list_leases(model.id).await.unwrap();
+    assert_eq!(leases.iter().map(|lease| lease.lsn).collect::<Vec<_>>(), [1, 2, 3, 3, 4]);
+    assert!(leases.iter().all(|lease| lease.held_bytes == VOLUME_BYTES));
+
+    shard.take_lease(model.id, "a", 5, vec![1, 2]).await.unwrap();
+    assert_retained(&[3, 4, 6]).await;
+    shard.revoke_device_leases("c").await.unwrap();
+    assert_retained(&[3, 6]).await;
+    let view = shard.open_snapshot(model.id, 3).await.unwrap();
+    sleep_seconds(102).await;
+    assert_error(view.read_pages(&[0]).await, SnapshotExpired);
+    assert_error(view.try_read_page(0), SnapshotExpired);
+    assert_retained(&[6]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_jump_a_year_forward_expire_no_lease() {
+    const YEAR: Duration = Duration::from_secs(365 * 86_400);
+    let wall_ms = Arc::new(AtomicU64::new(1));
+    let wall_clock = WallClock(Arc::new({
+        let wall_ms = wall_ms.clone();
+        move || wall_ms.load(Ordering::Relaxed)
+    }));
+    let cluster =
+        TestShard::start(ShardConfig { wall_clock, ..create_short_retention_config() }).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    model.commit_pages(&shard, 4, 0..4).await;
+    shard.take_lease(model.id, "tablet", 1, Vec::new()).await.unwrap();
+
+    wall_ms.fetch_add(YEAR.as_millis() as u64, Ordering::Relaxed);
+    model.commit_pages(&shard, 4, 0..4).await;
+    tokio::time::advance(YEAR).await;
+    sleep_seconds(5).await;
+    let shard = cluster.wait_for_leader().await;
+    shard.collect_garbage_now(model.id).await.unwrap();
+    assert_error(shard.open_snapshot(model.id, 0).await, SnapshotExpired);
+    model.verify_snapshot(&shard, 1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_retains_a_snapshot_but_cannot_revive_one() {
+    let shard = TestShard::start(create_short_retention_config()).await.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    for _ in 0..3 {
+        model.commit_pages(&shard, 4, 0..4).await;
+    }
+    for _ in 0..2 {
+        assert_eq!(shard.create_named_snapshot(model.id, "audit", Some(1)).await.unwrap().lsn, 1);
+    }
+    assert_error(shard.create_named_snapshot(model.id, "audit", None).await, InvalidArgument);
+    sleep_seconds(2).await;
+    shard.collect_garbage_now(model.id).await.unwrap();
+    model.verify_snapshot(&shard, 1).await.unwrap();
+    assert_error(shard.create_named_snapshot(model.id, "late", Some(2)).await, SnapshotExpired);
+    shard.delete_named_snapshot(model.id, "audit").await.unwrap();
+    assert_error(shard.open_snapshot(model.id, 1).await, SnapshotExpired);
+    assert_error(shard.delete_named_snapshot(model.id, "audit").await, SnapshotNotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncated_and_regrown_pages_are_zero_and_in_summaries() {
+    let shard = TestShard::start(create_short_retention_config()).await.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    model.commit_pages(&shard, 10, 0..10).await;
+    shard.collect_garbage_now(model.id).await.unwrap();
+    model.commit_pages(&shard, 3, []).await;
+    model.commit_pages(&shard, 12, [11]).await;
+    for _ in 0..2 {
+        let view = shard.open_head(model.id).unwrap();
+        let page = view.read_pages(&[5]).await.unwrap().remove(0);
+        assert_eq!((page.version, page.page.0.len()), (2, 0));
+        assert_eq!(view.summarize_changes(1).await.unwrap(), (3..10).chain([11]).collect());
+        model.verify_view(&view).await.unwrap();
+        sleep_seconds(2).await;
+        shard.collect_garbage_now(model.id).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_volumes_and_orphans_are_swept_without_a_request() {
+    let mut cluster = TestShard::start(ShardConfig::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut deleted = VolumeModel::create_volume(&shard, 1).await;
+    let mut kept = VolumeModel::create_volume(&shard, 2).await;
+    deleted.commit_pages(&shard, PAGE_COUNT, 0..PAGE_COUNT).await;
+    kept.commit_pages(&shard, 4, 0..4).await;
+    sleep_seconds(10).await;
+    let objects = cluster.store.list_objects("layers").await;
+    assert_eq!(objects.len(), 1, "both volumes share one flush object");
+
+    // The upload of a leader that crashed before logging it.
+    let orphan = ObjectId { sequence: 1000, ..ObjectId::from_path(&objects[0].location).unwrap() };
+    cluster.store.objects.put(&orphan.to_path(), vec![0; 50_000].into()).await.unwrap();
+    let shard = cluster.restart_all_nodes().await;
+    shard.delete_volume(deleted.id).await.unwrap();
+    sleep_seconds(15).await;
+    assert!(cluster.store.count_layer_bytes().await < 4096);
+    kept.verify_snapshot(&shard, 1).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_object_fails_reads_on_every_replica() {
+    let mut cluster = TestShard::start(ShardConfig::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    model.commit_pages(&shard, 4, 0..4).await;
+    shard.collect_garbage_now(model.id).await.unwrap();
+    for object in cluster.store.list_objects("layers").await {
+        cluster.store.objects.delete(&object.location).await.unwrap();
+    }
+    let shard = cluster.restart_all_nodes().await;
+    assert_error(model.verify_snapshot(&shard, 1).await, Corrupt);
+    assert_eq!(shard.open_head(model.id).unwrap().try_read_page(0).unwrap(), None);
+    let follower = &cluster.replicas[&cluster.get_follower_id()];
+    assert_error(model.verify_snapshot(follower, 1).await, Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_follower_catches_up_when_its_objects_are_gone() {
+    let config = ShardConfig { catch_up_timeout: Duration::from_secs(10), ..Default::default() };
+    let cluster = TestShard::start(config).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    model.commit_pages(&shard, 4, 0..4).await;
+    sleep_seconds(10).await;
+    let follower = &cluster.replicas[&cluster.get_follower_id()];
+    cluster.cluster.isolate_node(cluster.get_follower_id());
+    let old_object = cluster.store.list_objects("layers").await.remove(0).location;
+    model.commit_pages(&shard, 4, [0]).await;
+    shard.collect_garbage_now(model.id).await.unwrap();
+    assert!(cluster.store.objects.head(&old_object).await.is_err());
+
+    let heal_later = async {
+        sleep_seconds(1).await;
+        cluster.cluster.heal_network();
+    };
+    tokio::join!(model.verify_snapshot(follower, 1), heal_later).0.unwrap();
+}

@@ -1,0 +1,9 @@
+//! Tests of shards on real Raft groups, with an in-memory network, disk and object store.
+//! Time is simulated, so the results do not depend on the machine's load.
+
+mod collection;
+mod random_faults;
+mod rebuild;
+mod staging;
+mod support;
+mod writes;
