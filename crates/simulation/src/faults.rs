@@ -1,0 +1,177 @@
+//! Draws faults and operators' changes.
+//!
+//! Most seeds stay within the fault model: a disk goes bad only while all other nodes are up and
+//! recovered, and the cluster must then end up available. The others wipe disks at any time; their
+//! shards may halt, but must never give a wrong answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lazypage_consensus::NodeId;
+use lazypage_consensus::testing::{DiskImage, LinkConditions};
+use lazypage_placement::Change;
+use rand::seq::IteratorRandom;
+use rand::{random_bool, random_range};
+use tokio::time::sleep;
+
+use crate::object_storage::StorageConditions;
+use crate::world::World;
+
+fn choose_value<T>(values: impl IntoIterator<Item = T>) -> Option<T> {
+    values.into_iter().choose(&mut rand::rng())
+}
+
+fn choose_duration<const N: usize>(milliseconds: [u64; N]) -> Duration {
+    Duration::from_millis(milliseconds[random_range(0..N)])
+}
+
+pub struct FaultInjector {
+    world: Arc<World>,
+    allows_overlapping_wipes: bool,
+    backups: BTreeMap<NodeId, DiskImage>,
+    /// The node that the last partition cut off.
+    isolated_node: Option<NodeId>,
+}
+
+impl FaultInjector {
+    pub fn new(world: Arc<World>, allows_overlapping_wipes: bool) -> Self {
+        let backups = world.disks.iter().map(|(id, disk)| (*id, disk.get_image())).collect();
+        Self { world, allows_overlapping_wipes, backups, isolated_node: None }
+    }
+
+    /// Injects one fault, and lets some time pass.
+    pub async fn inject_fault(&mut self) {
+        let world = self.world.clone();
+        let node_id = self.choose_node(None);
+        for stopped_id in world.disks.keys().filter(|id| world.get_node(**id).is_none()) {
+            if random_bool(0.5) {
+                world.start_node(*stopped_id).await;
+            }
+        }
+        match random_range(0..20) {
+            0..3 => self.partition_network(node_id),
+            3..7 => self.heal_network(),
+            7..9 => world.crash_nodes([node_id]).await,
+            9 => {
+                world.count_event("power_losses");
+                world.crash_nodes(world.disks.keys().copied()).await;
+                world.start_stopped_nodes().await;
+            }
+            10..14 => self.damage_disk().await,
+            14 => self.change_conditions(),
+            15 => {
+                world.count_event("disk_failures");
+                world.fail_disk(node_id);
+            }
+            16 => drop(self.backups.insert(node_id, world.disks[&node_id].get_image())),
+            _ => self.change_membership(node_id),
+        }
+        sleep(random_range(Duration::ZERO..choose_duration([50, 1000, 3000, 3000]))).await;
+    }
+
+    /// Chooses a node, half of the time a shard's leader.
+    fn choose_node(&self, excluded: Option<NodeId>) -> NodeId {
+        let replicas = self.world.list_replicas(0).into_iter();
+        let leaders = replicas.filter(|(_, shard)| shard.get_status().is_serving);
+        let leader = choose_value(leaders.map(|(node, _)| node.host.get_node_id()));
+        let others = self.world.disks.keys().copied().filter(|id| Some(*id) != excluded);
+        let leader = leader.filter(|id| Some(*id) != excluded && random_bool(0.5));
+        leader.or(choose_value(others)).expect("there are several nodes")
+    }
+
+    fn heal_network(&mut self) {
+        tracing::info!("healing the network");
+        self.world.network.unblock_links();
+        self.isolated_node = None;
+    }
+
+    /// Cuts off `node_id`: completely, in one direction, or from some nodes.
+    fn partition_network(&mut self, node_id: NodeId) {
+        self.heal_network();
+        self.isolated_node = Some(node_id);
+        let kind = random_range(0..8);
+        tracing::info!(node_id, kind, "partitioning the network");
+        self.world.count_event("partitions");
+        for &other_id in self.world.disks.keys().filter(|_| kind != 0 || random_bool(0.5)) {
+            if kind != 1 {
+                self.world.network.block_link(node_id, other_id);
+            }
+            if kind != 2 {
+                self.world.network.block_link(other_id, node_id);
+            }
+        }
+    }
+
+    /// Restarts a node with an empty, old or corrupt disk. Often the partition moves at the same
+    /// moment, which leaves the node with a peer that lacks recent commits.
+    async fn damage_disk(&mut self) {
+        let world = self.world.clone();
+        let node_id = self.choose_node(self.isolated_node);
+        if !self.allows_overlapping_wipes && !world.is_recovered_except(Some(node_id)) {
+            return;
+        }
+        world.crash_nodes([node_id]).await;
+        let mut image = world.disks[&node_id].get_image();
+        let kind = choose_value(["wipes", "rollbacks", "corruptions"]);
+        let kind = kind.filter(|_| !self.allows_overlapping_wipes).unwrap_or("wipes");
+        match kind {
+            "wipes" => image.clear(),
+            "rollbacks" => image = self.backups[&node_id].clone(),
+            _ => {
+                let bytes = image.values_mut().flatten();
+                choose_value(bytes).into_iter().for_each(|byte| *byte ^= 1);
+            }
+        }
+        tracing::info!(node_id, kind, "damaging a disk");
+        world.count_event(kind);
+        world.replace_disk(node_id, image);
+        if random_bool(0.5) {
+            self.partition_network(self.choose_node(Some(node_id)));
+        }
+        world.start_node(node_id).await;
+    }
+
+    pub fn change_conditions(&self) {
+        let choose_probability = |high| choose_value([0.0, 0.0, 0.01, high]).unwrap_or_default();
+        let link = LinkConditions {
+            max_delay: choose_duration([0, 2, 10, 60]),
+            loss_probability: choose_probability(0.05),
+            duplication_probability: choose_probability(0.1),
+        };
+        let storage = StorageConditions {
+            max_delay: choose_duration([0, 10, 50, 400]),
+            error_probability: choose_probability(0.3),
+        };
+        tracing::info!(?link, ?storage, "changing conditions");
+        self.world.network.set_conditions(link);
+        *self.world.storage.conditions.lock() = storage;
+        for disk in self.world.disks.values() {
+            disk.set_max_sync_delay(choose_duration([1, 10, 40, 300]));
+        }
+    }
+
+    fn change_membership(&self, node_id: NodeId) {
+        let Some(node) = self.world.get_node(self.choose_node(None)) else { return };
+        let topology = node.directory.get_topology();
+        let active_nodes = topology.list_active_nodes();
+        let inactive = choose_value(topology.nodes.keys().filter(|id| !active_nodes.contains(id)));
+        let change = match inactive {
+            Some(id) if active_nodes.len() <= 3 || random_bool(0.3) => Change::ActivateNode(*id),
+            _ => Change::DrainNode(node_id),
+        };
+        tracing::info!(?change, "changing the topology");
+        tokio::spawn(
+            async move { node.run_until_crash(node.placement.submit_change(change)).await },
+        );
+    }
+
+    /// Ends every fault.
+    pub async fn end_faults(&mut self) {
+        self.heal_network();
+        self.world.network.set_conditions(LinkConditions::default());
+        *self.world.storage.conditions.lock() = StorageConditions::default();
+        self.world.disks.values().for_each(|disk| disk.set_max_sync_delay(Duration::ZERO));
+        self.world.start_stopped_nodes().await;
+    }
+}

@@ -1,0 +1,127 @@
+//! A seeded simulation of consensus, placement and shards under faults.
+//!
+//! The real code runs on one thread with a simulated clock, network, disks and object storage.
+//! Each seed runs in its own process, whose only source of randomness is the seed, so a failing
+//! seed reproduces with the same binary. A violation is a panic.
+
+#![recursion_limit = "256"]
+
+mod client;
+mod entropy;
+mod faults;
+mod model;
+mod node;
+mod object_storage;
+mod world;
+
+use std::collections::BTreeMap;
+use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use clap::Parser;
+use parking_lot::Mutex;
+
+/// Runs lazypage's replication and storage logic under simulated faults, and checks its promises.
+#[derive(Parser)]
+struct Arguments {
+    /// Runs one seed in this process. Set RUST_LOG=info to see its events.
+    #[arg(long, conflicts_with_all = ["seed_count", "first_seed"])]
+    seed: Option<u64>,
+    /// The number of seeds to run.
+    #[arg(long, default_value_t = 100)]
+    seed_count: u64,
+    /// The first seed to run.
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// The number of seeds to run at once. By default, the number of cores.
+    #[arg(long)]
+    jobs: Option<std::num::NonZeroUsize>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    match arguments.seed {
+        Some(seed) => run_seed(seed),
+        None => run_seeds(&arguments),
+    }
+}
+
+/// Prints one `name value` line per counter.
+fn run_seed(seed: u64) -> ExitCode {
+    entropy::set_seed(seed);
+    // Tokio would otherwise catch the panic of a background task.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        report_panic(info);
+        std::process::exit(1);
+    }));
+    let counters = std::thread::spawn(|| {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().start_paused(true).build().expect("runtime");
+        let counters = runtime.block_on(async {
+            initialize_logging();
+            world::run_world().await
+        });
+        std::mem::forget(runtime);
+        counters
+    });
+    for (name, value) in counters.join().expect("a panic exits the process") {
+        println!("{name} {value}");
+    }
+    ExitCode::SUCCESS
+}
+
+fn initialize_logging() {
+    use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
+
+    struct SimulatedTime(tokio::time::Instant);
+    impl FormatTime for SimulatedTime {
+        fn format_time(&self, writer: &mut Writer<'_>) -> std::fmt::Result {
+            write!(writer, "{:8.3}", self.0.elapsed().as_secs_f64())
+        }
+    }
+    if let Ok(filter) = tracing_subscriber::EnvFilter::try_from_default_env() {
+        let timer = SimulatedTime(tokio::time::Instant::now());
+        let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer);
+        subscriber.with_ansi(false).with_writer(std::io::stderr).init();
+    }
+}
+
+fn run_seeds(arguments: &Arguments) -> ExitCode {
+    let program = std::env::current_exe().expect("the path of this program");
+    let job_count = arguments.jobs.or(std::thread::available_parallelism().ok());
+    let (started_count, failure_count) = (AtomicU64::new(0), AtomicU64::new(0));
+    let totals = Mutex::new(BTreeMap::<String, u64>::new());
+    let run_worker = || {
+        while let offset = started_count.fetch_add(1, Ordering::Relaxed)
+            && offset < arguments.seed_count
+        {
+            let seed = arguments.first_seed.wrapping_add(offset).to_string();
+            let mut command = Command::new(&program);
+            command.args(["--seed", &seed]).env("RUST_BACKTRACE", "0").env_remove("RUST_LOG");
+            let output = command.output().expect("a child process");
+            if !output.status.success() {
+                failure_count.fetch_add(1, Ordering::Relaxed);
+                let message = String::from_utf8_lossy(&output.stderr);
+                let lines: Vec<_> = message.trim().lines().take(2).collect();
+                println!("--seed {seed} failed: {}", lines.join(" "));
+            }
+            for line in String::from_utf8_lossy(&output.stdout).lines() {
+                if let Some((name, value)) = line.split_once(' ')
+                    && name != world::HISTORY_HASH
+                {
+                    *totals.lock().entry(name.into()).or_default() += value.parse().unwrap_or(0);
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..job_count.map_or(1, usize::from)).for_each(|_| _ = scope.spawn(run_worker));
+    });
+    for (name, value) in totals.into_inner() {
+        println!("{name} {value}");
+    }
+    let failure_count = failure_count.into_inner();
+    println!("{failure_count} of {} seeds failed", arguments.seed_count);
+    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

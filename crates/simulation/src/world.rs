@@ -1,0 +1,318 @@
+//! One run: a cluster, clients and faults, and then a final check of everything acknowledged.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lazypage_consensus::testing::{DiskImage, MemoryDisk, MemoryNetwork};
+use lazypage_consensus::{GroupId, NodeId};
+use lazypage_core::{PageSize, Result, VolumeId, bail};
+use lazypage_layers::CompactionPolicy;
+use lazypage_placement::{Directory, NodeAddress, PlacementConfig};
+use lazypage_shard::{Shard, ShardConfig, WallClock};
+use parking_lot::Mutex;
+use rand::{random, random_bool, random_range};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::client::{Client, PAGE_BYTES};
+use crate::faults::FaultInjector;
+use crate::model::VolumeModel;
+use crate::node::Node;
+use crate::object_storage::FaultyStorage;
+
+/// The counter that identifies a run's history.
+pub const HISTORY_HASH: &str = "history_hash";
+const FAULT_DURATION: Duration = Duration::from_secs(40);
+/// How long the cluster may take to become available after the faults end.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Volume {
+    pub shard_id: GroupId,
+    pub id: VolumeId,
+    pub model: Mutex<VolumeModel>,
+}
+
+pub struct World {
+    pub network: MemoryNetwork,
+    pub disks: BTreeMap<NodeId, MemoryDisk>,
+    pub storage: FaultyStorage,
+    pub founding_nodes: Vec<NodeAddress>,
+    pub shard_config: ShardConfig,
+    pub placement_config: PlacementConfig,
+    start_time: Instant,
+    nodes: Mutex<BTreeMap<NodeId, Arc<Node>>>,
+    /// The stored topology of each stopped node whose disk is intact.
+    directories: Mutex<BTreeMap<NodeId, Arc<Directory>>>,
+    failing_disks: Mutex<BTreeSet<NodeId>>,
+    counters: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+fn build_address(id: NodeId) -> NodeAddress {
+    let name = format!("node{id}");
+    NodeAddress { id, peer_address: name.clone(), device_address: name.clone(), name }
+}
+
+/// Draws settings under which flushes, compactions, checkpoints and sweeps run all the time.
+fn draw_shard_config(start_time: Instant) -> ShardConfig {
+    let draw_duration = |max_ms| Duration::from_millis(random_range(100..max_ms));
+    ShardConfig {
+        shard_count: random_range(1..=2),
+        snapshot_retention: draw_duration(3000),
+        flush_bytes: random_range(200..5000),
+        flush_interval: draw_duration(2000),
+        idle_delay: draw_duration(800),
+        checkpoint_log_bytes: random_range(2000..40_000),
+        checkpoint_interval: draw_duration(5000),
+        compaction: CompactionPolicy {
+            min_merge_width: 2,
+            max_layer_count: random_range(3..8),
+            min_garbage_bytes: 0,
+            ..Default::default()
+        },
+        wall_clock: WallClock(Arc::new(move || start_time.elapsed().as_millis() as u64)),
+        ..Default::default()
+    }
+}
+
+impl World {
+    fn new() -> Self {
+        let (start_time, node_count) = (Instant::now(), random_range(3..=5));
+        let dead_node_timeout = Duration::from_secs(random_range(3..10));
+        Self {
+            network: MemoryNetwork::new(random()),
+            disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
+            storage: FaultyStorage::default(),
+            founding_nodes: (1..=3).map(build_address).collect(),
+            shard_config: draw_shard_config(start_time),
+            placement_config: PlacementConfig { dead_node_timeout, ..Default::default() },
+            start_time,
+            nodes: Mutex::default(),
+            directories: Mutex::default(),
+            failing_disks: Mutex::default(),
+            counters: Mutex::default(),
+        }
+    }
+
+    fn add_to_counter(&self, name: &'static str, amount: u64) {
+        *self.counters.lock().entry(name).or_default() += amount;
+    }
+
+    pub fn count_event(&self, name: &'static str) {
+        self.add_to_counter(name, 1);
+    }
+
+    /// Counts an event, and adds its value and time to the history hash.
+    pub fn record_history(&self, name: &'static str, value: u64) {
+        self.count_event(name);
+        let mut counters = self.counters.lock();
+        let (hash, mut hasher) = (counters.entry(HISTORY_HASH).or_default(), DefaultHasher::new());
+        (*hash, name, value, self.start_time.elapsed()).hash(&mut hasher);
+        *hash = hasher.finish();
+    }
+
+    pub fn get_node(&self, node_id: NodeId) -> Option<Arc<Node>> {
+        self.nodes.lock().get(&node_id).cloned()
+    }
+
+    pub fn list_replicas(&self, shard_id: GroupId) -> Vec<(Arc<Node>, Shard)> {
+        let nodes = self.nodes.lock();
+        nodes.values().filter_map(|node| Some((node.clone(), node.get_shard(shard_id)?))).collect()
+    }
+
+    /// Returns whether every node but `excluded` runs, knows the newest topology and has recovered.
+    pub fn is_recovered_except(&self, excluded: Option<NodeId>) -> bool {
+        let nodes = self.nodes.lock();
+        let get_version = |node: &Arc<Node>| node.directory.get_topology().version;
+        let list_groups = |node: &Arc<Node>| {
+            let (topology, node_id) = (node.directory.get_topology(), node.host.get_node_id());
+            let groups = topology.groups.iter().map(|(id, it)| (*id, it.has_host(node_id)));
+            groups.collect::<Vec<_>>()
+        };
+        let Some(newest) = nodes.values().max_by_key(|node| get_version(node)) else {
+            return false;
+        };
+        let newest = newest.directory.get_topology();
+        self.disks.keys().filter(|id| Some(**id) != excluded).all(|id| {
+            let expected = newest.groups.iter().map(|(group_id, it)| (*group_id, it.has_host(*id)));
+            nodes.get(id).is_some_and(|it| it.placement.is_ready() && expected.eq(list_groups(it)))
+        })
+    }
+
+    async fn launch_node(self: &Arc<Self>, node_id: NodeId, is_bootstrap: bool) {
+        tracing::info!(node_id, "starting a node");
+        self.failing_disks.lock().remove(&node_id);
+        self.disks[&node_id].set_failing(false);
+        let addresses = [&self.founding_nodes[..], &[build_address(node_id)]].concat();
+        let directory = self.directories.lock().remove(&node_id);
+        let directory = directory.unwrap_or_else(|| Directory::open(None, &addresses));
+        let node = Arc::new(Node::start(self, node_id, directory, is_bootstrap).await);
+        self.nodes.lock().insert(node_id, node.clone());
+        let world = self.clone();
+        tokio::spawn(async move {
+            if let Some(error) = node.run_until_crash(node.host.wait_for_failure()).await {
+                let is_injected = world.failing_disks.lock().contains(&node_id);
+                assert!(is_injected, "node {node_id} failed: {error}");
+                world.crash_nodes([node_id]).await;
+            }
+        });
+    }
+
+    pub async fn start_node(self: &Arc<Self>, node_id: NodeId) {
+        self.launch_node(node_id, false).await;
+    }
+
+    pub async fn start_stopped_nodes(self: &Arc<Self>) {
+        for node_id in self.disks.keys().filter(|id| self.get_node(**id).is_none()) {
+            self.start_node(*node_id).await;
+        }
+    }
+
+    /// Cuts the power of all of `node_ids` at the same instant.
+    pub async fn crash_nodes(&self, node_ids: impl IntoIterator<Item = NodeId>) {
+        let mut hosts = Vec::new();
+        for node_id in node_ids {
+            let Some(node) = self.nodes.lock().remove(&node_id) else { continue };
+            tracing::info!(node_id, "crashing a node");
+            self.count_event("crashes");
+            for shard in (0..self.shard_config.shard_count).filter_map(|id| node.get_shard(id)) {
+                let statistics = shard.get_statistics();
+                self.add_to_counter("flushes", statistics.flush_count);
+                self.add_to_counter("compactions", statistics.compaction_count);
+                self.add_to_counter("checkpoints", statistics.checkpoint_count);
+                self.add_to_counter("deleted_objects", statistics.deleted_object_count);
+            }
+            node.stop_services();
+            self.disks[&node_id].cut_power();
+            self.directories.lock().insert(node_id, node.directory.clone());
+            hosts.extend(self.network.detach_host(node_id));
+        }
+        futures::future::join_all(hosts.iter().map(|host| host.shutdown())).await;
+    }
+
+    /// Replaces the disk of a stopped node, which also loses its stored topology.
+    pub fn replace_disk(&self, node_id: NodeId, image: DiskImage) {
+        self.disks[&node_id].set_image(image);
+        self.directories.lock().remove(&node_id);
+    }
+
+    /// Makes a running node's disk fail until the node restarts.
+    pub fn fail_disk(&self, node_id: NodeId) {
+        if self.get_node(node_id).is_some() {
+            self.failing_disks.lock().insert(node_id);
+            self.disks[&node_id].set_failing(true);
+        }
+    }
+
+    /// Checks that no term of a shard has two leaders, and counts membership changes.
+    async fn monitor_leaders(self: Arc<Self>) {
+        let (mut leaders, mut voters) = (BTreeMap::new(), BTreeMap::new());
+        loop {
+            sleep(Duration::from_millis(25)).await;
+            for shard_id in 0..self.shard_config.shard_count {
+                for (node, shard) in self.list_replicas(shard_id) {
+                    let status = shard.get_status();
+                    if !status.is_serving {
+                        continue;
+                    }
+                    let leader = leaders.entry((shard_id, status.term)).or_insert_with(|| {
+                        self.count_event("leader_changes");
+                        node.clone()
+                    });
+                    assert!(Arc::ptr_eq(leader, &node), "term {} has two leaders", status.term);
+                    let current = status.membership.voters;
+                    if !status.membership.is_joint
+                        && voters.insert(shard_id, current.clone()).is_some_and(|it| it != current)
+                    {
+                        self.count_event("membership_changes");
+                    }
+                }
+            }
+        }
+    }
+
+    fn get_leader(&self, shard_id: GroupId) -> Result<Shard> {
+        let mut shards = self.list_replicas(shard_id).into_iter().map(|(_, shard)| shard);
+        let Some(leader) = shards.find(|shard| shard.get_status().is_serving) else {
+            bail!(Unavailable, "shard {shard_id} has no leader");
+        };
+        Ok(leader)
+    }
+
+    async fn create_volume(&self, shard_id: GroupId, id: VolumeId) -> Result<Arc<Volume>> {
+        let shard = self.get_leader(shard_id)?;
+        shard.create_volume(&id.to_string(), id, PageSize::new(PAGE_BYTES as u32)?, false).await?;
+        let model = Mutex::new(VolumeModel::new(shard.get_head(id)?.snapshot.id));
+        Ok(Arc::new(Volume { shard_id, id, model }))
+    }
+
+    /// Reads the head, every lease and every outcome record from every replica.
+    async fn check_final_state(&self, clients: &[(GroupId, Arc<Client>)]) -> Result<()> {
+        let is_settled = |node: &Arc<Node>| node.directory.get_topology().is_settled();
+        if !self.is_recovered_except(None) || !self.nodes.lock().values().all(is_settled) {
+            bail!(Unavailable, "a replica is recovering or moving");
+        }
+        for (shard_id, client) in clients {
+            let leader = self.get_leader(*shard_id)?;
+            client.read_leased_snapshots(&leader).await?;
+            client.sync_head(&leader, true).await?;
+            client.check_outcomes(&leader).await?;
+            for (_, shard) in self.list_replicas(*shard_id) {
+                client.read_leased_snapshots(&shard).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn retry_operation<T>(operation: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    loop {
+        match operation().await {
+            Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(200)).await,
+            result => return result,
+        }
+    }
+}
+
+/// Runs one simulation, whose randomness the process's seed determines, and returns its counters.
+pub async fn run_world() -> BTreeMap<&'static str, u64> {
+    let world = Arc::new(World::new());
+    for &node_id in world.disks.keys() {
+        world.launch_node(node_id, node_id <= world.founding_nodes.len() as NodeId).await;
+    }
+    tokio::spawn(world.clone().monitor_leaders());
+
+    let (mut clients, mut client_tasks) = (Vec::new(), JoinSet::new());
+    for volume_index in 0..2 {
+        let (shard_id, id) = (volume_index % world.shard_config.shard_count, VolumeId(random()));
+        let volume = retry_operation(async || world.create_volume(shard_id, id).await).await;
+        let volume = volume.expect("a new cluster is available");
+        // The slowest client keeps old snapshots leased through many compactions.
+        for max_think_ms in [150, 400, 6000] {
+            let name = format!("device{max_think_ms}");
+            let client = Arc::new(Client::new(world.clone(), volume.clone(), name));
+            client_tasks.spawn(client.clone().run_operations(Duration::from_millis(max_think_ms)));
+            clients.push((shard_id, client));
+        }
+    }
+
+    let allows_overlapping_wipes = random_bool(0.15);
+    let mut injector = FaultInjector::new(world.clone(), allows_overlapping_wipes);
+    injector.change_conditions();
+    let end_time = Instant::now() + FAULT_DURATION;
+    while Instant::now() < end_time {
+        injector.inject_fault().await;
+    }
+    client_tasks.shutdown().await;
+    // Restarting empties the caches, so the final reads prove that the objects exist.
+    world.crash_nodes(world.disks.keys().copied()).await;
+    injector.end_faults().await;
+    match retry_operation(async || world.check_final_state(&clients).await).await {
+        Ok(()) => world.count_event("final_checks"),
+        Err(_) if allows_overlapping_wipes => world.count_event("halts_after_overlapping_wipes"),
+        Err(error) => panic!("the cluster did not recover: {error}"),
+    }
+    world.counters.lock().clone()
+}
