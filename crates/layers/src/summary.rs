@@ -10,7 +10,7 @@ use std::sync::Arc;
 use lazypage_core::{Lsn, PageSet};
 use roaring::RoaringBitmap;
 
-use crate::format::index::IndexBlock;
+use crate::format::index::{IndexBlock, IndexBlockEntry};
 use crate::format::root::Root;
 use crate::{Layer, LayerStore, Manifest, Result};
 
@@ -61,6 +61,11 @@ impl LayerStore {
         offsets: RangeInclusive<u64>,
     ) -> Result<RoaringBitmap> {
         let (low, high) = offsets.into_inner();
+        let is_inside =
+            |entry: &IndexBlockEntry| entry.min_lsn_offset >= low && entry.max_lsn_offset <= high;
+        if root.index_blocks.iter().all(is_inside) {
+            return Ok(root.pages.0.clone());
+        }
         let entries: Vec<_> = (root.index_blocks.iter())
             .filter(|entry| entry.max_lsn_offset >= low && entry.min_lsn_offset <= high)
             .collect();

@@ -56,7 +56,7 @@ async fn small_changes_do_not_rewrite_the_base() {
         fixture.flush_volumes(vec![write_pages(lsn, PAGE_COUNT, pages)]).await;
         fixture.volumes[0].retention = Retention::new(lsn, [], 0);
         fixture.compact_volumes(&CompactionPolicy::default()).await;
-        assert!(fixture.volumes[0].manifest.get_layers().len() <= 12);
+        assert!(fixture.volumes[0].manifest.get_layers().len() <= 24);
     }
     assert_eq!(fixture.volumes[0].manifest.get_layers()[0], base);
 }
@@ -65,10 +65,10 @@ async fn small_changes_do_not_rewrite_the_base() {
 async fn many_small_volumes_share_objects_and_requests() {
     const VOLUME_COUNT: usize = 1000;
     let mut fixture = Fixture::new(VOLUME_COUNT, CacheOptions::default());
-    for lsn in 1..=4 {
-        fixture.flush_volumes(vec![write_pages(lsn, 4, 0..4); VOLUME_COUNT]).await;
+    for lsn in 1..=8 {
+        fixture.flush_volumes(vec![write_pages(lsn, 2, 0..2); VOLUME_COUNT]).await;
     }
-    assert_eq!(fixture.store.get_statistics().put_requests, 4);
+    assert_eq!(fixture.store.get_statistics().put_requests, 8);
     fixture.reopen_store();
     fixture.compact_volumes(&CompactionPolicy::default()).await;
     assert!(fixture.volumes.iter().all(|volume| volume.manifest.get_layers().len() == 1));
@@ -108,7 +108,7 @@ async fn a_forced_compaction_drops_records_below_the_floor() {
 
 #[tokio::test]
 async fn tasks_on_disjoint_layers_apply_in_any_order_and_only_once() {
-    let policy = CompactionPolicy::default();
+    let policy = CompactionPolicy { min_merge_width: 4, ..Default::default() };
     let mut fixture = Fixture::new(1, CacheOptions::default());
     let mut replacements = Vec::new();
     let mut busy_lsn = None;
@@ -137,7 +137,7 @@ async fn a_missing_input_does_not_stop_other_volumes() {
     let mut fixture = Fixture::new(2, CacheOptions::default());
     fixture.flush_volumes(vec![write_pages(1, 4, 0..4), VolumeFlush::default()]).await;
     fixture.objects.delete(&fixture.list_objects().await[0].location).await.unwrap();
-    for lsn in 2..=5 {
+    for lsn in 2..=9 {
         fixture.flush_volumes(vec![write_pages(lsn, 4, 0..4); 2]).await;
     }
     fixture.reopen_store();

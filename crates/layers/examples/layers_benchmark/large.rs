@@ -150,12 +150,17 @@ async fn measure_warm_lookups(fixture: &Fixture, pool: &PagePool, write_counts: 
     for _ in 0..3 {
         store.read_pages(manifest, head, &pages).await.unwrap();
     }
-    let start = Instant::now();
-    for &page in pages.iter().cycle().take(100_000) {
-        let version = store.try_read_cached_page(manifest, head, page).unwrap();
-        assert_eq!(version.page, pool.get_page(page, write_counts[page as usize]));
+    for distinct_count in [30, pages.len()] {
+        let start = Instant::now();
+        for &page in pages[..distinct_count].iter().cycle().take(100_000) {
+            let version = store.try_read_cached_page(manifest, head, page).unwrap();
+            assert_eq!(version.page, pool.get_page(page, write_counts[page as usize]));
+        }
+        println!(
+            "cached reads of {distinct_count} pages: {:.2?} a page",
+            start.elapsed() / 100_000
+        );
     }
-    println!("cached read: {:.2?} a page", start.elapsed() / 100_000);
 
     for from_lsn in [0, head - head / 500] {
         store.find_outcome(manifest, create_transaction_id(0), from_lsn).await.unwrap();

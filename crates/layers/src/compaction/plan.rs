@@ -28,8 +28,8 @@ pub struct CompactionPolicy {
     pub max_garbage_ratio: f64,
     /// Less garbage than this, in a volume or in all objects, is not worth a task.
     pub min_garbage_bytes: u64,
-    /// The limit on the bytes of all objects divided by the bytes that manifests reference.
-    pub max_object_overhead: f64,
+    /// The limit on the bytes of all objects divided by the estimated bytes that are needed.
+    pub max_space_amplification: f64,
     /// No further task is added to a plan whose inputs have reached this size.
     pub max_plan_bytes: u64,
 }
@@ -38,12 +38,12 @@ impl Default for CompactionPolicy {
     fn default() -> Self {
         Self {
             force: false,
-            min_merge_width: 4,
-            max_layer_count: 16,
+            min_merge_width: 8,
+            max_layer_count: 24,
             min_layer_bytes: 32 << 10,
-            // Stored bytes stay below 1 / (1 - 0.22) * 1.15 = 1.47 times the needed bytes.
             max_garbage_ratio: 0.22,
-            max_object_overhead: 1.15,
+            // The promise is 1.5. The rest allows for indexes and for errors of the estimate.
+            max_space_amplification: 1.43,
             min_garbage_bytes: 32 << 10,
             max_plan_bytes: 256 << 20,
         }
@@ -152,6 +152,15 @@ fn estimate_superseded_garbage(
     page_bytes as f64 / page_count.max(1) as f64 * overwritten_count as f64 * expired_share
 }
 
+fn estimate_volume_garbage<K>(volume: &VolumeState<K>) -> f64 {
+    let (layers, retention) = (volume.manifest.get_layers(), &volume.retention);
+    let estimate_layer_garbage = |(index, layer)| {
+        estimate_inner_garbage(layer, retention)
+            + estimate_superseded_garbage(layer, &layers[..index], retention)
+    };
+    layers.iter().enumerate().map(estimate_layer_garbage).sum()
+}
+
 /// If garbage exceeds its limit, selects the run of layers that drops the most for each byte read.
 fn select_garbage_merge(
     layers: &[Layer],
@@ -194,20 +203,21 @@ fn select_garbage_merge(
     Some(best_range)
 }
 
-/// Selects the longest run of layers in which the largest is at most a third of the total, so that
-/// each rewrite of a byte at least triples the size of its layer.
+/// Selects the longest run of layers whose total is several times its largest layer, so that each
+/// rewrite of a byte multiplies the size of its layer by that factor.
 fn select_tier_merge(layers: &[Layer], policy: &CompactionPolicy) -> Option<Range<usize>> {
     /// A merge holds up to 1 MiB of each input.
     const MAX_MERGE_WIDTH: usize = 64;
     let min_width = policy.min_merge_width.max(2);
+    let growth_factor = (min_width as u64 * 2).div_ceil(3);
     let sizes: Vec<_> =
         layers.iter().map(|layer| layer.get_byte_count().max(policy.min_layer_bytes)).collect();
     let mut longest = 0..0;
-    for start in 0..sizes.len() {
+    for start in 0..(sizes.len() + 1).saturating_sub(min_width) {
         let (mut total, mut largest) = (0, 0);
         for (index, &size) in sizes.iter().enumerate().skip(start).take(MAX_MERGE_WIDTH) {
             (total, largest) = (total + size, size.max(largest));
-            if total >= largest * min_width.min(3) as u64 && index + 1 - start > longest.len() {
+            if total >= largest * growth_factor && index + 1 - start > longest.len() {
                 longest = start..index + 1;
             }
         }
@@ -238,7 +248,12 @@ fn select_sparse_objects<K>(
         .map(|(object, (live, length))| (object, live as f64 / length as f64, length - live))
         .collect();
     let mut dead_bytes: u64 = sparse.iter().map(|(_, _, dead)| dead).sum();
-    let limit = (live_bytes as f64 * (policy.max_object_overhead - 1.0)) as u64;
+    // Unreferenced bytes may use the space that garbage inside layers leaves. Garbage above its
+    // own limit is about to be merged, and relocating it first would copy it twice.
+    let garbage: f64 = volumes.iter().map(estimate_volume_garbage).sum();
+    let needed_bytes =
+        live_bytes as f64 - garbage.min(live_bytes as f64 * policy.max_garbage_ratio);
+    let limit = (needed_bytes * policy.max_space_amplification - live_bytes as f64) as u64;
     let limit = if policy.force { 0 } else { limit.max(policy.min_garbage_bytes) };
     sparse.sort_by(|left, right| left.1.total_cmp(&right.1));
     let mut selected = BTreeSet::new();
