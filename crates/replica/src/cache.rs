@@ -1,0 +1,264 @@
+//! The size-bounded cache of page versions.
+//!
+//! The file `pages` is an array of uncompressed pages, and the journal `index` says what is in
+//! each slot. Every read verifies a checksum from the index, so the two need no write ordering:
+//! a slot that was torn, reused or damaged is a miss. The cache can always be refetched, so an
+//! index that is damaged or belongs to another volume is discarded.
+
+mod index;
+
+use bytes::Bytes;
+use lazypage_core::{
+    Lsn, PageIndex, PageSet, PageSize, Result, VolumeId, page::compute_checksum, wire::HeldPages,
+};
+use serde::{Deserialize, Serialize};
+
+use self::index::{Entry, Index, PageVersion};
+use crate::{
+    journal::Journal,
+    store::{DeviceFile, DeviceStore},
+    working_set::WorkingSet,
+};
+
+/// The history that a replica follows. Pages of one identity are never used for another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeIdentity {
+    pub volume_id: VolumeId,
+    pub page_size: PageSize,
+    /// Servers that were restored from a backup keep the volume id.
+    pub reset_count: u32,
+}
+
+/// The uncompressed content of one page version.
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub index: PageIndex,
+    pub version: Lsn,
+    pub content: Bytes,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Checkpoint {
+    identity: Option<VolumeIdentity>,
+    index: Index,
+    working_set: WorkingSet,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Inserted(Vec<(PageVersion, Entry)>),
+    Revalidated { held: Vec<HeldPages>, changed: PageSet, lsn: Lsn },
+    Summarized { since: Lsn, until: Lsn, changed: PageSet },
+    Learned(WorkingSet),
+}
+
+impl Checkpoint {
+    fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::Inserted(entries) => {
+                entries.into_iter().for_each(|(key, entry)| self.index.insert(key, entry));
+            }
+            Record::Revalidated { held, changed, lsn } => {
+                self.index.apply_revalidation(&held, &changed, lsn);
+            }
+            Record::Summarized { since, until, changed } => {
+                self.index.apply_summary(since, until, &changed);
+            }
+            Record::Learned(working_set) => self.working_set = working_set,
+        }
+    }
+}
+
+/// Resident page versions, and the working set that ranks them.
+pub struct PageCache {
+    state: Checkpoint,
+    journal: Journal,
+    page_file: Box<dyn DeviceFile>,
+    has_unsynced_pages: bool,
+    byte_limit: u64,
+}
+
+impl PageCache {
+    pub(crate) fn open(
+        store: &dyn DeviceStore,
+        identity: Option<VolumeIdentity>,
+        byte_limit: u64,
+    ) -> Result<Self> {
+        let (journal, content) = Journal::open::<Checkpoint, Record>(store, "index")?;
+        let (mut state, records) = content.ok().flatten().unwrap_or_default();
+        state.index.rebuild_slots();
+        records.into_iter().for_each(|record| state.apply_record(record));
+        let page_file = store.open_file("pages")?;
+        let mut cache = Self { state, journal, page_file, has_unsynced_pages: true, byte_limit };
+        cache.set_identity(identity)?;
+        Ok(cache)
+    }
+
+    /// Empties the cache unless it already belongs to `identity`. The learned queries stay.
+    pub(crate) fn set_identity(&mut self, identity: Option<VolumeIdentity>) -> Result<()> {
+        if self.state.identity == identity {
+            return Ok(());
+        }
+        self.state.identity = identity;
+        self.state.index = Index::default();
+        self.state.working_set.clear_pages();
+        self.journal.write_checkpoint(&self.state)?;
+        self.page_file.truncate(0)
+    }
+
+    fn get_page_bytes(&self) -> usize {
+        self.state.identity.unwrap_or_default().page_size.as_usize()
+    }
+
+    /// Returns the number of page versions that fit, apart from pinned ones.
+    pub fn get_capacity(&self) -> usize {
+        (self.byte_limit / self.get_page_bytes() as u64).clamp(1, u32::MAX.into()) as usize
+    }
+
+    /// Returns the number of resident page versions.
+    pub fn get_page_count(&self) -> usize {
+        self.state.index.get_entry_count()
+    }
+
+    /// Returns what the device has used recently.
+    pub fn get_working_set(&mut self) -> &mut WorkingSet {
+        &mut self.state.working_set
+    }
+
+    /// Returns whether the page is known to be resident at `lsn`, without reading it.
+    pub fn contains_page(&mut self, index: PageIndex, lsn: Lsn) -> bool {
+        self.state.index.find_visible(index, lsn).is_some()
+    }
+
+    /// Reads the page as of `lsn` into `page`. Returns `false` on a miss.
+    pub fn read_page(&mut self, index: PageIndex, lsn: Lsn, page: &mut [u8]) -> bool {
+        let Some((key, entry)) = self.state.index.find_visible(index, lsn) else { return false };
+        let offset = u64::from(entry.slot) * page.len() as u64;
+        let is_intact =
+            self.page_file.read_at(offset, page).is_ok() && compute_checksum(page) == entry.checksum;
+        if !is_intact {
+            self.state.index.remove(key);
+        }
+        is_intact
+    }
+
+    /// Stores `pages`, which are visible at `lsn`.
+    pub fn insert_pages(&mut self, pages: &[Page], lsn: Lsn) -> Result<()> {
+        pages.chunks(self.get_capacity()).try_for_each(|batch| self.insert_batch(batch, lsn))
+    }
+
+    fn insert_batch(&mut self, pages: &[Page], lsn: Lsn) -> Result<()> {
+        self.evict_for(pages.len());
+        let slots = self.state.index.find_free_slots(pages.len());
+        let page_bytes = self.get_page_bytes() as u64;
+        self.has_unsynced_pages = true;
+        let mut remaining_pages = pages.iter();
+        for run in slots.chunk_by(|left, right| left + 1 == *right) {
+            let contents = remaining_pages.by_ref().take(run.len()).map(|page| &page.content[..]);
+            let contents = contents.collect::<Vec<_>>().concat();
+            self.page_file.write_at(u64::from(run[0]) * page_bytes, &contents)?;
+        }
+        let entries = pages.iter().zip(slots).map(|(page, slot)| {
+            let key = (page.index, page.version);
+            let previous = self.state.index.get_entry(key);
+            let entry = Entry {
+                verified_lsn: previous.map_or(lsn, |entry| entry.verified_lsn.max(lsn)),
+                slot,
+                checksum: compute_checksum(&page.content),
+                last_use: self.state.index.advance_use_count(),
+                is_superseded: false,
+            };
+            (key, entry)
+        });
+        let record = Record::Inserted(entries.collect());
+        self.record_change(record);
+        Ok(())
+    }
+
+    fn evict_for(&mut self, page_count: usize) {
+        let capacity = self.get_capacity();
+        let pinned = self.state.working_set.get_pinned_pages();
+        let excess = (self.get_page_count() + page_count)
+            .saturating_sub(capacity + 2 * pinned.len() as usize);
+        if excess > 0 {
+            // Eviction scans the whole index, so it frees a share of the cache at once.
+            let preferred = self.state.working_set.get_recent_pages();
+            self.state.index.evict(excess.max(capacity / 16), &preferred, pinned);
+        }
+    }
+
+    /// Applies `record`. If it cannot be stored, the next checkpoint includes it.
+    fn record_change(&mut self, record: Record) {
+        let is_appended = !self.journal.needs_checkpoint() && self.journal.append(&record).is_ok();
+        self.state.apply_record(record);
+        if !is_appended {
+            let _ = self.write_checkpoint();
+        }
+    }
+
+    fn write_checkpoint(&mut self) -> Result<()> {
+        self.journal.write_checkpoint(&self.state)?;
+        let length = self.state.index.trim_slots() as u64 * self.get_page_bytes() as u64;
+        if length < self.page_file.get_length()? {
+            self.page_file.truncate(length)?;
+        }
+        Ok(())
+    }
+
+    /// Groups the resident ones of `pages` by the newest LSN up to `lsn` at which they are known.
+    pub fn describe_held(&mut self, pages: &PageSet, lsn: Lsn) -> Vec<HeldPages> {
+        self.state.index.describe_held(pages, lsn)
+    }
+
+    pub(crate) fn apply_revalidation(&mut self, held: Vec<HeldPages>, changed: PageSet, lsn: Lsn) {
+        if held.iter().any(|group| group.lsn < lsn) {
+            self.record_change(Record::Revalidated { held, changed, lsn });
+        }
+    }
+
+    /// Extends the resident pages that are not in the exact summary of (`since`, `until`].
+    pub fn apply_summary(&mut self, since: Lsn, until: Lsn, changed: PageSet) {
+        if since < until {
+            self.record_change(Record::Summarized { since, until, changed });
+        }
+    }
+
+    /// Returns the start of the summary that would verify every resident page at `lsn`.
+    pub fn find_oldest_unverified(&self, lsn: Lsn) -> Option<Lsn> {
+        let verified_lsns = self.state.index.iterate_extendable().map(|(_, lsn)| lsn);
+        verified_lsns.min().filter(|&oldest| oldest < lsn)
+    }
+
+    /// Returns up to `limit` pages that are verified at `min_lsn` or later, and not superseded.
+    pub(crate) fn list_extendable(&self, min_lsn: Lsn, limit: usize) -> PageSet {
+        let entries = self.state.index.iterate_extendable().filter(|&(_, lsn)| lsn >= min_lsn);
+        entries.map(|(index, _)| index).take(limit).collect()
+    }
+
+    pub(crate) fn remove_page(&mut self, index: PageIndex, lsn: Lsn) {
+        if let Some((key, _)) = self.state.index.find_visible(index, lsn) {
+            self.state.index.remove(key);
+        }
+    }
+
+    pub(crate) fn remove_hidden_versions(&mut self, floor_lsn: Lsn) {
+        self.state.index.remove_hidden_versions(floor_lsn);
+    }
+
+    /// Stores the working set if it has changed.
+    pub fn save_working_set(&mut self) {
+        if self.state.working_set.take_change_flag() {
+            self.record_change(Record::Learned(self.state.working_set.clone()));
+        }
+    }
+
+    /// Makes the cache's content durable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.save_working_set();
+        if self.has_unsynced_pages {
+            self.page_file.sync()?;
+            self.has_unsynced_pages = false;
+        }
+        if self.journal.needs_checkpoint() { self.write_checkpoint() } else { self.journal.sync() }
+    }
+}

@@ -1,0 +1,224 @@
+//! A checkpoint followed by appended records, in two files that are used alternately.
+//!
+//! A file is `MAGIC`, the format version (`u32`), the generation (`u64`), and then frames. The
+//! first frame is the checkpoint. A frame is the payload length (`u32`), the file length that was
+//! durable when it was written (`u64`), a checksum of those (`u32`), a checksum of the payload
+//! (`u64`), and a postcard payload. Checksums are seeded with the generation and the offset.
+//!
+//! Invariants:
+//! - A new checkpoint goes to the other file, and is durable before the old file is emptied.
+//! - After a failed write nothing is appended until a checkpoint succeeds.
+//! - A damaged frame is a torn tail, unless a later frame says that it was durable.
+
+use lazypage_core::{Result, bail, error};
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::store::{DeviceFile, DeviceStore};
+
+/// The version of the journals' framing and of the records in them.
+pub const FORMAT_VERSION: u32 = 1;
+
+const MAGIC: &[u8; 8] = b"lazypage";
+const FILE_HEADER_BYTES: usize = 20;
+const FRAME_HEADER_BYTES: usize = 24;
+/// Records may exceed the checkpoint's size by this much before the next checkpoint.
+const CHECKPOINT_SLACK_BYTES: u64 = 16 << 10;
+
+pub(crate) struct Journal {
+    files: [Box<dyn DeviceFile>; 2],
+    active_index: usize,
+    generation: u64,
+    checkpoint_length: u64,
+    length: u64,
+    durable_length: u64,
+    is_appendable: bool,
+}
+
+/// The checkpoint and the records after it.
+pub(crate) type Content<C, R> = Option<(C, Vec<R>)>;
+
+impl Journal {
+    /// Opens the files `name.0` and `name.1`. The content is `Corrupt` if durable data was lost.
+    pub fn open<C: DeserializeOwned, R: DeserializeOwned>(
+        store: &dyn DeviceStore,
+        name: &str,
+    ) -> Result<(Self, Result<Content<C, R>>)> {
+        let files = [store.open_file(&format!("{name}.0"))?, store.open_file(&format!("{name}.1"))?];
+        let images = [read_file(&*files[0])?, read_file(&*files[1])?];
+        let mut journal = Self {
+            files,
+            active_index: 1,
+            generation: 0,
+            checkpoint_length: 0,
+            length: 0,
+            durable_length: 0,
+            is_appendable: false,
+        };
+        let content = journal.load_newest(&images).map_err(|mut error| {
+            journal.is_appendable = false;
+            error.message = format!("replica file {name}: {}", error.message);
+            error
+        });
+        Ok((journal, content))
+    }
+
+    fn load_newest<C: DeserializeOwned, R: DeserializeOwned>(
+        &mut self,
+        images: &[Vec<u8>; 2],
+    ) -> Result<Content<C, R>> {
+        let generations = [read_generation(&images[0])?, read_generation(&images[1])?];
+        let newest_index = usize::from(generations[1] > generations[0]);
+        for index in [newest_index, 1 - newest_index] {
+            let (image, Some(generation)) = (&images[index], generations[index]) else { continue };
+            let (payloads, length) = split_frames(image, generation)?;
+            let Some((checkpoint, records)) = payloads.split_first() else { continue };
+            self.active_index = index;
+            self.generation = generation;
+            self.checkpoint_length = checkpoint.len() as u64;
+            self.length = length as u64;
+            self.is_appendable = length == image.len();
+            let records = records.iter().map(|record| decode(record)).collect::<Result<_>>()?;
+            return Ok(Some((decode(checkpoint)?, records)));
+        }
+        // Only the first checkpoint, which holds no data, can be torn without a predecessor.
+        let is_new = images[1].is_empty()
+            && generations[0].map_or(images[0].len() <= 512, |generation| generation == 1);
+        if !is_new {
+            bail!(Corrupt, "no valid checkpoint");
+        }
+        Ok(None)
+    }
+
+    /// Returns whether [`Self::write_checkpoint`] must precede the next append.
+    pub fn needs_checkpoint(&self) -> bool {
+        !self.is_appendable || self.length > 2 * self.checkpoint_length + CHECKPOINT_SLACK_BYTES
+    }
+
+    /// Durably replaces the content.
+    pub fn write_checkpoint(&mut self, checkpoint: &impl Serialize) -> Result<()> {
+        self.is_appendable = false;
+        let (index, generation) = (1 - self.active_index, self.generation + 1);
+        let header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &generation.to_le_bytes()];
+        let mut image = header.concat();
+        image.extend(encode_frame(checkpoint, generation, FILE_HEADER_BYTES as u64, 0)?);
+        self.files[index].truncate(0)?;
+        self.files[index].write_at(0, &image)?;
+        self.files[index].sync()?;
+        self.active_index = index;
+        self.generation = generation;
+        self.length = image.len() as u64;
+        self.checkpoint_length = self.length;
+        self.durable_length = self.length;
+        self.is_appendable = true;
+        self.files[1 - index].truncate(0)
+    }
+
+    /// Appends `record`, which survives a killed process but not a power loss.
+    pub fn append(&mut self, record: &impl Serialize) -> Result<()> {
+        if !self.is_appendable {
+            bail!(Io, "the replica's journal has no checkpoint after a failed write");
+        }
+        let frame = encode_frame(record, self.generation, self.length, self.durable_length)?;
+        self.is_appendable = false;
+        self.files[self.active_index].write_at(self.length, &frame)?;
+        self.is_appendable = true;
+        self.length += frame.len() as u64;
+        Ok(())
+    }
+
+    /// Appends `record` durably. On failure, it is removed as far as the file allows.
+    pub fn append_durably(&mut self, record: &impl Serialize) -> Result<()> {
+        let length = self.length;
+        let result = self.append(record).and_then(|()| self.sync());
+        if result.is_err() {
+            self.length = length;
+            let _ = self.files[self.active_index].truncate(length);
+        }
+        result
+    }
+
+    /// Makes all appended records durable.
+    pub fn sync(&mut self) -> Result<()> {
+        if self.durable_length < self.length {
+            self.files[self.active_index].sync().inspect_err(|_| self.is_appendable = false)?;
+            self.durable_length = self.length;
+        }
+        Ok(())
+    }
+}
+
+fn read_file(file: &dyn DeviceFile) -> Result<Vec<u8>> {
+    let mut image = vec![0; file.get_length()? as usize];
+    file.read_at(0, &mut image)?;
+    Ok(image)
+}
+
+/// Returns `None` if `image` has no file header.
+fn read_generation(image: &[u8]) -> Result<Option<u64>> {
+    if image.len() < FILE_HEADER_BYTES || !image.starts_with(MAGIC) {
+        return Ok(None);
+    }
+    let version = read_integer(&image[8..12]);
+    if version != u64::from(FORMAT_VERSION) {
+        bail!(UnsupportedVersion, "format version is {version}, expected {FORMAT_VERSION}");
+    }
+    Ok(Some(read_integer(&image[12..20])))
+}
+
+fn read_integer(little_endian: &[u8]) -> u64 {
+    little_endian.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte))
+}
+
+fn compute_checksum(bytes: &[u8], generation: u64, offset: u64) -> u64 {
+    xxh3_64_with_seed(bytes, generation.rotate_left(40) ^ offset)
+}
+
+fn encode_frame(
+    value: &impl Serialize,
+    generation: u64,
+    offset: u64,
+    durable_length: u64,
+) -> Result<Vec<u8>> {
+    let mut frame = postcard::to_extend(value, vec![0; FRAME_HEADER_BYTES])
+        .map_err(|error| error!(Internal, "cannot encode a journal record: {error}"))?;
+    let (header, payload) = frame.split_at_mut(FRAME_HEADER_BYTES);
+    let length = u32::try_from(payload.len())
+        .map_err(|_| error!(LimitExceeded, "a journal record has {} bytes", payload.len()))?;
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..12].copy_from_slice(&durable_length.to_le_bytes());
+    let header_checksum = compute_checksum(&header[..12], generation, offset) as u32;
+    header[12..16].copy_from_slice(&header_checksum.to_le_bytes());
+    header[16..].copy_from_slice(&compute_checksum(payload, generation, offset).to_le_bytes());
+    Ok(frame)
+}
+
+/// Returns the payload and the durable length of the frame at `offset`, if it is valid.
+fn read_frame(image: &[u8], generation: u64, offset: usize) -> Option<(&[u8], u64)> {
+    let (header, rest) = image.get(offset..)?.split_at_checked(FRAME_HEADER_BYTES)?;
+    let payload = rest.get(..read_integer(&header[..4]) as usize)?;
+    let checksum = |bytes| compute_checksum(bytes, generation, offset as u64);
+    let is_valid = checksum(&header[..12]) as u32 == read_integer(&header[12..16]) as u32
+        && checksum(payload) == read_integer(&header[16..]);
+    is_valid.then(|| (payload, read_integer(&header[4..12])))
+}
+
+/// Returns the payloads of the valid prefix, and its length.
+fn split_frames(image: &[u8], generation: u64) -> Result<(Vec<&[u8]>, usize)> {
+    let mut payloads = Vec::new();
+    let mut length = FILE_HEADER_BYTES;
+    while let Some((payload, _)) = read_frame(image, generation, length) {
+        payloads.push(payload);
+        length += FRAME_HEADER_BYTES + payload.len();
+    }
+    let mut later_frames =
+        (length..image.len()).filter_map(|offset| read_frame(image, generation, offset));
+    if later_frames.any(|(_, durable_length)| durable_length > length as u64) {
+        bail!(Corrupt, "the durable record at offset {length} is damaged");
+    }
+    Ok((payloads, length))
+}
+
+fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
+    postcard::from_bytes(payload).map_err(|error| error!(Corrupt, "cannot decode a record: {error}"))
+}

@@ -1,0 +1,171 @@
+//! The state of one replica, and the holds that keep its older snapshots readable.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use lazypage_core::{
+    LeaseId, Lsn, Outcome, Result, TransactionId, limits,
+    script::Script,
+    wire::{SnapshotInfo, VolumeRef},
+};
+
+use crate::{
+    DeviceStore, PageCache, SpillFile, VolumeIdentity,
+    ledger::{Change, Ledger},
+};
+
+/// Pinned and learned scripts share one request.
+const MAX_PIN_COUNT: usize = 256;
+const MAX_PIN_BYTES: usize = 64 << 10;
+
+/// While it exists, its snapshot's lease is not released and its pages are not dropped as old.
+#[derive(Clone, Debug)]
+pub struct SnapshotHold(pub(crate) Arc<Lsn>);
+
+/// Everything that a device knows about one volume.
+pub struct ReplicaState {
+    pub(crate) ledger: Ledger,
+    pub(crate) cache: PageCache,
+    pub(crate) outcomes: Vec<(TransactionId, Outcome)>,
+    /// The leases of the sync attempts in progress.
+    pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
+    holds: Vec<Weak<Lsn>>,
+    spill_file: Arc<SpillFile>,
+}
+
+impl ReplicaState {
+    /// Opens the replica of `volume_name` in `store`, which may be empty.
+    pub fn open(store: &dyn DeviceStore, volume_name: &str, cache_bytes: u64) -> Result<Self> {
+        limits::check_name(volume_name)?;
+        let ledger = Ledger::open(store, volume_name)?;
+        let mut state = Self {
+            cache: PageCache::open(store, ledger.identity, cache_bytes)?,
+            ledger,
+            outcomes: Vec::new(),
+            attempt_leases: Vec::new(),
+            holds: Vec::new(),
+            spill_file: SpillFile::new(store.open_file("spill")?)?,
+        };
+        state.reclaim_space();
+        Ok(state)
+    }
+
+    /// Returns the confirmed snapshot. There is none before the first sync.
+    pub fn get_snapshot(&self) -> Option<SnapshotInfo> {
+        self.ledger.snapshot
+    }
+
+    /// Returns the LSN of the confirmed snapshot.
+    pub fn get_lsn(&self) -> Option<Lsn> {
+        self.ledger.snapshot.map(|snapshot| snapshot.id.lsn)
+    }
+
+    /// Returns the history that the replica follows.
+    pub fn get_identity(&self) -> Option<VolumeIdentity> {
+        self.ledger.identity
+    }
+
+    /// Returns how requests name the volume.
+    pub fn get_volume_ref(&self) -> VolumeRef {
+        let id = self.ledger.identity.map(|identity| identity.volume_id);
+        VolumeRef { name: self.ledger.volume_name.clone(), id }
+    }
+
+    /// Returns the page cache.
+    pub fn get_cache(&mut self) -> &mut PageCache {
+        &mut self.cache
+    }
+
+    /// Returns the file for large writes. It is not emptied while the result is alive.
+    pub fn get_spill_file(&self) -> Arc<SpillFile> {
+        self.spill_file.clone()
+    }
+
+    /// Keeps the snapshot `lsn` readable until the result is dropped.
+    pub fn hold_snapshot(&mut self, lsn: Lsn) -> SnapshotHold {
+        let hold = Arc::new(lsn);
+        self.holds.retain(|hold| hold.strong_count() > 0);
+        self.holds.push(Arc::downgrade(&hold));
+        SnapshotHold(hold)
+    }
+
+    fn iterate_held_lsns(&self) -> impl Iterator<Item = Lsn> {
+        self.holds.iter().filter_map(Weak::upgrade).map(|lsn| *lsn)
+    }
+
+    /// Returns the leases that neither the replica, a transaction nor a sync attempt needs.
+    pub fn list_releasable_leases(&self) -> Vec<LeaseId> {
+        let is_needed = |id: LeaseId, lsn: Option<Lsn>| {
+            self.iterate_held_lsns().any(|held| Some(held) == lsn)
+                || self.attempt_leases.iter().filter_map(Weak::upgrade).any(|other| *other == id)
+        };
+        let unneeded = self.ledger.other_leases.iter().filter(|&&(id, lsn)| !is_needed(id, lsn));
+        unneeded.map(|&(id, _)| id).take(limits::MAX_RELEASED_LEASES).collect()
+    }
+
+    /// Notes that the server has released `lease_ids`.
+    pub fn confirm_release(&mut self, lease_ids: Vec<LeaseId>) {
+        if !lease_ids.is_empty() {
+            self.ledger.note_change(Change::LeasesReleased(lease_ids));
+        }
+    }
+
+    /// Drops the page versions and spilled pages that nothing refers to.
+    pub fn reclaim_space(&mut self) {
+        let floor_lsn = self.iterate_held_lsns().fold(self.get_lsn().unwrap_or(0), Lsn::min);
+        self.cache.remove_hidden_versions(floor_lsn);
+        let mut writes = self.ledger.entries.iter().filter_map(|entry| entry.pages.as_ref());
+        let is_unused = !self.spill_file.is_empty()
+            && Arc::strong_count(&self.spill_file) == 1
+            && !writes.any(|write| write.is_spilled());
+        // The removal of the last entry must be durable before its pages go.
+        if is_unused && self.ledger.sync().is_ok() {
+            let _ = self.spill_file.clear();
+        }
+    }
+
+    /// Returns the pinned scripts by name.
+    pub fn get_pins(&self) -> &BTreeMap<String, Script> {
+        &self.ledger.pins
+    }
+
+    /// Durably pins `script` as `name`, or removes that pin.
+    pub fn set_pin(&mut self, name: &str, script: Option<Script>) -> Result<()> {
+        limits::check_name(name)?;
+        if let Some(script) = &script {
+            let pin_count = self.ledger.pins.keys().filter(|other| *other != name).count() + 1;
+            let byte_count = postcard::experimental::serialized_size(script).unwrap_or(usize::MAX);
+            limits::check_limit("the pinned query count", pin_count, MAX_PIN_COUNT)?;
+            limits::check_limit("the pinned query's size in bytes", byte_count, MAX_PIN_BYTES)?;
+        }
+        self.ledger.commit_changes(vec![Change::Pinned(name.to_owned(), script.map(Box::new))])
+    }
+
+    /// Notes that the application has been told `VolumeRecreated`.
+    pub fn schedule_reset(&mut self) {
+        self.ledger.note_change(Change::ResetDue);
+    }
+
+    /// After [`Self::schedule_reset`], drops the snapshot and the cache, and fails the queued
+    /// entries, which stay in the outbox. Returns whether it did.
+    pub fn reset_if_due(&mut self) -> Result<bool> {
+        if !self.ledger.is_reset_due {
+            return Ok(false);
+        }
+        self.ledger.commit_changes(vec![Change::Reset])?;
+        let failures = self.ledger.entries.iter().filter_map(|entry| {
+            Some((entry.get_id(), Outcome::Refused(entry.get_error()?.clone())))
+        });
+        self.outcomes.extend(failures);
+        self.cache.set_identity(None)?;
+        Ok(true)
+    }
+}
+
+impl Drop for ReplicaState {
+    fn drop(&mut self) {
+        self.cache.save_working_set();
+    }
+}

@@ -1,0 +1,138 @@
+//! Decides what to send next, so that entries take effect in outbox order with many in flight.
+
+use std::{collections::HashSet, sync::Arc};
+
+use lazypage_core::{
+    Lsn, Result, TransactionId, limits,
+    script::Script,
+    wire::{Write, WriteBody, WriteRef},
+};
+
+use crate::{OutboxEntry, PageWrite, ReplicaState, WriteMode, ledger::Change};
+
+/// A request is useless until it has arrived whole, so a batch must fit a short wake.
+const MAX_BATCH_BYTES: usize = 64 << 10;
+/// More would only share the uplink with the batches that must finish first.
+const MAX_IN_FLIGHT_BYTES: usize = 256 << 10;
+
+/// The next step towards an empty outbox.
+#[derive(Debug)]
+pub enum UploadStep {
+    /// Every queued entry is in flight.
+    Done,
+    /// The next entry must wait for the outcome of one in flight.
+    Wait,
+    /// The server must derive expectations. `scripts` run in order on the snapshot `lsn`; the id
+    /// is set for those whose recording is to be stored.
+    Record { lsn: Lsn, scripts: Vec<(Option<TransactionId>, Arc<Script>)> },
+    /// The chunks of this entry must be staged.
+    Stage(TransactionId, Arc<PageWrite>),
+    /// These entries can be sent in one exchange.
+    Send(Batch),
+}
+
+/// Consecutive queued entries.
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// In outbox order.
+    pub ids: Vec<TransactionId>,
+    /// Whether no unsent entry follows.
+    pub is_last: bool,
+    after: Option<WriteRef>,
+}
+
+impl ReplicaState {
+    /// Returns the next step. `staged` is the entry whose chunks are known to be stored.
+    pub fn plan_upload(
+        &self,
+        in_flight: &HashSet<TransactionId>,
+        staged: Option<TransactionId>,
+    ) -> UploadStep {
+        let queued: Vec<&OutboxEntry> = self.get_entries().iter().filter(|e| e.is_queued()).collect();
+        let is_in_flight = |entry: &OutboxEntry| in_flight.contains(&entry.get_id());
+        let Some(start) = queued.iter().position(|entry| !is_in_flight(entry)) else {
+            return UploadStep::Done;
+        };
+        let (earlier, unsent) = queued.split_at(start);
+        let first = unsent[0];
+        if unsent.iter().any(|entry| entry.needs_recording()) {
+            // One exchange records them all, while the entries before them are still in the outbox
+            // whatever their outcome will be.
+            return self.plan_recording();
+        }
+        let needs_staging = |entry: &OutboxEntry| {
+            let has_chunks = entry.pages.as_ref().is_some_and(|pages| pages.get_chunk_count() > 0);
+            has_chunks && staged != Some(entry.get_id())
+        };
+        // `StaleSnapshot` leaves no record that a later request could wait for.
+        let must_wait = earlier.last().is_some_and(|previous| {
+            previous.mode == WriteMode::Strict || needs_staging(first)
+        });
+        let in_flight_bytes: usize = earlier.iter().map(|entry| entry.byte_count).sum();
+        if must_wait || in_flight_bytes > MAX_IN_FLIGHT_BYTES {
+            return UploadStep::Wait;
+        }
+        if let Some(pages) = first.pages.clone().filter(|_| needs_staging(first)) {
+            return UploadStep::Stage(first.get_id(), pages);
+        }
+        let mut byte_count = 0;
+        let batch = unsent.iter().take(limits::MAX_WRITES_PER_EXCHANGE).take_while(|entry| {
+            let is_first = byte_count == 0;
+            byte_count += entry.byte_count.max(1);
+            let fits = is_first || byte_count <= MAX_BATCH_BYTES;
+            fits && !is_in_flight(entry) && !needs_staging(entry)
+        });
+        let ids: Vec<TransactionId> = batch.map(|entry| entry.get_id()).collect();
+        let is_last = unsent[ids.len()..].iter().all(|entry| is_in_flight(entry));
+        UploadStep::Send(Batch { ids, is_last, after: earlier.last().map(|entry| entry.reference) })
+    }
+
+    fn plan_recording(&self) -> UploadStep {
+        let mut scripts = Vec::new();
+        let mut byte_count = 0;
+        for entry in self.iterate_live_entries() {
+            let Some(script) = entry.script.clone() else { continue };
+            byte_count += entry.byte_count;
+            let is_full = scripts.len() == limits::MAX_SCRIPTS_PER_REQUEST
+                || byte_count > limits::MAX_SCRIPT_BYTES;
+            if is_full {
+                if scripts.iter().any(|(id, _): &(Option<_>, _)| id.is_some()) {
+                    break;
+                }
+                // A recording that lacks an earlier write can only cause a spurious conflict.
+                (scripts, byte_count) = (Vec::new(), entry.byte_count);
+            }
+            scripts.push((entry.needs_recording().then(|| entry.get_id()), script));
+        }
+        while scripts.pop_if(|(id, _)| id.is_none()).is_some() {}
+        UploadStep::Record { lsn: self.get_lsn().unwrap_or(0), scripts }
+    }
+
+    /// Durably marks the entries of `batch` as sent, and returns them as they go on the wire.
+    pub fn build_writes(&mut self, batch: &Batch) -> Result<Vec<Write>> {
+        let entries = batch.ids.iter().filter_map(|&id| self.find_entry(id));
+        let mut marks = Vec::new();
+        let mut writes = Vec::new();
+        for entry in entries {
+            marks.extend((!entry.is_sent).then(|| Change::EntrySent(entry.get_id())));
+            let is_undecided = |required: &WriteRef| {
+                self.find_entry(required.id).is_none_or(|entry| entry.get_commit().is_none())
+            };
+            let (body, requires) = match (&entry.pages, &entry.script) {
+                // The base of a strict write already says which writes precede it.
+                (Some(pages), _) => (WriteBody::Pages(pages.build_commit()), Vec::new()),
+                (None, script) => (
+                    WriteBody::Script(script.as_deref().map(Script::to_wire).unwrap_or_default().into()),
+                    entry.requires.iter().copied().filter(is_undecided).collect(),
+                ),
+            };
+            let after = batch.after.filter(|_| writes.is_empty());
+            let (reference, digest) = (entry.reference, entry.digest);
+            writes.push(Write { reference, digest, after, requires, body });
+        }
+        if !marks.is_empty() {
+            self.ledger.commit_changes(marks)?;
+        }
+        Ok(writes)
+    }
+}

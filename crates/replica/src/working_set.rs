@@ -1,0 +1,137 @@
+//! What a device has used recently, and therefore refreshes with every sync.
+//!
+//! Queries say which pages the next snapshot must have, whatever splits have happened since.
+//! Recent pages say which resident pages are worth declaring, so that the reply omits them or
+//! sends deltas. Both are bounded, because they are uploaded on a wake's critical path.
+
+use lazypage_core::{PageIndex, PageSet, script::Script};
+use serde::{Deserialize, Serialize};
+
+/// Pages in each of the two generations of a [`RecentPages`].
+const GENERATION_PAGE_COUNT: u64 = 192;
+/// An operation that touches more pages is a scan, and is not learned.
+pub const MAX_LEARNED_PAGE_COUNT: u64 = 256;
+/// Learned scripts with the same SQL and different parameters.
+const MAX_VARIANT_COUNT: usize = 4;
+const MAX_LEARNED_SCRIPT_COUNT: usize = 24;
+/// Encoded bytes of all learned scripts, before compression.
+const MAX_LEARNED_BYTES: usize = 8 << 10;
+
+/// An approximation of the most recently used pages.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct RecentPages {
+    current: PageSet,
+    previous: PageSet,
+}
+
+impl RecentPages {
+    /// Returns whether the set has changed.
+    fn insert_page(&mut self, index: PageIndex) -> bool {
+        let is_new = self.current.insert(index);
+        if self.current.len() >= GENERATION_PAGE_COUNT {
+            self.previous = std::mem::take(&mut self.current);
+        }
+        is_new
+    }
+
+    fn get_pages(&self) -> PageSet {
+        (&*self.current | &*self.previous).into()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct LearnedScript {
+    script: Script,
+    byte_count: usize,
+}
+
+/// The learned queries and pages, and the pages of the pinned queries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WorkingSet {
+    /// Most recently used first.
+    scripts: Vec<LearnedScript>,
+    recent_pages: RecentPages,
+    /// Pages that were read by index, so that no script stands for them.
+    raw_pages: RecentPages,
+    pinned_pages: PageSet,
+    #[serde(skip)]
+    is_changed: bool,
+}
+
+impl WorkingSet {
+    /// Learns a script that was stripped of its expectations. Of a write, whose parameters are
+    /// mostly new content, only the latest variant is kept.
+    pub fn learn_script(&mut self, script: Script, is_write: bool) {
+        let byte_count = postcard::to_stdvec(&script).map_or(usize::MAX, |bytes| bytes.len());
+        if byte_count > MAX_LEARNED_BYTES / 2 {
+            return;
+        }
+        let variant_limit = if is_write { 1 } else { MAX_VARIANT_COUNT };
+        let (mut variant_count, mut total_bytes) = (1, byte_count);
+        let has_same_sql = |other: &Script| {
+            let other_sql = other.statements.iter().map(|statement| &statement.sql);
+            other_sql.eq(script.statements.iter().map(|statement| &statement.sql))
+        };
+        self.scripts.retain(|learned| {
+            if has_same_sql(&learned.script) {
+                if learned.script == script || variant_count == variant_limit {
+                    return false;
+                }
+                variant_count += 1;
+            }
+            total_bytes += learned.byte_count;
+            total_bytes <= MAX_LEARNED_BYTES
+        });
+        self.scripts.insert(0, LearnedScript { script, byte_count });
+        self.scripts.truncate(MAX_LEARNED_SCRIPT_COUNT);
+        self.is_changed = true;
+    }
+
+    /// Forgets a learned script that no longer runs.
+    pub(crate) fn forget_script(&mut self, script: &Script) {
+        self.scripts.retain(|learned| learned.script != *script);
+        self.is_changed = true;
+    }
+
+    /// Notes that an operation touched `pages`. `is_raw` means that no script stands for them.
+    pub fn learn_pages(&mut self, pages: &PageSet, is_raw: bool) {
+        if pages.len() > MAX_LEARNED_PAGE_COUNT {
+            return;
+        }
+        for index in pages.iter() {
+            self.is_changed |= self.recent_pages.insert_page(index);
+            self.is_changed |= is_raw && self.raw_pages.insert_page(index);
+        }
+    }
+
+    /// Sets the pages that the pinned queries touch, which are never evicted.
+    pub fn set_pinned_pages(&mut self, pages: PageSet) {
+        self.is_changed |= self.pinned_pages != pages;
+        self.pinned_pages = pages;
+    }
+
+    /// Returns the pages that are never evicted.
+    pub fn get_pinned_pages(&self) -> &PageSet {
+        &self.pinned_pages
+    }
+
+    pub(crate) fn get_recent_pages(&self) -> PageSet {
+        self.recent_pages.get_pages()
+    }
+
+    pub(crate) fn get_raw_pages(&self) -> PageSet {
+        self.raw_pages.get_pages()
+    }
+
+    pub(crate) fn iterate_scripts(&self) -> impl Iterator<Item = &Script> {
+        self.scripts.iter().map(|learned| &learned.script)
+    }
+
+    pub(crate) fn clear_pages(&mut self) {
+        *self = Self { scripts: std::mem::take(&mut self.scripts), ..Self::default() };
+    }
+
+    pub(crate) fn take_change_flag(&mut self) -> bool {
+        std::mem::take(&mut self.is_changed)
+    }
+}
