@@ -1,4 +1,72 @@
-//! The lazypage client crate.
+//! The lazypage client: a lazily fetched SQLite replica that works offline.
+//!
+//! A [`Client`] opens a [`Replica`] of a volume. The replica reads at one snapshot, fetches pages
+//! as queries need them, and keeps every write in a durable outbox until its outcome is known.
+//! All calls block, and all handles may be shared between threads. A replica starts no thread:
+//! replies are processed by whichever call is waiting. `docs/rust-client.md` is the manual.
+//!
+//! ```no_run
+//! use lazypage_client::{Client, ClientConfig, WriteOptions, params};
+//!
+//! # fn main() -> lazypage_client::Result<()> {
+//! let client = Client::connect(&ClientConfig::load("client.toml".as_ref())?)?;
+//! let replica = client.open_replica("jobs", "replica")?;
+//! replica.sync()?;
+//! let screen = replica.query("SELECT status FROM job WHERE id = ?", params![7])?;
+//! let options = WriteOptions::based_on(screen.read_token);
+//! replica.execute("UPDATE job SET status = 'done' WHERE id = ?", params![7], &options)?;
+//! # Ok(())
+//! # }
+//! ```
+#![warn(missing_docs)]
 
+#[cfg(feature = "native")]
+#[allow(missing_docs)]
 pub mod admin;
+mod client;
+mod engine;
+#[cfg(feature = "native")]
+mod file_store;
 pub mod json;
+mod outbox;
+mod pages;
+mod platform;
+mod reader;
+mod replica;
+#[cfg(feature = "sql")]
+mod sql;
+mod subscription;
+mod view;
+mod write;
+
+pub use client::{Client, TokenRefresher};
+#[cfg(feature = "native")]
+pub use file_store::FileStore;
+pub use lazypage_core::{
+    Error, ErrorKind, Lsn, Outcome, PageIndex, Result, SnapshotId, TransactionId,
+    script::{Conflict, ConflictKind, ReadToken, RowidRange, Rows, Script, Statement, Value},
+    transport::Transport,
+    wire::SnapshotInfo,
+};
+pub use lazypage_replica::{DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, WriteMode};
+#[cfg(feature = "native")]
+pub use lazypage_transport::ClientConfig;
+pub use outbox::{OutboxWrite, WriteState};
+pub use pages::PageTransaction;
+pub use platform::Platform;
+#[cfg(feature = "native")]
+pub use platform::SystemPlatform;
+pub use replica::{PageObserver, Replica, ReplicaOptions, ReplicaStatus, Statistics, SyncReport};
+#[cfg(feature = "sql")]
+pub use sql::{QueryResult, ReadOptions, ReadTransaction, WriteTransaction, parse_script};
+pub use subscription::Subscription;
+pub use view::ViewInfo;
+pub use write::{PendingWrite, WriteOptions, WriteResult, WriteStatus};
+
+/// Builds positional parameters: `params![7, "done"]`.
+#[macro_export]
+macro_rules! params {
+    ($($value:expr),* $(,)?) => {
+        &[$($crate::Value::from($value)),*] as &[$crate::Value]
+    };
+}

@@ -134,8 +134,8 @@ impl PageCache {
     pub fn read_page(&mut self, index: PageIndex, lsn: Lsn, page: &mut [u8]) -> bool {
         let Some((key, entry)) = self.state.index.find_visible(index, lsn) else { return false };
         let offset = u64::from(entry.slot) * page.len() as u64;
-        let is_intact =
-            self.page_file.read_at(offset, page).is_ok() && compute_checksum(page) == entry.checksum;
+        let is_intact = self.page_file.read_at(offset, page).is_ok()
+            && compute_checksum(page) == entry.checksum;
         if !is_intact {
             self.state.index.remove(key);
         }

@@ -44,7 +44,8 @@ impl Journal {
         store: &dyn DeviceStore,
         name: &str,
     ) -> Result<(Self, Result<Content<C, R>>)> {
-        let files = [store.open_file(&format!("{name}.0"))?, store.open_file(&format!("{name}.1"))?];
+        let files =
+            [store.open_file(&format!("{name}.0"))?, store.open_file(&format!("{name}.1"))?];
         let images = [read_file(&*files[0])?, read_file(&*files[1])?];
         let mut journal = Self {
             files,
@@ -220,5 +221,6 @@ fn split_frames(image: &[u8], generation: u64) -> Result<(Vec<&[u8]>, usize)> {
 }
 
 fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
-    postcard::from_bytes(payload).map_err(|error| error!(Corrupt, "cannot decode a record: {error}"))
+    postcard::from_bytes(payload)
+        .map_err(|error| error!(Corrupt, "cannot decode a record: {error}"))
 }

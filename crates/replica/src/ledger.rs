@@ -44,7 +44,10 @@ pub(crate) enum Change {
     Reset,
     LeaseRequested(LeaseId),
     LeasesReleased(Vec<LeaseId>),
-    Moved { snapshot: SnapshotInfo, lease_id: LeaseId },
+    Moved {
+        snapshot: SnapshotInfo,
+        lease_id: LeaseId,
+    },
     /// Replaces the entry with the same id, or appends it.
     EntryStored(Box<OutboxEntry>),
     EntrySent(TransactionId),

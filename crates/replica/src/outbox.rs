@@ -11,7 +11,7 @@ use std::sync::Arc;
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result, SnapshotId, TransactionId, bail, error,
     limits::{self, check_limit},
-    script::Script,
+    script::{RowidRange, Script},
     wire::WriteRef,
 };
 use serde::{Deserialize, Serialize};
@@ -39,8 +39,8 @@ pub enum WriteMode {
 pub enum EntryState {
     /// No outcome is known yet.
     Queued,
-    /// The write made this snapshot, which the replica has not reached.
-    Committed(SnapshotId),
+    /// The write made `snapshot`, which the replica has not reached, and inserted `rowids`.
+    Committed { snapshot: SnapshotId, rowids: Vec<RowidRange> },
     /// Nothing was applied. `is_recorded` means that the server will repeat this for the id.
     Refused { error: Error, is_recorded: bool },
     /// The write may have been applied, and the server cannot tell.
@@ -107,7 +107,7 @@ impl OutboxEntry {
     /// Returns the snapshot that the entry made, if it is committed.
     pub fn get_commit(&self) -> Option<SnapshotId> {
         match self.state {
-            EntryState::Committed(snapshot) => Some(snapshot),
+            EntryState::Committed { snapshot, .. } => Some(snapshot),
             _ => None,
         }
     }
@@ -116,7 +116,7 @@ impl OutboxEntry {
     pub fn get_error(&self) -> Option<&Error> {
         match &self.state {
             EntryState::Refused { error, .. } | EntryState::Unknown(error) => Some(error),
-            EntryState::Queued | EntryState::Committed(_) => None,
+            EntryState::Queued | EntryState::Committed { .. } => None,
         }
     }
 
@@ -146,7 +146,7 @@ impl OutboxEntry {
         let error = error.with_transaction_id(self.get_id());
         self.reference.created_lsn = None;
         match self.state {
-            EntryState::Committed(_) => return false,
+            EntryState::Committed { .. } => return false,
             EntryState::Queued if self.is_sent => self.state = EntryState::Unknown(error),
             EntryState::Queued => self.state = EntryState::Refused { error, is_recorded: false },
             EntryState::Refused { .. } | EntryState::Unknown(_) => {}
@@ -173,12 +173,10 @@ impl OutboxEntry {
             (retry.mode, retry.pages, retry.is_recorded) = (WriteMode::Script, None, false);
         } else if self.mode == WriteMode::Strict && self.is_recorded {
             (retry.mode, retry.pages) = (WriteMode::Checked, None);
-        } else if self.mode == WriteMode::Checked {
+        } else if self.mode == WriteMode::Checked && !self.is_recorded {
             // Recording now would take the expectations from a snapshot that nobody has seen.
-            if !self.is_recorded {
-                let id = self.get_id();
-                bail!(InvalidArgument, "write {id} has no expectations: force it or discard it");
-            }
+            let id = self.get_id();
+            bail!(InvalidArgument, "write {id} has no expectations: force it or discard it");
         }
         Ok(retry)
     }
@@ -229,11 +227,16 @@ impl ReplicaState {
         if entry.mode != WriteMode::Strict {
             check_limit("the script's size in bytes", entry.byte_count, limits::MAX_SCRIPT_BYTES)?;
         }
-        check_limit("the outbox's size in bytes", outbox_bytes + entry.byte_count, MAX_OUTBOX_BYTES)?;
+        check_limit(
+            "the outbox's size in bytes",
+            outbox_bytes + entry.byte_count,
+            MAX_OUTBOX_BYTES,
+        )?;
         check_limit("the outbox's write count", entries.len() + 1, MAX_ENTRY_COUNT)?;
         check_limit("the required write count", entry.requires.len(), limits::MAX_REQUIRED_WRITES)?;
         let id = entry.get_id();
-        let refused = entries.iter().find(|e| e.get_error().is_some() && entry.requires_id(e.get_id()));
+        let refused =
+            entries.iter().find(|e| e.get_error().is_some() && entry.requires_id(e.get_id()));
         let refused_id = refused.map(OutboxEntry::get_id);
         self.ledger.commit_changes(vec![Change::EntryStored(Box::new(entry))])?;
         if let Some(refused_id) = refused_id {
@@ -242,22 +245,23 @@ impl ReplicaState {
         Ok(())
     }
 
-    /// Durably replaces the script of `id` with a recording of it, or one with pinned rowids.
-    pub fn amend_script(&mut self, id: TransactionId, script: Script) -> Result<()> {
-        let Some(entry) = self.find_entry(id) else { return Ok(()) };
+    /// Replaces the script of `id` with a recording of it, or one with pinned rowids.
+    pub fn amend_script(&mut self, id: TransactionId, script: Script) {
+        let Some(entry) = self.find_entry(id) else { return };
         let mut entry = OutboxEntry { script: Some(Arc::new(script)), ..entry.clone() };
         if !std::mem::replace(&mut entry.is_recorded, true) && !entry.is_sent {
             self.add_dependencies(&mut entry, &[]);
         }
-        self.ledger.commit_changes(vec![Change::EntryStored(Box::new(entry))])
+        self.ledger.note_change(Change::EntryStored(Box::new(entry)));
     }
 
     /// Applies the server's final answer for `id`.
     pub fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
         let Some(entry) = self.find_entry(id).filter(|entry| entry.is_queued()) else { return };
         let change = match &outcome {
-            Outcome::Committed { snapshot, .. } => {
-                Change::EntryDecided(id, EntryState::Committed(*snapshot))
+            Outcome::Committed { snapshot, rows } => {
+                let rowids = rows.inserted_rowids.clone();
+                Change::EntryDecided(id, EntryState::Committed { snapshot: *snapshot, rowids })
             }
             Outcome::Unchanged { .. } => Change::EntryRemoved(id),
             Outcome::Refused(error) if error.kind == ErrorKind::OutcomeUnknown => {
@@ -345,6 +349,11 @@ impl ReplicaState {
         }
         self.ledger.commit_changes(changes)?;
         Ok(renamed[0].1.id)
+    }
+
+    /// Removes a refused entry whose caller has been told. After a crash it may be there again.
+    pub fn forget_refused_entry(&mut self, id: TransactionId) {
+        self.ledger.note_change(Change::EntryRemoved(id));
     }
 
     /// Removes an entry that is not applied and never will be, or whose outcome is unknowable.

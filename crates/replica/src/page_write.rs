@@ -95,6 +95,11 @@ impl PageWrite {
         Digest::hash_bytes(&self.content_digest.0.to_le_bytes())
     }
 
+    /// Returns the volume's page count after the write.
+    pub fn get_page_count(&self) -> u32 {
+        self.page_count
+    }
+
     /// Returns the number of written pages.
     pub fn get_written_page_count(&self) -> usize {
         self.pages.len()
@@ -165,4 +170,3 @@ impl PageWrite {
         overlay.pages.extend(self.pages.iter().cloned());
     }
 }
-

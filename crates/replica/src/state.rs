@@ -22,7 +22,9 @@ const MAX_PIN_BYTES: usize = 64 << 10;
 
 /// While it exists, its snapshot's lease is not released and its pages are not dropped as old.
 #[derive(Clone, Debug)]
-pub struct SnapshotHold(pub(crate) Arc<Lsn>);
+pub struct SnapshotHold {
+    _lsn: Arc<Lsn>,
+}
 
 /// Everything that a device knows about one volume.
 pub struct ReplicaState {
@@ -88,7 +90,7 @@ impl ReplicaState {
         let hold = Arc::new(lsn);
         self.holds.retain(|hold| hold.strong_count() > 0);
         self.holds.push(Arc::downgrade(&hold));
-        SnapshotHold(hold)
+        SnapshotHold { _lsn: hold }
     }
 
     fn iterate_held_lsns(&self) -> impl Iterator<Item = Lsn> {
@@ -124,6 +126,11 @@ impl ReplicaState {
         if is_unused && self.ledger.sync().is_ok() {
             let _ = self.spill_file.clear();
         }
+    }
+
+    /// Makes every change to the outbox durable.
+    pub fn sync_outbox(&mut self) -> Result<()> {
+        self.ledger.sync()
     }
 
     /// Returns the pinned scripts by name.

@@ -15,6 +15,11 @@ pub const FILE_NAMES: [&str; 6] = ["state.0", "state.1", "index.0", "index.1", "
 pub trait DeviceStore: Send + Sync {
     /// Opens one of [`FILE_NAMES`], creating it durably and empty if it does not exist.
     fn open_file(&self, name: &str) -> Result<Box<dyn DeviceFile>>;
+
+    /// Returns where SQLite may create unnamed files, instead of the system's default.
+    fn get_temporary_directory(&self) -> Option<std::path::PathBuf> {
+        None
+    }
 }
 
 /// One file. Until [`Self::sync`] returns, a power loss may drop or tear any write.

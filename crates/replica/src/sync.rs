@@ -64,9 +64,11 @@ impl ReplicaState {
         *declared |= &*self.cache.list_extendable(first_newer_lsn, (MAX_HELD_PAGES / 2) as usize);
         let held = self.cache.describe_held(&declared, u64::MAX);
         let held_count: u64 = held.iter().map(|group| group.pages.len()).sum();
-        let has_undeclared = self.cache.list_extendable(0, held_count as usize + 1).iter().any(
-            |index| !declared.contains(index),
-        );
+        let has_undeclared = self
+            .cache
+            .list_extendable(0, held_count as usize + 1)
+            .iter()
+            .any(|index| !declared.contains(index));
 
         let pins = self.ledger.pins.iter().map(|(name, pin)| (Some(name.clone()), pin.clone()));
         let mut named_scripts: Vec<_> = pins.collect();
@@ -127,7 +129,8 @@ impl ReplicaState {
 
     fn accept_snapshot(&mut self, attempt: &mut SyncAttempt, snapshot: SnapshotInfo) -> Result<()> {
         let SnapshotInfo { volume_id, page_size, id, .. } = snapshot;
-        let identity = VolumeIdentity { volume_id, page_size, reset_count: self.ledger.reset_count };
+        let identity =
+            VolumeIdentity { volume_id, page_size, reset_count: self.ledger.reset_count };
         if self.get_identity().is_none() {
             self.ledger.commit_changes(vec![Change::Bound(identity)])?;
         }

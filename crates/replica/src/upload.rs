@@ -48,7 +48,8 @@ impl ReplicaState {
         in_flight: &HashSet<TransactionId>,
         staged: Option<TransactionId>,
     ) -> UploadStep {
-        let queued: Vec<&OutboxEntry> = self.get_entries().iter().filter(|e| e.is_queued()).collect();
+        let queued: Vec<&OutboxEntry> =
+            self.get_entries().iter().filter(|e| e.is_queued()).collect();
         let is_in_flight = |entry: &OutboxEntry| in_flight.contains(&entry.get_id());
         let Some(start) = queued.iter().position(|entry| !is_in_flight(entry)) else {
             return UploadStep::Done;
@@ -65,9 +66,9 @@ impl ReplicaState {
             has_chunks && staged != Some(entry.get_id())
         };
         // `StaleSnapshot` leaves no record that a later request could wait for.
-        let must_wait = earlier.last().is_some_and(|previous| {
-            previous.mode == WriteMode::Strict || needs_staging(first)
-        });
+        let must_wait = earlier
+            .last()
+            .is_some_and(|previous| previous.mode == WriteMode::Strict || needs_staging(first));
         let in_flight_bytes: usize = earlier.iter().map(|entry| entry.byte_count).sum();
         if must_wait || in_flight_bytes > MAX_IN_FLIGHT_BYTES {
             return UploadStep::Wait;
@@ -122,7 +123,9 @@ impl ReplicaState {
                 // The base of a strict write already says which writes precede it.
                 (Some(pages), _) => (WriteBody::Pages(pages.build_commit()), Vec::new()),
                 (None, script) => (
-                    WriteBody::Script(script.as_deref().map(Script::to_wire).unwrap_or_default().into()),
+                    WriteBody::Script(
+                        script.as_deref().map(Script::to_wire).unwrap_or_default().into(),
+                    ),
                     entry.requires.iter().copied().filter(is_undecided).collect(),
                 ),
             };
@@ -134,5 +137,20 @@ impl ReplicaState {
             self.ledger.commit_changes(marks)?;
         }
         Ok(writes)
+    }
+}
+
+impl ReplicaState {
+    /// Keeps the pages of a committed write that was staged, so that they are not downloaded
+    /// again. Those of a small write come back as deltas.
+    pub fn cache_staged_pages(&mut self, write: &PageWrite) {
+        if write.get_written_page_count() > self.cache.get_capacity() / 2 {
+            return;
+        }
+        let spill_file = self.get_spill_file();
+        let _ = (0..write.get_chunk_count()).try_for_each(|chunk_index| {
+            let pages = write.read_chunk_pages(chunk_index, &spill_file)?;
+            self.cache.insert_pages(&pages, write.base.lsn + 1)
+        });
     }
 }

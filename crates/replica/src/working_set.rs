@@ -110,6 +110,11 @@ impl WorkingSet {
         self.pinned_pages = pages;
     }
 
+    /// Adds one page to those that are never evicted.
+    pub fn pin_page(&mut self, index: PageIndex) {
+        self.is_changed |= self.pinned_pages.insert(index);
+    }
+
     /// Returns the pages that are never evicted.
     pub fn get_pinned_pages(&self) -> &PageSet {
         &self.pinned_pages

@@ -1,0 +1,129 @@
+//! The connection to a cluster, shared by any number of replicas.
+
+use std::{sync::Arc, time::Duration};
+
+use lazypage_core::{
+    Result,
+    transport::{CallOptions, FrameStream, Transport},
+    wire::{Envelope, Operation, Request, VolumeRef},
+};
+use lazypage_replica::DeviceStore;
+use parking_lot::Mutex;
+
+use crate::{Platform, Replica, ReplicaOptions};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Returns a new token. It is called on the thread of the call that got `TokenExpired`.
+pub type TokenRefresher = Arc<dyn Fn() -> Result<String> + Send + Sync>;
+
+/// A transport and a token. Clones share both.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) transport: Arc<dyn Transport>,
+    pub(crate) platform: Arc<dyn Platform>,
+    pub(crate) timeout: Duration,
+    token: Arc<Mutex<Arc<str>>>,
+    refresher: Option<Arc<Mutex<TokenRefresher>>>,
+}
+
+#[cfg(feature = "native")]
+impl Client {
+    /// Creates a client for the cluster in `config`. Connections are opened when first needed.
+    pub fn connect(config: &crate::ClientConfig) -> Result<Self> {
+        let transport = lazypage_transport::NativeTransport::new(config)?;
+        Ok(Self::new(Arc::new(transport), &config.token))
+    }
+
+    /// Creates a client on any transport.
+    pub fn new(transport: Arc<dyn Transport>, token: &str) -> Self {
+        Self::with_platform(transport, token, Arc::new(crate::SystemPlatform::default()))
+    }
+
+    /// Opens or creates the replica of `volume` in `directory`, without using the network.
+    pub fn open_replica(
+        &self,
+        volume: &str,
+        directory: impl AsRef<std::path::Path>,
+    ) -> Result<Replica> {
+        let store = Arc::new(crate::FileStore::open(directory)?);
+        self.open_replica_in(volume, store, ReplicaOptions::default())
+    }
+
+    /// Returns a handle for calls that need no replica, with the current token.
+    pub fn get_admin(&self) -> crate::admin::Admin {
+        crate::admin::Admin::new(self.transport.clone(), self.get_token().to_string(), self.timeout)
+    }
+}
+
+impl Client {
+    /// Creates a client on any transport, clocks and randomness.
+    pub fn with_platform(
+        transport: Arc<dyn Transport>,
+        token: &str,
+        platform: Arc<dyn Platform>,
+    ) -> Self {
+        let token = Arc::new(Mutex::new(token.into()));
+        Self { transport, platform, timeout: DEFAULT_TIMEOUT, token, refresher: None }
+    }
+
+    /// Sets how long a call may go without progress before it fails with `Unavailable`. The
+    /// default is 30 s.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Sets the callback that replaces an expired token. The interrupted call then continues.
+    pub fn with_token_refresher(self, refresher: TokenRefresher) -> Self {
+        Self { refresher: Some(Arc::new(Mutex::new(refresher))), ..self }
+    }
+
+    /// Replaces the token of this client, its clones and their replicas.
+    pub fn set_token(&self, token: &str) {
+        *self.token.lock() = token.into();
+    }
+
+    /// Closes all connections, for example after a change of network. Calls connect again.
+    pub fn disconnect(&self) {
+        self.transport.disconnect();
+    }
+
+    /// Opens or creates the replica of `volume` in `store`, without using the network.
+    pub fn open_replica_in(
+        &self,
+        volume: &str,
+        store: Arc<dyn DeviceStore>,
+        options: ReplicaOptions,
+    ) -> Result<Replica> {
+        Replica::open(self.clone(), volume, store, options)
+    }
+
+    pub(crate) fn get_token(&self) -> Arc<str> {
+        self.token.lock().clone()
+    }
+
+    /// Replaces `expired`, unless another thread has. Returns `false` if there is no callback.
+    pub(crate) fn refresh_token(&self, expired: &str) -> Result<bool> {
+        let refresher = self.refresher.as_ref().map(|refresher| refresher.lock());
+        if *self.get_token() == *expired {
+            let Some(refresher) = refresher else { return Ok(false) };
+            self.set_token(&refresher()?);
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn start_call(
+        &self,
+        volume: VolumeRef,
+        operation: Operation,
+        is_bulk: bool,
+    ) -> FrameStream {
+        let token = self.get_token().to_string();
+        let envelope = Envelope { token, request: Request::Volume { volume, operation } };
+        self.transport.start_call(envelope, CallOptions { timeout: self.timeout, is_bulk })
+    }
+
+    pub(crate) fn generate_random_number(&self) -> u64 {
+        u128::from_le_bytes(self.platform.generate_random_bytes()) as u64
+    }
+}

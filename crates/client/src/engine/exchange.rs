@@ -1,0 +1,333 @@
+//! Exchanges in progress: each carries writes, a reservation request and a sync, or some of them.
+//!
+//! Invariant: at most one exchange carries a write at a time, so an outcome always belongs to the
+//! attempt that is in the outbox.
+
+use std::{
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU32, Ordering},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use futures::StreamExt;
+use lazypage_core::{
+    Error, ErrorKind, LeaseId, Outcome, Result, TransactionId, error,
+    transport::FrameStream,
+    wire::{Exchange, Frame, Operation, Reserve, SnapshotInfo},
+};
+use lazypage_replica::{Batch, EntryState, SyncAttempt, WriteMode};
+use parking_lot::Mutex;
+
+use super::{Shared, SyncWish};
+use crate::Client;
+
+/// Writes that nothing reads go without a sync, until this many wait in the outbox for one.
+const MAX_UNSYNCED_WRITE_COUNT: usize = 16;
+const MAX_REASSIGNED_ROWID_COUNT: usize = 1024;
+
+/// The new snapshot and the pinned queries that failed, once the sync has ended.
+pub(crate) type SyncHandle = Arc<OnceLock<Result<(SnapshotInfo, Vec<(String, Error)>)>>>;
+
+/// A position in the volume's queue of reservations, and what to ask for with it.
+#[derive(Clone, Debug)]
+pub(crate) struct Ticket {
+    pub number: u64,
+    pub reserve: Option<Reserve>,
+}
+
+/// Receives the outcome of one write.
+#[derive(Default)]
+pub(crate) struct Watcher {
+    pub outcome: OnceLock<Outcome>,
+    pub ticket: Option<Ticket>,
+    /// The sync of the last exchange that carried the write.
+    pub sync: Mutex<Option<SyncHandle>>,
+    /// The number of exchanges that have carried it, if it was queued with this watcher.
+    pub send_count: Option<AtomicU32>,
+}
+
+impl Watcher {
+    /// Returns whether no request but the current one can have reached the server.
+    pub fn is_first_attempt(&self) -> bool {
+        self.send_count.as_ref().is_some_and(|count| count.load(Ordering::Relaxed) <= 1)
+    }
+}
+
+pub(super) struct ExchangeCall {
+    /// Absent once the reply is complete.
+    stream: Option<FrameStream>,
+    undecided_ids: Vec<TransactionId>,
+    released_leases: Vec<LeaseId>,
+    sync: Option<(SyncAttempt, SyncHandle)>,
+    has_outcome: bool,
+    may_wait_for_grant: bool,
+}
+
+impl Shared {
+    fn find_watcher(&self, id: TransactionId) -> Option<Arc<Watcher>> {
+        self.watchers.get(&id).and_then(Weak::upgrade)
+    }
+
+    /// Returns the watcher of the queued entry `id`, which is `new` unless it has one.
+    pub fn watch_write(&mut self, id: TransactionId, new: Watcher) -> Arc<Watcher> {
+        let watcher = self.find_watcher(id).unwrap_or_else(|| Arc::new(new));
+        self.watchers.insert(id, Arc::downgrade(&watcher));
+        watcher
+    }
+
+    /// Returns whether the entry `id` is queued and in no exchange.
+    pub fn is_waiting_to_be_sent(&self, id: TransactionId) -> bool {
+        self.state.find_entry(id).is_some_and(|entry| entry.is_queued())
+            && !self.in_flight.contains(&id)
+    }
+
+    pub(super) fn deliver_outcomes(&mut self) {
+        for (id, outcome) in self.state.take_outcomes() {
+            if !matches!(outcome, Outcome::Committed { .. }) {
+                self.cached_view = None;
+            }
+            if let Some(watcher) = self.watchers.remove(&id).and_then(|watcher| watcher.upgrade()) {
+                let _ = watcher.outcome.set(outcome);
+            }
+        }
+    }
+
+    /// Returns whether the reply to `batch` should bring the replica up to date.
+    fn needs_sync_after(&self, batch: &Batch) -> bool {
+        let mut entries = batch.ids.iter().filter_map(|&id| self.state.find_entry(id));
+        let is_blind = !self.has_read_since_sync
+            && entries.all(|entry| entry.mode == WriteMode::Script)
+            && self.state.iterate_live_entries().count() <= MAX_UNSYNCED_WRITE_COUNT;
+        batch.is_last && !is_blind
+    }
+
+    /// Sends `batch`, which may be empty, with the sync of `wish` if there is one.
+    pub(super) fn start_exchange(
+        &mut self,
+        client: &Client,
+        batch: &Batch,
+        wish: Option<SyncWish>,
+    ) -> Result<()> {
+        let writes = self.state.build_writes(batch)?;
+        let watchers: Vec<_> = batch.ids.iter().filter_map(|&id| self.find_watcher(id)).collect();
+        let ticket = wish.as_ref().and_then(|wish| wish.ticket.clone());
+        let ticket = ticket.or_else(|| watchers.iter().find_map(|watcher| watcher.ticket.clone()));
+        let wish = wish.or_else(|| self.needs_sync_after(batch).then(SyncWish::default));
+        let released_leases = self.state.list_releasable_leases();
+        let (request, sync) = wish
+            .map(|wish| {
+                self.has_read_since_sync = false;
+                let lease_id = client.generate_random_number();
+                let time_ms = client.platform.get_unix_time_ms();
+                let (request, attempt) = self.state.start_sync(lease_id, time_ms, &wish.scripts);
+                (request, (attempt, wish.handle))
+            })
+            .unzip();
+        for watcher in watchers {
+            *watcher.sync.lock() = sync.as_ref().map(|(_, handle)| handle.clone());
+            watcher.send_count.as_ref().map(|count| count.fetch_add(1, Ordering::Relaxed));
+        }
+        let exchange = Exchange {
+            writes,
+            ticket: ticket.as_ref().map(|ticket| ticket.number),
+            reserve: ticket.and_then(|ticket| ticket.reserve),
+            sync: request,
+            released_leases: released_leases.clone(),
+        };
+        let may_wait_for_grant = exchange.reserve.is_some();
+        let volume = self.state.get_volume_ref();
+        self.in_flight.extend(&batch.ids);
+        self.exchanges.push(ExchangeCall {
+            stream: Some(client.start_call(volume, Operation::Exchange(exchange), false)),
+            undecided_ids: batch.ids.clone(),
+            released_leases,
+            sync,
+            has_outcome: false,
+            may_wait_for_grant,
+        });
+        Ok(())
+    }
+
+    /// Applies every frame that has arrived. Returns whether anything changed.
+    pub(super) fn poll_exchanges(&mut self, context: &mut Context) -> bool {
+        let mut is_changed = false;
+        let mut exchanges = std::mem::take(&mut self.exchanges);
+        exchanges.retain_mut(|call| {
+            while let Some(stream) = &mut call.stream {
+                let Poll::Ready(frame) = stream.poll_next_unpin(context) else { break };
+                is_changed = true;
+                if let Err(error) =
+                    frame.transpose().and_then(|frame| self.apply_frame(call, frame))
+                {
+                    self.is_unreachable = true;
+                    self.fail_exchange(call, &error);
+                    return false;
+                }
+            }
+            true
+        });
+        exchanges.retain_mut(|call| {
+            if call.stream.is_none()
+                && let Some((attempt, handle)) =
+                    call.sync.take_if(|(attempt, _)| self.state.can_finish_sync(attempt))
+            {
+                is_changed = true;
+                let _ = handle.set(self.finish_sync(attempt));
+            }
+            call.stream.is_some() || call.sync.is_some()
+        });
+        self.exchanges = exchanges;
+        self.deliver_outcomes();
+        is_changed
+    }
+
+    fn finish_sync(
+        &mut self,
+        mut attempt: SyncAttempt,
+    ) -> Result<(SnapshotInfo, Vec<(String, Error)>)> {
+        if attempt.needs_continuation() {
+            return Err(error!(
+                Unavailable,
+                "the pages of the pinned queries need another exchange"
+            ));
+        }
+        self.cached_view = None;
+        let failed_pins = std::mem::take(&mut attempt.failed_pins);
+        Ok((self.state.finish_sync(attempt)?, failed_pins))
+    }
+
+    /// Applies one frame, or the end of the reply.
+    fn apply_frame(&mut self, call: &mut ExchangeCall, frame: Option<Frame>) -> Result<()> {
+        self.is_unreachable = false;
+        match frame {
+            None if !call.undecided_ids.is_empty() => {
+                return Err(error!(Unavailable, "the reply ended without the outcome of a write"));
+            }
+            None => {
+                call.stream = None;
+                self.state.confirm_release(std::mem::take(&mut call.released_leases));
+            }
+            Some(Frame::Outcome { id, outcome }) => {
+                if self.remove_in_flight(call, id) {
+                    call.has_outcome = true;
+                    self.apply_outcome(id, outcome);
+                }
+            }
+            Some(Frame::Undecided { id, error }) => {
+                if self.remove_in_flight(call, id) {
+                    self.apply_undecided(id, error);
+                }
+            }
+            Some(Frame::Granted { duration_ms }) => {
+                call.may_wait_for_grant = false;
+                self.granted_duration = Duration::from_millis(duration_ms.into());
+            }
+            Some(frame) => {
+                call.may_wait_for_grant = false;
+                if let Some((attempt, _)) = &mut call.sync {
+                    let page_count = self.state.apply_sync_frame(attempt, frame)? as u64;
+                    self.fetched_page_count += page_count;
+                    self.progress_count += page_count;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Marks `id` as no longer in flight. Returns `false` if `call` does not carry it.
+    fn remove_in_flight(&mut self, call: &mut ExchangeCall, id: TransactionId) -> bool {
+        let position = call.undecided_ids.iter().position(|&other| other == id);
+        position.is_some_and(|position| self.in_flight.remove(&call.undecided_ids.remove(position)))
+    }
+
+    fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
+        self.progress_count += 1;
+        self.staged_id.take_if(|staged_id| *staged_id == id);
+        if let (Some(entry), Outcome::Committed { snapshot, rows }) =
+            (self.state.find_entry(id), &outcome)
+        {
+            match (entry.pages.clone(), &entry.script) {
+                (Some(pages), _) if pages.derive_snapshot(id) == *snapshot => {
+                    self.state.cache_staged_pages(&pages);
+                }
+                (None, Some(script)) => {
+                    let moved = script.find_moved_rowids(rows).into_iter().map(|range| (id, range));
+                    self.reassigned_rowids.extend(moved);
+                    self.reassigned_rowids.truncate(MAX_REASSIGNED_ROWID_COUNT);
+                }
+                _ => self.cached_view = None,
+            }
+        }
+        self.state.apply_outcome(id, outcome);
+    }
+
+    /// Leaves a write that the server will never accept to the application, so that it does not
+    /// hold up the others. Any other stays queued.
+    fn apply_undecided(&mut self, id: TransactionId, error: Error) {
+        use ErrorKind::*;
+        let is_first_attempt = self.find_watcher(id).is_some_and(|w| w.is_first_attempt());
+        match error.kind {
+            PermissionDenied | InvalidArgument | LimitExceeded | SchemaOutdated
+            | PageOutOfRange | Corrupt | TransactionIdReused
+                if is_first_attempt || error.kind == TransactionIdReused =>
+            {
+                self.state.fail_entry(id, EntryState::Refused { error, is_recorded: false });
+            }
+            PermissionDenied | InvalidArgument | LimitExceeded | SchemaOutdated
+            | PageOutOfRange | OutcomeUnknown => {
+                self.state.fail_entry(id, EntryState::Unknown(error))
+            }
+            _ => self.record_upload_failure(error),
+        }
+    }
+
+    fn record_upload_failure(&mut self, error: Error) {
+        self.staged_id = None;
+        let count = self.upload_failure.as_ref().map_or(0, |(count, _)| *count);
+        self.upload_failure = Some((count + 1, error));
+    }
+
+    fn fail_exchange(&mut self, call: &mut ExchangeCall, error: &Error) {
+        if !call.undecided_ids.is_empty() {
+            self.in_flight.retain(|id| !call.undecided_ids.contains(id));
+            self.record_upload_failure(error.clone());
+        }
+        if let Some((_, handle)) = call.sync.take() {
+            let _ = handle.set(Err(error.clone()));
+        }
+    }
+
+    /// Cancels every exchange. Their writes stay queued.
+    pub(super) fn abort_exchanges(&mut self, error: &Error) {
+        for mut call in std::mem::take(&mut self.exchanges) {
+            self.fail_exchange(&mut call, error);
+        }
+    }
+
+    /// Cancels the exchanges that carry writes or have the sync `handle`, after a timeout.
+    pub(super) fn abort_stalled(&mut self, handle: Option<&SyncHandle>, error: &Error) {
+        self.is_unreachable = true;
+        let is_stalled = |call: &mut ExchangeCall| {
+            let own_handle = call.sync.as_ref().map(|(_, handle)| handle);
+            !call.undecided_ids.is_empty()
+                || own_handle.zip(handle).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+        };
+        for mut call in self.exchanges.extract_if(.., is_stalled).collect::<Vec<_>>() {
+            self.fail_exchange(&mut call, error);
+        }
+    }
+
+    /// Returns whether the pages that follow an outcome are on their way.
+    pub(super) fn is_sync_arriving(&self) -> bool {
+        self.exchanges.iter().any(|call| {
+            let is_receiving = call.stream.is_some() && call.sync.is_some();
+            is_receiving
+                && call.has_outcome
+                && call.undecided_ids.is_empty()
+                && !call.may_wait_for_grant
+        })
+    }
+}

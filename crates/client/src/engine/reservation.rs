@@ -1,0 +1,95 @@
+//! Reservations, which delay a volume's other writers so that one write finds its base current.
+//!
+//! No guarantee depends on them, so a renewal or release that fails is ignored.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use lazypage_core::{
+    Result,
+    wire::{Exchange, Operation, Reserve},
+};
+
+use super::{Engine, Retry, Ticket, Watcher};
+
+/// Enough to download a grant's pages and upload a commit on a bad link.
+const RETRY_DURATION_MS: u32 = 2_000;
+/// How long other writers wait after the holder of a renewed reservation disappears.
+const RENEWED_DURATION_MS: u32 = 10_000;
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Engine {
+    fn get_ticket_number(&self) -> u64 {
+        *self.lock().ticket_number.get_or_insert_with(|| self.client.generate_random_number())
+    }
+
+    /// Returns the ticket of a write that queues for a reservation if it is refused.
+    pub fn create_retry_ticket(&self) -> Ticket {
+        let reserve = Reserve { duration_ms: RETRY_DURATION_MS, only_if_refused: true };
+        Ticket { number: self.get_ticket_number(), reserve: Some(reserve) }
+    }
+
+    /// Waits for the sync, and any grant, that follows the refusal seen by `watcher`.
+    pub fn wait_for_grant(&self, watcher: &Watcher) -> Result<()> {
+        let mut retry = Retry::new(self);
+        let handle = watcher.sync.lock().clone();
+        if let Some(handle) = handle
+            && self.upload_until(&mut retry, None, |_| handle.get().map(Result::is_ok))?
+        {
+            return Ok(());
+        }
+        let mut ticket = watcher.ticket.clone();
+        let reserve = ticket.as_mut().and_then(|ticket| ticket.reserve.as_mut());
+        reserve.into_iter().for_each(|reserve| reserve.only_if_refused = false);
+        self.sync(&[], ticket.as_ref(), &mut retry).map(drop)
+    }
+
+    /// Ends the use of the current ticket. `may_be_held` releases it, which takes a round trip.
+    pub fn retire_ticket(&self, may_be_held: bool) {
+        let number = self.lock().ticket_number.take();
+        if let Some(number) = number.filter(|_| may_be_held) {
+            self.request_reservation(number, 0, RELEASE_TIMEOUT);
+        }
+    }
+
+    fn request_reservation(&self, number: u64, duration_ms: u32, timeout: Duration) {
+        let reserve = Some(Reserve { duration_ms, only_if_refused: false });
+        let exchange = Exchange { ticket: Some(number), reserve, ..Exchange::default() };
+        if let Ok(mut stream) = self.start_call(Operation::Exchange(exchange), false) {
+            let retry = Retry::with_timeout(self, timeout);
+            while let Ok(Some(_)) = self.receive_frame(&mut stream, &retry) {}
+        }
+    }
+
+    /// Syncs under a reservation, and renews it while `write` runs with its ticket.
+    pub fn run_reserved<T>(&self, write: impl FnOnce(Ticket) -> Result<T>) -> Result<T> {
+        let number = self.get_ticket_number();
+        let reserve = Some(Reserve { duration_ms: RENEWED_DURATION_MS, only_if_refused: false });
+        self.sync(&[], Some(&Ticket { number, reserve }), &mut Retry::new(self))?;
+        let interval = (self.lock().granted_duration / 3).max(MIN_RENEWAL_INTERVAL);
+        let is_finished = AtomicBool::new(false);
+        let renew = || {
+            let check = || is_finished.load(Ordering::Relaxed).then_some(());
+            while self.wait_until(self.get_time() + interval, |_, _| check()).is_none() {
+                self.request_reservation(number, RENEWED_DURATION_MS, interval);
+            }
+        };
+        let write = || write(Ticket { number, reserve: None });
+        let result = if cfg!(target_family = "wasm") {
+            write()
+        } else {
+            std::thread::scope(|scope| {
+                scope.spawn(renew);
+                let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(write));
+                self.update(|_| is_finished.store(true, Ordering::Relaxed));
+                result.unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+            })
+        };
+        // A renewal may have arrived after the write had ended the reservation.
+        self.retire_ticket(true);
+        result
+    }
+}

@@ -1,0 +1,83 @@
+//! The timeout, backoff and token refresh of one blocking call.
+
+use std::{sync::Arc, time::Duration};
+
+use lazypage_core::{Error, ErrorKind, Result, error};
+
+use super::Engine;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A callback that returns expired tokens must not cause an endless loop.
+const MAX_REFRESH_COUNT: u32 = 2;
+
+pub(crate) struct Retry {
+    timeout: Duration,
+    deadline: Duration,
+    delay: Duration,
+    token: Arc<str>,
+    refresh_count: u32,
+    last_error: Option<Error>,
+}
+
+impl Retry {
+    pub fn new(engine: &Engine) -> Self {
+        Self::with_timeout(engine, engine.client.timeout)
+    }
+
+    pub fn with_timeout(engine: &Engine, timeout: Duration) -> Self {
+        Self {
+            timeout,
+            deadline: engine.get_time().saturating_add(timeout),
+            delay: MIN_RETRY_DELAY,
+            token: engine.client.get_token(),
+            refresh_count: 0,
+            last_error: None,
+        }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    /// Restarts the timeout and the backoff.
+    pub fn note_progress(&mut self, engine: &Engine) {
+        let token = self.token.clone();
+        *self = Self { token, ..Self::with_timeout(engine, self.timeout) };
+    }
+
+    pub fn describe_timeout(&self) -> Error {
+        let timeout = self.timeout;
+        let error = self.last_error.clone();
+        error
+            .unwrap_or_else(|| error!(Unavailable, "no progress within the timeout of {timeout:?}"))
+    }
+
+    /// Returns `error` if the call must fail, and otherwise returns when it is time to try again.
+    pub fn recover_from(&mut self, engine: &Engine, error: Error) -> Result<()> {
+        if error.kind == ErrorKind::TokenExpired && self.refresh_count < MAX_REFRESH_COUNT {
+            self.refresh_count += 1;
+            let is_refreshed = engine.client.refresh_token(&self.token)?;
+            self.token = engine.client.get_token();
+            return if is_refreshed { Ok(()) } else { Err(error) };
+        }
+        if !error.kind.is_transient() {
+            return Err(error);
+        }
+        let requested_delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
+        let jitter = (engine.client.generate_random_number() % 512) as f64 / 1024.0;
+        let retry_time = engine.get_time() + self.delay.max(requested_delay).mul_f64(1.0 + jitter);
+        self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
+        let offline = engine
+            .wait_until(retry_time.min(self.deadline), |shared, _| shared.is_offline.then_some(()));
+        if offline.is_some() || retry_time >= self.deadline {
+            return Err(error);
+        }
+        self.last_error = Some(error);
+        Ok(())
+    }
+}

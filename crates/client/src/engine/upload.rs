@@ -1,0 +1,203 @@
+//! Uploads the outbox. Any thread that waits for a write or a sync takes the next step.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use lazypage_core::{
+    Error, ErrorKind, Lsn, Result, TransactionId, bail,
+    script::Script,
+    wire::{Frame, Operation},
+};
+use lazypage_replica::{Batch, EntryState, PageWrite, UploadStep};
+
+use super::{Engine, Retry, Shared, SyncWish, describe_offline};
+
+/// The window starts at one chunk, so that the first ones finish within a short wake.
+const MAX_IN_FLIGHT_CHUNK_COUNT: usize = 8;
+
+enum Event<T> {
+    Done(T),
+    Progress,
+    Failure(Error),
+    Preparation(UploadStep),
+}
+
+impl Shared {
+    /// Starts every exchange that can start, and returns a step that must block first.
+    fn start_exchanges(
+        &mut self,
+        engine: &Engine,
+        wish: &mut Option<SyncWish>,
+    ) -> Result<Option<UploadStep>> {
+        while !self.is_preparing {
+            let (batch, wish) = match self.state.plan_upload(&self.in_flight, self.staged_id) {
+                UploadStep::Send(batch) => {
+                    let wish = wish.take_if(|_| batch.is_last);
+                    (batch, wish)
+                }
+                UploadStep::Done if wish.is_some() => (Batch::default(), wish.take()),
+                UploadStep::Done | UploadStep::Wait => break,
+                step => return Ok(Some(step)),
+            };
+            self.start_exchange(&engine.client, &batch, wish)?;
+            // Whoever waits next must poll the new stream.
+            engine.signal.notify_waiters();
+        }
+        Ok(None)
+    }
+}
+
+impl Engine {
+    /// Sends what can be sent without blocking.
+    pub fn start_uploads(&self) {
+        let mut shared = self.lock_current();
+        if !shared.is_offline {
+            // A failure recurs, and is reported, when the write is waited for.
+            let _ = shared.start_exchanges(self, &mut None);
+        }
+    }
+
+    /// Uploads the outbox, then starts the sync of `wish`, until `check` returns a value.
+    pub fn upload_until<T>(
+        &self,
+        retry: &mut Retry,
+        mut wish: Option<SyncWish>,
+        mut check: impl FnMut(&mut Shared) -> Option<T>,
+    ) -> Result<T> {
+        let handle = wish.as_ref().map(|wish| wish.handle.clone());
+        let get_failure_count = |shared: &Shared| shared.upload_failure.as_ref().map(|f| f.0);
+        let (mut failure_count, mut progress_count) = {
+            let shared = self.lock();
+            (get_failure_count(&shared), shared.progress_count)
+        };
+        loop {
+            let event = self.wait_until(retry.get_deadline(), |shared, _| {
+                if let Some(value) = check(shared) {
+                    return Some(Event::Done(value));
+                }
+                if shared.is_offline {
+                    return Some(Event::Failure(describe_offline()));
+                }
+                if std::mem::replace(&mut progress_count, shared.progress_count) != progress_count {
+                    return Some(Event::Progress);
+                }
+                if std::mem::replace(&mut failure_count, get_failure_count(shared)) != failure_count
+                {
+                    return shared.upload_failure.clone().map(|(_, error)| Event::Failure(error));
+                }
+                match shared.start_exchanges(self, &mut wish) {
+                    Ok(step) => step.map(|step| {
+                        shared.is_preparing = true;
+                        Event::Preparation(step)
+                    }),
+                    Err(error) => Some(Event::Failure(error)),
+                }
+            });
+            match event {
+                Some(Event::Done(value)) => return Ok(value),
+                Some(Event::Progress) => retry.note_progress(self),
+                Some(Event::Failure(error)) => retry.recover_from(self, error)?,
+                Some(Event::Preparation(step)) => {
+                    let result = self.prepare_entries(step, retry);
+                    self.update(|shared| shared.is_preparing = false);
+                    result.or_else(|error| retry.recover_from(self, error))?;
+                }
+                None => {
+                    let error = retry.describe_timeout();
+                    if retry.get_timeout() >= self.client.timeout {
+                        self.update(|shared| shared.abort_stalled(handle.as_ref(), &error));
+                    }
+                    return Err(error);
+                }
+            }
+        }
+    }
+
+    fn prepare_entries(&self, step: UploadStep, retry: &mut Retry) -> Result<()> {
+        match step {
+            UploadStep::Record { lsn, scripts } => self.record_entries(lsn, &scripts, retry),
+            UploadStep::Stage(id, pages) => {
+                match self.stage_chunks(id, &pages, retry) {
+                    // The write itself may have moved the head, so only its commit can tell.
+                    Err(error) if error.kind != ErrorKind::StaleSnapshot => return Err(error),
+                    _ => self.lock().staged_id = Some(id),
+                }
+                Ok(())
+            }
+            UploadStep::Done | UploadStep::Wait | UploadStep::Send(_) => Ok(()),
+        }
+    }
+
+    /// Has the server derive expectations from the replica's snapshot `lsn`.
+    fn record_entries(
+        &self,
+        lsn: Lsn,
+        scripts: &[(Option<TransactionId>, Arc<Script>)],
+        retry: &mut Retry,
+    ) -> Result<()> {
+        let bodies = scripts.iter().map(|(_, script)| Script::clone(script)).collect();
+        let mut stream = self.start_call(Operation::Record { lsn, scripts: bodies }, false)?;
+        for (id, _) in scripts {
+            let recording = match self.receive_frame(&mut stream, retry) {
+                Ok(Some(Frame::Recorded(recording))) => recording,
+                Ok(_) => bail!(Internal, "the reply lacks the recording of a script"),
+                Err(error) if error.kind == ErrorKind::SnapshotExpired => Err(error),
+                Err(error) => return Err(error),
+            };
+            let is_expired =
+                recording.as_ref().is_err_and(|e| e.kind == ErrorKind::SnapshotExpired);
+            let ids: Vec<_> = match is_expired {
+                true => scripts.iter().filter_map(|(id, _)| *id).collect(),
+                false => id.iter().copied().collect(),
+            };
+            self.update(|shared| {
+                shared.progress_count += 1;
+                shared.cached_view = None;
+                for id in ids {
+                    match recording.clone() {
+                        _ if !shared.state.find_entry(id).is_some_and(|e| e.needs_recording()) => {}
+                        Ok(script) => shared.state.amend_script(id, *script),
+                        Err(error) => {
+                            let state = EntryState::Refused { error, is_recorded: false };
+                            shared.state.fail_entry(id, state);
+                        }
+                    }
+                }
+            });
+            if is_expired {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the chunks that the server lacks. A stale base is refused before any is sent.
+    fn stage_chunks(&self, id: TransactionId, pages: &PageWrite, retry: &mut Retry) -> Result<()> {
+        let list = Operation::ListStagedChunks { transaction_id: id, base_lsn: pages.base.lsn };
+        let mut stream = self.start_call(list, false)?;
+        let mut staged = HashMap::new();
+        while let Some(frame) = self.receive_frame(&mut stream, retry)? {
+            if let Frame::StagedChunks(chunks) = frame {
+                staged.extend(chunks);
+            }
+        }
+        let spill_file = self.lock().state.get_spill_file();
+        let mut chunk_indexes = 0..pages.get_chunk_count();
+        let (mut calls, mut window) = (VecDeque::new(), 1);
+        loop {
+            while calls.len() < window
+                && let Some(index) = chunk_indexes.next()
+            {
+                let digest = staged.get(&index).copied();
+                if let Some(chunk) = pages.build_chunk(id, index, digest, &spill_file)? {
+                    calls.push_back(self.start_call(Operation::Stage(chunk), true)?);
+                }
+            }
+            let Some(mut call) = calls.pop_front() else { return Ok(()) };
+            while self.receive_frame(&mut call, retry)?.is_some() {}
+            window = (window + 1).min(MAX_IN_FLIGHT_CHUNK_COUNT);
+            retry.note_progress(self);
+            self.update(|shared| shared.progress_count += 1);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The application's view of the outbox: listing, outcomes, retrying and discarding.
+
+use lazypage_core::{
+    Error, ErrorKind, Outcome, Result, TransactionId,
+    script::Script,
+    wire::{Frame, Operation, WriteRef},
+};
+use lazypage_replica::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
+
+use crate::{PendingWrite, Replica};
+
+/// The state of a write in the outbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteState {
+    /// It has no outcome yet, and the next sync or write sends it.
+    Queued,
+    /// It was not applied. Retry it or discard it.
+    Refused,
+    /// It was not applied, because a write that it depends on was not.
+    Blocked,
+    /// It may have been applied. Check the data before forcing it.
+    Unknown,
+}
+
+impl WriteState {
+    /// Returns the name in lowercase.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Queued => "queued",
+            Self::Refused => "refused",
+            Self::Blocked => "blocked",
+            Self::Unknown => "unknown",
+        }
+    }
+}
+
+/// A write that is not known to be committed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OutboxWrite {
+    /// Its id.
+    pub transaction_id: TransactionId,
+    /// Its state.
+    pub state: WriteState,
+    /// Why it is not `Queued`.
+    pub error: Option<Error>,
+    /// How it is sent.
+    pub mode: WriteMode,
+    /// Its SQL and parameters. A write of raw pages has none.
+    pub script: Option<Script>,
+}
+
+fn describe_entry(entry: &OutboxEntry) -> Option<OutboxWrite> {
+    let state = match &entry.state {
+        EntryState::Committed { .. } => return None,
+        EntryState::Queued => WriteState::Queued,
+        EntryState::Refused { error, .. } if error.kind == ErrorKind::Blocked => {
+            WriteState::Blocked
+        }
+        EntryState::Refused { .. } => WriteState::Refused,
+        EntryState::Unknown(_) => WriteState::Unknown,
+    };
+    Some(OutboxWrite {
+        transaction_id: entry.get_id(),
+        state,
+        error: entry.get_error().cloned(),
+        mode: entry.mode,
+        script: entry.script.as_deref().cloned(),
+    })
+}
+
+impl Replica {
+    /// Returns the outbox in order, without using the network.
+    pub fn list_outbox(&self) -> Vec<OutboxWrite> {
+        self.engine.lock_current().state.get_entries().iter().filter_map(describe_entry).collect()
+    }
+
+    /// Returns a handle to wait for a write in the outbox, for example after a restart.
+    pub fn watch_write(&self, id: TransactionId) -> Option<PendingWrite> {
+        PendingWrite::attach(&self.engine, id)
+    }
+
+    /// Returns the outcome of the write `id`, or of its latest retry, asking the server if needed.
+    /// `None` means that it has none so far.
+    pub fn find_outcome(&self, mut id: TransactionId) -> Result<Option<Outcome>> {
+        let mut latest = None;
+        loop {
+            let shared = self.engine.lock_current();
+            if let Some(EntryState::Refused { error, .. }) =
+                shared.state.find_entry(id).map(|e| &e.state)
+            {
+                return Ok(Some(Outcome::Refused(error.clone())));
+            }
+            let is_in_outbox = shared.state.find_entry(id).is_some();
+            drop(shared);
+            let operation = Operation::FindOutcome(WriteRef { id, created_lsn: None });
+            match self.engine.collect_reply(&operation, false)?.pop() {
+                Some(Frame::Outcome { outcome: refusal @ Outcome::Refused(_), .. }) => {
+                    (latest, id) = (Some(refusal), derive_retry_id(id));
+                }
+                Some(Frame::Outcome { outcome, .. }) => return Ok(Some(outcome)),
+                _ => return Ok(latest.filter(|_| !is_in_outbox)),
+            }
+        }
+    }
+
+    /// Queues a refused, blocked or unknown write again with its original expectations, followed
+    /// by the writes that it blocked. Returns its id, which may be new.
+    pub fn retry_write(&self, id: TransactionId) -> Result<TransactionId> {
+        self.engine.update(|shared| shared.state.retry_entry(id, false))
+    }
+
+    /// Queues it again in `script` mode, without its expectations and read token, so that it
+    /// **overwrites** what has changed. The writes that it blocked stay blocked.
+    pub fn force_write(&self, id: TransactionId) -> Result<TransactionId> {
+        self.engine.update(|shared| shared.state.retry_entry(id, true))
+    }
+
+    /// Removes a write that is not `Queued`, or that has never been sent.
+    pub fn discard_write(&self, id: TransactionId) -> Result<()> {
+        self.engine.update(|shared| {
+            shared.state.discard_entry(id)?;
+            shared.cached_view = None;
+            shared.state.reclaim_space();
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,231 @@
+//! Raw pages: transactions without SQL, explicit prefetch and the full download.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use lazypage_core::{PageIndex, PageSet, Result, bail, limits::check_limit};
+use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
+
+use crate::{
+    PendingWrite, Replica, Statistics, ViewInfo, WriteOptions, WriteResult,
+    engine::Retry,
+    reader::{Fetch, PageReader},
+    view::View,
+    write::Submission,
+};
+
+/// The bytes of one request of a prefetch, and the number of requests in flight.
+const BATCH_BYTES: usize = 4 << 20;
+const MAX_IN_FLIGHT_BATCH_COUNT: usize = 2;
+/// A smaller prefetch is urgent, and not sent behind other calls.
+const MIN_BULK_PAGE_COUNT: u64 = 256;
+
+/// Reads and writes pages of one snapshot, plus the device's queued `strict` writes.
+///
+/// The snapshot stays the same, whatever syncs happen meanwhile. Dropping the transaction discards
+/// its changes. Page indexes start at 0, which is SQLite's page 1.
+pub struct PageTransaction {
+    reader: PageReader,
+    changes: Overlay,
+    start_statistics: Statistics,
+}
+
+impl Replica {
+    /// Begins a transaction on raw pages. If writes in the other modes are queued and the replica
+    /// is online, it syncs first.
+    pub fn begin_pages(&self) -> Result<PageTransaction> {
+        let start_statistics = self.engine.get_statistics();
+        self.engine.ensure_snapshot(&[])?;
+        self.engine.prepare_strict_base()?;
+        let mut shared = self.engine.lock_current();
+        shared.has_read_since_sync = true;
+        let mut view = View::create_confirmed(&mut shared)?;
+        shared.state.iterate_live_entries().for_each(|entry| view.apply_pages_of(entry));
+        drop(shared);
+        let changes = view.overlay.create_child();
+        let reader = PageReader::new(self.engine.clone(), view, true);
+        Ok(PageTransaction { reader, changes, start_statistics })
+    }
+
+    /// Makes every page of the snapshot resident, at a lower priority than other calls. Run it on
+    /// a thread of its own, and again after a sync. It resumes where an earlier call stopped.
+    ///
+    /// `on_progress` receives the pages done and the page count, and returns whether to go on.
+    pub fn download_volume(&self, mut on_progress: impl FnMut(u32, u32) -> bool) -> Result<()> {
+        self.engine.ensure_snapshot(&[])?;
+        let view = View::create_confirmed(&mut self.engine.lock_current())?;
+        self.revalidate_cache()?;
+        let page_count = view.snapshot.page_count;
+        let mut pages = PageSet::default();
+        pages.insert_range(0..page_count);
+        let reader = PageReader::new(self.engine.clone(), view, true);
+        reader.prefetch_pages(pages, |missing_count| {
+            on_progress(page_count - missing_count, page_count)
+        })?;
+        self.engine.lock().state.get_cache().sync()
+    }
+}
+
+impl PageReader {
+    /// Makes `missing` resident. `on_progress` receives the number of pages that remain.
+    fn prefetch_pages(
+        &self,
+        mut missing: PageSet,
+        mut on_progress: impl FnMut(u32) -> bool,
+    ) -> Result<()> {
+        let engine = &self.engine;
+        let page_bytes = self.view.snapshot.page_size.as_usize();
+        let byte_count = missing.len() * page_bytes as u64;
+        check_limit(
+            "the bytes to prefetch into the cache",
+            byte_count,
+            engine.options.cache_bytes,
+        )?;
+        let mut retry = Retry::new(engine);
+        while !missing.is_empty() {
+            let missing_count = missing.len();
+            match self.prefetch_once(&mut missing, &mut retry, &mut on_progress) {
+                Ok(false) => break,
+                Ok(true) if missing.len() < missing_count => {}
+                Ok(true) => bail!(Internal, "the server's replies lack {missing_count} pages"),
+                Err(error) => retry.recover_from(engine, error)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Requests each of `missing` once, and removes those that arrive. Returns `false` if stopped.
+    fn prefetch_once(
+        &self,
+        missing: &mut PageSet,
+        retry: &mut Retry,
+        on_progress: &mut impl FnMut(u32) -> bool,
+    ) -> Result<bool> {
+        let (engine, snapshot) = (&self.engine, self.view.snapshot);
+        let is_bulk = missing.len() >= MIN_BULK_PAGE_COUNT;
+        let mut unrequested = missing.0.clone().into_iter().peekable();
+        let mut batches = VecDeque::<(PageSet, Option<Fetch>)>::new();
+        loop {
+            while batches.len() < MAX_IN_FLIGHT_BATCH_COUNT && unrequested.peek().is_some() {
+                let batch: PageSet = unrequested
+                    .by_ref()
+                    .take(BATCH_BYTES / snapshot.page_size.as_usize())
+                    .collect();
+                let request = engine.lock().state.start_page_fetch(snapshot, batch.iter());
+                batches.push_back((batch, engine.start_fetch(&self.view, request, is_bulk)?));
+            }
+            let Some((batch, fetch)) = batches.pop_front() else { return Ok(true) };
+            if let Some(mut fetch) = fetch {
+                while engine.receive_pages(&mut fetch, retry)?.is_some() {}
+                fetch.transfer.store_error.map_or(Ok(()), Err)?;
+            }
+            let mut shared = engine.lock();
+            let cache = shared.state.get_cache();
+            for index in batch.iter().filter(|&index| cache.contains_page(index, snapshot.id.lsn)) {
+                missing.remove(index);
+            }
+            drop(shared);
+            if !on_progress(missing.len() as u32) {
+                return Ok(false);
+            }
+        }
+    }
+}
+
+impl PageTransaction {
+    /// Returns the snapshot and the queued writes that the transaction sees.
+    pub fn get_view(&self) -> ViewInfo {
+        self.reader.view.get_info()
+    }
+
+    /// Returns a number that is equal for two transactions only if they begin with equal content.
+    pub fn get_content_version(&self) -> u128 {
+        self.reader.view.version
+    }
+
+    /// Returns the page size in bytes.
+    pub fn get_page_size(&self) -> usize {
+        self.reader.view.snapshot.page_size.as_usize()
+    }
+
+    /// Returns the page count, with this transaction's changes.
+    pub fn get_page_count(&self) -> u32 {
+        self.changes.get_page_count()
+    }
+
+    /// Reads one page, fetching it if needed. Sequential reads fetch ahead.
+    pub fn read_page(&mut self, index: PageIndex) -> Result<Vec<u8>> {
+        let mut page = vec![0; self.get_page_size()];
+        self.read_page_into(index, &mut page)?;
+        Ok(page)
+    }
+
+    /// Like [`Self::read_page`], into a buffer of exactly one page.
+    pub fn read_page_into(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
+        let (page_count, page_bytes) = (self.get_page_count(), self.get_page_size());
+        if index >= page_count {
+            bail!(PageOutOfRange, "page {index} is not below the page count {page_count}");
+        }
+        if page.len() != page_bytes {
+            bail!(InvalidArgument, "the buffer has {} bytes, expected {page_bytes}", page.len());
+        }
+        if !self.changes.read_page(index, page)? {
+            self.reader.read_page(index, page)?;
+        }
+        Ok(())
+    }
+
+    /// Makes `indexes` resident, in one round trip if they are few. Ignores those past the end.
+    pub fn prefetch_pages(&mut self, indexes: impl IntoIterator<Item = PageIndex>) -> Result<()> {
+        let page_count = self.reader.view.snapshot.page_count;
+        let pages = indexes.into_iter().filter(|&index| index < page_count).collect();
+        self.reader.prefetch_pages(pages, |_| true)
+    }
+
+    /// Writes one whole page. Writing past the end extends the volume, and gaps read as zeros.
+    pub fn write_page(&mut self, index: PageIndex, page: &[u8]) -> Result<()> {
+        self.changes.write_page(index, page)
+    }
+
+    /// Truncates the volume, or extends it with zeros.
+    pub fn set_page_count(&mut self, page_count: u32) {
+        self.changes.set_page_count(page_count);
+    }
+
+    /// Commits in `strict` mode, or queues the commit if the replica is offline. Of `options`,
+    /// only `transaction_id` applies.
+    pub fn commit(self, options: &WriteOptions) -> Result<WriteResult> {
+        let is_online = !self.reader.engine.lock().is_offline;
+        self.submit(options)?.wait_if_online(is_online)
+    }
+
+    /// Like [`Self::commit`], but returns once the write is durable on the device.
+    pub fn submit(self, options: &WriteOptions) -> Result<PendingWrite> {
+        if options.based_on.is_some() || options.mode.is_some_and(|mode| mode != WriteMode::Strict)
+        {
+            bail!(InvalidArgument, "raw pages are committed in strict mode, without `based_on`");
+        }
+        let engine = &self.reader.engine;
+        let _writer = engine.acquire_writer()?;
+        let pages = self.reader.build_page_write(&self.changes)?;
+        let (reference, digest) = (engine.create_reference(options), pages.compute_digest());
+        if let Some(pending) = engine.find_repeated_write(reference.id, digest)? {
+            return Ok(pending);
+        }
+        let mut entry = OutboxEntry::new(reference, digest, WriteMode::Strict);
+        entry.pages = Some(Arc::new(pages));
+        let submission = Submission {
+            is_online: !engine.lock().is_offline,
+            seen_ids: self.reader.view.list_included_ids(),
+            start_statistics: self.start_statistics,
+            ..Submission::default()
+        };
+        engine.submit_entry(entry, submission)
+    }
+}
+
+impl Drop for PageTransaction {
+    fn drop(&mut self) {
+        let mut shared = self.reader.engine.lock();
+        shared.state.get_cache().get_working_set().learn_pages(&self.reader.touched, true);
+    }
+}

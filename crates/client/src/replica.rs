@@ -1,0 +1,233 @@
+//! The replica handle: opening, syncing, going offline and status.
+
+use std::{fmt, sync::Arc};
+
+use lazypage_core::{
+    Error, ErrorKind, Outcome, PageIndex, Result, SnapshotId, TransactionId,
+    script::{RowidRange, Script},
+    wire::{Frame, Operation, SnapshotInfo},
+};
+use lazypage_replica::DeviceStore;
+
+use crate::{
+    Client, OutboxWrite, WriteState,
+    engine::{Engine, Retry, Watcher},
+};
+
+/// Receives each page that a transaction reads from a snapshot.
+pub type PageObserver = Arc<dyn Fn(&SnapshotInfo, PageIndex, &[u8]) + Send + Sync>;
+
+/// Settings of one replica.
+#[derive(Clone)]
+pub struct ReplicaOptions {
+    /// The size of the page cache on the device, besides the pages of pinned queries. The default
+    /// is 256 MiB.
+    pub cache_bytes: u64,
+    /// For history checkers.
+    pub page_observer: Option<PageObserver>,
+}
+
+impl Default for ReplicaOptions {
+    fn default() -> Self {
+        Self { cache_bytes: 256 << 20, page_observer: None }
+    }
+}
+
+/// The network use during one call. It includes that of concurrent calls on the same [`Client`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// Pages received, whole or as deltas.
+    pub pages_fetched: u64,
+    /// Bytes received.
+    pub bytes_down: u64,
+    /// Bytes sent.
+    pub bytes_up: u64,
+    /// Requests and handshakes.
+    pub round_trips: u64,
+}
+
+impl Statistics {
+    /// Returns the use since `earlier`, a value of [`Replica::get_statistics`].
+    pub fn subtract_earlier(self, earlier: Self) -> Self {
+        Self {
+            pages_fetched: self.pages_fetched.saturating_sub(earlier.pages_fetched),
+            bytes_down: self.bytes_down.saturating_sub(earlier.bytes_down),
+            bytes_up: self.bytes_up.saturating_sub(earlier.bytes_up),
+            round_trips: self.round_trips.saturating_sub(earlier.round_trips),
+        }
+    }
+}
+
+/// The result of a sync.
+#[derive(Clone, Debug)]
+pub struct SyncReport {
+    /// The replica's snapshot, which includes every commit acknowledged before the sync began.
+    pub snapshot: SnapshotInfo,
+    /// The queued writes that were committed, each with the snapshot that it made.
+    pub committed: Vec<(TransactionId, SnapshotId)>,
+    /// Every write in the outbox that is refused, blocked or unknown, including earlier ones.
+    pub refused: Vec<OutboxWrite>,
+    /// The pinned queries that failed on this snapshot, by name.
+    pub failed_pins: Vec<(String, Error)>,
+    /// Rowids that a read showed while their write was already in flight, and that the server
+    /// then assigned differently. The write is committed; read its rows again.
+    pub reassigned_rowids: Vec<(TransactionId, RowidRange)>,
+    /// Whether this sync discarded the pages of a volume that had been re-created.
+    pub was_reset: bool,
+    /// The network use.
+    pub statistics: Statistics,
+}
+
+/// A summary of a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    /// The confirmed snapshot. There is none before the first sync.
+    pub snapshot: Option<SnapshotInfo>,
+    /// Page versions on the device.
+    pub resident_page_count: usize,
+    /// Writes without an outcome.
+    pub queued_write_count: usize,
+    /// Writes that are refused, blocked or unknown.
+    pub refused_write_count: usize,
+    /// See [`Replica::set_offline`].
+    pub is_offline: bool,
+}
+
+/// A device's partial copy of one volume. Clones share it, and the last one closes it.
+#[derive(Clone)]
+pub struct Replica {
+    pub(crate) engine: Arc<Engine>,
+}
+
+impl fmt::Debug for Replica {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.get_status().fmt(formatter)
+    }
+}
+
+impl Engine {
+    pub(crate) fn get_statistics(&self) -> Statistics {
+        let counters = self.client.transport.get_counters();
+        Statistics {
+            pages_fetched: self.lock().fetched_page_count,
+            bytes_down: counters.bytes_down,
+            bytes_up: counters.bytes_up,
+            round_trips: counters.round_trips,
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn open(
+        client: Client,
+        volume: &str,
+        store: Arc<dyn DeviceStore>,
+        options: ReplicaOptions,
+    ) -> Result<Self> {
+        Ok(Self { engine: Arc::new(Engine::open(client, volume, store, options)?) })
+    }
+
+    /// Uploads the outbox, moves to the latest snapshot and refreshes the working set, usually in
+    /// one round trip. If it fails, the old snapshot stays usable and the progress is kept.
+    ///
+    /// A sync recovers from `SnapshotExpired`. If the volume was re-created, one sync fails with
+    /// `VolumeRecreated`, and the next starts afresh and marks the queued writes as refused.
+    pub fn sync(&self) -> Result<SyncReport> {
+        self.sync_and_prefetch(&[])
+    }
+
+    /// Like [`Self::sync`], and fetches the pages of `scripts` in the same round trip.
+    pub fn sync_and_prefetch(&self, scripts: &[Script]) -> Result<SyncReport> {
+        let engine = &self.engine;
+        let start = engine.get_statistics();
+        let (was_reset, watchers) = engine.update(|shared| {
+            let was_reset = !shared.is_offline && shared.reset_if_due()?;
+            let queued = shared.state.get_entries().iter().filter(|entry| entry.is_queued());
+            let ids: Vec<_> = queued.map(|entry| entry.get_id()).collect();
+            let watch = |id| (id, shared.watch_write(id, Watcher::default()));
+            Ok::<_, Error>((was_reset, ids.into_iter().map(watch).collect::<Vec<_>>()))
+        })?;
+        let (snapshot, failed_pins) =
+            engine.sync(scripts, None, &mut Retry::new(engine)).inspect_err(|error| {
+                if error.kind == ErrorKind::VolumeRecreated {
+                    engine.lock().state.schedule_reset();
+                }
+            })?;
+        #[cfg(feature = "sql")]
+        self.trace_pins()?;
+        let committed =
+            watchers.iter().filter_map(|(id, watcher)| match watcher.outcome.get()? {
+                Outcome::Committed { snapshot, .. } => Some((*id, *snapshot)),
+                _ => None,
+            });
+        let mut refused = self.list_outbox();
+        refused.retain(|write| write.state != WriteState::Queued);
+        let reassigned_rowids = std::mem::take(&mut engine.lock().reassigned_rowids);
+        Ok(SyncReport {
+            snapshot,
+            committed: committed.collect(),
+            refused,
+            failed_pins,
+            reassigned_rowids,
+            was_reset,
+            statistics: engine.get_statistics().subtract_earlier(start),
+        })
+    }
+
+    /// Waits until the snapshot includes the writes acknowledged so far, but only while pages keep
+    /// arriving. Reads do this by themselves; call it before closing, to keep those pages.
+    pub fn wait_for_own_writes(&self) {
+        self.engine.refresh_after_writes();
+    }
+
+    /// Downloads the exact list of changed pages, so that every other resident page can be read
+    /// offline. A sync does this only for the working set, unless the list is short.
+    pub fn revalidate_cache(&self) -> Result<()> {
+        let mut shared = self.engine.lock_current();
+        let (identity, until) = (shared.state.get_identity(), shared.state.get_lsn());
+        let since = until.and_then(|lsn| shared.state.get_cache().find_oldest_unverified(lsn));
+        drop(shared);
+        let Some(since) = since else { return Ok(()) };
+        for frame in self.engine.collect_reply(&Operation::Changes { since, until }, true)? {
+            let mut shared = self.engine.lock();
+            if let Frame::Changes { since, until, pages } = frame
+                && shared.state.get_identity() == identity
+            {
+                shared.state.get_cache().apply_summary(since, until, pages);
+            }
+        }
+        self.engine.lock().state.get_cache().sync()
+    }
+
+    /// Stops or resumes all use of the network.
+    ///
+    /// While offline, a read of a page that is not resident fails at once with `NotResident`, and
+    /// writes are queued. Going offline fails the blocked calls with `Unavailable`, and frees the
+    /// idle SQLite connections.
+    pub fn set_offline(&self, is_offline: bool) {
+        self.engine.set_offline(is_offline);
+        #[cfg(feature = "sql")]
+        if is_offline {
+            self.engine.connections.close_idle();
+        }
+    }
+
+    /// Returns a summary of the replica, without using the network.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let mut shared = self.engine.lock_current();
+        let resident_page_count = shared.state.get_cache().get_page_count();
+        let entries = shared.state.get_entries();
+        ReplicaStatus {
+            snapshot: shared.state.get_snapshot(),
+            resident_page_count,
+            queued_write_count: entries.iter().filter(|entry| entry.is_queued()).count(),
+            refused_write_count: entries.iter().filter(|entry| entry.get_error().is_some()).count(),
+            is_offline: shared.is_offline,
+        }
+    }
+
+    /// Returns the network use so far.
+    pub fn get_statistics(&self) -> Statistics {
+        self.engine.get_statistics()
+    }
+}

@@ -1,0 +1,28 @@
+//! SQL on a replica: reads, writes in the three modes, interactive transactions and pins.
+
+mod pins;
+mod read;
+mod replay;
+mod session;
+mod transaction;
+mod write;
+
+use lazypage_core::script::{Script, Statement, Value};
+pub use read::{QueryResult, ReadOptions};
+pub(crate) use session::ConnectionPool;
+pub use transaction::{ReadTransaction, WriteTransaction};
+
+/// Splits `sql` into the statements of one transaction. Each one receives all of `parameters`, so
+/// several statements should number theirs: `?1`, `?2`.
+pub fn parse_script(sql: &str, parameters: &[Value]) -> Script {
+    let statements = lazypage_script::split_statements(sql).into_iter();
+    let statements =
+        statements.map(|sql| Statement { parameters: parameters.to_vec(), ..Statement::new(sql) });
+    Script { statements: statements.collect(), ..Script::default() }
+}
+
+/// Returns `false` only for a statement that certainly does not write.
+fn may_write(sql: &str) -> bool {
+    let sql = sql.trim_start().to_ascii_uppercase();
+    !["SELECT", "VALUES", "EXPLAIN"].iter().any(|keyword| sql.starts_with(keyword))
+}

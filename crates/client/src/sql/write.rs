@@ -1,0 +1,337 @@
+//! Writes of one script, in the three modes.
+
+use std::sync::Arc;
+
+use lazypage_core::{
+    Error, ErrorKind, Outcome, Result,
+    script::{ConflictKind, Script, Value},
+    wire::WriteRef,
+};
+use lazypage_replica::{OutboxEntry, WriteMode, derive_retry_id};
+use lazypage_script::{Execution, RunMode, RunOptions, is_terminal_error};
+
+use super::{
+    ReadOptions, may_write, parse_script,
+    replay::RowidCheck,
+    session::{Session, copy_changes},
+};
+use crate::{
+    PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
+    write::Submission,
+};
+
+/// A `checked` write that has lost this often queues for a reservation when it loses again.
+const MAX_UNRESERVED_LOSS_COUNT: u32 = 1;
+
+/// Everything about one attempt but its SQL.
+pub(super) struct Attempt<'a> {
+    pub options: &'a WriteOptions,
+    pub mode: WriteMode,
+    pub is_online: bool,
+    pub reference: WriteRef,
+    pub ticket: Option<Ticket>,
+    pub start_statistics: Statistics,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(replica: &Replica, options: &'a WriteOptions, may_send: bool) -> Self {
+        let is_online = may_send && !replica.engine.lock().is_offline;
+        let default_mode = if is_online { WriteMode::Strict } else { WriteMode::Checked };
+        Self {
+            options,
+            mode: options.mode.unwrap_or(default_mode),
+            is_online,
+            reference: replica.engine.create_reference(options),
+            ticket: None,
+            start_statistics: replica.engine.get_statistics(),
+        }
+    }
+
+    pub fn get_run_options(&self) -> RunOptions {
+        let mode = match self.mode {
+            WriteMode::Strict if self.is_online => RunMode::Plain,
+            // The recording of a queued strict write lets `retry_write` send it as a checked one.
+            WriteMode::Strict | WriteMode::Checked => RunMode::RecordChecked,
+            WriteMode::Script => RunMode::RecordScript,
+        };
+        RunOptions { mode, create_read_token: true, ..RunOptions::default() }
+    }
+
+    fn create_submission(&self) -> Submission {
+        Submission {
+            is_online: self.is_online,
+            requires_earlier_writes: self.options.requires_earlier_writes,
+            ticket: self.ticket.clone(),
+            start_statistics: self.start_statistics,
+            ..Submission::default()
+        }
+    }
+
+    /// Returns whether running the write again on a newer snapshot can cure `error`.
+    fn is_lost(&self, error: &Error) -> bool {
+        let conflict_kind = error.conflict.as_ref().map(|conflict| conflict.kind);
+        match error.kind {
+            ErrorKind::StaleSnapshot => true,
+            ErrorKind::Conflict => {
+                self.mode == WriteMode::Checked
+                    && conflict_kind != Some(ConflictKind::ReadTokenChanged)
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Replica {
+    /// Runs `sql` as one transaction, and returns once it is acknowledged, or queued if the
+    /// replica is offline.
+    ///
+    /// A refusal is returned as the error, and does not stay in the outbox. After `Unavailable`
+    /// or `Overloaded` with a `transaction_id`, the write does stay, and a later sync sends it.
+    pub fn execute(
+        &self,
+        sql: &str,
+        parameters: &[Value],
+        options: &WriteOptions,
+    ) -> Result<WriteResult> {
+        self.execute_script(&parse_script(sql, parameters), options)
+    }
+
+    /// Like [`Self::execute`], for statements with named parameters and `bind` names.
+    pub fn execute_script(&self, script: &Script, options: &WriteOptions) -> Result<WriteResult> {
+        let mut attempt = Attempt::new(self, options, true);
+        if !attempt.is_online || !(options.retry || options.reserve) {
+            return self.start_write(script, &attempt)?.wait_if_online(attempt.is_online);
+        }
+        let _writer = self.engine.acquire_writer()?;
+        if options.reserve {
+            return self.engine.run_reserved(|ticket| {
+                attempt.ticket = Some(ticket);
+                self.run_attempt(script, &attempt)?.wait()
+            });
+        }
+        self.execute_until_committed(script, attempt)
+    }
+
+    /// Like [`Self::execute_script`], but returns once the write is durable on the device and on
+    /// its way, so that many can be in flight. They take effect in the order of these calls.
+    pub fn submit_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
+        self.start_write(script, &Attempt::new(self, options, true))
+    }
+
+    /// Puts the write in the outbox without using the network, even if pages that it needs are not
+    /// resident. A later sync, write or `wait` sends it. If it is refused, it stays in the outbox.
+    pub fn queue_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
+        self.start_write(script, &Attempt::new(self, options, false))
+    }
+
+    fn start_write(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {
+        let _writer = self.engine.acquire_writer()?;
+        self.run_attempt(script, attempt)
+    }
+
+    fn execute_until_committed(
+        &self,
+        script: &Script,
+        mut attempt: Attempt,
+    ) -> Result<WriteResult> {
+        let mut loss_count = 0;
+        loop {
+            let is_granted = attempt.ticket.is_some();
+            let needs_ticket =
+                attempt.mode == WriteMode::Strict || loss_count >= MAX_UNRESERVED_LOSS_COUNT;
+            attempt.ticket = needs_ticket.then(|| self.engine.create_retry_ticket());
+            let pending = match self.run_attempt(script, &attempt) {
+                Err(error) if error.kind == ErrorKind::SnapshotExpired => {
+                    self.sync()?;
+                    continue;
+                }
+                result => result.inspect_err(|_| self.engine.retire_ticket(is_granted))?,
+            };
+            match pending.wait() {
+                Err(error) if attempt.is_lost(&error) => {
+                    if error.kind == ErrorKind::Conflict {
+                        attempt.reference.id = derive_retry_id(attempt.reference.id);
+                    }
+                    loss_count += 1;
+                    self.engine.wait_for_grant(&pending.watcher)?;
+                }
+                Err(error) if error.kind.is_transient() => return Err(error),
+                result => {
+                    // A conflict that is not retried has queued the ticket all the same.
+                    self.engine.retire_ticket(needs_ticket && result.is_err());
+                    let attempt_count = loss_count + 1;
+                    return result.map(|result| WriteResult { attempt_count, ..result });
+                }
+            }
+        }
+    }
+
+    /// Runs `script` on the device as far as its mode requires, and puts it in the outbox. The
+    /// caller holds the writer guard.
+    fn run_attempt(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {
+        let engine = &self.engine;
+        if !script.statements.iter().any(|statement| may_write(&statement.sql)) {
+            let query = self.query_script(script, ReadOptions::default())?;
+            let lsn = query.view.snapshot.id.lsn;
+            return Ok(self.finish_read(lsn, query.rows, Some(query.read_token), attempt));
+        }
+        let digest = script.compute_digest();
+        if let Some(pending) = engine.find_repeated_write(attempt.reference.id, digest)? {
+            return Ok(pending);
+        }
+        let script = Arc::new(self.prepare_script(script, attempt.options));
+        let error = match self.run_locally(&script, attempt) {
+            Ok(Some((session, execution))) => {
+                return self.submit_execution(session, execution, script, attempt);
+            }
+            Ok(None) => None,
+            Err(error) => Some(error),
+        };
+        let has_snapshot = engine.lock().state.get_snapshot().is_some();
+        match (error, attempt.mode) {
+            (None, _) => {}
+            // The server runs it on its own snapshot, where the guards may hold.
+            (Some(error), WriteMode::Script)
+                if matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {}
+            (Some(error), WriteMode::Checked)
+                if error.kind == ErrorKind::NotResident && has_snapshot => {}
+            (Some(error), _) => return self.find_earlier_success(attempt, error),
+        }
+        let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
+        entry.script = Some(script);
+        engine.submit_entry(entry, attempt.create_submission())
+    }
+
+    pub(super) fn prepare_script(&self, script: &Script, options: &WriteOptions) -> Script {
+        let mut script = self.engine.stamp_script(script);
+        if let Some(read_token) = options.based_on.clone() {
+            script.based_on.get_or_insert_default().merge(read_token);
+        }
+        script
+    }
+
+    /// Returns `None` if the write is to be queued without a local run.
+    fn run_locally(
+        &self,
+        script: &Arc<Script>,
+        attempt: &Attempt,
+    ) -> Result<Option<(Session, Execution)>> {
+        let may_fetch = attempt.is_online && attempt.mode != WriteMode::Script;
+        if attempt.mode == WriteMode::Script && attempt.is_online && !self.has_pinned_rowids() {
+            return Ok(None);
+        }
+        let mut session = self.open_write_session(Some(script), attempt, may_fetch)?;
+        if session.get_reader().view.needs_pages && attempt.mode != WriteMode::Strict {
+            return Ok(None);
+        }
+        let execution = session.run_script(script, attempt.get_run_options())?;
+        Ok(Some((session, execution)))
+    }
+
+    /// Returns whether a new write may name a rowid that is still provisional.
+    fn has_pinned_rowids(&self) -> bool {
+        let shared = self.engine.lock();
+        let queued = shared.state.get_entries().iter().filter(|entry| entry.is_queued());
+        queued.filter_map(|entry| entry.script.as_ref()).any(|s| !s.rowids.pinned.is_empty())
+    }
+
+    pub(super) fn open_write_session(
+        &self,
+        script: Option<&Script>,
+        attempt: &Attempt,
+        may_fetch: bool,
+    ) -> Result<Session> {
+        if may_fetch {
+            self.ensure_snapshot_for(script)?;
+            match attempt.mode {
+                WriteMode::Strict => self.engine.prepare_strict_base()?,
+                _ => self.engine.wait_for_arriving_sync(),
+            }
+        }
+        Session::open_with_writes(&self.engine, may_fetch, &[])
+    }
+
+    /// A repetition of a committed write can fail on the device, for example on a unique key.
+    fn find_earlier_success(&self, attempt: &Attempt, error: Error) -> Result<PendingWrite> {
+        let id = attempt.options.transaction_id;
+        let Some(id) = id.filter(|_| attempt.is_online && is_terminal_error(&error)) else {
+            return Err(error);
+        };
+        let (status, lsn, rows) = match self.find_outcome(id)? {
+            Some(Outcome::Committed { snapshot, rows }) => {
+                (WriteStatus::Committed(snapshot), snapshot.lsn, rows)
+            }
+            Some(Outcome::Unchanged { lsn, rows }) => (WriteStatus::Unchanged, lsn, rows),
+            _ => return Err(error),
+        };
+        let queued = WriteResult::create_queued(id, Some(lsn), attempt.start_statistics);
+        Ok(PendingWrite::create_finished(&self.engine, WriteResult { status, rows, ..queued }))
+    }
+
+    fn finish_read(
+        &self,
+        lsn: lazypage_core::Lsn,
+        rows: crate::Rows,
+        read_token: Option<crate::ReadToken>,
+        attempt: &Attempt,
+    ) -> PendingWrite {
+        let result = WriteResult {
+            status: WriteStatus::Read,
+            lsn,
+            rows,
+            transaction_id: None,
+            read_token,
+            attempt_count: 1,
+            statistics: attempt.start_statistics,
+        };
+        PendingWrite::create_finished(&self.engine, result)
+    }
+
+    /// Puts the transaction that has just run on `session` in the outbox.
+    pub(super) fn submit_execution(
+        &self,
+        mut session: Session,
+        execution: Execution,
+        script: Arc<Script>,
+        attempt: &Attempt,
+    ) -> Result<PendingWrite> {
+        let Execution { mut rows, is_write, changes, observed_rowids, .. } = execution;
+        // The rows of a write that is sent at once come from the server.
+        let are_rows_shown = !is_write || !attempt.is_online;
+        if are_rows_shown
+            && !matches!(session.pin_rowids(&observed_rowids, false)?, RowidCheck::Passed)
+        {
+            rows.rows.clear();
+        }
+        if attempt.mode != WriteMode::Script {
+            session.learn_script(&script, is_write);
+        }
+        let reader = session.get_reader();
+        if !is_write {
+            let lsn = reader.view.snapshot.id.lsn;
+            return Ok(self.finish_read(lsn, rows, execution.read_token, attempt));
+        }
+        if attempt.is_online && attempt.mode != WriteMode::Strict {
+            rows = Default::default();
+        }
+        let seen_ids = reader.view.list_included_ids();
+        let mut entry = OutboxEntry::new(attempt.reference, script.compute_digest(), attempt.mode);
+        entry.is_recorded = execution.script.is_some();
+        let script = execution.script.map_or(script, Arc::new);
+        entry.script = Some(script.clone());
+        if attempt.mode == WriteMode::Strict {
+            let mut overlay = reader.view.overlay.create_child();
+            changes.iter().try_for_each(|changes| copy_changes(changes, &mut overlay))?;
+            entry.pages = Some(Arc::new(reader.build_page_write(&overlay)?));
+        }
+        let submission = Submission { seen_ids, rows, ..attempt.create_submission() };
+        let pending = self.engine.submit_entry(entry, submission)?;
+        // The write is queued, so a failure to extend the view must not fail the call.
+        if attempt.mode != WriteMode::Strict
+            && session.include_write(attempt.reference.id, script, changes.as_ref()).is_ok()
+        {
+            session.cache_view();
+        }
+        Ok(pending)
+    }
+}
