@@ -1,0 +1,161 @@
+//! Stores that are stopped, paused, wiped or corrupt.
+
+use std::os::unix::fs::FileExt;
+
+use lazypage_store::{StoreClient, StoreServer};
+use lazypage_transport::keys::PeerIdentity;
+use object_store::{Error, ObjectStoreExt};
+
+use crate::support::*;
+
+/// Inverts one byte of each object file, at `distance` bytes from its end.
+fn corrupt_files(store: &TestStore, distance: u64) {
+    for path in store.list_files() {
+        let file = std::fs::File::options().read(true).write(true).open(path).unwrap();
+        let (offset, mut byte) = (file.metadata().unwrap().len().saturating_sub(distance), [0]);
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[!byte[0]], offset).unwrap();
+    }
+}
+
+fn read_files(store: &TestStore) -> std::collections::BTreeSet<Vec<u8>> {
+    store.list_files().iter().flat_map(std::fs::read).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn put_needs_two_stores_and_absence_needs_all() {
+    let mut cluster = TestCluster::start(3).await;
+    cluster.stores[0].stop().await;
+    put_objects(&cluster.client, 0..20).await;
+    assert!(matches!(cluster.client.get(&build_path(99)).await, Err(Error::Generic { .. })));
+    list_paths(&cluster.client, "data").await.unwrap_err();
+
+    cluster.stores[1].stop().await;
+    verify_objects(&cluster.client, 0..20).await;
+    cluster.client.put(&build_path(20), "content".into()).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_cannot_write_does_not_count_as_a_copy() {
+    let cluster = TestCluster::start(3).await;
+    for store in &cluster.stores[..2] {
+        let objects_path = store.config.data_dir.join("objects");
+        std::fs::remove_dir(&objects_path).unwrap();
+        std::fs::write(&objects_path, "not a directory").unwrap();
+    }
+    let error = cluster.client.put(&build_path(0), "content".into()).await.unwrap_err();
+    assert!(error.to_string().contains("1 of 2 copies"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_names_for_one_store_do_not_make_two_copies() {
+    let mut cluster = TestCluster::start(2).await;
+    cluster.stores[1].stop().await;
+    let config = &cluster.stores[0].config;
+    let mut addresses = config.stores.clone();
+    addresses[1].address = addresses[0].address.clone();
+    let client =
+        StoreClient::new(&addresses, &PeerIdentity::load(&config.key_dir).unwrap()).unwrap();
+    client.put(&build_path(0), "content".into()).await.unwrap_err();
+    assert!(
+        StoreServer::start(config.clone())
+            .await
+            .is_err_and(|error| error.message.contains("another store"))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn object_is_immutable() {
+    let cluster = TestCluster::start(5).await;
+    put_objects(&cluster.client, 0..1).await;
+    cluster.wait_for_three_copies(1).await;
+    let result = cluster.client.put(&build_path(0), "other content".into()).await;
+    assert!(matches!(result, Err(Error::AlreadyExists { .. })));
+    verify_objects(&cluster.client, 0..1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paused_store_fails_no_operation_and_catches_up() {
+    let cluster = TestCluster::start(3).await;
+    put_objects(&cluster.client, 0..30).await;
+    cluster.stores[0].proxy.is_paused.send_replace(true);
+    put_objects(&cluster.client, 30..60).await;
+    verify_objects(&cluster.client, 0..60).await;
+    cluster.stores[0].proxy.is_paused.send_replace(false);
+    cluster.wait_for_three_copies(60).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stores_that_are_wiped_in_turn_are_refilled() {
+    let mut cluster = TestCluster::start(3).await;
+    put_objects(&cluster.client, 0..50).await;
+    for index in 0..3 {
+        cluster.wait_for_three_copies(50).await;
+        let is_stopped = index != 1;
+        if is_stopped {
+            cluster.stores[index].stop().await;
+        }
+        let data_dir = &cluster.stores[index].config.data_dir;
+        std::fs::rename(data_dir, data_dir.with_extension("lost")).unwrap();
+        if is_stopped {
+            cluster.stores[index].start().await;
+        }
+        verify_objects(&cluster.client, 0..50).await;
+    }
+    cluster.wait_for_three_copies(50).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn corrupt_copies_are_never_returned_and_are_replaced() {
+    let mut cluster = TestCluster::start(3).await;
+    put_objects(&cluster.client, 0..30).await;
+    cluster.wait_for_three_copies(30).await;
+    let expected_files = read_files(&cluster.stores[2]);
+    // One store loses the last block of each file while running, another each header while stopped.
+    cluster.stores[1].stop().await;
+    corrupt_files(&cluster.stores[0], 1);
+    corrupt_files(&cluster.stores[1], u64::MAX);
+    cluster.stores[1].start().await;
+    verify_objects(&cluster.client, 0..30).await;
+    wait_until(async || cluster.stores.iter().all(|store| read_files(store) == expected_files))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn object_with_no_intact_copy_keeps_its_intact_blocks() {
+    let mut cluster = TestCluster::start(3).await;
+    put_objects(&cluster.client, 0..1).await;
+    cluster.wait_for_three_copies(1).await;
+    for store in &mut cluster.stores {
+        store.stop().await;
+    }
+    for store in &mut cluster.stores {
+        corrupt_files(store, 1);
+        store.start().await;
+    }
+    assert!(matches!(cluster.client.get(&build_path(0)).await, Err(Error::Generic { .. })));
+    wait_until(async || cluster.client.get_range(&build_path(0), 0..8192).await.is_ok()).await;
+    assert_eq!(
+        cluster.client.get_range(&build_path(0), 0..8192).await.unwrap(),
+        build_content(0, 10_000)[..8192]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_missed_deletes_drops_those_objects_but_not_a_later_put() {
+    let mut cluster = TestCluster::start(3).await;
+    put_objects(&cluster.client, 0..20).await;
+    cluster.wait_for_three_copies(20).await;
+    cluster.stores[0].stop().await;
+    for index in 0..15 {
+        cluster.client.delete(&build_path(index)).await.unwrap();
+    }
+    put_objects(&cluster.client, 10..15).await;
+    cluster.stores[0].start().await;
+    cluster.wait_for_three_copies(10).await;
+    verify_objects(&cluster.client, 10..20).await;
+    assert_eq!(
+        list_paths(&cluster.client, "data").await.unwrap(),
+        (10..20).map(build_path).collect::<Vec<_>>()
+    );
+}
