@@ -10,7 +10,7 @@ use std::sync::Arc;
 use lazypage_core::Access;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
-    ExtendedKeyUsagePurpose, IsCa, KeyPair,
+    ExtendedKeyUsagePurpose, IsCa, KeyPair, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
@@ -129,7 +129,7 @@ fn generate_certificate(role: CertificateRole) -> Result<(String, String), rcgen
     root.distinguished_name = DistinguishedName::new();
     root.distinguished_name.push(DnType::CommonName, "lazypage root");
     root.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    let root = CertifiedIssuer::self_signed(root, KeyPair::generate()?)?;
+    let root = CertifiedIssuer::self_signed(root, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)?;
 
     let (_, _, subject_name) = role.get_names();
     let mut leaf = CertificateParams::new([subject_name.to_owned()])?;
@@ -139,7 +139,7 @@ fn generate_certificate(role: CertificateRole) -> Result<(String, String), rcgen
     if role == CertificateRole::Peer {
         leaf.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
     }
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
     Ok((root.pem(), leaf.signed_by(&key, &root)?.pem() + &key.serialize_pem()))
 }
 

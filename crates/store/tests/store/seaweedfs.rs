@@ -66,8 +66,8 @@ async fn seaweedfs_conforms() {
         command
             .current_dir(directory.path())
             .kill_on_drop(true)
-            .stdout(Stdio::null()).stderr(Stdio::null())
-            ;
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
         command
     };
     let _server = build_command()
