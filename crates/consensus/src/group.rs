@@ -160,7 +160,12 @@ impl GroupHandle {
 
     /// On the leader, changes the voters by joint consensus. New voters must be learners; former
     /// voters leave the group. After an error, repeat the call to complete the change.
+    ///
+    /// The leader must remain a voter, since recovery relies on asking it: transfer leadership first.
     pub async fn change_voters(&self, voters: BTreeSet<NodeId>) -> Result<(), Error> {
+        if !voters.contains(&self.get_node_id()) {
+            return Err(Error::Refused(format!("voters {voters:?} do not include the leader")));
+        }
         self.change_membership(ChangeMembers::ReplaceAllVoters(voters)).await
     }
 

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::host::HostContext;
 use crate::message::{Reply, Request};
-use crate::raft::{Snapshot, StoredMembership, Vote, get_term};
+use crate::raft::{LogId, Snapshot, StoredMembership, Vote, get_term};
 use crate::wal::{GroupLog, HardState, LogBound, Record, Wal};
 use crate::{GroupId, NodeId};
 
@@ -114,6 +114,18 @@ impl Reports {
         leader_vote.unwrap_or(Vote::new(term, self.node_id))
     }
 
+    /// Returns the last log id of any voter or leader. A learner's does not count: it may hold an
+    /// uncommitted entry that no voter has, and then no candidate could reach the bound.
+    fn select_bound(&self) -> Option<LogId> {
+        let voters: BTreeSet<_> = self.get_newest_membership()?.voter_ids().collect();
+        let counted = self.by_node.iter().filter(|(node_id, report)| {
+            let is_leader =
+                report.vote.is_some_and(|it| it.committed && it.leader_id.voted_for == **node_id);
+            voters.contains(node_id) || is_leader || **node_id == self.node_id
+        });
+        counted.filter_map(|(_, report)| Some(report.bound.as_ref()?.log_id)).max()
+    }
+
     /// Returns the records that complete the recovery of `log`.
     fn build_records(&self, log: &GroupLog) -> Vec<Record> {
         let mut snapshot = None;
@@ -121,7 +133,7 @@ impl Reports {
             report.snapshot.iter().for_each(|reported| reported.merge_into(&mut snapshot));
         }
         let purged = snapshot.as_ref().map(|snapshot| snapshot.log_id);
-        let log_id = self.iter_bounds().map(|bound| bound.log_id).max();
+        let log_id = self.select_bound();
         let bound = (log_id.zip(self.get_newest_membership().cloned()))
             .map(|(log_id, membership)| LogBound { log_id, membership });
         let mut records = Vec::new();

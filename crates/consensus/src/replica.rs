@@ -160,7 +160,7 @@ impl Replica {
             Arc::new(host.config.build_raft_config()),
             PeerClientFactory { router: host.router.clone(), group_id },
             LogStore { wal: host.wal.clone(), group_id },
-            MachineAdapter(self.applied.clone()),
+            MachineAdapter { applied: self.applied.clone(), wal: host.wal.clone() },
         )
         .await
         .map_err(|error| Error::Refused(format!("cannot start group {group_id}: {error}")))?;

@@ -174,3 +174,25 @@ async fn single_voter_restarts_but_an_empty_disk_does_not_bootstrap() {
     sleep(Duration::from_secs(60)).await;
     assert!(!replica.get_status().is_serving);
 }
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_only_a_learner_holds_does_not_halt_the_group() {
+    let mut fixture = Fixture::start(4).await;
+    fixture.start_replica(4);
+    fixture.replicas[&1].add_learner(4).await.unwrap();
+    fixture.commit_on(1, "a").await;
+    fixture.wait_for_commands(&[1, 2, 3, 4], &["a"]).await;
+    let old_image = fixture.cluster.get_disk(1).get_image();
+    fixture.cluster.isolate_node(2);
+    fixture.cluster.isolate_node(3);
+    assert!(fixture.replicas[&1].propose("uncommitted".into()).await.is_err());
+    fixture.cluster.crash_node(2).await;
+    fixture.cluster.crash_node(3).await;
+    fixture.restart_with_image(1, old_image).await;
+    sleep(Duration::from_secs(1)).await;
+    fixture.cluster.heal_network();
+    fixture.restart_node(2).await;
+    fixture.restart_node(3).await;
+    fixture.wait_for_leader(&[1, 2, 3]).await.propose("b".into()).await.unwrap();
+    fixture.wait_for_commands(&[1, 2, 3, 4], &["a", "b"]).await;
+}

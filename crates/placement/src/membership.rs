@@ -55,8 +55,10 @@ pub(crate) async fn advance_membership(
         Some(Step::AddLearner(node_id)) => group.add_learner(node_id).await,
         Some(Step::RemoveLearner(node_id)) => group.remove_learner(node_id).await,
         Some(Step::ChangeVoters) => {
-            // A leader that is leaving lets a remaining voter make the change.
-            if !assignment.replicas.contains(&group.get_node_id()) {
+            let mut voters = assignment.replicas.clone();
+            if voters.insert(group.get_node_id()) {
+                // A leader cannot remove itself. If no remaining voter accepts leadership, it
+                // promotes the new replicas first.
                 for target in assignment.list_hosts() {
                     if assignment.replicas.contains(&target)
                         && group.transfer_leadership(target).await.is_ok()
@@ -65,7 +67,10 @@ pub(crate) async fn advance_membership(
                     }
                 }
             }
-            group.change_voters(assignment.replicas.clone()).await
+            if voters == status.membership.voters && !status.membership.is_joint {
+                return Ok(());
+            }
+            group.change_voters(voters).await
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The placement service of a node: its public operations and its background tasks.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::agent::Agent;
 use crate::format::{decode_value, encode_value};
 use crate::protocol::{Operation, Outcome, Reply, Request};
-use crate::{Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, NodeAddress, Topology};
+use crate::{
+    Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, NodeAddress, ReplicaReport,
+    Topology,
+};
 
 /// How long an operator's request is retried while the metadata group has no leader.
 const OPERATOR_TIMEOUT: Duration = Duration::from_secs(10);
@@ -156,6 +160,11 @@ impl Placement {
         topology.nodes.contains_key(&self.0.address.id)
             && (agent.list_assigned_groups(&topology).iter())
                 .all(|id| replicas.get(id).is_some_and(|group| group.get_status().is_recovered))
+    }
+
+    /// Returns the state of each replica on this node. It needs no other node.
+    pub fn list_local_replicas(&self) -> BTreeMap<GroupId, ReplicaReport> {
+        self.0.agent.build_reports()
     }
 
     /// Stops the background tasks. The replicas run until their host is shut down.

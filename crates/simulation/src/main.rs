@@ -21,6 +21,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use clap::Parser;
 use parking_lot::Mutex;
 
+static START_TIME: std::sync::OnceLock<tokio::time::Instant> = std::sync::OnceLock::new();
+
 /// Runs lazypage's replication and storage logic under simulated faults, and checks its promises.
 #[derive(Parser)]
 struct Arguments {
@@ -48,6 +50,7 @@ fn main() -> ExitCode {
 
 /// Prints one `name value` line per counter.
 fn run_seed(seed: u64) -> ExitCode {
+    initialize_logging();
     entropy::set_seed(seed);
     // Tokio would otherwise catch the panic of a background task.
     let report_panic = std::panic::take_hook();
@@ -59,7 +62,7 @@ fn run_seed(seed: u64) -> ExitCode {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_time().start_paused(true).build().expect("runtime");
         let counters = runtime.block_on(async {
-            initialize_logging();
+            START_TIME.get_or_init(tokio::time::Instant::now);
             world::run_world().await
         });
         std::mem::forget(runtime);
@@ -71,20 +74,22 @@ fn run_seed(seed: u64) -> ExitCode {
     ExitCode::SUCCESS
 }
 
+/// Logs with the simulated time. It creates no hash map on the simulation's thread, since that
+/// would consume randomness and change the run.
 fn initialize_logging() {
-    use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
+    use tracing_subscriber::fmt::{self, format::Writer};
+    use tracing_subscriber::{filter::Targets, prelude::*};
 
-    struct SimulatedTime(tokio::time::Instant);
-    impl FormatTime for SimulatedTime {
-        fn format_time(&self, writer: &mut Writer<'_>) -> std::fmt::Result {
-            write!(writer, "{:8.3}", self.0.elapsed().as_secs_f64())
-        }
+    fn format_time(writer: &mut Writer<'_>) -> std::fmt::Result {
+        let start_time = *START_TIME.get().ok_or(std::fmt::Error)?;
+        write!(writer, "{:8.3}", start_time.elapsed().as_secs_f64())
     }
-    if let Ok(filter) = tracing_subscriber::EnvFilter::try_from_default_env() {
-        let timer = SimulatedTime(tokio::time::Instant::now());
-        let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer);
-        subscriber.with_ansi(false).with_writer(std::io::stderr).init();
-    }
+    let filter = std::env::var("RUST_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
+    let layer = fmt::layer().with_timer(format_time as fn(&mut Writer<'_>) -> _).with_ansi(false);
+    tracing_subscriber::registry()
+        .with(filter.unwrap_or_default())
+        .with(layer.with_writer(std::io::stderr))
+        .init();
 }
 
 fn run_seeds(arguments: &Arguments) -> ExitCode {

@@ -312,7 +312,14 @@ pub async fn run_world() -> BTreeMap<&'static str, u64> {
     match retry_operation(async || world.check_final_state(&clients).await).await {
         Ok(()) => world.count_event("final_checks"),
         Err(_) if allows_overlapping_wipes => world.count_event("halts_after_overlapping_wipes"),
-        Err(error) => panic!("the cluster did not recover: {error}"),
+        Err(error) => {
+            for (node_id, node) in &*world.nodes.lock() {
+                let (topology, replicas) =
+                    (node.directory.get_topology(), node.placement.list_local_replicas());
+                tracing::info!(node_id, topology.version, ?topology.groups, ?replicas, "final state");
+            }
+            panic!("the cluster did not recover: {error}")
+        }
     }
     world.counters.lock().clone()
 }

@@ -2,9 +2,10 @@
 
 use std::process::Command;
 
-fn run_simulation(arguments: &[&str]) -> String {
+fn run_simulation(arguments: &[&str], log_filter: &str) -> String {
     let program = env!("CARGO_BIN_EXE_lazypage-simulation");
-    let output = Command::new(program).args(arguments).output().unwrap();
+    let output =
+        Command::new(program).args(arguments).env("RUST_LOG", log_filter).output().unwrap();
     let report = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success(), "{report}{}", String::from_utf8_lossy(&output.stderr));
     report
@@ -12,7 +13,7 @@ fn run_simulation(arguments: &[&str]) -> String {
 
 #[test]
 fn seeds_show_no_violation_and_exercise_every_fault() {
-    let report = run_simulation(&["--seed-count", "60"]);
+    let report = run_simulation(&["--seed-count", "60"], "off");
     for name in [
         "commits",
         "syncs",
@@ -35,7 +36,8 @@ fn seeds_show_no_violation_and_exercise_every_fault() {
 #[test]
 #[cfg(target_os = "linux")]
 fn seed_determines_the_history() {
-    let reports = ["1", "2", "1", "2"].map(|seed| run_simulation(&["--seed", seed]));
+    let reports = [("1", "off"), ("2", "off"), ("1", "off"), ("2", "info")]
+        .map(|(seed, log_filter)| run_simulation(&["--seed", seed], log_filter));
     assert_ne!(reports[0], reports[1]);
     assert_eq!(reports[..2], reports[2..]);
 }

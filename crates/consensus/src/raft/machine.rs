@@ -18,6 +18,7 @@ use super::{
     Entry, Erased, LogId, Payload, Responses, Snapshot, SnapshotMeta, StoredMembership, Types,
     build_position, get_term,
 };
+use crate::wal::Wal;
 use crate::{BoxError, Error, LogPosition, ProposeError, SnapshotFuture, StateMachine};
 
 /// A [`StateMachine`] without its associated types, so that one host can run several kinds.
@@ -142,7 +143,10 @@ impl AppliedState {
 }
 
 #[derive(Clone)]
-pub(crate) struct MachineAdapter(pub Arc<AppliedState>);
+pub(crate) struct MachineAdapter {
+    pub applied: Arc<AppliedState>,
+    pub wal: Arc<Wal>,
+}
 
 impl RaftSnapshotBuilder<Types> for MachineAdapter {
     type SnapshotData = SnapshotData;
@@ -158,7 +162,7 @@ impl RaftStateMachine<Types> for MachineAdapter {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
-        let progress = self.0.progress.lock();
+        let progress = self.applied.progress.lock();
         Ok((progress.log_id, progress.membership.clone()))
     }
 
@@ -168,13 +172,14 @@ impl RaftStateMachine<Types> for MachineAdapter {
     {
         while let Some(item) = entries.next().await {
             let (entry, responder) = item?;
-            let responses = self.0.apply_entry(entry);
+            let responses = self.applied.apply_entry(entry);
             if let Some(responder) = responder {
                 responder.send(Responses { values: Mutex::new(responses) });
             }
             tokio::task::consume_budget().await;
         }
-        Ok(())
+        // When the log fails, openraft ends the stream early and expects that it was consumed whole.
+        self.wal.check_failure()
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {
@@ -183,14 +188,14 @@ impl RaftStateMachine<Types> for MachineAdapter {
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
         let loaded = data.loaded.ok_or_else(|| io::Error::other("the snapshot is not loaded"))?;
-        self.0.install_snapshot(data.snapshot, loaded);
+        self.applied.install_snapshot(data.snapshot, loaded);
         Ok(())
     }
 
     async fn get_current_snapshot(
         &mut self,
     ) -> io::Result<Option<SnapshotOf<Types, SnapshotData>>> {
-        let snapshot = self.0.progress.lock().snapshot.clone();
+        let snapshot = self.applied.progress.lock().snapshot.clone();
         Ok(snapshot.map(|snapshot| openraft::Snapshot {
             meta: snapshot.build_meta(),
             snapshot: SnapshotData { snapshot, loaded: None },

@@ -222,7 +222,8 @@ impl Wal {
         receiver.await.map_err(io::Error::other)?
     }
 
-    fn check_failure(&self) -> io::Result<()> {
+    /// Fails if the log is closed.
+    pub fn check_failure(&self) -> io::Result<()> {
         self.failure.get().cloned().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
     }
 
