@@ -99,6 +99,8 @@ pub struct ShardStatistics {
     pub checkpoint_count: u64,
     /// Bytes that checkpoints wrote.
     pub checkpoint_bytes: u64,
+    /// Listings that sweeps requested.
+    pub list_count: u64,
     /// Objects that sweeps deleted.
     pub deleted_object_count: u64,
     /// Background operations that failed and will be retried.

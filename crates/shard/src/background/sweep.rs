@@ -57,6 +57,7 @@ impl Shard {
     }
 
     pub(super) async fn sweep_objects(&self, checkpoint: &CheckpointSummary) -> Result<()> {
+        self.background.counters.lock().list_count += 2;
         // Older checkpoints go first, so that none remains whose objects are gone.
         let checkpoints = list_checkpoints(&*self.object_store, self.id).await?;
         let garbage = checkpoints.into_iter().filter(|&id| checkpoint.is_garbage_checkpoint(id));
