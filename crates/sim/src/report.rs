@@ -1,10 +1,13 @@
-//! The JSON report of a run, and the table printed beside it.
+//! The JSON report of a run.
+
+mod table;
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 
 use serde::Serialize;
 
+use crate::options::{Mode, RunOptions};
+use crate::plan::Plan;
 use crate::results::{Counters, GroupResults, LoadResults};
 
 /// Nearest-rank percentiles. An infinite value is `null` in JSON, and so is every percentile of no
@@ -29,13 +32,6 @@ impl Distribution {
         };
         let [p50, p90, p99, max] = [50, 90, 99, 100].map(get_percentile);
         Self { count: sorted.len(), p50, p90, p99, max }
-    }
-
-    fn format_cell(&self) -> String {
-        match self.count {
-            0 => "-".into(),
-            _ => format!("{:.0} / {:.0} / {:.0}", self.p50, self.p99, self.max),
-        }
     }
 }
 
@@ -201,94 +197,69 @@ impl SimulatorReport {
     }
 }
 
-fn format_number(value: f64, precision: usize) -> String {
-    if value.is_finite() { format!("{value:.precision$}") } else { "-".into() }
-}
-
-fn format_columns(rows: &[Vec<String>]) -> String {
-    let get_width = |index: usize| rows.iter().map(|row| row[index].len()).max().unwrap_or(0);
-    let format_row = |row: &Vec<String>| {
-        let cells = row.iter().enumerate().map(|(index, cell)| match (index, get_width(index)) {
-            (0, width) => format!("{cell:<width$}"),
-            (_, width) => format!("  {cell:>width$}"),
-        });
-        cells.collect::<String>() + "\n"
-    };
-    rows.iter().map(format_row).collect()
+/// Everything that the phases of a run measured.
+#[derive(Debug, Default)]
+pub struct Measurements {
+    pub load: LoadResults,
+    pub faults: Vec<FaultReport>,
+    pub servers: Vec<ServerReport>,
+    pub history: Option<serde_json::Value>,
+    pub phases_s: Vec<(String, f64)>,
+    /// Runs that used the same databases before.
+    pub earlier_run_count: u64,
 }
 
 impl Report {
-    fn format_groups(&self) -> String {
-        type Column = (&'static str, fn(&GroupReport) -> String);
-        let columns: [Column; 12] = [
-            ("devices", |group| group.counters.device_count.to_string()),
-            ("wake_to_first_ack", |group| group.wake_to_first_ack_ms.format_cell()),
-            ("wake_to_complete", |group| group.wake_to_complete_ms.format_cell()),
-            ("commit_latency", |group| group.commit_latency_ms.format_cell()),
-            ("wakes ok", |group| format_number(group.wake_completion_ratio, 4)),
-            ("writes ok", |group| format_number(group.write_completion_ratio, 4)),
-            ("worst", |group| format_number(group.min_device_completion_ratio.into(), 3)),
-            ("attempts", |group| format_number(group.attempts_per_commit, 2)),
-            ("conflicts", |group| format_number(group.conflict_rate, 3)),
-            ("req/wake", |group| format_number(group.requests_per_wake, 1)),
-            ("KB down", |group| format_number(group.bytes_down_per_wake / 1e3, 1)),
-            ("KB up", |group| format_number(group.bytes_up_per_wake / 1e3, 1)),
-        ];
-        let header = ["group"].into_iter().chain(columns.map(|(title, _)| title));
-        let groups = self.groups.iter().map(|(name, group)| (name.as_str(), group));
-        let rows = groups.chain([("total", &self.total)]).map(|(name, group)| {
-            let cells = columns.iter().map(|(_, format_cell)| format_cell(group));
-            std::iter::once(name.to_owned()).chain(cells).collect()
-        });
-        let header = header.map(str::to_owned).collect();
-        format_columns(&std::iter::once(header).chain(rows).collect::<Vec<_>>())
-    }
-
-    /// Returns the report for a terminal.
-    pub fn format_table(&self) -> String {
-        let mut text = String::new();
-        // Writing to a `String` cannot fail.
-        let _ = self.write_table(&mut text);
-        text
-    }
-
-    fn write_table(&self, text: &mut String) -> std::fmt::Result {
-        let Self { workload, mode, scale, duration_s, simulator, .. } = self;
-        let variations = self.variations.join(" ");
-        writeln!(text, "{workload}: {mode} mode, scale {scale}, {duration_s} s {variations}")?;
-        writeln!(text, "Latencies are p50 / p99 / max in ms; KB are per wake.\n")?;
-        writeln!(text, "{}", self.format_groups())?;
-        let peak_rate = self.commits_by_second.iter().max().unwrap_or(&0);
-        writeln!(text, "commits/s: {:.1} (best second: {peak_rate})", self.commits_per_s)?;
-        writeln!(
-            text,
-            "simulator: {} workers, {:.1} CPU s, {} MB, scheduling lag {} ms",
-            simulator.worker_count,
-            simulator.cpu_s,
-            simulator.peak_resident_bytes / 1_000_000,
-            simulator.scheduling_lag_ms.format_cell()
-        )?;
-        for ServerReport { name, cpu_s, peak_resident_bytes, .. } in &self.servers {
-            writeln!(text, "{name}: {cpu_s:.1} CPU s, {} MB", peak_resident_bytes / 1_000_000)?;
+    /// Summarizes a run.
+    pub fn new(options: &RunOptions, plan: &Plan, measurements: &Measurements) -> Self {
+        let (load, duration_s) = (&measurements.load, plan.workload.duration_s);
+        let mut total = GroupResults::default();
+        let mut groups = BTreeMap::new();
+        for (group_index, results) in &load.groups {
+            let name = plan.workload.devices[*group_index].name.clone();
+            groups.insert(name, GroupReport::new(results, duration_s));
+            total.merge_results(results.clone());
         }
-        const MAX_PRINTED_COUNT: usize = 12;
-        for fault in self.faults.iter().filter(|_| self.faults.len() <= MAX_PRINTED_COUNT) {
-            let FaultReport { at_s, action, process, max_commit_gap_ms, .. } = fault;
-            writeln!(text, "{at_s:.1} s: {action} {process}, commit gap {max_commit_gap_ms} ms")?;
+        let total = GroupReport::new(&total, duration_s);
+        let Counters { unresolved_write_count, issued_write_count, read_count, .. } =
+            total.counters;
+        let first_database_acks = load.acknowledgements.iter().filter(|(_, index)| *index == 0);
+        let mut times_s: Vec<f32> = first_database_acks.map(|(time_s, _)| *time_s).collect();
+        times_s.sort_unstable_by(f32::total_cmp);
+        let mut faults = measurements.faults.clone();
+        for fault in &mut faults {
+            let end_s = (fault.at_s + fault.duration_s).min(duration_s);
+            fault.max_commit_gap_ms = compute_max_gap_ms(&times_s, fault.at_s as f32, end_s as f32);
         }
-        let phases = self.phases_s.iter().map(|(name, time_s)| format!("{name} {time_s:.1} s"));
-        writeln!(text, "phases: {}", phases.collect::<Vec<_>>().join(", "))?;
-        for violation in self.violations.iter().take(MAX_PRINTED_COUNT) {
-            writeln!(text, "violation: {violation}")?;
+        let mut variations = options.variations.list_in_use();
+        if measurements.earlier_run_count > 0 {
+            variations.push(format!("earlier_run_count={}", measurements.earlier_run_count));
         }
-        writeln!(
-            text,
-            "{}: {} operations, {} process faults, {} violations, {} unresolved writes",
-            if self.passed { "PASSED" } else { "FAILED" },
-            self.operation_count,
-            self.faults.len(),
-            self.violation_count,
-            self.unresolved_write_count
-        )
+        Self {
+            workload: options.workload.display().to_string(),
+            mode: options.mode.get_name(),
+            scale: options.scale,
+            seed: plan.workload.seed,
+            duration_s,
+            variations,
+            passed: load.violations.total_count == 0
+                && (unresolved_write_count == 0 || options.mode != Mode::Script),
+            violations: load.violations.messages.clone(),
+            violation_count: load.violations.total_count,
+            unresolved_write_count,
+            commits_per_s: total.commits_per_s,
+            operation_count: issued_write_count + read_count + total.counters.skipped_count,
+            groups,
+            total,
+            commits_by_second: count_by_second(load.acknowledgements.iter().map(|it| it.0)),
+            completed_wakes_by_second: count_by_second(
+                load.wake_completion_times_s.iter().copied(),
+            ),
+            faults,
+            history: measurements.history.clone(),
+            simulator: SimulatorReport::new(load, options.machines.machine_count),
+            servers: measurements.servers.clone(),
+            phases_s: measurements.phases_s.clone(),
+        }
     }
 }

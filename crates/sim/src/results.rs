@@ -31,7 +31,7 @@ pub struct StepRecord {
 }
 
 /// One wake that began during the load.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct WakeRecord {
     pub start_s: f64,
     pub end_s: f64,
@@ -74,7 +74,7 @@ define_counters! {
         unresolved_write_count,
         skipped_count,
         read_count,
-        /// Times that the application ran a write.
+        /// Outcomes that the cluster sent, the library's own retries included.
         write_attempt_count,
         /// Attempts refused as stale.
         stale_count,
@@ -84,6 +84,8 @@ define_counters! {
         blocked_count,
         /// Writes with at least one conflict.
         conflicted_write_count,
+        /// Writes that were committed before an earlier one of the same device.
+        reordered_write_count,
         reset_count,
         /// With IP and UDP headers, handshakes and lost packets.
         bytes_down,
@@ -261,6 +263,24 @@ pub struct LoadResults {
 }
 
 impl LoadResults {
+    /// Adds the `log` of one device, for a load of `duration_s`.
+    pub fn add_device(
+        &mut self,
+        group_index: usize,
+        database_index: usize,
+        log: &DeviceLog,
+        duration_s: f64,
+    ) {
+        self.groups.entry(group_index).or_default().add_device(log, duration_s);
+        for step in log.steps.iter().filter(|step| step.is_write) {
+            if let StepResult::Succeeded { finish_s } = step.result {
+                self.acknowledgements.push((finish_s as f32, database_index as u32));
+            }
+        }
+        let times_s = log.wakes.iter().filter_map(|it| it.complete_s.filter(|s| *s <= it.end_s));
+        self.wake_completion_times_s.extend(times_s.map(|time_s| time_s as f32));
+    }
+
     /// Adds the measurements of `other`.
     pub fn merge_results(&mut self, other: Self) {
         for (group_index, group) in other.groups {

@@ -5,7 +5,7 @@
 //! skip and a false assertion arrive as a `Conflict` that names the statement.
 
 use anyhow::{Context, Result, bail, ensure};
-use lazypage_core::script::{Script, Statement, Value};
+use lazypage_core::script::{ConflictKind, Script, Statement, Value};
 use rand::Rng;
 
 use crate::database::{MAX_VALUE_BYTES, Variables};
@@ -76,7 +76,7 @@ impl TransactionSource<'_> {
         let mut drawn = DrawnTransaction {
             name: name.to_owned(),
             kind: transaction.kind,
-            script: Script { parameters, foreign_keys: true, ..Script::default() },
+            script: Script { parameters, ..Script::default() },
             delays_ms: Vec::new(),
             empty_results: Vec::new(),
         };
@@ -178,9 +178,15 @@ impl DrawnTransaction {
         self.empty_results.push(on_empty);
     }
 
+    /// Returns whether any statement has a delay.
+    pub fn has_delays(&self) -> bool {
+        self.delays_ms.iter().any(|delay_ms| *delay_ms > 0)
+    }
+
     /// Returns the meaning of `error`, if it reports a statement without a row to bind.
     pub fn classify_conflict(&self, error: &lazypage_core::Error) -> EmptyResult {
-        let conflict = error.conflict.as_ref().filter(|conflict| conflict.found.rows.is_empty());
+        let conflict =
+            error.conflict.as_ref().filter(|conflict| conflict.kind == ConflictKind::EmptyBind);
         let meaning = conflict.and_then(|c| self.empty_results.get(c.statement_index as usize));
         meaning.copied().unwrap_or(EmptyResult::Irrelevant)
     }

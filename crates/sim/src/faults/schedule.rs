@@ -3,11 +3,13 @@
 //! Random faults overlap, and may stop a majority. Data is destroyed on one node and one store
 //! only, chosen by the seed, since the promises do not cover the loss of two copies.
 
+use lazypage_cluster::ClusterOptions;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::options::Variations;
 use crate::random::{create_stream, draw_interarrival_s};
-use crate::workload::{FaultNode, IsolateFrom, WorkloadAction, WorkloadFault};
+use crate::workload::{FaultNode, IsolateFrom, Workload, WorkloadAction, WorkloadFault};
 
 /// The direction of the traffic that a partition drops, seen from its process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,25 @@ impl From<&WorkloadFault> for Fault {
         };
         Self { at_s: fault.at_s, duration_s: fault.duration_s, action, target }
     }
+}
+
+/// Returns all process faults of a run, in the order of their start.
+pub fn list_run_faults(workload: &Workload, variations: &Variations) -> Vec<Fault> {
+    let duration_s = workload.duration_s;
+    let mut faults: Vec<Fault> = workload.faults.iter().map(Fault::from).collect();
+    faults.extend(variations.kill_primary_at_s.map(|at_s| Fault {
+        at_s,
+        duration_s: duration_s - at_s,
+        action: Action::Kill,
+        target: Target::Primary,
+    }));
+    faults.retain(|fault| fault.at_s < duration_s);
+    if let Some(interval_s) = variations.process_fault_interval_s {
+        let node_count = variations.node_count.unwrap_or(ClusterOptions::default().node_count);
+        faults.extend(draw_faults(workload.seed, interval_s, duration_s, node_count));
+    }
+    faults.sort_by(|first, second| first.at_s.total_cmp(&second.at_s));
+    faults
 }
 
 /// Draws faults at a mean interval of `mean_interval_s`, for a cluster of `node_count` nodes and

@@ -1,0 +1,123 @@
+//! What all devices of a worker process share.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use lazypage_cluster::{AdminSettings, issue_token, read_toml_file};
+use lazypage_core::Access;
+use lazypage_core::transport::Transport;
+use lazypage_link::{BlockedPeers, Link, LinkProfile};
+use lazypage_transport::quinn::AsyncUdpSocket;
+use lazypage_transport::token::TokenIssuer;
+use lazypage_transport::{ClientConfig, NativeTransport, SocketFactory, TransportOptions};
+use tokio::runtime::Runtime;
+
+use crate::clock::LoadClock;
+use crate::faults::messages::{CallState, MessageFaults};
+use crate::options::{Mode, RunOptions};
+use crate::plan::{DevicePlan, Plan};
+use crate::random::{RandomStream, create_stream};
+use crate::setup::Catalog;
+use crate::workers::WorkerSetup;
+use crate::workload::DeviceGroup;
+
+/// Longer than any jump of a node's clock.
+const TOKEN_LIFETIME: Duration = Duration::from_secs(300 * 24 * 60 * 60);
+
+/// The plan, the cluster's address and the network threads of one worker.
+pub struct Environment {
+    pub options: RunOptions,
+    pub plan: Plan,
+    pub catalog: Catalog,
+    /// Set when the load starts.
+    pub clock: OnceLock<LoadClock>,
+    pub blocked_peers: BlockedPeers,
+    /// Set during the load.
+    pub are_faults_enabled: Arc<AtomicBool>,
+    config: ClientConfig,
+    issuer: Option<TokenIssuer>,
+    runtime: Runtime,
+    stray_transport: Arc<dyn Transport>,
+}
+
+struct LinkSocketFactory(Link);
+
+impl SocketFactory for LinkSocketFactory {
+    fn create_socket(&self, remote_address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
+        let local_ip: IpAddr = match remote_address.ip() {
+            ip if ip.is_loopback() => ip,
+            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        self.0.bind_socket((local_ip, 0).into())
+    }
+}
+
+impl Environment {
+    /// Loads the workload and the client configuration, and starts the network threads.
+    pub fn new(setup: &WorkerSetup) -> Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(setup.core_count.min(4)).enable_all().build()?;
+        let config = ClientConfig::load(&setup.config_file)?;
+        let settings: AdminSettings = read_toml_file(&setup.config_file)?;
+        let key_directory =
+            settings.key_dir.map(|it| setup.config_file.with_file_name("").join(it));
+        let issuer = key_directory.filter(|it| it.is_dir()).map(|it| TokenIssuer::load(&it));
+        let options =
+            TransportOptions { runtime: Some(runtime.handle().clone()), ..Default::default() };
+        Ok(Self {
+            options: setup.options.clone(),
+            plan: setup.options.load_plan()?,
+            catalog: setup.catalog.clone(),
+            clock: OnceLock::new(),
+            blocked_peers: BlockedPeers::default(),
+            are_faults_enabled: Arc::default(),
+            stray_transport: Arc::new(NativeTransport::with_options(&config, options)?),
+            config,
+            issuer: issuer.transpose()?,
+            runtime,
+        })
+    }
+
+    pub(super) fn create_device_stream(&self, device: &DevicePlan, purpose: &str) -> RandomStream {
+        let group_name = &self.plan.get_device_group(device).name;
+        create_stream(self.catalog.get_seed(&self.plan), purpose, group_name, device.index_in_group)
+    }
+
+    pub(super) fn get_link_profile(&self, group: &DeviceGroup) -> LinkProfile {
+        self.plan.workload.links[&group.link].create_profile()
+    }
+
+    /// Returns a token with the least access that the run's mode needs.
+    pub(super) fn issue_token(&self, device_name: &str, database_index: usize) -> Result<String> {
+        let Some(issuer) = &self.issuer else { return Ok(self.config.token.clone()) };
+        let access = if self.options.mode == Mode::Strict { Access::Write } else { Access::Submit };
+        let volume = self.catalog.format_volume_name(&self.plan, database_index);
+        issue_token(issuer, device_name, &[volume], access, TOKEN_LIFETIME)
+    }
+
+    /// Returns a transport whose packets pass through `link`.
+    pub(super) fn create_transport(&self, link: &Link) -> Result<Arc<dyn Transport>> {
+        let options = TransportOptions {
+            runtime: Some(self.runtime.handle().clone()),
+            socket_factory: Some(Arc::new(LinkSocketFactory(link.clone()))),
+            ..TransportOptions::default()
+        };
+        Ok(Arc::new(NativeTransport::with_options(&self.config, options)?))
+    }
+
+    pub(super) fn create_call_state(&self, random: RandomStream) -> CallState {
+        let faults = self.options.variations.message_fault_percent.map(|percent| MessageFaults {
+            probability: percent / 100.0,
+            random: random.into(),
+            stray_transport: self.stray_transport.clone(),
+            runtime: self.runtime.handle().clone(),
+            is_enabled: self.are_faults_enabled.clone(),
+        });
+        CallState { faults, counters: Default::default() }
+    }
+}

@@ -1,0 +1,63 @@
+//! The `lazypage-sim` command.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+use lazypage_sim::campaign::{CampaignOptions, run_campaign};
+use lazypage_sim::options::RunOptions;
+use lazypage_sim::run::run_workload;
+use lazypage_sim::worker::serve_commands;
+
+/// Runs a fleet of simulated devices against a real lazypage cluster.
+#[derive(Parser)]
+#[command(name = "lazypage-sim", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs one workload, and exits with 0 only if it passed.
+    Run(Box<RunOptions>),
+    /// Runs seeded workloads with random faults until enough have been injected.
+    Campaign(CampaignOptions),
+    /// Hosts devices for `run`.
+    #[command(hide = true)]
+    Worker,
+}
+
+/// Returns whether the checks passed.
+fn run_command(command: Command) -> Result<bool> {
+    match command {
+        Command::Run(options) => {
+            let report = run_workload(&options)?;
+            print!("{}", report.format_table());
+            if let Some(path) = &options.report {
+                std::fs::write(path, serde_json::to_string_pretty(&report)? + "\n")
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+            Ok(report.passed)
+        }
+        Command::Campaign(options) => {
+            let report = run_campaign(&options)?;
+            println!("{}", serde_json::to_string_pretty(&report)?);
+            Ok(report.failed_seeds.is_empty())
+        }
+        Command::Worker => serve_commands().map(|()| true),
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    lazypage_sim::resources::raise_file_limit();
+    match run_command(arguments.command) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

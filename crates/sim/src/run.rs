@@ -1,0 +1,301 @@
+//! One run, phase by phase: setup, load, drain and check.
+//!
+//! Each machine of a run executes this same sequence on its share of the databases and devices.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use lazypage_transport::{ClientConfig, NativeTransport};
+
+use crate::clock::LoadClock;
+use crate::cluster::OwnCluster;
+use crate::database::compute_content_key;
+use crate::faults::injector::Injector;
+use crate::faults::schedule::{Fault, list_run_faults};
+use crate::framing::{read_message, write_message};
+use crate::options::RunOptions;
+use crate::parallel::{get_core_count, map_parallel};
+use crate::plan::Plan;
+use crate::rendezvous::Rendezvous;
+use crate::report::{Measurements, Report};
+use crate::results::{LoadResults, Violations};
+use crate::setup::{AdminConnection, Catalog, DatabaseContext, UNTIMED_TIMEOUT};
+use crate::workers::{WorkerCommand, Workers};
+
+/// Time for all workers to receive the start time of the load.
+const START_DELAY: Duration = Duration::from_millis(500);
+const PRIMARY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+const CONSTANT_GC_TIMEOUT: Duration = Duration::from_secs(5);
+const CONSTANT_GC_PAUSE: Duration = Duration::from_millis(20);
+/// Threads for work that only waits for the cluster.
+const REQUEST_THREAD_COUNT: usize = 64;
+
+struct Run<'a> {
+    options: &'a RunOptions,
+    plan: &'a Plan,
+    connection: AdminConnection,
+    scratch_directory: &'a Path,
+    /// This machine's databases, largest first.
+    database_indexes: Vec<usize>,
+    rendezvous: Rendezvous,
+    catalog: Catalog,
+    measurements: Measurements,
+    phase_start: Instant,
+}
+
+fn hash_text(text: &str) -> String {
+    blake3::hash(text.as_bytes()).to_hex().to_string()
+}
+
+/// Runs a workload. An error means that it could not be run; violations are in the report.
+pub fn run_workload(options: &RunOptions) -> Result<Report> {
+    let phase_start = Instant::now();
+    let plan = &options.load_plan()?;
+    let faults = &list_run_faults(&plan.workload, &options.variations);
+    ensure!(
+        options.config.is_none() || faults.is_empty(),
+        "the workload has faults, which cannot be injected into the cluster of --config"
+    );
+    let temporary_directory = tempfile::TempDir::with_prefix("lazypage-sim-")?;
+    let work_directory = options.work_directory.as_deref().unwrap_or(temporary_directory.path());
+    let scratch_directory = options.setup.scratch_directory.as_deref().unwrap_or(work_directory);
+    let cache_directory = options.setup.cache_directory.as_deref();
+    for directory in [work_directory, scratch_directory].into_iter().chain(cache_directory) {
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+    }
+    let (own_cluster, config_file) = match &options.config {
+        Some(config_file) => (None, config_file.clone()),
+        None => {
+            let has_proxies = faults.iter().any(|fault| fault.action.needs_proxies());
+            let own =
+                OwnCluster::start_cluster(&work_directory.join("cluster"), options, has_proxies)?;
+            let config_file = own.cluster.layout().client_config_file();
+            (Some(own), config_file)
+        }
+    };
+    let config = ClientConfig::load(&config_file)?;
+    let machines = &options.machines;
+    let mut database_indexes: Vec<usize> =
+        (machines.machine_index..plan.databases.len()).step_by(machines.machine_count).collect();
+    database_indexes.sort_by_key(|index| std::cmp::Reverse(plan.databases[*index].row_count));
+    let fingerprint = format!("{:?}", (&plan.devices, options.mode, &options.variations));
+    let rendezvous = match &machines.rendezvous {
+        None => Rendezvous::default(),
+        Some(address) => Rendezvous::connect_machines(
+            address,
+            machines.machine_index,
+            machines.machine_count,
+            &hash_text(&fingerprint),
+        )?,
+    };
+    let transport = Arc::new(NativeTransport::new(&config)?);
+    let mut run = Run {
+        options,
+        plan,
+        connection: AdminConnection { transport, token: config.token },
+        scratch_directory,
+        database_indexes,
+        rendezvous,
+        catalog: Catalog::default(),
+        measurements: Measurements::default(),
+        phase_start,
+    };
+    run.finish_phase("start");
+
+    let catalog_file = work_directory.join("catalog");
+    run.load_databases(&catalog_file)?;
+    let workers = run.prepare_devices(config_file)?;
+    run.run_load(workers, own_cluster.as_ref(), faults)?;
+    run.check_databases()?;
+
+    let report = Report::new(options, plan, &run.measurements);
+    if !report.passed {
+        // The cluster's data and logs stay, for diagnosis.
+        return Ok(report);
+    }
+    match own_cluster {
+        _ if options.setup.reuse_databases => {
+            run.catalog.run_index += 1;
+            write_message(&mut fs::File::create(catalog_file)?, &run.catalog)?;
+        }
+        Some(own) => {
+            drop(own);
+            fs::remove_dir_all(work_directory.join("cluster"))?;
+        }
+        None => {
+            let admin = run.connection.create_admin(UNTIMED_TIMEOUT);
+            run.map_databases(REQUEST_THREAD_COUNT, |context| {
+                Ok(admin.delete_volume(&context.format_volume_name())?)
+            })?;
+        }
+    }
+    Ok(report)
+}
+
+impl Run<'_> {
+    fn finish_phase(&mut self, name: &str) {
+        let elapsed_s =
+            std::mem::replace(&mut self.phase_start, Instant::now()).elapsed().as_secs_f64();
+        eprintln!("{name}: {elapsed_s:.1} s");
+        self.measurements.phases_s.push((name.to_owned(), elapsed_s));
+    }
+
+    /// Applies `function` to each database of this machine.
+    fn map_databases<R: Send>(
+        &self,
+        thread_count: usize,
+        function: impl Fn(&DatabaseContext) -> Result<R> + Sync,
+    ) -> Result<Vec<R>> {
+        let Self { plan, catalog, connection, scratch_directory, .. } = self;
+        map_parallel(&self.database_indexes, thread_count, |&database_index| {
+            let context =
+                DatabaseContext { plan, catalog, connection, scratch_directory, database_index };
+            function(&context).with_context(|| format!("volume {}", context.format_volume_name()))
+        })
+    }
+
+    fn load_databases(&mut self, catalog_file: &Path) -> Result<()> {
+        let indexes = 0..self.plan.databases.len();
+        let content_key =
+            hash_text(&indexes.map(|it| compute_content_key(self.plan, it)).collect::<String>());
+        let can_reuse = self.options.setup.reuse_databases && catalog_file.exists();
+        if self.rendezvous.gather_all(can_reuse)?.into_iter().all(|can_reuse| can_reuse) {
+            self.catalog = read_message(&mut fs::File::open(catalog_file)?)?;
+            ensure!(
+                self.catalog.content_key == content_key,
+                "the databases in the work directory are of another workload, scale or seed"
+            );
+            // If this run does not pass, the counts of its commits are unknown.
+            fs::remove_file(catalog_file)?;
+            self.measurements.earlier_run_count = self.catalog.run_index;
+            return Ok(());
+        }
+        let run_id = self.rendezvous.gather_all(rand::random::<u32>())?[0];
+        let volume_prefix = format!("sim-{run_id:08x}-");
+        self.catalog = Catalog { content_key, volume_prefix, ..Catalog::default() };
+        let cache_directory = self.options.setup.cache_directory.as_deref();
+        let constants = self.map_databases(get_core_count(), |context| {
+            Ok((context.database_index, context.import_database(cache_directory)?))
+        })?;
+        self.catalog.constants =
+            self.rendezvous.gather_all(constants)?.into_iter().flatten().collect();
+        self.finish_phase("import");
+        Ok(())
+    }
+
+    /// Commits the backlogs, and warms each device when its database reaches its snapshot.
+    fn prepare_devices(&mut self, config_file: PathBuf) -> Result<Workers> {
+        let workers = Workers::start_workers(self.plan, self.options, config_file, &self.catalog)?;
+        let mut previous_commits_behind = u64::MAX;
+        for commits_behind in self.plan.list_warm_stages() {
+            let counts = self.map_databases(REQUEST_THREAD_COUNT, |context| {
+                let backlog_count = context.plan.databases[context.database_index].backlog_count;
+                let [first_index, end_index] = [previous_commits_behind, commits_behind]
+                    .map(|it| backlog_count.saturating_sub(it));
+                context.commit_backlog(first_index, end_index)
+            })?;
+            for counts in self.rendezvous.gather_all(counts)?.iter().flatten() {
+                self.catalog.commit_counts.merge_counts(counts);
+            }
+            if previous_commits_behind != u64::MAX {
+                self.finish_phase("backlog");
+            }
+            workers.run_command::<()>(&WorkerCommand::WarmDevices { commits_behind })?;
+            self.rendezvous.gather_all(())?;
+            self.finish_phase("warm");
+            previous_commits_behind = commits_behind;
+        }
+        self.map_databases(REQUEST_THREAD_COUNT, |context| context.collect_garbage())?;
+        self.finish_phase("gc");
+        Ok(workers)
+    }
+
+    fn run_load(
+        &mut self,
+        workers: Workers,
+        own: Option<&OwnCluster>,
+        faults: &[Fault],
+    ) -> Result<()> {
+        let variations = &self.options.variations;
+        if let Some(own) = own
+            && (variations.cold_caches || variations.object_storage_delay_ms.is_some())
+        {
+            let delay_ms = variations.object_storage_delay_ms.unwrap_or(0);
+            own.restart_nodes(delay_ms, variations.cold_caches)?;
+        }
+        let first_volume = self.catalog.format_volume_name(self.plan, 0);
+        let admin = self.connection.create_admin(PRIMARY_LOOKUP_TIMEOUT);
+        let find_primary = || admin.get_volume_info(&first_volume).ok().map(|info| info.leader);
+        let block_peers = |addresses| workers.send_command(&WorkerCommand::BlockPeers(addresses));
+        let injector =
+            own.map(|own| Injector::prepare_faults(own, faults, &find_primary, &block_peers));
+        let injector = injector.transpose()?;
+
+        self.rendezvous.gather_all(())?;
+        let start_time = SystemTime::now() + START_DELAY;
+        let clock = LoadClock::new(start_time);
+        let (watch_sender, watch_receiver) = mpsc::channel();
+        let (gc_sender, gc_receiver) = mpsc::channel();
+        let run = &*self;
+        let (results, faults, servers) = std::thread::scope(|scope| {
+            let injector = injector.as_ref();
+            let watcher = injector.map(|it| scope.spawn(|| it.watch_servers(watch_receiver)));
+            let injection = injector.map(|it| scope.spawn(move || it.inject_faults(clock)));
+            if variations.constant_gc {
+                scope.spawn(move || run.collect_garbage_until(gc_receiver));
+            }
+            let load_result = workers.run_command::<()>(&WorkerCommand::RunLoad { start_time });
+            drop(gc_sender);
+            let faults = injection.map(|thread| thread.join());
+            let results = load_result
+                .and_then(|_| workers.run_command::<LoadResults>(&WorkerCommand::CollectResults));
+            drop(watch_sender);
+            (results, faults, watcher.map(|thread| thread.join()))
+        });
+        let faults = faults.transpose().map_err(|_| anyhow!("the fault injector panicked"))?;
+        let servers = servers.transpose().map_err(|_| anyhow!("the server watcher panicked"))?;
+        let (servers, violations) = servers.unwrap_or_default();
+        self.measurements.faults = faults.transpose()?.unwrap_or_default();
+        self.measurements.servers = servers;
+        self.measurements.load.violations = violations;
+        for results in self.rendezvous.gather_all(results?)?.into_iter().flatten() {
+            self.measurements.load.merge_results(results);
+        }
+        self.catalog.commit_counts.merge_counts(&self.measurements.load.commit_counts);
+        self.finish_phase("load and drain");
+        Ok(())
+    }
+
+    fn collect_garbage_until(&self, stop: mpsc::Receiver<()>) {
+        let admin = self.connection.create_admin(CONSTANT_GC_TIMEOUT);
+        for &database_index in self.database_indexes.iter().cycle() {
+            // Faults make it fail; the check shows whether it did any harm.
+            let _ =
+                admin.collect_garbage(&self.catalog.format_volume_name(self.plan, database_index));
+            if stop.recv_timeout(CONSTANT_GC_PAUSE) != Err(RecvTimeoutError::Timeout) {
+                return;
+            }
+        }
+    }
+
+    fn check_databases(&mut self) -> Result<()> {
+        let skips_integrity_check = self.options.variations.skip_integrity_check;
+        let mut violations = Violations::default();
+        let results = self.map_databases(get_core_count(), |context| {
+            if skips_integrity_check { context.check_replica() } else { context.check_export() }
+        });
+        match results {
+            Ok(results) => results.into_iter().for_each(|it| violations.merge_violations(it)),
+            Err(error) => violations.add_violation(format!("cannot read {error:#}")),
+        }
+        for violations in self.rendezvous.gather_all(violations)? {
+            self.measurements.load.violations.merge_violations(violations);
+        }
+        self.finish_phase("check");
+        Ok(())
+    }
+}
