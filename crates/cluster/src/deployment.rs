@@ -231,6 +231,7 @@ impl Deployment {
             metrics_listen: Some(machine.get_metrics_listen_address(Role::Node)),
             shard_count: self.shard_count,
             nodes: self.list_machines(Role::Node).map(Machine::get_node_address).collect(),
+            object_storage: self.get_object_storage(),
             tuning: self.tuning.clone(),
         }
     }

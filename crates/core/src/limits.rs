@@ -26,6 +26,8 @@ pub const MAX_REQUIRED_WRITES: usize = 1024;
 pub const MAX_SCRIPTS_PER_REQUEST: usize = 1024;
 /// Pages that one request may declare as held.
 pub const MAX_HELD_PAGES: u64 = 262_144;
+/// Snapshots as of which one request may declare pages as held.
+pub const MAX_HELD_GROUPS: usize = 1024;
 /// Pages that one request may ask for by index.
 pub const MAX_FETCH_PAGES: u64 = 262_144;
 /// Leases that one request may release.

@@ -2,20 +2,11 @@
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
+use lazypage_placement::{NodeAddress, PlacementConfig};
+use lazypage_shard::ShardConfig;
+use lazypage_store::ObjectStorageConfig;
+use lazypage_transport::server::BrowserCertificate;
 use serde::{Deserialize, Serialize};
-
-/// One node of the cluster, as the other processes see it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NodeAddress {
-    /// Never reused for another machine.
-    pub id: u64,
-    pub name: String,
-    /// `host:port` for other nodes (TCP).
-    pub peer_address: String,
-    /// `host:port` for devices (QUIC on UDP, and HTTPS on TCP).
-    pub device_address: String,
-}
 
 /// The settings of one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +24,7 @@ pub struct NodeConfig {
     pub shard_count: u32,
     /// The nodes at creation. An address here overrides the one that the cluster has recorded.
     pub nodes: Vec<NodeAddress>,
+    pub object_storage: ObjectStorageConfig,
     #[serde(default)]
     pub tuning: Tuning,
 }
@@ -47,18 +39,47 @@ pub struct Tuning {
     /// How long a lease holds a sleeping device's snapshot.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
+    /// How long an automatic hourly snapshot is kept. Zero disables them.
+    #[serde(with = "humantime_serde")]
+    pub hourly_retention: Duration,
+    /// A shard flushes when its unflushed writes have this size, or this age.
+    pub flush_bytes: u64,
+    #[serde(with = "humantime_serde")]
+    pub flush_interval: Duration,
+    /// A shard writes a checkpoint at most this long after a change.
+    #[serde(with = "humantime_serde")]
+    pub checkpoint_interval: Duration,
+    /// A shard refuses writes with `Overloaded` while its unflushed writes have this size.
+    pub max_backlog_bytes: u64,
+    /// Requests that run at a time. By default 64 per core, and at least 256.
+    pub max_running_requests: Option<usize>,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
     /// Added to each object storage request, to emulate S3 in benchmarks.
     #[serde(with = "humantime_serde")]
     pub object_storage_delay: Duration,
+    /// For fault tests: a file whose signed milliseconds are added to the wall clock.
+    pub clock_offset_file: Option<PathBuf>,
+    /// Presented to browsers, which do not trust the cluster's own authority.
+    pub browser_certificate: Option<BrowserCertificate>,
+    pub placement: PlacementConfig,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
+        let shard = ShardConfig::default();
         Self {
-            retention: Duration::from_secs(15 * 60),
-            lease: Duration::from_secs(45 * 24 * 60 * 60),
+            retention: shard.snapshot_retention,
+            lease: shard.lease_duration,
+            hourly_retention: shard.hourly_retention,
+            flush_bytes: shard.flush_bytes,
+            flush_interval: shard.flush_interval,
+            checkpoint_interval: shard.checkpoint_interval,
+            max_backlog_bytes: shard.max_backlog_bytes,
+            max_running_requests: None,
+            clock_offset_file: None,
+            browser_certificate: None,
+            placement: PlacementConfig::default(),
             memory_cache_bytes: 2 << 30,
             disk_cache_bytes: 2 << 30,
             object_storage_delay: Duration::ZERO,

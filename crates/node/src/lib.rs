@@ -1,18 +1,28 @@
 //! `lazypage node`: request handling, routing, admission and the per-volume sequencer.
+//!
+//! A request passes through `request` (token and limits), `routing` (to the shard's leader),
+//! `serving` (admission and keep-alive) and `operations`. Writes go on to the volume's `sequencer`,
+//! and reads to `prefetch`.
 
+// The layout of the nested request futures exceeds the default of 128.
+#![recursion_limit = "256"]
+
+mod admission;
+mod blocking;
+mod clock;
 mod config;
+mod node;
+mod operations;
+mod prefetch;
+mod request;
+mod routing;
+mod sequencer;
+mod server;
+mod serving;
+mod telemetry;
+mod topology;
 
-pub use config::{NodeAddress, NodeConfig, Tuning};
-
-/// Makes this node an initial voter. Run once on each initial node, before its first start.
-pub async fn bootstrap_node(_config: &NodeConfig) -> anyhow::Result<()> {
-    anyhow::bail!("not implemented")
-}
-
-/// Serves until `shutdown` completes, then hands over leadership and returns.
-pub async fn run_node(
-    _config: NodeConfig,
-    _shutdown: impl Future<Output = ()> + Send,
-) -> anyhow::Result<()> {
-    anyhow::bail!("not implemented")
-}
+pub use config::{NodeConfig, Tuning};
+pub use lazypage_placement::NodeAddress;
+pub use routing::find_shard_id;
+pub use server::{bootstrap_node, run_node};

@@ -63,6 +63,9 @@ pub enum ClusterOperation {
     Status,
     /// A change of nodes or stores, as the JSON that the placement controller defines.
     ChangeTopology { json: String },
+    /// On a new cluster, adopts the volumes that a lost cluster left in object storage. Replies
+    /// with one `Json` report per shard.
+    Rebuild,
 }
 
 /// The payload of `Frame::Admin`.

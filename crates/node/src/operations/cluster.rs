@@ -1,0 +1,137 @@
+//! Operations on the whole cluster: the contacted node asks the leader of every shard.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use lazypage_core::{
+    Result, error,
+    wire::{AdminReply, ClusterOperation, Frame, FrameDecoder, VolumeInfo},
+};
+use lazypage_transport::server::FrameSink;
+use serde_json::{Value, json};
+
+use super::Context;
+use crate::{node::Node, request::AuthorizedRequest, routing::route_request};
+
+const SHARDS_IN_FLIGHT: usize = 32;
+const VOLUMES_PER_FRAME: usize = 1000;
+/// A status report describes a shard that is slower than this as unavailable.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const HOT_VOLUME_COUNT: usize = 10;
+
+/// Serves `operation`, which is that of `request`, on the contacted node.
+pub async fn run_cluster_operation(
+    node: &Node,
+    request: &AuthorizedRequest,
+    operation: &ClusterOperation,
+    sink: &FrameSink,
+) -> Result<()> {
+    match operation {
+        ClusterOperation::ChangeTopology { json } => {
+            return node.topology.change_topology(json).await;
+        }
+        ClusterOperation::RevokeDevice { device } => node.topology.revoke_device(device).await?,
+        ClusterOperation::Status => {
+            return send_json(sink, collect_status(node, request).await?).await;
+        }
+        ClusterOperation::ListVolumes | ClusterOperation::Rebuild => {}
+    }
+    let mut replies = stream::iter(0..node.topology.get_shard_count())
+        .map(|shard_id| ask_shard(node, shard_id, request))
+        .buffered(SHARDS_IN_FLIGHT);
+    while let Some(replies) = replies.next().await {
+        for reply in replies? {
+            sink.send_frame(&Frame::Admin(reply)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Serves one shard's part of `operation`, on its leader.
+pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation) -> Result<()> {
+    let Context { node, shard, sink, .. } = *context;
+    shard.read_barrier().await?;
+    match operation {
+        ClusterOperation::ListVolumes => {
+            for volumes in shard.list_volumes().chunks(VOLUMES_PER_FRAME) {
+                let name_leader = |info| VolumeInfo { leader: node.name.clone(), ..info };
+                let volumes = volumes.iter().cloned().map(name_leader).collect();
+                sink.send_frame(&Frame::Admin(AdminReply::Volumes(volumes))).await?;
+            }
+            Ok(())
+        }
+        ClusterOperation::RevokeDevice { device } => shard.revoke_device_leases(device).await,
+        ClusterOperation::Rebuild => {
+            send_json(sink, json!(shard.rebuild_from_object_storage().await?)).await
+        }
+        ClusterOperation::Status => send_json(sink, describe_shard(context)).await,
+        ClusterOperation::ChangeTopology { .. } => Ok(()),
+    }
+}
+
+fn describe_shard(context: &Context<'_>) -> Value {
+    let Context { node, shard, .. } = *context;
+    let hot_volumes: Vec<_> = (node.sequencers.list_write_rates().into_iter())
+        .filter_map(|(volume_id, rate)| Some((shard.get_volume_info(volume_id).ok()?.name, rate)))
+        .take(HOT_VOLUME_COUNT)
+        .map(|(name, writes_per_s)| json!({ "name": name, "commits_per_s": writes_per_s }))
+        .collect();
+    json!({ "leader": node.name, "hot_volumes": hot_volumes, "storage": shard.get_statistics() })
+}
+
+async fn collect_status(node: &Node, request: &AuthorizedRequest) -> Result<Value> {
+    let mut status = node.topology.describe_cluster().await?;
+    let shards = (0..node.topology.get_shard_count()).map(|shard_id| async move {
+        let replies =
+            tokio::time::timeout(STATUS_TIMEOUT, ask_shard(node, shard_id, request)).await;
+        let mut shard = match replies.as_ref().map(|replies| replies.as_deref()) {
+            Ok(Ok([AdminReply::Json(json)])) => serde_json::from_str(json).unwrap_or_default(),
+            Ok(Err(error)) => json!({ "error": error.to_string() }),
+            _ => json!({ "error": "no leader answered" }),
+        };
+        shard["id"] = shard_id.into();
+        shard
+    });
+    let shards: Vec<Value> = futures::future::join_all(shards).await;
+    let mut hot_volumes: Vec<&Value> =
+        shards.iter().filter_map(|shard| shard["hot_volumes"].as_array()).flatten().collect();
+    hot_volumes.sort_by_key(|volume| std::cmp::Reverse(volume["commits_per_s"].as_u64()));
+    hot_volumes.truncate(HOT_VOLUME_COUNT);
+    for field in ["volume_count", "stored_bytes", "unflushed_bytes"] {
+        let values = shards.iter().filter_map(|shard| shard["storage"][field].as_u64());
+        status[field] = values.sum::<u64>().into();
+    }
+    status["hot_volumes"] = json!(hot_volumes);
+    status["shards"] = shards.into();
+    Ok(status)
+}
+
+/// Has the leader of `shard_id` serve its part, and returns its replies.
+async fn ask_shard(
+    node: &Node,
+    shard_id: u32,
+    request: &AuthorizedRequest,
+) -> Result<Vec<AdminReply>> {
+    let (sink, mut receiver) = FrameSink::create_channel();
+    let serve = async move { route_request(node, shard_id, request.clone(), &sink).await };
+    let collect = async {
+        let (mut decoder, mut replies) = (FrameDecoder::default(), Vec::new());
+        while let Some(bytes) = receiver.recv().await {
+            decoder.push_bytes(&bytes);
+            while let Some(frame) = decoder.take_frame()? {
+                match frame {
+                    Frame::Admin(reply) => replies.push(reply),
+                    Frame::Error(error) => return Err(error),
+                    Frame::Done => return Ok(replies),
+                    _ => {}
+                }
+            }
+        }
+        Err(error!(Unavailable, "the reply of shard {shard_id} is incomplete"))
+    };
+    Ok(tokio::try_join!(serve, collect)?.1)
+}
+
+async fn send_json(sink: &FrameSink, value: Value) -> Result<()> {
+    sink.send_frame(&Frame::Admin(AdminReply::Json(value.to_string()))).await
+}

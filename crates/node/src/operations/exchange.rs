@@ -1,0 +1,226 @@
+//! One exchange of a wake: the outbox, then any reservation, then the sync and its pages.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::OptionFuture};
+use lazypage_core::{
+    Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
+    wire::{Exchange, Frame, Reserve, SyncRequest, Write, WriteBody},
+};
+use lazypage_shard::SnapshotView;
+
+use super::{
+    Context,
+    write::{Decision, Intent, Writer},
+};
+use crate::{
+    prefetch::send_prefetch,
+    sequencer::{ReservationRequest, TicketUse},
+};
+
+/// The longest reservation of a device. A holder that disappears delays the volume by this much.
+const MAX_RESERVATION: Duration = Duration::from_secs(3);
+/// The longest reservation of an administrator, who can also renew it.
+const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
+
+type Decisions = Vec<(TransactionId, Result<Decision>)>;
+
+/// Serves `exchange`.
+pub async fn run_exchange(
+    context: &Context<'_>,
+    volume_id: VolumeId,
+    exchange: Exchange,
+) -> Result<()> {
+    let Exchange { writes, ticket, reserve, sync, mut released_leases } = exchange;
+    let (shard, device) = (context.shard, &context.claims.device);
+    let reservation = ticket.zip(reserve);
+    let mut decisions = Vec::new();
+    if !writes.is_empty() || reservation.is_some() {
+        let writer = Writer::open(context, volume_id)?;
+        decisions = decide_writes(context, &writer, writes, ticket).await;
+        if let Some((ticket, reserve)) = reservation {
+            let is_needed = !reserve.only_if_refused || decisions.iter().any(is_contended);
+            if is_needed {
+                send_outcomes(context, std::mem::take(&mut decisions)).await?;
+                reserve_volume(context, &writer, ticket, &reserve).await?;
+            }
+        }
+        if sync.is_some() {
+            writer.sequencer.wait_until_proposed().await;
+        }
+    }
+
+    // The lease follows the writes in the log, so they can share an fsync.
+    let lease = sync.as_ref().map(|sync| {
+        shard.take_lease(volume_id, device, sync.lease_id, std::mem::take(&mut released_leases))
+    });
+    let release = start_release(context, volume_id, released_leases);
+    send_outcomes(context, decisions).await?;
+    release.await.transpose()?;
+    match sync.zip(lease) {
+        Some((sync, lease)) => send_sync(context, &lease.await?, sync).await,
+        None => Ok(()),
+    }
+}
+
+fn start_release(
+    context: &Context<'_>,
+    volume_id: VolumeId,
+    lease_ids: Vec<LeaseId>,
+) -> OptionFuture<lazypage_shard::Pending<()>> {
+    (!lease_ids.is_empty()).then(|| context.shard.release_leases(volume_id, lease_ids)).into()
+}
+
+/// Decides `writes` in order, without waiting for the log between them.
+async fn decide_writes(
+    context: &Context<'_>,
+    writer: &Writer<'_>,
+    writes: Vec<Write>,
+    ticket: Option<u64>,
+) -> Decisions {
+    let mut decisions: Decisions = Vec::with_capacity(writes.len());
+    let mut successes = HashMap::new();
+    let write_count = writes.len();
+    for write in writes {
+        let id = write.reference.id;
+        let ends_reservation = decisions.len() + 1 == write_count;
+        let ticket = ticket.map(|ticket| TicketUse { ticket, ends_reservation });
+        let decision = match decisions.last() {
+            Some((_, Err(error))) if error.kind != ErrorKind::OutcomeUnknown => {
+                let kind =
+                    if error.kind.is_transient() { error.kind } else { ErrorKind::Unavailable };
+                Err(lazypage_core::Error { kind, ..error.clone() })
+            }
+            _ => decide_write(writer, write, ticket, &successes).await,
+        };
+        if context.sink.is_cancelled() {
+            break;
+        }
+        let is_success =
+            decision.as_ref().is_ok_and(|found| !matches!(found.outcome, Outcome::Refused(_)));
+        successes.insert(id, is_success);
+        decisions.push((id, decision));
+    }
+    decisions
+}
+
+async fn decide_write(
+    writer: &Writer<'_>,
+    write: Write,
+    ticket: Option<TicketUse>,
+    successes: &HashMap<TransactionId, bool>,
+) -> Result<Decision> {
+    let mut intent = match write.body {
+        WriteBody::Pages(commit) => Intent::Pages(commit),
+        WriteBody::Script(script) => Intent::Script(Arc::from(script)),
+    };
+    let after = write.after.into_iter().map(|reference| (reference, false));
+    for (reference, is_required) in after.chain(write.requires.into_iter().map(|r| (r, true))) {
+        let is_success = match successes.get(&reference.id) {
+            Some(is_success) => *is_success,
+            None => writer.wait_for_predecessor(reference).await?,
+        };
+        if is_required && !is_success {
+            intent = Intent::Blocked(reference);
+        }
+    }
+    writer.decide_write(write.reference, write.digest, &intent, ticket).await
+}
+
+fn is_contended((_, decision): &(TransactionId, Result<Decision>)) -> bool {
+    matches!(
+        decision,
+        Ok(Decision { outcome: Outcome::Refused(error), .. })
+            if matches!(error.kind, ErrorKind::StaleSnapshot | ErrorKind::Conflict)
+    )
+}
+
+/// Sends each outcome once it is final.
+pub async fn send_outcomes(context: &Context<'_>, decisions: Decisions) -> Result<()> {
+    for (id, decision) in decisions {
+        let outcome = match decision {
+            Ok(Decision { outcome, applied }) => {
+                applied.map(|result| result.map(|()| outcome)).await
+            }
+            Err(error) => Err(error),
+        };
+        let result = match &outcome {
+            Ok(Outcome::Committed { .. }) => "committed",
+            Ok(Outcome::Unchanged { .. }) => "unchanged",
+            Ok(Outcome::Refused(_)) => "refused",
+            Err(_) => "undecided",
+        };
+        metrics::counter!("lazypage_writes_total", "result" => result).increment(1);
+        let frame = match outcome {
+            Ok(outcome) => Frame::Outcome { id, outcome },
+            Err(error) => Frame::Undecided { id, error },
+        };
+        context.sink.send_frame(&frame).await?;
+    }
+    Ok(())
+}
+
+async fn reserve_volume(
+    context: &Context<'_>,
+    writer: &Writer<'_>,
+    ticket: u64,
+    reserve: &Reserve,
+) -> Result<()> {
+    if reserve.duration_ms == 0 {
+        writer.sequencer.release_reservation(ticket);
+        return Ok(());
+    }
+    let is_renewable = context.claims.access == Access::Admin;
+    let limit = if is_renewable { MAX_ADMIN_RESERVATION } else { MAX_RESERVATION };
+    let duration = Duration::from_millis(reserve.duration_ms.into()).min(limit);
+    let request = ReservationRequest { ticket, duration, is_renewable };
+    let duration = writer.sequencer.acquire_reservation(request).await?;
+    metrics::counter!("lazypage_reservations_total").increment(1);
+    context.sink.send_frame(&Frame::Granted { duration_ms: duration.as_millis() as u32 }).await
+}
+
+async fn send_sync(context: &Context<'_>, view: &SnapshotView, sync: SyncRequest) -> Result<()> {
+    let info = view.get_info();
+    if let Some(from) = sync.from {
+        check_ancestor(context, view, from).await?;
+    }
+    context.sink.send_frame(&Frame::Snapshot(info)).await?;
+    if let Some(SnapshotId { lsn: since, .. }) = sync.from
+        // A summary of more commits than the limit has bytes rarely fits, so it is not computed.
+        && info.id.lsn - since <= u64::from(sync.summary_byte_limit)
+    {
+        let pages = view.summarize_changes(since).await?;
+        if pages.encode().len() <= sync.summary_byte_limit as usize {
+            context.sink.send_frame(&Frame::Changes { since, until: info.id.lsn, pages }).await?;
+        }
+    }
+    send_prefetch(context.shard, view, sync.prefetch, context.sink).await
+}
+
+/// Fails if the device's snapshot is not in this volume's history, as after all servers were
+/// restored from an older copy of their disks.
+async fn check_ancestor(
+    context: &Context<'_>,
+    view: &SnapshotView,
+    from: SnapshotId,
+) -> Result<()> {
+    let head = view.get_info();
+    let is_ancestor = if from.lsn >= head.id.lsn {
+        from == head.id
+    } else {
+        match context.shard.open_snapshot(head.volume_id, from.lsn).await {
+            Ok(old) => old.get_info().id == from,
+            Err(error) if error.kind == ErrorKind::SnapshotExpired => true,
+            Err(error) => return Err(error),
+        }
+    };
+    if !is_ancestor {
+        bail!(
+            VolumeRecreated,
+            "the replica's snapshot {} is not in the volume's history, which ends at {}",
+            from.lsn,
+            head.id.lsn
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! Serves authorized requests on the node that routing chose.
+
+mod admin;
+pub mod cluster;
+mod exchange;
+mod pages;
+mod write;
+
+use lazypage_core::{
+    Lsn, Result, VolumeId, bail, error,
+    wire::{Frame, Operation, VolumeRef},
+};
+use lazypage_shard::{Shard, SnapshotView};
+use lazypage_transport::{server::FrameSink, token::Claims};
+
+use crate::{
+    blocking::{block_on, run_blocking},
+    node::Node,
+    prefetch::{record_scripts, send_prefetch},
+};
+
+/// What every operation needs.
+pub struct Context<'a> {
+    pub node: &'a Node,
+    pub shard: &'a Shard,
+    pub claims: &'a Claims,
+    pub sink: &'a FrameSink,
+}
+
+impl Context<'_> {
+    /// Resolves a name from the applied state. A failure is confirmed linearizably.
+    async fn resolve_volume(&self, volume: &VolumeRef) -> Result<VolumeId> {
+        match self.shard.resolve_volume(volume) {
+            Ok(head) => Ok(head.snapshot.volume_id),
+            Err(_) => self.resolve_linearizably(volume).await,
+        }
+    }
+
+    /// Resolves a name after everything acknowledged so far is applied here.
+    async fn resolve_linearizably(&self, volume: &VolumeRef) -> Result<VolumeId> {
+        self.shard.read_barrier().await?;
+        Ok(self.shard.resolve_volume(volume)?.snapshot.volume_id)
+    }
+
+    /// Opens a snapshot, by default the head.
+    async fn open_snapshot(&self, volume: &VolumeRef, lsn: Option<Lsn>) -> Result<SnapshotView> {
+        // Only the id proves that this replica's volume is the one that the caller means.
+        let volume_id = match (lsn, volume.id) {
+            (Some(_), Some(_)) => self.resolve_volume(volume).await?,
+            _ => self.resolve_linearizably(volume).await?,
+        };
+        match lsn {
+            Some(lsn) => self.shard.open_snapshot(volume_id, lsn).await,
+            None => self.shard.open_head(volume_id),
+        }
+    }
+}
+
+/// Sends the frames of `operation`, except the last.
+pub async fn run_operation(
+    context: &Context<'_>,
+    volume: &VolumeRef,
+    operation: Operation,
+) -> Result<()> {
+    let Context { shard, sink, .. } = *context;
+    match operation {
+        Operation::Exchange(exchange) => {
+            exchange::run_exchange(context, context.resolve_volume(volume).await?, exchange).await
+        }
+        Operation::Fetch { lsn, prefetch } => {
+            let view = context.open_snapshot(volume, lsn).await?;
+            sink.send_frame(&Frame::Snapshot(view.get_info())).await?;
+            send_prefetch(shard, &view, prefetch, sink).await
+        }
+        Operation::Changes { since, until } => {
+            let view = context.open_snapshot(volume, until).await?;
+            let until = view.get_info().id.lsn;
+            if since > until {
+                bail!(SnapshotNotFound, "since is {since}, which is past snapshot {until}");
+            }
+            let pages = view.summarize_changes(since).await?;
+            sink.send_frame(&Frame::Changes { since, until, pages }).await
+        }
+        Operation::Record { lsn, scripts } => {
+            let (view, sink) = (context.open_snapshot(volume, Some(lsn)).await?, sink.clone());
+            let emit = move |result| block_on(sink.send_frame(&Frame::Recorded(result)));
+            run_blocking(move || record_scripts(view, &scripts, emit)).await
+        }
+        Operation::Stage(chunk) => {
+            shard.stage_chunk(context.resolve_volume(volume).await?, chunk).await
+        }
+        Operation::ListStagedChunks { transaction_id, base_lsn } => {
+            let volume_id = context.resolve_linearizably(volume).await?;
+            let chunks = shard.list_staged_chunks(volume_id, transaction_id, base_lsn)?;
+            sink.send_frame(&Frame::StagedChunks(chunks)).await
+        }
+        Operation::FindOutcome(reference) => {
+            let volume_id = context.resolve_linearizably(volume).await?;
+            let Some(record) = shard.find_outcome(volume_id, reference).await?.record else {
+                return Ok(());
+            };
+            sink.send_frame(&Frame::Outcome { id: reference.id, outcome: record.outcome }).await
+        }
+        Operation::Subscribe => send_heads(context, volume).await,
+        Operation::Admin(operation) => admin::run_admin_operation(context, volume, operation).await,
+    }
+}
+
+/// Sends the head whenever it has moved, for as long as this node leads.
+async fn send_heads(context: &Context<'_>, volume: &VolumeRef) -> Result<()> {
+    let mut heads = context.shard.watch_head(context.resolve_linearizably(volume).await?)?;
+    let mut status = context.shard.get_group().watch_status();
+    loop {
+        let head = heads.borrow_and_update().snapshot.id;
+        context.sink.send_frame(&Frame::Head(head)).await?;
+        tokio::select! {
+            moved = heads.wait_for(|latest| latest.snapshot.id != head) => {
+                moved.map_err(|_| error!(Unavailable, "volume {:?} is no longer here", volume.name))?;
+            }
+            _ = status.wait_for(|status| !status.is_serving) => {
+                bail!(Unavailable, "the leader of volume {:?} changed", volume.name);
+            }
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! Takes one write from a request to its decision.
+//!
+//! Everything that can wait happens here, off the volume's serial path: predecessors, the outcome
+//! lookup, decoding pages and warming the cache.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use lazypage_core::{
+    Access, Digest, ErrorKind, Lsn, Outcome, Result, SnapshotHash, VolumeId, error,
+    script::Script,
+    wire::{PageCommit, SnapshotInfo, WriteRef},
+};
+use lazypage_script::{RunMode, RunOptions, Sandbox};
+use lazypage_shard::VolumeHead;
+
+use super::{Context, pages::prepare_pages};
+use crate::{
+    blocking::run_blocking,
+    prefetch::{TracingSource, trace_scripts},
+    request::check_script_size,
+    sequencer::{Action, PreparedPages, Sequencer, Submission, TicketUse, Verdict, WriteIdentity},
+};
+
+/// How long a write waits for a predecessor that has not arrived.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this many warm-ups, a script fetches its pages on the serial path, so that it finishes
+/// even if its pages do not fit the cache together.
+const MAX_WARM_UP_COUNT: u32 = 2;
+
+/// The limits of an administrator's script under a reservation, which may build an index on the
+/// largest volume.
+const MIGRATION_SANDBOX: Sandbox = Sandbox {
+    max_cpu_time: Duration::from_secs(3600),
+    max_memory_bytes: 1 << 30,
+    max_output_bytes: lazypage_core::limits::MAX_OUTCOME_ROWS_BYTES,
+    max_dirty_bytes: 64 << 30,
+    max_temporary_bytes: 128 << 30,
+};
+
+/// What a write asks for.
+pub enum Intent {
+    Pages(PageCommit),
+    Script(Arc<Script>),
+    Restore {
+        to_lsn: Lsn,
+        base_lsn: Lsn,
+    },
+    /// A write that it requires was refused.
+    Blocked(WriteRef),
+}
+
+/// What decides how a script is run.
+#[derive(Clone, Copy)]
+struct Attempt {
+    warm_up_count: u32,
+    has_ticket: bool,
+}
+
+/// An outcome that is final, and may be revealed, once `applied` succeeds.
+pub struct Decision {
+    pub outcome: Outcome,
+    pub applied: BoxFuture<'static, Result<()>>,
+}
+
+impl From<Outcome> for Decision {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome, applied: async { Ok(()) }.boxed() }
+    }
+}
+
+/// Submits the writes of one request, all to one sequencer, so that each chains on the last.
+pub struct Writer<'a> {
+    context: &'a Context<'a>,
+    volume_id: VolumeId,
+    pub sequencer: Arc<Sequencer>,
+}
+
+impl<'a> Writer<'a> {
+    /// Fails unless this node leads the volume's shard.
+    pub fn open(context: &'a Context<'a>, volume_id: VolumeId) -> Result<Self> {
+        let sequencer = context.node.sequencers.get_sequencer(context.shard, volume_id)?;
+        Ok(Self { context, volume_id, sequencer })
+    }
+
+    /// Waits until an earlier write is decided, and returns whether it succeeded.
+    pub async fn wait_for_predecessor(&self, reference: WriteRef) -> Result<bool> {
+        if let Some(is_success) = self.sequencer.find_decision(reference.id) {
+            return Ok(is_success);
+        }
+        let lookup = self.context.shard.find_outcome(self.volume_id, reference).await;
+        match lookup.map(|lookup| lookup.record) {
+            Ok(Some(record)) => return Ok(!matches!(record.outcome, Outcome::Refused(_))),
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => return Ok(false),
+            result => result?,
+        };
+        let decision = self.sequencer.wait_for_decision(reference.id);
+        tokio::time::timeout(PREDECESSOR_TIMEOUT, decision)
+            .await
+            .map_err(|_| error!(Unavailable, "the earlier write {} has not arrived", reference.id))
+    }
+
+    /// Returns the recorded outcome of the write, or decides it. After an error it is undecided.
+    pub async fn decide_write(
+        &self,
+        reference: WriteRef,
+        digest: Digest,
+        intent: &Intent,
+        ticket: Option<TicketUse>,
+    ) -> Result<Decision> {
+        let Context { node, shard, claims, .. } = self.context;
+        let mut attempt = Attempt { warm_up_count: 0, has_ticket: ticket.is_some() };
+        loop {
+            // The head is read before the lookup: if it is past a strict write's base and the
+            // lookup finds nothing, another write holds base + 1 for good.
+            let head = shard.get_head(self.volume_id)?;
+            let lookup = shard.find_outcome(self.volume_id, reference).await?;
+            if let Some(record) = lookup.record {
+                if record.digest == digest {
+                    return Ok(record.outcome.into());
+                }
+                let id = reference.id;
+                let error = error!(TransactionIdReused, "a different write has the id {id}");
+                return Ok(Outcome::Refused(error).into());
+            }
+            let action = match self.prepare_action(head, reference, intent, attempt).await {
+                Ok(Some(action)) => action,
+                Ok(None) => continue,
+                Err(error) => match error.kind {
+                    ErrorKind::StaleSnapshot => return Ok(Outcome::Refused(error).into()),
+                    kind if is_final_refusal(kind) => Action::Refuse(error),
+                    _ => return Err(error),
+                },
+            };
+            let identity = WriteIdentity {
+                transaction_id: reference.id,
+                digest,
+                device: claims.device.clone(),
+                time_ms: node.clock.read_time_ms(),
+            };
+            let searched_count = lookup.outcome_count;
+            let submission = Submission { identity, searched_count, ticket, action };
+            match (self.sequencer.submit_write(submission).await?, intent) {
+                (Verdict::Decided { outcome, applied }, _) => {
+                    return Ok(Decision { outcome, applied });
+                }
+                (Verdict::Superseded { outcome_count }, _) => {
+                    self.sequencer.wait_until_applied(outcome_count).await?;
+                    self.check_sequencer_is_current()?;
+                }
+                (Verdict::PageMiss, Intent::Script(script)) => {
+                    attempt.warm_up_count += 1;
+                    self.warm_pages(script.clone()).await?;
+                }
+                (Verdict::PageMiss, _) => return Err(error!(Internal, "a page commit missed")),
+            }
+        }
+    }
+
+    /// Fails if another leader has written the volume, since retrying here could then never end.
+    fn check_sequencer_is_current(&self) -> Result<()> {
+        let current =
+            self.context.node.sequencers.get_sequencer(self.context.shard, self.volume_id)?;
+        if !Arc::ptr_eq(&current, &self.sequencer) {
+            return Err(error!(Unavailable, "the leader of volume {} changed", self.volume_id));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the head moved meanwhile, so that the write must be looked up again.
+    async fn prepare_action(
+        &self,
+        head: VolumeHead,
+        reference: WriteRef,
+        intent: &Intent,
+        attempt: Attempt,
+    ) -> Result<Option<Action>> {
+        let (shard, base) = (self.context.shard, head.snapshot);
+        let (base_lsn, base_hash) = match intent {
+            Intent::Script(script) => {
+                return self.prepare_script(head, script, attempt).map(Some);
+            }
+            Intent::Blocked(required) => {
+                return Err(error!(Blocked, "the required write {} did not succeed", required.id));
+            }
+            Intent::Pages(commit) => (commit.base_lsn, commit.base_hash),
+            Intent::Restore { base_lsn, .. } => (*base_lsn, None),
+        };
+        if base_lsn > base.id.lsn {
+            // The base may be a pending commit of the same device.
+            self.sequencer.wait_until_applied(self.sequencer.get_outcome_count()).await?;
+            shard.read_barrier().await?;
+            if shard.get_head(self.volume_id)?.snapshot != base {
+                return Ok(None);
+            }
+        }
+        check_base(base, base_lsn, base_hash)?;
+        let prepared = match intent {
+            Intent::Restore { to_lsn, .. } => {
+                let change = shard.prepare_restore(self.volume_id, reference.id, *to_lsn, base_lsn);
+                change.await.and_then(|change| PreparedPages::from_change(base, change))
+            }
+            Intent::Pages(commit) => prepare_pages(shard, base, reference.id, commit).await,
+            Intent::Script(_) | Intent::Blocked(_) => unreachable!("these have returned above"),
+        };
+        // A duplicate of this write may have committed, which expires its base and its chunks.
+        if prepared.is_err() && shard.get_head(self.volume_id)?.snapshot != base {
+            return Ok(None);
+        }
+        Ok(Some(Action::CommitPages(Box::new(prepared?))))
+    }
+
+    fn prepare_script(
+        &self,
+        head: VolumeHead,
+        script: &Arc<Script>,
+        attempt: Attempt,
+    ) -> Result<Action> {
+        check_script_size(script)?;
+        let access = self.context.claims.access;
+        if let Some(minimum) = head.minimum_user_version
+            && script.user_version.map_or(access < Access::Admin, |version| version < minimum)
+        {
+            let version = script.user_version.map_or("none".into(), |version| version.to_string());
+            return Err(error!(
+                SchemaOutdated,
+                "the script's user_version is {version}, and the volume requires {minimum}"
+            ));
+        }
+        let is_migration = access == Access::Admin && attempt.has_ticket;
+        let options = RunOptions {
+            deny_ddl: access < Access::Write,
+            sandbox: is_migration.then_some(MIGRATION_SANDBOX),
+            ..RunMode::Verify.into()
+        };
+        let may_fetch = is_migration || attempt.warm_up_count >= MAX_WARM_UP_COUNT;
+        Ok(Action::RunScript { script: script.clone(), options: Box::new(options), may_fetch })
+    }
+
+    /// Runs the script on the applied head, only to bring its pages into memory.
+    async fn warm_pages(&self, script: Arc<Script>) -> Result<()> {
+        metrics::counter!("lazypage_executor_warm_ups_total").increment(1);
+        let source = TracingSource::new(self.context.shard.open_head(self.volume_id)?);
+        let trace = run_blocking(move || trace_scripts(source, &[], std::slice::from_ref(&script)));
+        match trace.await {
+            Err(error) if error.kind != ErrorKind::SnapshotExpired => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn check_base(head: SnapshotInfo, base_lsn: Lsn, base_hash: Option<SnapshotHash>) -> Result<()> {
+    let head_lsn = head.id.lsn;
+    if base_lsn > head_lsn {
+        return Err(error!(SnapshotNotFound, "base {base_lsn} is past the head {head_lsn}"));
+    }
+    if base_lsn < head_lsn || base_hash.is_some_and(|hash| hash != head.id.hash) {
+        return Err(error!(
+            StaleSnapshot,
+            "base {base_lsn} is not the latest snapshot, {head_lsn}"
+        ));
+    }
+    Ok(())
+}
+
+/// Returns whether a failed preparation is the write's own fault, and so is recorded.
+fn is_final_refusal(kind: ErrorKind) -> bool {
+    use ErrorKind::*;
+    matches!(
+        kind,
+        Blocked
+            | SchemaOutdated
+            | LimitExceeded
+            | InvalidArgument
+            | SnapshotNotFound
+            | SnapshotExpired
+    )
+}

@@ -1,0 +1,199 @@
+//! Brings a request to the node that can serve it: the leader of its shard, or for a read at a
+//! known snapshot, any replica. A request is forwarded at most once.
+//!
+//! A forwarded message is the shard id (`u32`, little-endian), one byte that is 1 for the first
+//! request of a connection, and the envelope. Its reply is the frames, or no message at all if the
+//! receiver does not lead the shard.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::{Buf, Bytes};
+use futures::StreamExt;
+use lazypage_core::{
+    Result, bail, error,
+    page::compute_checksum,
+    wire::{Frame, Operation, Request},
+};
+use lazypage_shard::Shard;
+use lazypage_transport::{
+    peer::{Responder, Service},
+    server::{FrameSink, RequestContext, RequestHandler},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    NodeAddress,
+    node::Node,
+    operations::cluster::run_cluster_operation,
+    request::{AuthorizedRequest, authorize_request},
+    serving::{keep_alive, send_last_frame, serve_request},
+};
+
+/// How long a request waits for a leader before the device is told to try elsewhere.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
+const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a forwarded call checks that its target still leads.
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The leader sends a frame at least every second, so a longer silence is a failure.
+const FORWARD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Larger requests use their own connection, so that they do not delay small ones.
+const MAX_URGENT_REQUEST_BYTES: usize = 64 << 10;
+
+/// Returns the shard that owns the volume name. This mapping is part of the stored format.
+pub fn find_shard_id(volume_name: &str, shard_count: u32) -> u32 {
+    (compute_checksum(volume_name.as_bytes()) % u64::from(shard_count)) as u32
+}
+
+#[async_trait]
+impl RequestHandler for Node {
+    async fn handle_request(&self, encoded: Bytes, context: RequestContext, sink: FrameSink) {
+        let _in_flight = self.track_request();
+        let result = async {
+            let request = authorize_request(self, encoded, context.is_first_request)?;
+            match &request.request {
+                Request::Volume { volume, .. } => {
+                    let shard_id = find_shard_id(&volume.name, self.topology.get_shard_count());
+                    route_request(self, shard_id, request, &sink).await
+                }
+                Request::Cluster(operation) => {
+                    let work = run_cluster_operation(self, &request, operation, &sink);
+                    keep_alive(self, &request.claims, &sink, work).await?;
+                    send_last_frame(&sink, Ok(())).await;
+                    Ok(())
+                }
+            }
+        };
+        if let Err(error) = result.await {
+            send_last_frame(&sink, Err(error)).await;
+        }
+    }
+}
+
+/// Sends the whole reply to `request`, or returns the error that is to be its last frame.
+pub async fn route_request(
+    node: &Node,
+    shard_id: u32,
+    request: AuthorizedRequest,
+    sink: &FrameSink,
+) -> Result<()> {
+    let deadline = Instant::now() + LEADER_TIMEOUT;
+    loop {
+        if let Some(shard) = find_serving_shard(node, shard_id, &request.request) {
+            serve_request(node, &shard, request, sink).await;
+            return Ok(());
+        }
+        for leader in node.topology.list_leader_candidates(shard_id) {
+            if leader.id != node.id
+                && forward_request(node, shard_id, &leader, &request, sink).await?
+            {
+                return Ok(());
+            }
+        }
+        if Instant::now() >= deadline || sink.is_cancelled() {
+            bail!(Unavailable, "{} cannot reach a leader of shard {shard_id}", node.name);
+        }
+        sleep(LEADER_POLL_INTERVAL).await;
+    }
+}
+
+fn find_serving_shard(node: &Node, shard_id: u32, request: &Request) -> Option<Shard> {
+    let shard = node.topology.get_shard(shard_id)?;
+    let status = shard.get_status();
+    let has_snapshot = || match request {
+        Request::Volume {
+            volume,
+            operation: Operation::Fetch { lsn: Some(lsn), .. } | Operation::Record { lsn, .. },
+        } if volume.id.is_some() => {
+            shard.resolve_volume(volume).is_ok_and(|head| head.snapshot.id.lsn >= *lsn)
+        }
+        _ => false,
+    };
+    (status.is_serving || (status.is_recovered && has_snapshot())).then_some(shard)
+}
+
+/// Relays the leader's reply. Returns false if nothing was relayed, so the request can be retried.
+async fn forward_request(
+    node: &Node,
+    shard_id: u32,
+    leader: &NodeAddress,
+    request: &AuthorizedRequest,
+    sink: &FrameSink,
+) -> Result<bool> {
+    let lane = u8::from(request.encoded.len() > MAX_URGENT_REQUEST_BYTES);
+    let channel = node.peers.get_channel(&leader.peer_address, Service::Forward, lane);
+    let flags = [u8::from(request.is_first_request)];
+    let message = [&shard_id.to_le_bytes()[..], &flags, &request.encoded].concat();
+    let Ok(mut replies) = channel.start_call(message.into()) else { return Ok(false) };
+    metrics::counter!("lazypage_forwarded_requests_total").increment(1);
+    let (mut has_relayed, mut received_at) = (false, Instant::now());
+    loop {
+        tokio::select! {
+            biased;
+            reply = replies.next() => match reply {
+                Some(Ok(frames)) => {
+                    if !std::mem::replace(&mut has_relayed, true) {
+                        node.topology.record_leader(shard_id, leader.id);
+                        let endpoint = leader.device_address.clone();
+                        sink.send_frame(&Frame::Route { endpoint }).await?;
+                    }
+                    sink.send_encoded(frames).await?;
+                    received_at = Instant::now();
+                }
+                None => return Ok(has_relayed),
+                Some(Err(_)) => break,
+            },
+            () = sink.wait_for_cancellation() => break,
+            () = sleep(LEADER_CHECK_INTERVAL) => {
+                let is_replaced = (node.topology.find_leader(shard_id))
+                    .is_some_and(|current| current != leader.id);
+                if is_replaced || received_at.elapsed() > FORWARD_IDLE_TIMEOUT {
+                    break;
+                }
+            }
+        }
+    }
+    if has_relayed {
+        return Err(error!(Unavailable, "the reply of {} was interrupted", leader.name));
+    }
+    Ok(false)
+}
+
+/// Serves a request that another node forwarded.
+pub async fn handle_forwarded_request(
+    node: Arc<Node>,
+    mut message: Bytes,
+    mut responder: Responder,
+) {
+    let (Ok(shard_id), Ok(flags)) = (message.try_get_u32_le(), message.try_get_u8()) else {
+        return;
+    };
+    let _in_flight = node.track_request();
+    let (sink, mut frames) = FrameSink::create_channel();
+    let serve = async {
+        let sink = sink;
+        match authorize_request(&node, message, flags == 1) {
+            Ok(request) => {
+                if let Some(shard) = find_serving_shard(&node, shard_id, &request.request) {
+                    serve_request(&node, &shard, request, &sink).await;
+                }
+            }
+            Err(error) => send_last_frame(&sink, Err(error)).await,
+        }
+    };
+    let relay = async move {
+        let cancellation = responder.wait_for_cancellation();
+        tokio::pin!(cancellation);
+        loop {
+            let bytes = tokio::select! {
+                bytes = frames.recv() => bytes,
+                () = &mut cancellation => return,
+            };
+            let Some(bytes) = bytes else { return responder.finish_stream() };
+            if responder.send_message(bytes).await.is_err() {
+                return;
+            }
+        }
+    };
+    tokio::join!(serve, relay);
+}

@@ -1,0 +1,240 @@
+//! Starts and stops the parts of a node.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Context as _;
+use bytes::Bytes;
+use futures::{FutureExt, future::OptionFuture};
+use lazypage_consensus::{FileDisk, Host, HostConfig};
+use lazypage_layers::{CacheOptions, LayerStore};
+use lazypage_placement::{Directory, Placement, bootstrap_cluster};
+use lazypage_shard::{ShardConfig, WallClock};
+use lazypage_store::{open_object_storage, serve_monitoring};
+use lazypage_transport::{
+    keys::PeerIdentity,
+    peer::{PeerClient, PeerServer, Responder, Service},
+    server::{DeviceServer, DeviceServerConfig},
+    token::TokenVerifier,
+};
+use object_store::{
+    ObjectStore,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
+use tokio::{net::TcpListener, time::sleep};
+
+use crate::{
+    NodeConfig,
+    admission::Admission,
+    clock::Clock,
+    node::Node,
+    routing::handle_forwarded_request,
+    telemetry::update_gauges,
+    topology::{LocalShards, PeerNetwork, Topology, create_peer_handler},
+};
+
+/// How long a stopping node waits for the requests that it has accepted.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const PERMITS_PER_CORE: usize = 64;
+
+/// The Raft host of a node, and what it needs to reach the others.
+struct Consensus {
+    identity: PeerIdentity,
+    peers: PeerClient,
+    directory: Arc<Directory>,
+    host: Host,
+}
+
+impl Consensus {
+    async fn open(config: &NodeConfig) -> anyhow::Result<Self> {
+        anyhow::ensure!(config.shard_count > 0, "shard_count is 0");
+        let identity = PeerIdentity::load(&config.key_dir)
+            .with_context(|| format!("cannot load keys from {}", config.key_dir.display()))?;
+        let disk = FileDisk::open(config.data_dir.join("log"))
+            .with_context(|| format!("cannot open the log in {}", config.data_dir.display()))?;
+        let peers = PeerClient::new(&identity);
+        let directory = Directory::open(Some(config.data_dir.join("topology")), &config.nodes);
+        let network = PeerNetwork {
+            peers: peers.clone(),
+            directory: directory.clone(),
+            service: Service::Raft,
+        };
+        let host =
+            Host::open(config.id, HostConfig::default(), Arc::new(disk), Arc::new(network)).await?;
+        Ok(Self { identity, peers, directory, host })
+    }
+}
+
+/// Makes this node an initial voter. Run once on each initial node, before its first start.
+pub async fn bootstrap_node(config: &NodeConfig) -> anyhow::Result<()> {
+    let Consensus { host, directory, .. } = Consensus::open(config).await?;
+    bootstrap_cluster(&host, &directory, &config.nodes, config.shard_count).await?;
+    host.shutdown().await;
+    Ok(())
+}
+
+/// Serves until `shutdown` completes, then hands over leadership and returns.
+pub async fn run_node(
+    config: NodeConfig,
+    shutdown: impl Future<Output = ()> + Send,
+) -> anyhow::Result<()> {
+    let consensus = Consensus::open(&config).await?;
+    let peer_server = PeerServer::bind(config.peer_listen, &consensus.identity)
+        .await
+        .with_context(|| format!("cannot listen on peer_listen {}", config.peer_listen))?;
+    let host = consensus.host.clone();
+    let node = Arc::new(start_node(&config, consensus)?);
+    register_peer_handlers(&peer_server, &node);
+    let device_config = DeviceServerConfig {
+        browser_certificate: config.tuning.browser_certificate.clone(),
+        ..DeviceServerConfig::new(config.device_listen, &config.key_dir)
+    };
+    let device_server = DeviceServer::bind(device_config, node.clone())
+        .await
+        .with_context(|| format!("cannot listen on device_listen {}", config.device_listen))?;
+    let listener = OptionFuture::from(config.metrics_listen.map(TcpListener::bind)).await;
+    let placement = node.topology.placement.clone();
+    let monitoring = (listener.transpose().context("cannot listen on metrics_listen")?)
+        .map(|listener| serve_monitoring(listener, move || placement.is_ready()));
+    tracing::info!(name = node.name, address = %config.device_listen, "the node is listening");
+
+    tokio::select! {
+        () = shutdown => {}
+        error = host.wait_for_failure() => return Err(error.into()),
+        () = run_maintenance(&node) => {}
+        Some(()) = OptionFuture::from(monitoring) => {}
+        Some(()) = OptionFuture::from(follow_clock_offset(&config, &node.clock)) => {}
+    }
+    host.release_leadership().await;
+    let drain = async {
+        while node.count_requests() > 0 {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let _ = tokio::time::timeout(DRAIN_TIMEOUT, drain).await;
+    drop(device_server);
+    node.topology.placement.stop();
+    node.topology.list_shards().iter().for_each(|shard| shard.stop_background_tasks());
+    host.shutdown().await;
+    Ok(())
+}
+
+fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node> {
+    let Consensus { peers, directory, host, .. } = consensus;
+    let (tuning, clock) = (&config.tuning, Clock::default());
+    let name = (directory.get_address(config.id))
+        .with_context(|| format!("`nodes` has no entry with id {}", config.id))?
+        .name;
+    let object_store = open_object_store(config)?;
+    let cache_directory = config.data_dir.join("cache");
+    std::fs::create_dir_all(&cache_directory)?;
+    let cache_options = CacheOptions {
+        memory_bytes: tuning.memory_cache_bytes,
+        disk_directory: (tuning.disk_cache_bytes > 0).then_some(cache_directory),
+        disk_bytes: tuning.disk_cache_bytes,
+        ..CacheOptions::default()
+    };
+    let layer_store = LayerStore::open(object_store.clone(), cache_options)?;
+    let shard_clock = clock.clone();
+    let shard_config = ShardConfig {
+        shard_count: config.shard_count,
+        snapshot_retention: tuning.retention,
+        lease_duration: tuning.lease,
+        hourly_retention: tuning.hourly_retention,
+        flush_bytes: tuning.flush_bytes,
+        flush_interval: tuning.flush_interval,
+        checkpoint_interval: tuning.checkpoint_interval,
+        max_backlog_bytes: tuning.max_backlog_bytes,
+        wall_clock: WallClock(Arc::new(move || shard_clock.read_time_ms())),
+        ..ShardConfig::default()
+    };
+    let local = Arc::new(LocalShards {
+        host: host.clone(),
+        object_store,
+        layer_store: layer_store.clone(),
+        config: shard_config,
+        shards: Default::default(),
+    });
+    let network = PeerNetwork {
+        peers: peers.clone(),
+        directory: directory.clone(),
+        service: Service::Control,
+    };
+    let placement = Placement::start(
+        host,
+        directory.clone(),
+        Arc::new(network),
+        local.clone(),
+        tuning.placement.clone(),
+    )?;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    Ok(Node {
+        id: config.id,
+        name,
+        clock,
+        topology: Topology { directory, placement, local, leader_hints: Default::default() },
+        peers,
+        token_verifier: TokenVerifier::load(&config.key_dir).context("cannot load token keys")?,
+        admission: Admission::new(
+            tuning.max_running_requests.unwrap_or(PERMITS_PER_CORE * core_count.max(4)),
+        ),
+        sequencers: Default::default(),
+        layer_store,
+        request_tracker: Arc::default(),
+    })
+}
+
+fn open_object_store(config: &NodeConfig) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    let store = open_object_storage(&config.object_storage, &config.key_dir)?;
+    let delay = config.tuning.object_storage_delay;
+    if delay.is_zero() {
+        return Ok(store);
+    }
+    let throttle = ThrottleConfig {
+        wait_delete_per_call: delay,
+        wait_get_per_call: delay,
+        wait_list_per_call: delay,
+        wait_put_per_call: delay,
+        ..ThrottleConfig::default()
+    };
+    Ok(Arc::new(ThrottledStore::new(store, throttle)))
+}
+
+fn register_peer_handlers(server: &PeerServer, node: &Arc<Node>) {
+    let host = node.topology.local.host.clone();
+    let handle_raft = move |request| {
+        let host = host.clone();
+        async move { host.handle_request(request).await.ok() }.boxed()
+    };
+    server.register_handler(Service::Raft, create_peer_handler(handle_raft));
+    let placement = node.topology.placement.clone();
+    let handle_control = move |request| {
+        let placement = placement.clone();
+        async move { placement.handle_request(request).await.ok() }.boxed()
+    };
+    server.register_handler(Service::Control, create_peer_handler(handle_control));
+    let node = node.clone();
+    let handle_forward = move |message: Bytes, responder: Responder| {
+        tokio::spawn(handle_forwarded_request(node.clone(), message, responder));
+    };
+    server.register_handler(Service::Forward, Arc::new(handle_forward));
+}
+
+async fn run_maintenance(node: &Node) {
+    let mut interval = tokio::time::interval(Duration::from_secs(1));
+    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        interval.tick().await;
+        node.sequencers.run_maintenance();
+        update_gauges(node);
+    }
+}
+
+fn follow_clock_offset(config: &NodeConfig, clock: &Clock) -> Option<impl Future<Output = ()>> {
+    let file = config.tuning.clock_offset_file.as_ref()?;
+    Some(async move {
+        loop {
+            clock.load_offset(file);
+            sleep(Duration::from_millis(100)).await;
+        }
+    })
+}

@@ -1,0 +1,96 @@
+//! Runs a request on this node: admission, keep-alive frames, cancellation and the last frame.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use lazypage_core::{
+    ErrorKind, Result, bail,
+    wire::{Frame, Operation, Request, VolumeAdminOperation},
+};
+use lazypage_shard::Shard;
+use lazypage_transport::{server::FrameSink, token::Claims};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    node::Node,
+    operations::{Context, cluster::run_shard_part, run_operation},
+    request::{AuthorizedRequest, check_claims, get_operation_name},
+};
+
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A request that runs longer than this is waiting or streaming, and no longer counts as load.
+const MAX_PERMIT_TIME: Duration = Duration::from_secs(1);
+
+/// Sends the whole reply to `request`.
+pub async fn serve_request(
+    node: &Node,
+    shard: &Shard,
+    request: AuthorizedRequest,
+    sink: &FrameSink,
+) {
+    let AuthorizedRequest { request, claims, is_first_request, .. } = request;
+    let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
+    let context = Context { node, shard, claims: &claims, sink };
+    let work = async {
+        let (volume, operation) = match request {
+            Request::Volume { volume, operation } => (volume, operation),
+            Request::Cluster(operation) => return run_shard_part(&context, &operation).await,
+        };
+        let is_exempt = matches!(
+            operation,
+            Operation::Subscribe | Operation::Admin(VolumeAdminOperation::CollectGarbage)
+        );
+        let mut work = run_operation(&context, &volume, operation).boxed();
+        if !is_exempt {
+            let _permit = node.admission.acquire_permit(&volume.name, is_first_request).await?;
+            if let Ok(result) = timeout(MAX_PERMIT_TIME, &mut work).await {
+                return result;
+            }
+        }
+        work.await
+    };
+    let result = keep_alive(node, &claims, sink, work).await;
+    metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)
+        .record(started_at.elapsed());
+    send_last_frame(sink, result).await;
+}
+
+/// Runs `work` until it ends, the call is cancelled or the device is revoked.
+pub async fn keep_alive(
+    node: &Node,
+    claims: &Claims,
+    sink: &FrameSink,
+    work: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let watchdog = async {
+        loop {
+            sleep(KEEP_ALIVE_INTERVAL).await;
+            check_claims(node, claims)?;
+            sink.send_frame(&Frame::KeepAlive).await?;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = work => result,
+        result = watchdog => result,
+        () = sink.wait_for_cancellation() => bail!(Unavailable, "the call was cancelled"),
+    }
+}
+
+/// Ends a reply.
+pub async fn send_last_frame(sink: &FrameSink, result: Result<()>) {
+    if sink.is_cancelled() {
+        return;
+    }
+    if let Err(error) = &result {
+        metrics::counter!("lazypage_request_errors_total", "kind" => error.kind.to_string())
+            .increment(1);
+        match error.kind {
+            ErrorKind::Corrupt | ErrorKind::Internal | ErrorKind::Io => {
+                tracing::error!(%error, "a request failed");
+            }
+            _ => tracing::debug!(%error, "a request failed"),
+        }
+    }
+    let _ = sink.send_frame(&result.map_or_else(Frame::Error, |()| Frame::Done)).await;
+}

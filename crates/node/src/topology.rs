@@ -1,0 +1,157 @@
+//! Connects the node to the placement service: its local replicas, and where the others are.
+
+use std::{collections::HashMap, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::BoxFuture};
+use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, Host, Network, NodeId};
+use lazypage_core::{Error, Result, error};
+use lazypage_layers::LayerStore;
+use lazypage_placement::{Change, Directory, NodeAddress, Placement, ShardHost};
+use lazypage_shard::{Shard, ShardConfig};
+use lazypage_transport::peer::{PeerClient, PeerHandler, Responder, Service};
+use object_store::ObjectStore;
+use parking_lot::{Mutex, RwLock};
+use serde_json::{Value, json};
+
+/// Carries one service's requests to other nodes, by node id.
+pub struct PeerNetwork {
+    pub peers: PeerClient,
+    pub directory: Arc<Directory>,
+    pub service: Service,
+}
+
+#[async_trait]
+impl Network for PeerNetwork {
+    async fn send_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
+        let node = self.directory.get_address(target).ok_or("the node's address is not known")?;
+        let channel = self.peers.get_channel(&node.peer_address, self.service, 0);
+        Ok(channel.start_call(request)?.next().await.ok_or("the reply is empty")??)
+    }
+}
+
+/// Returns a handler that answers each request with the result of `handle`. A failed request gets
+/// no reply, which fails the call.
+pub fn create_peer_handler(
+    handle: impl Fn(Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync + 'static,
+) -> Arc<dyn PeerHandler> {
+    Arc::new(move |request: Bytes, responder: Responder| {
+        let mut reply = handle(request).map(|reply| reply.map(|reply| responder.send_reply(reply)));
+        // Most Raft messages are handled without waiting, and then need no task.
+        if (&mut reply).now_or_never().is_none() {
+            tokio::spawn(reply);
+        }
+    })
+}
+
+/// The shard replicas on this node.
+pub struct LocalShards {
+    pub host: Host,
+    pub object_store: Arc<dyn ObjectStore>,
+    pub layer_store: LayerStore,
+    pub config: ShardConfig,
+    pub shards: RwLock<HashMap<GroupId, Shard>>,
+}
+
+impl ShardHost for LocalShards {
+    fn start_shard(
+        &self,
+        shard_id: GroupId,
+        options: GroupOptions,
+    ) -> Result<GroupHandle, BoxError> {
+        let (object_store, layer_store) = (self.object_store.clone(), self.layer_store.clone());
+        let config = self.config.clone();
+        let shard = Shard::open(&self.host, shard_id, options, object_store, layer_store, config)?;
+        let handle = shard.get_group().get_handle();
+        self.shards.write().insert(shard_id, shard);
+        Ok(handle)
+    }
+
+    fn stop_shard(&self, shard_id: GroupId) {
+        if let Some(shard) = self.shards.write().remove(&shard_id) {
+            shard.stop_background_tasks();
+        }
+    }
+}
+
+/// What this node knows of the cluster.
+pub struct Topology {
+    pub directory: Arc<Directory>,
+    pub placement: Placement,
+    pub local: Arc<LocalShards>,
+    /// For shards with no local replica, the node that last served a forwarded request.
+    pub leader_hints: Mutex<HashMap<GroupId, NodeId>>,
+}
+
+impl Topology {
+    /// Returns the number of shards in the cluster.
+    pub fn get_shard_count(&self) -> u32 {
+        self.local.config.shard_count
+    }
+
+    /// Returns the local replica of a shard.
+    pub fn get_shard(&self, shard_id: GroupId) -> Option<Shard> {
+        self.local.shards.read().get(&shard_id).cloned()
+    }
+
+    /// Returns all local replicas.
+    pub fn list_shards(&self) -> Vec<Shard> {
+        self.local.shards.read().values().cloned().collect()
+    }
+
+    /// Returns the leader that the local replica follows.
+    pub fn find_leader(&self, shard_id: GroupId) -> Option<NodeId> {
+        self.get_shard(shard_id)?.get_status().leader
+    }
+
+    /// Lists the nodes that may lead a shard, the most likely first.
+    pub fn list_leader_candidates(&self, shard_id: GroupId) -> Vec<NodeAddress> {
+        let topology = self.directory.get_topology();
+        let mut node_ids = match (self.get_shard(shard_id), topology.groups.get(&shard_id)) {
+            (Some(shard), _) if shard.get_status().is_recovered => {
+                shard.get_status().leader.into_iter().collect()
+            }
+            (_, Some(assignment)) => assignment.list_hosts(),
+            (_, None) => self.directory.list_nodes(),
+        };
+        let hint = self.leader_hints.lock().get(&shard_id).copied();
+        node_ids.sort_by_key(|node_id| Some(*node_id) != hint);
+        node_ids.into_iter().filter_map(|node_id| self.directory.get_address(node_id)).collect()
+    }
+
+    /// Notes that `node_id` served a request of the shard.
+    pub fn record_leader(&self, shard_id: GroupId, node_id: NodeId) {
+        self.leader_hints.lock().insert(shard_id, node_id);
+    }
+
+    /// Returns whether the tokens of `device` are refused.
+    pub fn is_device_revoked(&self, device: &str) -> bool {
+        self.directory.is_device_revoked(device)
+    }
+
+    /// Commits the revocation of `device`. Other nodes learn it with their next heartbeat.
+    pub async fn revoke_device(&self, device: &str) -> Result<()> {
+        let change = Change::RevokeDevice(device.to_owned());
+        self.placement.submit_change(change).await.map_err(convert_placement_error)
+    }
+
+    /// Commits the [`Change`] in `json`.
+    pub async fn change_topology(&self, json: &str) -> Result<()> {
+        let change = serde_json::from_str(json)
+            .map_err(|error| error!(InvalidArgument, "invalid topology change: {error}"))?;
+        self.placement.submit_change(change).await.map_err(convert_placement_error)
+    }
+
+    /// Returns the controller's view of the nodes and their replicas, as a JSON object.
+    pub async fn describe_cluster(&self) -> Result<Value> {
+        Ok(json!(self.placement.get_cluster_status().await.map_err(convert_placement_error)?))
+    }
+}
+
+fn convert_placement_error(error: lazypage_placement::Error) -> Error {
+    match error {
+        lazypage_placement::Error::Refused(message) => error!(InvalidArgument, "{message}"),
+        lazypage_placement::Error::Unavailable(message) => error!(Unavailable, "{message}"),
+    }
+}
