@@ -1,43 +1,130 @@
-//! The connection type.
+//! The public connection type: transaction boundaries, resource limits and cache control.
+
+use std::ptr::NonNull;
 
 use lazypage_core::script::{Script, Statement, Value};
-use lazypage_core::{PageSet, Result};
-use lazypage_vfs::{ContentVersion, DirtyPages, PageSource};
+use lazypage_core::{Error, ErrorKind, PageSet, Result, bail, error};
+use lazypage_vfs::{
+    ContentVersion, Database, DirtyPages, Environment, PageSource, with_environment,
+};
 
-use crate::{ConnectionOptions, Execution, RunOptions, StatementOutput};
+use crate::budget::CpuMeter;
+use crate::overlay::Overlay;
+use crate::session::Session;
+use crate::sqlite::{Handle, allocator};
+use crate::transaction::{RowUse, Transaction};
+use crate::{
+    ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
+};
+
+/// Owns the database that SQLite's open file also points to.
+struct SharedDatabase<S: PageSource>(NonNull<Database<Overlay<S>>>);
+
+impl<S: PageSource> Drop for SharedDatabase<S> {
+    fn drop(&mut self) {
+        // SAFETY: the pointer came from a box, and SQLite has closed the file.
+        drop(unsafe { Box::from_raw(self.0.as_ptr()) });
+    }
+}
 
 /// A SQLite connection on a page source. It is `Send`, and never writes to the source.
 ///
 /// Each transaction calls `begin_read` and `end_read` once. An error of the source, such as a page
 /// miss, rolls the transaction back and is returned unchanged; the connection stays usable.
 pub struct Connection<S: PageSource + 'static> {
-    source: S,
+    transaction: Option<Transaction>,
+    /// Declared before `database`, so that it is dropped first.
+    session: Session,
+    database: SharedDatabase<S>,
+    sandbox: Option<Sandbox>,
+    cache_bytes: usize,
+    /// Installed in the calling thread for the duration of each call.
+    environment: Environment,
+    memory_allowance: i64,
+    /// The overlay's version after the last transaction, if that changed pages.
+    unconfirmed_version: Option<ContentVersion>,
 }
+
+// SAFETY: the connection owns every pointer and `Rc` in it, none escapes, and SQLite's multi-thread
+// mode allows a connection to move between threads.
+unsafe impl<S: PageSource> Send for Connection<S> {}
 
 impl<S: PageSource + 'static> Connection<S> {
     /// Opens a connection. Reads no page.
     pub fn open(source: S, options: &ConnectionOptions) -> Result<Self> {
-        Ok(Self { source })
+        let page_size = source.get_page_size().as_usize();
+        let database = Database::new(Overlay::new(source)).without_page_size_announcement();
+        let database = SharedDatabase(NonNull::from(Box::leak(Box::new(database))));
+        // SAFETY: the session is dropped first, and references to the database borrow the whole
+        // connection, so none exists while SQLite runs.
+        let handle = unsafe { Handle::open(database.0, options.sandbox.is_some()) }?;
+        Ok(Self {
+            transaction: None,
+            session: Session::new(handle, page_size, options.cache_bytes)?,
+            database,
+            sandbox: options.sandbox,
+            cache_bytes: options.cache_bytes,
+            environment: Environment {
+                temporary_directory: options.temporary_directory.as_deref().map(Into::into),
+                spill_threshold_bytes: options.spill_threshold_bytes,
+                ..Environment::default()
+            },
+            memory_allowance: allocator::UNLIMITED_BYTES,
+            unconfirmed_version: None,
+        })
     }
 
     /// Returns the source.
     pub fn get_source(&self) -> &S {
-        &self.source
+        // SAFETY: see `open`.
+        unsafe { &self.database.0.as_ref().source.source }
     }
 
     /// Returns the source. Do not change its snapshot during a transaction.
     pub fn get_source_mut(&mut self) -> &mut S {
-        &mut self.source
+        &mut self.get_overlay().source
     }
 
     /// Runs `script` as one transaction.
     pub fn run_script(&mut self, script: &Script, options: &RunOptions) -> Result<Execution> {
-        unimplemented!()
+        self.check_no_transaction()?;
+        self.run_in_environment(|connection| {
+            let mut transaction = connection.start_transaction(script, options)?;
+            let keeps_earlier_rows =
+                options.keep_earlier_rows && options.mode != RunMode::RecordScript;
+            let mut results = Vec::new();
+            for (index, statement) in script.statements.iter().enumerate() {
+                let is_last = index + 1 == script.statements.len();
+                let is_returned = !options.discard_rows && (is_last || keeps_earlier_rows);
+                let row_use = if is_returned { RowUse::Return } else { RowUse::Discard };
+                let output =
+                    transaction.execute_statement(&mut connection.session, statement, &[], row_use);
+                let output = output.map_err(|error| name_statement(error, index, script))?;
+                results.extend(is_returned.then_some(output.rows));
+            }
+            let mut execution = connection.finish_transaction(transaction)?;
+            let last_rows = results.pop().unwrap_or_default();
+            (execution.rows.columns, execution.rows.rows) = (last_rows.columns, last_rows.rows);
+            Ok(Execution { earlier_rows: results, ..execution })
+        })
     }
 
     /// Begins an interactive transaction with the settings of `script`, and runs its statements.
     pub fn begin_transaction(&mut self, script: &Script, options: &RunOptions) -> Result<()> {
-        unimplemented!()
+        self.check_no_transaction()?;
+        self.run_in_environment(|connection| {
+            let mut transaction = connection.start_transaction(script, options)?;
+            for statement in &script.statements {
+                transaction.execute_statement(
+                    &mut connection.session,
+                    statement,
+                    &[],
+                    RowUse::Discard,
+                )?;
+            }
+            connection.transaction = Some(transaction);
+            Ok(())
+        })
     }
 
     /// Runs one statement of the interactive transaction. `parameters` are named, and apply to
@@ -47,47 +134,201 @@ impl<S: PageSource + 'static> Connection<S> {
         statement: &Statement,
         parameters: &[(String, Value)],
     ) -> Result<StatementOutput> {
-        unimplemented!()
+        let mut transaction = self.take_transaction()?;
+        self.run_in_environment(|connection| {
+            let result = transaction.execute_statement(
+                &mut connection.session,
+                statement,
+                parameters,
+                RowUse::Return,
+            );
+            let is_recoverable = |error: &Error| {
+                matches!(error.kind, ErrorKind::SqlError | ErrorKind::PermissionDenied)
+            };
+            if result.as_ref().err().is_none_or(is_recoverable)
+                && connection.session.handle.is_in_transaction()
+            {
+                connection.transaction = Some(transaction);
+            }
+            result
+        })
     }
 
-    /// Ends the interactive transaction, and returns its changes. `rows` is empty.
+    /// Ends the interactive transaction, and returns its changes. `rows` has no row.
     pub fn commit_transaction(&mut self) -> Result<Execution> {
-        unimplemented!()
+        let transaction = self.take_transaction()?;
+        self.run_in_environment(|connection| connection.finish_transaction(transaction))
     }
 
     /// Discards the interactive transaction, if one is open.
-    pub fn rollback_transaction(&mut self) {}
+    pub fn rollback_transaction(&mut self) {
+        if self.transaction.take().is_some() {
+            _ = self.run_in_environment(|_| Ok(()));
+        }
+    }
 
     /// Returns whether an interactive transaction is open.
     pub fn is_in_transaction(&self) -> bool {
-        false
+        self.transaction.is_some()
     }
 
     /// Declares that the source at `version` is the result of the last transaction, which keeps
     /// SQLite's page cache. Without this call the cache is dropped, which is always safe.
-    pub fn confirm_changes(&mut self, version: ContentVersion) {}
+    pub fn confirm_changes(&mut self, version: ContentVersion) {
+        if let Some(unconfirmed_version) = self.unconfirmed_version.take() {
+            self.get_database().rename_version(unconfirmed_version, version);
+        }
+    }
 
     /// Makes `changes` of the last transaction visible to later ones, on this connection only,
     /// until `discard_kept_changes` or until the source's version changes.
     pub fn keep_changes(&mut self, changes: DirtyPages) -> Result<()> {
-        unimplemented!()
+        self.check_no_transaction()?;
+        let version =
+            self.run_in_environment(|connection| connection.get_overlay().keep_changes(changes))?;
+        self.confirm_changes(version);
+        Ok(())
     }
 
-    /// Drops everything passed to `keep_changes`.
-    pub fn discard_kept_changes(&mut self) {}
+    /// Drops everything passed to `keep_changes`, and any interactive transaction.
+    pub fn discard_kept_changes(&mut self) {
+        self.rollback_transaction();
+        self.get_overlay().discard_kept_changes();
+    }
 
     /// Returns the database's `user_version`.
     pub fn read_user_version(&mut self) -> Result<i32> {
-        unimplemented!()
+        self.run_in_environment(|connection| {
+            if !connection.is_in_transaction() {
+                connection.get_overlay().hold_snapshot()?;
+            }
+            connection.session.read_user_version()
+        })
     }
 
     /// Drops SQLite's page and schema caches and starts an empty trace, so that the trace has every
     /// page that a new connection would read for the following transactions.
-    pub fn start_page_trace(&mut self) {}
+    pub fn start_page_trace(&mut self) {
+        self.invalidate_caches();
+        self.get_overlay().trace = Some(PageSet::default());
+    }
 
     /// Returns the pages requested from the source since `start_page_trace`, failed ones included,
     /// and ends the trace.
     pub fn take_page_trace(&mut self) -> PageSet {
-        unimplemented!()
+        self.get_overlay().trace.take().unwrap_or_default()
     }
+
+    fn get_database(&mut self) -> &mut Database<Overlay<S>> {
+        // SAFETY: see `open`.
+        unsafe { self.database.0.as_mut() }
+    }
+
+    fn get_overlay(&mut self) -> &mut Overlay<S> {
+        &mut self.get_database().source
+    }
+
+    fn invalidate_caches(&mut self) {
+        self.get_database().invalidate_caches();
+        self.session.invalidate_schema();
+    }
+
+    fn check_no_transaction(&self) -> Result<()> {
+        if self.is_in_transaction() {
+            bail!(InvalidArgument, "an interactive transaction is open on this connection");
+        }
+        Ok(())
+    }
+
+    fn take_transaction(&mut self) -> Result<Transaction> {
+        self.transaction
+            .take()
+            .ok_or_else(|| error!(InvalidArgument, "no transaction is open on this connection"))
+    }
+
+    /// Calls `operation` with the connection's environment and limits installed in this thread.
+    /// Afterwards, rolls back unless an interactive transaction is open.
+    fn run_in_environment<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        with_environment(|environment| std::mem::swap(environment, &mut self.environment));
+        let outer_allowance = allocator::replace_allowance(self.memory_allowance);
+        let result = operation(self);
+        if !self.is_in_transaction() {
+            self.end_transaction();
+        }
+        self.memory_allowance = allocator::replace_allowance(outer_allowance);
+        with_environment(|environment| std::mem::swap(environment, &mut self.environment));
+        result
+    }
+
+    fn apply_limits(&mut self, sandbox: Option<Sandbox>) {
+        let page_size = self.get_source().get_page_size().as_usize() as u64;
+        with_environment(|environment| {
+            environment.remaining_temporary_bytes =
+                sandbox.map_or(u64::MAX, |s| s.max_temporary_bytes);
+            environment.max_dirty_page_count =
+                sandbox.map_or(u64::MAX, |s| s.max_dirty_bytes / page_size);
+        });
+        let memory_bytes =
+            sandbox.and_then(|s| s.max_memory_bytes.checked_add(self.cache_bytes)?.try_into().ok());
+        allocator::replace_allowance(
+            memory_bytes.unwrap_or(i64::MAX).min(allocator::UNLIMITED_BYTES),
+        );
+        self.session
+            .handle
+            .callbacks
+            .cpu_meter
+            .replace(sandbox.map(|s| CpuMeter::start(s.max_cpu_time)));
+    }
+
+    fn start_transaction(&mut self, script: &Script, options: &RunOptions) -> Result<Transaction> {
+        let sandbox = self.sandbox.map(|default| options.sandbox.unwrap_or(default));
+        self.unconfirmed_version = None;
+        self.apply_limits(sandbox);
+        let snapshot = self.get_overlay().hold_snapshot()?;
+        let cookie = self.get_database().load_schema_cookie(snapshot)?;
+        // SQLite ignores a failed read of its statistics, and would keep planning without them.
+        self.session.synchronize_schema(cookie).inspect_err(|error| {
+            if !is_terminal_error(error) {
+                self.invalidate_caches();
+            }
+        })?;
+        Transaction::begin(&mut self.session, script, options, sandbox)
+    }
+
+    fn finish_transaction(&mut self, transaction: Transaction) -> Result<Execution> {
+        let execution = transaction.commit(&mut self.session)?;
+        let (changes, version) = self.get_overlay().release_snapshot().unzip();
+        self.unconfirmed_version = version;
+        Ok(Execution { changes, ..execution })
+    }
+
+    /// Rolls back whatever is open, without limits, and releases the snapshot.
+    fn end_transaction(&mut self) {
+        self.apply_limits(None);
+        // A rollback can fail on a full disk. SQLite then still ends the transaction.
+        if self.session.handle.is_in_transaction() && self.session.run_command("ROLLBACK").is_err()
+        {
+            self.invalidate_caches();
+        }
+        self.session.handle_rollback();
+        self.get_overlay().release_snapshot();
+        with_environment(|environment| environment.error = None);
+    }
+}
+
+impl<S: PageSource + 'static> Drop for Connection<S> {
+    fn drop(&mut self) {
+        self.rollback_transaction();
+    }
+}
+
+/// Adds the statement's index to an SQL error of a script that has several.
+fn name_statement(mut error: Error, index: usize, script: &Script) -> Error {
+    if error.kind == ErrorKind::SqlError && script.statements.len() > 1 {
+        error.message = format!("{} (in statement {index})", error.message);
+    }
+    error
 }

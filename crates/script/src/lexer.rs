@@ -89,3 +89,81 @@ pub fn is_complete_sql(sql: &str) -> bool {
     let (statements, is_terminated) = split_at_semicolons(sql);
     is_terminated && !statements.is_empty()
 }
+
+/// The kinds of statement that the runner treats differently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verb {
+    Insert,
+    UpdateOrDelete,
+    Begin,
+    Commit,
+    Rollback,
+    RollbackToSavepoint,
+    Pragma,
+    Vacuum,
+    VacuumInto,
+    Other,
+}
+
+/// Classifies one valid statement.
+pub(crate) fn find_verb(sql: &str) -> Verb {
+    let has_keyword = |keyword| tokenize(sql).any(|token| token.is_keyword(keyword));
+    let mut tokens = tokenize(sql).skip_while(|token| token.text == ";");
+    let mut keyword = tokens.next();
+    if keyword.is_some_and(|token| token.is_keyword("WITH")) {
+        // The statement continues after the outermost parenthesis that ends the last table.
+        let (mut depth, mut follows_parenthesis) = (0, false);
+        keyword = tokens.find(|token| {
+            let is_verb = follows_parenthesis && token.text != "," && !token.is_keyword("AS");
+            depth += i32::from(token.text == "(") - i32::from(token.text == ")");
+            follows_parenthesis = depth == 0 && token.text == ")";
+            is_verb
+        });
+    }
+    match keyword.map(|token| token.text.to_ascii_uppercase()).as_deref() {
+        Some("INSERT" | "REPLACE") => Verb::Insert,
+        Some("UPDATE" | "DELETE") => Verb::UpdateOrDelete,
+        Some("BEGIN") => Verb::Begin,
+        Some("COMMIT" | "END") => Verb::Commit,
+        Some("ROLLBACK") if has_keyword("TO") => Verb::RollbackToSavepoint,
+        Some("ROLLBACK") => Verb::Rollback,
+        Some("PRAGMA") => Verb::Pragma,
+        Some("VACUUM") if has_keyword("INTO") => Verb::VacuumInto,
+        Some("VACUUM") => Verb::Vacuum,
+        _ => Verb::Other,
+    }
+}
+
+/// Iterates over the unsigned decimal numbers in `text`.
+pub(crate) fn find_integers(text: &str) -> impl Iterator<Item = i64> {
+    text.split(|character: char| !character.is_ascii_digit())
+        .filter_map(|digits| digits.parse().ok())
+}
+
+/// Iterates over the integers in the numeric and string literals of `sql`.
+pub(crate) fn find_integer_literals(sql: &str) -> impl Iterator<Item = i64> {
+    let is_literal =
+        |text: &str| text.starts_with(|first: char| first.is_ascii_digit() || first == '\'');
+    tokenize(sql)
+        .filter(move |token| is_literal(token.text))
+        .flat_map(|token| find_integers(token.text))
+}
+
+/// Returns whether the statement `sql` can change the database, judging by its text alone.
+pub fn may_write(sql: &str) -> bool {
+    const NON_WRITING_KEYWORDS: [&str; 6] =
+        ["SELECT", "VALUES", "EXPLAIN", "WITH", "SAVEPOINT", "RELEASE"];
+    let mut tokens = tokenize(sql);
+    match find_verb(sql) {
+        Verb::Begin | Verb::Commit | Verb::Rollback | Verb::RollbackToSavepoint => false,
+        Verb::Pragma => {
+            let has_argument = tokenize(sql).any(|token| token.text == "=" || token.text == "(");
+            let unquote = |token: Token<'_>| token.text.replace(['"', '\'', '`', '[', ']'], "");
+            tokens.any(|token| crate::authorizer::is_writing_pragma(&unquote(token), has_argument))
+        }
+        Verb::Other => tokens
+            .next()
+            .is_some_and(|first| !NON_WRITING_KEYWORDS.iter().any(|word| first.is_keyword(word))),
+        Verb::Insert | Verb::UpdateOrDelete | Verb::Vacuum | Verb::VacuumInto => true,
+    }
+}

@@ -1,13 +1,28 @@
 //! Runs, records and verifies SQL transactions on a [`PageSource`], for devices and nodes alike.
-#![allow(dead_code, unused_variables)]
+//!
+//! A [`Connection`] never writes to its source: a transaction ends in an [`Execution`] that holds
+//! the changed pages. `docs/write-modes.md` describes what the [`RunMode`]s guarantee.
 
+mod authorizer;
+mod budget;
+mod changes;
 mod connection;
+mod digest;
 mod lexer;
 mod options;
+mod overlay;
+mod rowids;
+mod schema;
+mod session;
+mod spatial;
+mod sqlite;
+mod transaction;
+mod variables;
+mod verification;
 
 pub use connection::Connection;
-pub use lazypage_vfs::{ContentVersion, DirtyPages, PageSource, SourceSnapshot};
-pub use lexer::{is_complete_sql, split_statements};
+pub use lazypage_vfs::{ContentVersion, DirtyPages, MemorySource, PageSource, SourceSnapshot};
+pub use lexer::{is_complete_sql, may_write, split_statements};
 pub use options::{
     ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };

@@ -84,7 +84,9 @@ pub struct RunOptions {
     pub deny_ddl: bool,
     /// Refuses every statement that could write, with `PermissionDenied`.
     pub deny_writes: bool,
-    /// Fills in [`Execution::earlier_rows`].
+    /// Returns no rows, so that `max_output_bytes` does not apply. For prefetching.
+    pub discard_rows: bool,
+    /// Fills in [`Execution::earlier_rows`], except in `RecordScript` mode.
     pub keep_earlier_rows: bool,
     /// Fills in [`Execution::read_token`].
     pub create_read_token: bool,
@@ -117,7 +119,8 @@ pub struct Execution {
     pub rows: Rows,
     /// The rows of each statement before the last, if requested.
     pub earlier_rows: Vec<Rows>,
-    /// The values of all `bind` names.
+    /// The values of all `bind` names, sorted by name. Empty in `RecordScript` mode, where the
+    /// server computes them anew.
     pub bindings: Vec<(String, Value)>,
     /// Whether any statement could write, even if none changed a page.
     pub is_write: bool,
@@ -128,8 +131,8 @@ pub struct Execution {
     pub script: Option<Script>,
     /// If requested, and `is_write` is false.
     pub read_token: Option<ReadToken>,
-    /// Provisional rowids of earlier writes that the results reveal. Pass them to
-    /// [`Script::pin_rowids`] of those writes before the application receives the results.
+    /// Provisional rowids that the results reveal. Before the application receives the results,
+    /// pass them to [`Script::pin_rowids`] of the earlier writes and of `script`.
     pub observed_rowids: Vec<RowidRange>,
 }
 

@@ -2,13 +2,24 @@
 //!
 //! The crate links no SQLite: it is handed SQLite's function pointers, so one implementation serves
 //! the bundled library, wasm32 and a loadable extension on SQLite 3.40 or later.
-#![allow(dead_code)]
 
+mod database;
 mod dirty_pages;
 mod environment;
+mod ffi;
+mod file;
+mod header;
+mod memory;
+mod pragma;
+mod registration;
+mod schema_digest;
 mod source;
 mod spill;
 
+pub use database::Database;
 pub use dirty_pages::DirtyPages;
 pub use environment::{Environment, with_environment};
+pub use ffi::SqliteFunctions;
+pub use memory::MemorySource;
+pub use registration::{DatabaseHandle, OpenRequest, Opener, register_vfs};
 pub use source::{ContentVersion, PageSource, SourceSnapshot};

@@ -43,7 +43,7 @@ pub struct Conflict {
     /// The table whose rows differ, if the conflict concerns one.
     pub table: Option<String>,
     /// Rows that the device saw and the re-execution did not. For `RowsChanged`, the first two
-    /// columns are `(image)`, such as `before update`, and `(rowid)`.
+    /// columns are `(image)`, such as `before update`, and the rowid, NULL if it is provisional.
     pub expected: Rows,
     /// Rows that the re-execution saw and the device did not, in the same form.
     pub found: Rows,

@@ -1,0 +1,149 @@
+//! A SQLite connection with its caches of prepared statements and table metadata.
+//!
+//! Invariant: both caches belong to the current schema. They are cleared when the schema cookie
+//! changes between transactions, and whenever a transaction changes the schema or undoes a change.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use lazypage_core::script::{ColumnTag, Value};
+use lazypage_core::{Result, bail};
+
+use crate::authorizer::Accesses;
+use crate::budget::CpuMeter;
+use crate::lexer::{Verb, find_integer_literals, find_verb, tokenize};
+use crate::schema::Schema;
+use crate::sqlite::{CompiledStatement, Failure, Handle};
+
+const MAX_CACHED_STATEMENT_COUNT: usize = 128;
+const MAX_CACHED_STATEMENT_BYTES: usize = 128 << 10;
+
+/// A compiled statement, and what is known about it without running it.
+pub struct PreparedStatement {
+    pub compiled: CompiledStatement,
+    pub column_tags: Vec<ColumnTag>,
+    pub accesses: Accesses,
+    pub verb: Verb,
+    pub has_order_by: bool,
+    pub integer_literals: Vec<i64>,
+}
+
+pub struct Session {
+    statements: HashMap<String, Rc<PreparedStatement>>,
+    schema: Option<Rc<Schema>>,
+    /// The cookie that the caches belong to. `None` after a schema change in this transaction.
+    schema_cookie: Option<u32>,
+    /// `PRAGMA cache_size` needs the schema, so it runs in the first transaction.
+    pending_cache_bytes: Option<usize>,
+    /// Declared last, so that it is dropped after the statements.
+    pub handle: Handle,
+}
+
+impl Session {
+    pub fn new(handle: Handle, page_size: usize, cache_bytes: usize) -> Result<Self> {
+        let (statements, schema, schema_cookie) = Default::default();
+        let session = Self {
+            statements,
+            schema,
+            schema_cookie,
+            pending_cache_bytes: Some(cache_bytes),
+            handle,
+        };
+        session.run_unauthorized(|handle| {
+            handle.query_rows(&format!("PRAGMA page_size = {page_size}"))
+        })?;
+        Ok(session)
+    }
+
+    /// Calls `operation` with the authorizer suspended.
+    pub fn run_unauthorized<T>(&self, operation: impl FnOnce(&Handle) -> T) -> T {
+        self.handle.callbacks.authorizer.borrow_mut().is_suspended = true;
+        let result = operation(&self.handle);
+        self.handle.callbacks.authorizer.borrow_mut().is_suspended = false;
+        result
+    }
+
+    /// Brings SQLite's schema and the caches to `cookie`, at the start of a transaction.
+    pub fn synchronize_schema(&mut self, cookie: u32) -> Result<()> {
+        if self.schema_cookie == Some(cookie) {
+            return Ok(());
+        }
+        self.invalidate_schema();
+        // SQLite notices another schema only when it runs a statement, not when it compiles one.
+        self.handle.query_rows("SELECT 1 FROM sqlite_schema LIMIT 0")?;
+        if let Some(cache_bytes) = self.pending_cache_bytes {
+            let sql = format!("PRAGMA cache_size = -{}", cache_bytes.div_ceil(1024).max(1));
+            self.run_unauthorized(|handle| handle.query_rows(&sql))?;
+            self.pending_cache_bytes = None;
+        }
+        self.schema_cookie = Some(cookie);
+        Ok(())
+    }
+
+    pub fn invalidate_schema(&mut self) {
+        self.statements.clear();
+        self.schema = None;
+        self.schema_cookie = None;
+    }
+
+    /// Clears the caches if a rollback may have undone a schema change.
+    pub fn handle_rollback(&mut self) {
+        if self.schema_cookie.is_none() {
+            self.invalidate_schema();
+        }
+    }
+
+    pub fn load_schema(&mut self) -> Result<Rc<Schema>> {
+        if let Some(schema) = &self.schema {
+            return Ok(schema.clone());
+        }
+        let schema = self.run_unauthorized(Schema::load)?;
+        Ok(self.schema.insert(Rc::new(schema)).clone())
+    }
+
+    pub fn prepare_statement(&mut self, sql: &str) -> Result<Rc<PreparedStatement>> {
+        if let Some(statement) = self.statements.get(sql) {
+            return Ok(statement.clone());
+        }
+        let authorizer = &self.handle.callbacks.authorizer;
+        authorizer.borrow_mut().accesses = Some(Accesses::default());
+        let compiled = CompiledStatement::compile(&self.handle, sql);
+        let accesses = authorizer.borrow_mut().accesses.take().unwrap_or_default();
+        let compiled = compiled?;
+        let statement = Rc::new(PreparedStatement {
+            column_tags: compiled.columns.iter().map(|name| ColumnTag::from_name(name)).collect(),
+            compiled,
+            accesses,
+            verb: find_verb(sql),
+            has_order_by: tokenize(sql).any(|token| token.is_keyword("ORDER")),
+            integer_literals: find_integer_literals(sql).collect(),
+        });
+        // A pragma can take effect while it is compiled.
+        if statement.verb != Verb::Pragma
+            && sql.len() + statement.compiled.get_memory_bytes() <= MAX_CACHED_STATEMENT_BYTES
+        {
+            if self.statements.len() >= MAX_CACHED_STATEMENT_COUNT {
+                self.statements.clear();
+            }
+            self.statements.insert(sql.to_owned(), statement.clone());
+        }
+        Ok(statement)
+    }
+
+    pub fn read_user_version(&self) -> Result<i32> {
+        match self.handle.query_rows("PRAGMA user_version")?.concat()[..] {
+            [Value::Integer(user_version)] => Ok(user_version as i32),
+            _ => bail!(Internal, "PRAGMA user_version returned no integer"),
+        }
+    }
+
+    /// Fails if a sandboxed transaction has used up its CPU time.
+    pub fn check_cpu_time(&self) -> Result<()> {
+        self.handle.callbacks.cpu_meter.borrow_mut().as_mut().map_or(Ok(()), CpuMeter::check_limit)
+    }
+
+    /// Runs an internal statement without parameters or rows.
+    pub fn run_command(&mut self, sql: &str) -> Result<(), Failure> {
+        self.prepare_statement(sql)?.compiled.run(&self.handle, &[], |_| Ok(()))
+    }
+}

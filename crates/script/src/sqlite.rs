@@ -1,0 +1,226 @@
+//! A safe interface to the private SQLite. All calls into C are in this module and its children.
+
+pub mod allocator;
+mod callbacks;
+mod ffi;
+mod statement;
+mod value;
+
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr::NonNull;
+use std::rc::Rc;
+use std::sync::OnceLock;
+
+pub use callbacks::CallbackState;
+use lazypage_core::limits::MAX_SCRIPT_BYTES;
+use lazypage_core::script::Value;
+use lazypage_core::{Error, Result, error};
+use lazypage_vfs::{
+    Database, DatabaseHandle, OpenRequest, PageSource, SqliteFunctions, register_vfs,
+    with_environment,
+};
+use libsqlite3_sys as constants;
+pub use statement::CompiledStatement;
+pub use value::ValueRef;
+
+const VFS_NAME: &CStr = c"lazypage-script";
+
+/// SQLite's limits in the sandbox, where they are below its defaults.
+const SANDBOX_LIMITS: [(c_int, usize); 4] = [
+    (constants::SQLITE_LIMIT_LENGTH, MAX_SCRIPT_BYTES),
+    (constants::SQLITE_LIMIT_ATTACHED, 0),
+    // These two bound recursion, so that it fits a thread's default stack.
+    (constants::SQLITE_LIMIT_TRIGGER_DEPTH, 100),
+    (constants::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 4096),
+];
+
+/// A failed call.
+#[derive(Debug)]
+pub struct Failure {
+    pub error: Error,
+    /// SQLite's primary result code, if the SQL itself is the cause.
+    pub sql_code: Option<c_int>,
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, sql_code: None }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        failure.error
+    }
+}
+
+/// # Safety
+/// `text` is null, or NUL-terminated and valid for `'a`.
+unsafe fn read_c_string<'a>(text: *const c_char) -> Option<Cow<'a, str>> {
+    // SAFETY: guaranteed by the caller.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy())
+}
+
+struct BorrowedDatabase(NonNull<Database<dyn PageSource>>);
+
+impl AsMut<Database<dyn PageSource>> for BorrowedDatabase {
+    fn as_mut(&mut self) -> &mut Database<dyn PageSource> {
+        // SAFETY: guaranteed by the caller of `Handle::open`.
+        unsafe { self.0.as_mut() }
+    }
+}
+
+thread_local! {
+    /// Passes the database from `Handle::open` through SQLite to `take_opening_database`.
+    static OPENING_DATABASE: Cell<Option<BorrowedDatabase>> = const { Cell::new(None) };
+}
+
+fn take_opening_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
+    match OPENING_DATABASE.take() {
+        Some(database) => Ok(Box::new(database)),
+        None => Err(error!(SqlError, "a script cannot open the file {:?}", request.get_name())),
+    }
+}
+
+fn initialize_library() -> Result<()> {
+    static RESULT: OnceLock<Result<()>> = OnceLock::new();
+    let functions = SqliteFunctions {
+        vfs_register: ffi::vfs_register,
+        vfs_find: ffi::vfs_find,
+        malloc: ffi::malloc,
+        uri_parameter: ffi::uri_parameter,
+    };
+    // SAFETY: runs once, before any connection opens, with functions of one static library.
+    let initialize = || unsafe {
+        allocator::install_allocator();
+        ffi::initialize();
+        register_vfs(functions, VFS_NAME, take_opening_database)
+    };
+    RESULT.get_or_init(initialize).clone()
+}
+
+/// An open connection, in defensive mode.
+pub struct Handle {
+    raw: *mut ffi::sqlite3,
+    /// SQLite holds a pointer to this.
+    pub callbacks: Rc<CallbackState>,
+}
+
+impl Handle {
+    /// Opens a connection on `database`.
+    ///
+    /// # Safety
+    /// `database` outlives the handle and its statements, and is not borrowed during their calls.
+    pub unsafe fn open(
+        database: NonNull<Database<dyn PageSource>>,
+        is_sandboxed: bool,
+    ) -> Result<Self> {
+        initialize_library()?;
+        let mut handle = Self { raw: std::ptr::null_mut(), callbacks: Rc::default() };
+        handle.callbacks.authorizer.borrow_mut().is_sandboxed = is_sandboxed;
+        let flags = constants::SQLITE_OPEN_READWRITE
+            | constants::SQLITE_OPEN_CREATE
+            | constants::SQLITE_OPEN_NOMUTEX;
+        OPENING_DATABASE.set(Some(BorrowedDatabase(database)));
+        // SAFETY: the strings are NUL-terminated, and the callback state lives as long as `handle`.
+        unsafe {
+            let code = ffi::open_v2(c"volume".as_ptr(), &mut handle.raw, flags, VFS_NAME.as_ptr());
+            OPENING_DATABASE.take();
+            handle.check_code(code)?;
+            handle.check_code(callbacks::install_callbacks(
+                handle.raw,
+                &handle.callbacks,
+                is_sandboxed,
+            ))?;
+            for (category, limit) in SANDBOX_LIMITS.into_iter().filter(|_| is_sandboxed) {
+                ffi::limit(handle.raw, category, limit as c_int);
+            }
+        }
+        handle.set_flag(constants::SQLITE_DBCONFIG_DEFENSIVE, true);
+        Ok(handle)
+    }
+
+    fn set_flag(&self, option: c_int, is_enabled: bool) {
+        let no_result = std::ptr::null_mut::<c_int>();
+        // SAFETY: every flag option takes the value and an optional result pointer.
+        unsafe { ffi::db_config(self.raw, option, c_int::from(is_enabled), no_result) };
+    }
+
+    /// Resets what an earlier transaction may have left on the connection.
+    pub fn reset_session(&self, enforces_foreign_keys: bool) {
+        self.set_flag(constants::SQLITE_DBCONFIG_ENABLE_FKEY, enforces_foreign_keys);
+        self.set_last_insert_rowid(0);
+        self.callbacks.initial_total_changes.set(self.get_total_changes());
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { ffi::get_autocommit(self.raw) == 0 }
+    }
+
+    pub fn get_changes(&self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { ffi::changes64(self.raw) }
+    }
+
+    pub fn get_total_changes(&self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { ffi::total_changes64(self.raw) }
+    }
+
+    pub fn get_last_insert_rowid(&self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { ffi::last_insert_rowid(self.raw) }
+    }
+
+    pub fn set_last_insert_rowid(&self, rowid: i64) {
+        // SAFETY: the connection is open.
+        unsafe { ffi::set_last_insert_rowid(self.raw, rowid) }
+    }
+
+    /// Compiles and runs an internal statement, and returns its rows.
+    pub fn query_rows(&self, sql: &str) -> Result<Vec<Vec<Value>>> {
+        let mut rows = Vec::new();
+        CompiledStatement::compile(self, sql)?.run(self, &[], |row| {
+            rows.push(row.iter().map(|value| value.to_value()).collect());
+            Ok(())
+        })?;
+        Ok(rows)
+    }
+
+    /// Converts a result code. An error of the VFS or a callback takes precedence, even over
+    /// success: SQLite ignores some, for example in `integrity_check`.
+    fn check_code(&self, code: c_int) -> Result<(), Failure> {
+        let callback_error = self.callbacks.error.take();
+        if let Some(error) =
+            with_environment(|environment| environment.error.take()).or(callback_error)
+        {
+            return Err(error.into());
+        }
+        if code == constants::SQLITE_OK {
+            return Ok(());
+        }
+        // SAFETY: the function accepts a null connection, and the message is copied at once.
+        let message = unsafe { read_c_string(ffi::errmsg(self.raw)) }.unwrap_or_default();
+        let is_sandboxed = self.callbacks.authorizer.borrow().is_sandboxed;
+        Err(match code & 0xFF {
+            constants::SQLITE_NOMEM if is_sandboxed => {
+                error!(LimitExceeded, "the transaction exceeds max_memory_bytes").into()
+            }
+            constants::SQLITE_TOOBIG => error!(LimitExceeded, "{message}").into(),
+            constants::SQLITE_NOMEM | constants::SQLITE_IOERR => {
+                error!(Io, "SQLite: {message}").into()
+            }
+            code => Failure { error: error!(SqlError, "{message}"), sql_code: Some(code) },
+        })
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        // SAFETY: the connection is open or null, and is not used again.
+        unsafe { ffi::close_v2(self.raw) };
+    }
+}

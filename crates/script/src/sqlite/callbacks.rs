@@ -1,0 +1,240 @@
+//! The callbacks that SQLite makes while it compiles and runs a statement, and their shared state.
+//!
+//! No borrow of the state is held across a call that compiles or steps a statement.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, c_char, c_int, c_void};
+
+use lazypage_core::{Error, error};
+use libsqlite3_sys as constants;
+
+use super::{ValueRef, ffi, read_c_string};
+use crate::authorizer::{Action, Authorizer};
+use crate::budget::CpuMeter;
+use crate::changes::{ChangeTracker, RowImage};
+
+/// Virtual machine instructions between two checks of the CPU time.
+const PROGRESS_PERIOD: c_int = 64;
+
+#[derive(Default)]
+pub struct CallbackState {
+    pub authorizer: RefCell<Authorizer>,
+    /// Receives the changes of the running statement.
+    pub tracker: RefCell<ChangeTracker>,
+    /// Set during a sandboxed transaction.
+    pub cpu_meter: RefCell<Option<CpuMeter>>,
+    /// The state of the generator behind `random()` and `randomblob()`.
+    pub random_state: Cell<u64>,
+    /// `sqlite3_total_changes` when the transaction began.
+    pub initial_total_changes: Cell<i64>,
+    /// Why a callback failed. SQLite reports only a code, or nothing.
+    pub error: RefCell<Option<Error>>,
+}
+
+impl CallbackState {
+    fn record_error(&self, error: Error) {
+        self.error.borrow_mut().get_or_insert(error);
+    }
+
+    /// SplitMix64. Queued scripts depend on this function: it must never change.
+    fn generate_random(&self) -> u64 {
+        let mut bits = self.random_state.get().wrapping_add(0x9E37_79B9_7F4A_7C15);
+        self.random_state.set(bits);
+        bits = (bits ^ (bits >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+        bits = (bits ^ (bits >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+        bits ^ (bits >> 31)
+    }
+}
+
+/// Installs the callbacks, and returns a result code.
+///
+/// # Safety
+/// `db` is open, and `state` outlives its use.
+pub unsafe fn install_callbacks(
+    db: *mut ffi::sqlite3,
+    state: &CallbackState,
+    is_sandboxed: bool,
+) -> c_int {
+    let data: *mut c_void = std::ptr::from_ref(state).cast_mut().cast();
+    // These replace the built-in functions whose results depend on the connection's history.
+    let functions: [(&CStr, c_int, ffi::ScalarFunction); 4] = [
+        (c"random", 0, compute_random),
+        (c"randomblob", 1, compute_random_blob),
+        (c"changes", 0, compute_changes),
+        (c"total_changes", 0, compute_total_changes),
+    ];
+    let (flags, null) = (constants::SQLITE_UTF8 | constants::SQLITE_INNOCUOUS, std::ptr::null());
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        // Installed permanently, because its presence changes how DELETE is compiled.
+        ffi::preupdate_hook(db, track_change, data);
+        if is_sandboxed {
+            ffi::progress_handler(db, PROGRESS_PERIOD, check_progress, data);
+        }
+        for (name, argument_count, function) in functions {
+            match ffi::create_function(
+                db,
+                name.as_ptr(),
+                argument_count,
+                flags,
+                data,
+                function,
+                null,
+                null,
+            ) {
+                constants::SQLITE_OK => {}
+                code => return code,
+            }
+        }
+        ffi::set_authorizer(db, authorize_action, data)
+    }
+}
+
+unsafe extern "C" fn authorize_action(
+    data: *mut c_void,
+    code: c_int,
+    first: *const c_char,
+    second: *const c_char,
+    database: *const c_char,
+    _trigger: *const c_char,
+) -> c_int {
+    // SAFETY: `data` is the state, and each string is null or NUL-terminated.
+    let (state, [first, second, database]) = unsafe {
+        (&*data.cast::<CallbackState>(), [first, second, database].map(|text| read_c_string(text)))
+    };
+    let action = Action {
+        code,
+        first: first.as_deref().unwrap_or_default(),
+        second: second.as_deref(),
+        database: database.as_deref().unwrap_or_default(),
+    };
+    match state.authorizer.borrow_mut().authorize_action(&action) {
+        Ok(()) => constants::SQLITE_OK,
+        Err(error) => {
+            state.record_error(error);
+            constants::SQLITE_DENY
+        }
+    }
+}
+
+unsafe extern "C" fn check_progress(data: *mut c_void) -> c_int {
+    // SAFETY: `data` is the state.
+    let state = unsafe { &*data.cast::<CallbackState>() };
+    let result = state.cpu_meter.borrow_mut().as_mut().map_or(Ok(()), CpuMeter::check_limit);
+    result.map_err(|error| state.record_error(error)).is_err().into()
+}
+
+unsafe extern "C" fn track_change(
+    data: *mut c_void,
+    db: *mut ffi::sqlite3,
+    operation: c_int,
+    database: *const c_char,
+    table: *const c_char,
+    old_rowid: i64,
+    new_rowid: i64,
+) {
+    // SAFETY: `data` is the state, and the names are NUL-terminated.
+    let (state, database, table) = unsafe {
+        (&*data.cast::<CallbackState>(), CStr::from_ptr(database), CStr::from_ptr(table))
+    };
+    if database != c"main" {
+        return;
+    }
+    let mut tracker = state.tracker.borrow_mut();
+    let rowid = if operation == constants::SQLITE_DELETE { old_rowid } else { new_rowid };
+    let Some(table) = tracker.resolve_table(&table.to_string_lossy(), rowid) else { return };
+
+    let columns = if tracker.needs_values() { &table.columns[..] } else { &[] };
+    type Accessor =
+        unsafe extern "C" fn(*mut ffi::sqlite3, c_int, *mut *mut ffi::sqlite3_value) -> c_int;
+    let read_image = |is_present: bool, rowid: i64, accessor: Accessor| {
+        let mut values = Vec::with_capacity(if is_present { columns.len() } else { 0 });
+        for column in columns.iter().filter(|_| is_present) {
+            let mut value = std::ptr::null_mut();
+            // SAFETY: called inside the hook. The value is valid until the hook returns.
+            values.push(unsafe {
+                let code = accessor(db, column.position, &mut value);
+                let is_valid = code == constants::SQLITE_OK && !value.is_null();
+                is_valid.then(|| ValueRef::from_raw(value)).flatten().ok_or(())?
+            });
+        }
+        Ok::<_, ()>(is_present.then_some(RowImage { rowid, values }))
+    };
+    let old = read_image(operation != constants::SQLITE_INSERT, old_rowid, ffi::preupdate_old);
+    let new = read_image(operation != constants::SQLITE_DELETE, new_rowid, ffi::preupdate_new);
+    match (old, new) {
+        (Ok(old), Ok(new)) => tracker.record_change(&table, old.as_ref(), new.as_ref()),
+        _ => {
+            state.record_error(error!(LimitExceeded, "cannot load a changed row of {}", table.name))
+        }
+    }
+}
+
+/// # Safety
+/// `context` belongs to a call of a function that [`install_callbacks`] created.
+unsafe fn get_state<'a>(context: *mut ffi::sqlite3_context) -> &'a CallbackState {
+    // SAFETY: guaranteed by the caller.
+    unsafe { &*ffi::user_data(context).cast() }
+}
+
+unsafe extern "C" fn compute_random(
+    context: *mut ffi::sqlite3_context,
+    _argument_count: c_int,
+    _arguments: *mut *mut ffi::sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context. As in SQLite, `abs(random())` cannot overflow.
+    unsafe {
+        ffi::result_int64(context, (get_state(context).generate_random() as i64).max(-i64::MAX))
+    }
+}
+
+unsafe extern "C" fn compute_random_blob(
+    context: *mut ffi::sqlite3_context,
+    _argument_count: c_int,
+    arguments: *mut *mut ffi::sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context and one argument, and copies the result.
+    unsafe {
+        let length = ffi::value_int64(*arguments).max(1);
+        let db = ffi::context_db_handle(context);
+        if length > ffi::limit(db, constants::SQLITE_LIMIT_LENGTH, -1).into() {
+            return ffi::result_error_toobig(context);
+        }
+        let state = get_state(context);
+        let words =
+            (0..(length as usize).div_ceil(8)).map(|_| state.generate_random().to_le_bytes());
+        let words: Vec<[u8; 8]> = words.collect();
+        ffi::result_blob64(context, words.as_ptr().cast(), length as u64, ffi::TRANSIENT);
+    }
+}
+
+/// Returns `changes()` and `total_changes()` as if the connection had opened with the transaction.
+///
+/// # Safety
+/// As for [`get_state`].
+unsafe fn count_changes(context: *mut ffi::sqlite3_context) -> (i64, i64) {
+    // SAFETY: guaranteed by the caller.
+    unsafe {
+        let db = ffi::context_db_handle(context);
+        let total = ffi::total_changes64(db) - get_state(context).initial_total_changes.get();
+        (ffi::changes64(db).min(total), total)
+    }
+}
+
+unsafe extern "C" fn compute_changes(
+    context: *mut ffi::sqlite3_context,
+    _argument_count: c_int,
+    _arguments: *mut *mut ffi::sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context.
+    unsafe { ffi::result_int64(context, count_changes(context).0) }
+}
+
+unsafe extern "C" fn compute_total_changes(
+    context: *mut ffi::sqlite3_context,
+    _argument_count: c_int,
+    _arguments: *mut *mut ffi::sqlite3_value,
+) {
+    // SAFETY: SQLite passes a valid context.
+    unsafe { ffi::result_int64(context, count_changes(context).1) }
+}

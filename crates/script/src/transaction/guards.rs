@@ -1,0 +1,130 @@
+//! The transaction's handling of provisional rowids: guards, pins and observations.
+
+use std::collections::BTreeSet;
+
+use lazypage_core::Result;
+use lazypage_core::limits::check_limit;
+use lazypage_core::script::{RowidGuard, RowidRange};
+
+use super::Transaction;
+use crate::RunMode;
+use crate::rowids::{
+    Observer, find_directly_read_tables, find_members, find_named_integers, find_readable_tables,
+};
+use crate::schema::Schema;
+use crate::session::{PreparedStatement, Session};
+use crate::variables::Arguments;
+use crate::verification::{Location, read_guarded_row};
+
+const MAX_GUARD_COUNT: usize = 4096;
+
+/// The provisional rowids that the application wrote into a statement.
+#[derive(Default)]
+pub struct NamedRowids {
+    /// For rows of earlier writes.
+    pub guards: Vec<RowidGuard>,
+    /// For rows of this transaction.
+    pub tables_to_pin: Vec<String>,
+}
+
+impl Transaction {
+    /// Returns whether results must be examined for provisional rowids.
+    pub(super) fn observes_rowids(&self) -> bool {
+        self.recorded_script.is_some() || !self.earlier_ranges.is_empty()
+    }
+
+    pub(super) fn find_readable_tables(
+        &self,
+        prepared: &PreparedStatement,
+        schema: &Schema,
+        arguments: &Arguments<'_>,
+    ) -> BTreeSet<String> {
+        let copies = self.earlier_rowids.copies.iter().chain(&self.writes.copies);
+        let mut tables = find_readable_tables(prepared, schema, copies);
+        if arguments.is_bound.contains(&true) {
+            tables.extend(self.bound_tables.iter().cloned());
+        }
+        tables
+    }
+
+    /// An integer counts as a rowid if the application has seen that rowid, or if the statement
+    /// reads the table's rowid column, for example to check a foreign key.
+    pub(super) fn find_named_rowids(
+        &self,
+        session: &mut Session,
+        prepared: &PreparedStatement,
+        schema: &Schema,
+        arguments: &Arguments<'_>,
+    ) -> Result<NamedRowids> {
+        let mut named = NamedRowids::default();
+        if self.earlier_ranges.is_empty() && self.writes.inserted.is_empty() {
+            return Ok(named);
+        }
+        let integers = find_named_integers(prepared, arguments.iterate_supplied_values());
+        let read_tables = find_directly_read_tables(prepared, schema);
+        for range in
+            self.earlier_ranges.iter().filter(|range| schema.tables.contains_key(&range.table))
+        {
+            let is_seen =
+                self.earlier_rowids.pinned.contains(range) || self.observed_rowids.contains(range);
+            for rowid in find_members(&integers, range)
+                .filter(|_| is_seen || read_tables.contains(&range.table))
+            {
+                let expected = read_guarded_row(session, &range.table, rowid, None)?;
+                named.guards.push(RowidGuard { table: range.table.clone(), rowid, expected });
+                check_limit(
+                    "the number of unconfirmed rows that a statement names",
+                    named.guards.len(),
+                    MAX_GUARD_COUNT,
+                )?;
+            }
+        }
+        for range in &self.writes.inserted {
+            let is_seen = self.observed_rowids.iter().any(|observed| observed.table == range.table);
+            if (is_seen || read_tables.contains(&range.table))
+                && find_members(&integers, range).next().is_some()
+            {
+                named.tables_to_pin.push(range.table.clone());
+            }
+        }
+        Ok(named)
+    }
+
+    /// Returns the provisional rowids that rows given to the application reveal.
+    pub(super) fn record_observations(&mut self, observer: &Observer) -> Vec<RowidRange> {
+        let mut observed: Vec<RowidRange> = self
+            .earlier_ranges
+            .iter()
+            .filter(|range| observer.has_observed(range))
+            .cloned()
+            .collect();
+        for range in self.writes.inserted.iter().filter(|range| observer.has_observed(range)) {
+            match self.mode {
+                RunMode::RecordChecked => self.tables_to_pin.push(range.table.clone()),
+                _ => observed.push(range.clone()),
+            }
+        }
+        for range in &observed {
+            if !self.observed_rowids.contains(range) {
+                self.observed_rowids.push(range.clone());
+            }
+        }
+        observed
+    }
+
+    /// Remembers that the statement at `location` may have inserted pinned rowids.
+    pub(super) fn locate_pinned_rowids(
+        &mut self,
+        prepared: &PreparedStatement,
+        location: Location<'_>,
+    ) {
+        for (pinned, pinned_location) in self.pinned_rowids.iter().zip(&mut self.pinned_locations) {
+            if pinned_location.1.is_empty()
+                && prepared.accesses.written_tables.contains(&pinned.table)
+            {
+                *pinned_location =
+                    (location.index, location.create_conflict(Default::default()).sql);
+            }
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! The runner and recorder, on volumes in memory.
+
+mod checked;
+mod execution;
+mod rowids;
+mod sandbox;
+mod support;

@@ -1,0 +1,117 @@
+//! Rowids that SQLite assigns on a device, and that another device takes first.
+
+use lazypage_core::script::ConflictKind;
+use lazypage_script::RunMode;
+
+use crate::support::{Device, Volume, expect_conflict};
+
+const MODES: [RunMode; 2] = [RunMode::RecordChecked, RunMode::RecordScript];
+const INSERT_JOB: &str = "INSERT INTO job (name) VALUES ('mine')";
+const LIST_NOTES: &str = "SELECT name, body FROM note JOIN job ON job.id = job_id";
+
+/// Lets `queue_writes` run offline, then has another device insert job 101, then uploads.
+fn race_for_rowid(queue_writes: impl FnOnce(&mut Device)) -> (Vec<Option<ConflictKind>>, Volume) {
+    let mut server = Volume::create_server(
+        "CREATE TABLE job (id INTEGER PRIMARY KEY, name TEXT, stamp);
+        CREATE TABLE note (job_id, body TEXT);
+        CREATE TABLE child (job_id REFERENCES job);
+        CREATE TABLE audit (job_id);
+        CREATE TRIGGER audit_job AFTER INSERT ON job BEGIN
+            INSERT INTO audit VALUES (NEW.id); UPDATE job SET stamp = 1 WHERE id = NEW.id; END;
+        INSERT INTO job (id, name) VALUES (100, 'old')",
+    );
+    let mut device = server.create_device();
+    queue_writes(&mut device);
+    let mut uncontended = Volume::open(server.source.fork_volume(), None);
+    device.upload_outbox(&mut uncontended).into_iter().for_each(|result| _ = result.unwrap());
+    server.query("INSERT INTO job (name) VALUES ('theirs')");
+    let results = device.upload_outbox(&mut server).into_iter();
+    (results.map(|result| result.is_err().then(|| expect_conflict(result).kind)).collect(), server)
+}
+
+#[test]
+fn unseen_rowid_is_reassigned_together_with_its_copies() {
+    for mode in MODES {
+        let (conflicts, mut server) = race_for_rowid(|device| {
+            device.queue_write(
+                &format!("{INSERT_JOB}; INSERT INTO note VALUES (last_insert_rowid(), 'a')"),
+                mode,
+            );
+            assert_eq!(device.read_rows("SELECT name FROM job ORDER BY id").0, "'old';'mine'");
+            device.read_rows("SELECT id FROM job WHERE name = 'old'");
+            device
+                .queue_write("INSERT INTO note SELECT id, 'b' FROM job WHERE name = 'mine'", mode);
+            device.queue_write("UPDATE job SET name = 'renamed' WHERE name = 'mine'", mode);
+        });
+        assert_eq!(conflicts, [None; 3], "{mode:?}");
+        assert_eq!(server.query(LIST_NOTES), "'renamed'|'a';'renamed'|'b'");
+    }
+}
+
+#[test]
+fn rowid_seen_in_a_later_read_is_pinned_and_guarded() {
+    let queries = [
+        "SELECT id FROM job WHERE name = 'mine'",
+        "SELECT * FROM job",
+        "SELECT 'job-' || max(rowid) FROM job",
+        "SELECT job_id FROM audit",
+    ];
+    for (mode, query) in MODES.into_iter().flat_map(|mode| queries.map(|query| (mode, query))) {
+        let (conflicts, mut server) = race_for_rowid(|device| {
+            device.queue_write(INSERT_JOB, mode);
+            assert!(device.read_rows(query).0.contains("101"));
+            device.queue_write("INSERT INTO note VALUES (101, 'about mine')", mode);
+            device.queue_write("INSERT INTO note VALUES (100, 'about old')", mode);
+            assert!(device.outbox[1].depends_on(&device.outbox[0]));
+        });
+        let expected =
+            [Some(ConflictKind::RowidReassigned), Some(ConflictKind::RowidGuardFailed), None];
+        assert_eq!(conflicts, expected, "{mode:?}, {query}");
+        assert_eq!(server.query(LIST_NOTES), "'old'|'about old'");
+    }
+}
+
+#[test]
+fn rowid_returned_by_the_write_itself_is_pinned() {
+    let suffixes = [" RETURNING id", " RETURNING 'job-' || id", "; SELECT last_insert_rowid()"];
+    for (mode, suffix) in MODES.into_iter().flat_map(|mode| suffixes.map(|suffix| (mode, suffix))) {
+        let (conflicts, mut server) = race_for_rowid(|device| {
+            assert!(device.queue_write(&format!("{INSERT_JOB}{suffix}"), mode).contains("101"));
+            device.queue_write("INSERT INTO note VALUES (101, 'about mine')", mode);
+        });
+        assert!(conflicts.iter().all(Option::is_some), "{mode:?}, {suffix}: {conflicts:?}");
+        assert_eq!(server.query(LIST_NOTES), "");
+    }
+}
+
+#[test]
+fn predicted_rowid_is_guarded_where_the_schema_identifies_it() {
+    for mode in MODES {
+        let (conflicts, mut server) = race_for_rowid(|device| {
+            device.queue_write(INSERT_JOB, mode);
+            device.queue_write("INSERT INTO child VALUES (101)", mode);
+            device.queue_write("UPDATE job SET name = 'renamed' WHERE id = 101", mode);
+        });
+        let guard_failure = Some(ConflictKind::RowidGuardFailed);
+        assert_eq!(conflicts, [None, guard_failure, guard_failure]);
+        assert_eq!(server.query("SELECT name FROM job"), "'old';'theirs';'mine'");
+
+        let sql = format!("{INSERT_JOB}; INSERT INTO child VALUES (101)");
+        let conflicts = race_for_rowid(|device| _ = device.queue_write(&sql, mode)).0;
+        assert_eq!(conflicts, [Some(ConflictKind::RowidReassigned)]);
+    }
+}
+
+#[test]
+fn rowid_pinned_after_the_upload_is_reported_as_moved() {
+    let mut server = Volume::create_server("CREATE TABLE job (id INTEGER PRIMARY KEY, name TEXT)");
+    let mut device = server.create_device();
+    device.queue_write(INSERT_JOB, RunMode::RecordChecked);
+    let digest = device.outbox[0].compute_digest();
+    server.query("INSERT INTO job (name) VALUES ('theirs')");
+    let result = device.upload_outbox(&mut server).remove(0).unwrap().rows;
+    assert_eq!(device.outbox[0].find_moved_rowids(&result), []);
+    device.read_rows("SELECT id FROM job");
+    assert_eq!(device.outbox[0].find_moved_rowids(&result), device.outbox[0].rowids.inserted);
+    assert_eq!(device.outbox[0].compute_digest(), digest);
+}

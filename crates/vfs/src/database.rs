@@ -1,0 +1,313 @@
+//! The main database file of one connection: SQLite's file calls in terms of a [`PageSource`].
+//!
+//! Invariants:
+//! - The snapshot is chosen when SQLite takes its SHARED lock, and held until it releases it.
+//! - Written pages reach the source only in [`Database::commit`], all together. Whatever remains
+//!   when SQLite gives up its write lock is dropped, together with SQLite's page cache.
+//! - SQLite's page cache is kept only while the source's version is the one it was filled from.
+
+use bytes::Bytes;
+use lazypage_core::limits::{MAX_PAGE_COUNT, check_limit};
+use lazypage_core::{PageIndex, PageSet, PageSize, Result, bail, error};
+
+use crate::header::{self, HEADER_BYTES, HeaderView};
+use crate::schema_digest::compute_schema_digest;
+use crate::{ContentVersion, DirtyPages, PageSource, SourceSnapshot, with_environment};
+
+const DEFAULT_PAGE_SIZE: usize = 4096;
+
+enum WriteState {
+    Idle,
+    Writing(DirtyPages),
+    Committed,
+    /// The commit failed. SQLite is rolling back, and its writes are ignored.
+    Refused,
+}
+
+/// The state behind one open database file.
+pub struct Database<S: PageSource + ?Sized> {
+    page_size: PageSize,
+    /// Set while SQLite holds a lock.
+    snapshot: Option<SourceSnapshot>,
+    /// The version that SQLite's page cache and `first_page` reflect.
+    cached_version: Option<ContentVersion>,
+    /// Page 0 as stored. Empty if the volume has no pages.
+    first_page: Vec<u8>,
+    header_view: HeaderView,
+    /// Pages that the source has served or received at `cached_version`, and so can be compared
+    /// with a written page without a fetch.
+    known_pages: PageSet,
+    write_state: WriteState,
+    announces_page_size: bool,
+    pub source: S,
+}
+
+impl<S: PageSource> Database<S> {
+    /// Creates the state for one connection.
+    pub fn new(source: S) -> Self {
+        Self {
+            page_size: source.get_page_size(),
+            snapshot: None,
+            cached_version: None,
+            first_page: Vec::new(),
+            header_view: HeaderView::default(),
+            known_pages: PageSet::default(),
+            write_state: WriteState::Idle,
+            announces_page_size: true,
+            source,
+        }
+    }
+
+    /// For an owner that runs `PRAGMA page_size` itself. Otherwise SQLite reads an unusual page size
+    /// from the header on opening, which also fixes `auto_vacuum` until the next VACUUM.
+    pub fn without_page_size_announcement(self) -> Self {
+        Self { announces_page_size: false, ..self }
+    }
+}
+
+impl<S: PageSource + ?Sized> Database<S> {
+    /// Declares that content version `old` is now known as `new`, to keep SQLite's page cache.
+    pub fn rename_version(&mut self, old: ContentVersion, new: ContentVersion) {
+        if self.cached_version == Some(old) {
+            self.cached_version = Some(new);
+        }
+    }
+
+    /// Makes SQLite drop its page cache and reload the schema at its next transaction.
+    pub fn invalidate_caches(&mut self) {
+        self.cached_version = None;
+        self.header_view.invalidate_schema();
+    }
+
+    /// Returns the schema cookie that SQLite sees at `snapshot`, the source's current one. It
+    /// differs from the previous result if the schema may differ.
+    pub fn load_schema_cookie(&mut self, snapshot: SourceSnapshot) -> Result<u32> {
+        self.load_header(snapshot)?;
+        let is_empty = self.first_page.is_empty();
+        Ok(if is_empty { 0 } else { self.header_view.get_presented_cookie(&self.first_page) })
+    }
+
+    pub(crate) fn get_page_size(&self) -> usize {
+        self.page_size.as_usize()
+    }
+
+    pub(crate) fn lock_shared(&mut self) -> Result<()> {
+        if self.snapshot.is_none() {
+            let snapshot = self.source.begin_read()?;
+            self.load_header(snapshot).inspect_err(|_| self.source.end_read())?;
+            self.snapshot = Some(snapshot);
+        }
+        Ok(())
+    }
+
+    fn load_header(&mut self, snapshot: SourceSnapshot) -> Result<()> {
+        if self.cached_version == Some(snapshot.version) {
+            return Ok(());
+        }
+        self.cached_version = None;
+        self.known_pages.clear();
+        if snapshot.page_count == 0 {
+            self.first_page.clear();
+            self.header_view.switch_to_empty();
+        } else {
+            self.first_page.resize(self.get_page_size(), 0);
+            self.source.read_page(0, &mut self.first_page)?;
+            let read_page = |index, page: &mut [u8]| self.source.read_page(index, page);
+            let digest = compute_schema_digest(&self.first_page, snapshot.page_count, read_page)?;
+            self.header_view.switch_content(&self.first_page, digest);
+        }
+        self.cached_version = Some(snapshot.version);
+        Ok(())
+    }
+
+    pub(crate) fn lock_for_writing(&mut self) -> Result<()> {
+        if matches!(self.write_state, WriteState::Idle) {
+            let page_count = self.get_snapshot()?.page_count;
+            self.source.begin_write()?;
+            self.write_state = WriteState::Writing(DirtyPages::new(self.page_size, page_count));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn unlock_to_shared(&mut self) {
+        let previous_state = std::mem::replace(&mut self.write_state, WriteState::Idle);
+        if matches!(previous_state, WriteState::Writing(pages) if !pages.is_empty()) {
+            self.cached_version = None;
+        }
+    }
+
+    pub(crate) fn unlock(&mut self) {
+        self.unlock_to_shared();
+        if self.snapshot.take().is_some() {
+            self.source.end_read();
+        }
+    }
+
+    fn get_snapshot(&self) -> Result<SourceSnapshot> {
+        self.snapshot.ok_or_else(|| {
+            error!(InvalidArgument, "a volume cannot be opened with `nolock` or `immutable`")
+        })
+    }
+
+    pub(crate) fn get_length(&self) -> u64 {
+        let page_count = match &self.write_state {
+            WriteState::Writing(pages) => pages.get_page_count(),
+            _ => self.snapshot.map_or(0, |snapshot| snapshot.page_count),
+        };
+        u64::from(page_count) * self.get_page_size() as u64
+    }
+
+    /// Fills `buffer`, with zeros past the end. Returns whether the file had all the bytes.
+    pub(crate) fn read_at(&mut self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        let page_size = self.get_page_size();
+        if self.snapshot.is_none() && buffer.len() == HEADER_BYTES {
+            // On opening, SQLite reads the header without a lock, only for the page size.
+            buffer.fill(0);
+            if self.announces_page_size && page_size != DEFAULT_PAGE_SIZE {
+                header::write_page_size(buffer, page_size);
+            }
+            return Ok(true);
+        }
+        self.get_snapshot()?;
+        let available = self.get_length().saturating_sub(offset).min(buffer.len() as u64) as usize;
+        let (mut remaining, absent) = buffer.split_at_mut(available);
+        absent.fill(0);
+        let mut index = (offset / page_size as u64) as PageIndex;
+        let mut start = (offset % page_size as u64) as usize;
+        while !remaining.is_empty() {
+            let part;
+            (part, remaining) = remaining.split_at_mut(remaining.len().min(page_size - start));
+            self.read_page_part(index, start, part)?;
+            (index, start) = (index + 1, 0);
+        }
+        Ok(absent.is_empty())
+    }
+
+    fn read_page_part(&mut self, index: PageIndex, start: usize, part: &mut [u8]) -> Result<()> {
+        let range = start..start + part.len();
+        if part.len() == self.get_page_size() {
+            self.read_page(index, part)?;
+        } else if index == 0 && range.end <= HEADER_BYTES && self.is_idle() {
+            // Every transaction starts with this read of the change counter.
+            let mut header = [0; HEADER_BYTES];
+            header.copy_from_slice(&self.first_page[..HEADER_BYTES]);
+            self.header_view.present_page(&mut header);
+            part.copy_from_slice(&header[range]);
+        } else {
+            let mut page = vec![0; self.get_page_size()];
+            self.read_page(index, &mut page)?;
+            part.copy_from_slice(&page[range]);
+        }
+        Ok(())
+    }
+
+    fn is_idle(&self) -> bool {
+        matches!(self.write_state, WriteState::Idle)
+    }
+
+    fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
+        if let WriteState::Writing(pages) = &self.write_state
+            && pages.read_page(index, page)?
+        {
+            return Ok(());
+        }
+        if index >= self.get_snapshot()?.page_count {
+            page.fill(0);
+        } else if index == 0 {
+            page.copy_from_slice(&self.first_page);
+            self.header_view.present_page(page);
+        } else {
+            self.source.read_page(index, page)?;
+            self.known_pages.insert(index);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn write_at(&mut self, offset: u64, page: &[u8]) -> Result<()> {
+        let page_size = self.get_page_size();
+        let pages = match &mut self.write_state {
+            WriteState::Writing(pages) => pages,
+            WriteState::Refused => return Ok(()),
+            // SQLite increments the change counter only once while it keeps its lock, so a second
+            // commit could not be told from a rollback.
+            WriteState::Idle | WriteState::Committed => {
+                bail!(InvalidArgument, "a volume cannot be written with locking_mode=EXCLUSIVE")
+            }
+        };
+        if page.len() != page_size || !offset.is_multiple_of(page_size as u64) {
+            return Err(crate::pragma::create_page_size_error(page_size));
+        }
+        let index = offset / page_size as u64;
+        check_limit("the page count", index + 1, MAX_PAGE_COUNT.into())?;
+        pages.insert_page(index as PageIndex, Bytes::copy_from_slice(page))?;
+        let limit = with_environment(|environment| environment.max_dirty_page_count);
+        check_limit("the number of changed pages", pages.len() as u64, limit)
+    }
+
+    /// After a commit the page count is already that of the header, so this has no effect.
+    pub(crate) fn set_length(&mut self, length: u64) {
+        let page_count = length.div_ceil(self.get_page_size() as u64);
+        if let WriteState::Writing(pages) = &mut self.write_state {
+            pages.set_page_count(page_count.min(MAX_PAGE_COUNT.into()) as u32);
+        }
+    }
+
+    /// Handles `SQLITE_FCNTL_SYNC`, which SQLite sends for a commit and also for a rollback.
+    pub(crate) fn commit(&mut self) -> Result<()> {
+        let WriteState::Writing(pages) = &self.write_state else { return Ok(()) };
+        let Some(written) = pages.get_page(0)? else { return Ok(()) };
+        if !self.first_page.is_empty() && !self.header_view.is_commit(&written) {
+            return Ok(());
+        }
+        self.cached_version = None;
+        if let WriteState::Writing(pages) =
+            std::mem::replace(&mut self.write_state, WriteState::Refused)
+        {
+            self.publish_pages(pages, &written)?;
+            self.write_state = WriteState::Committed;
+        }
+        Ok(())
+    }
+
+    /// `written` is page 0 of `pages`, in its presented form.
+    fn publish_pages(&mut self, mut pages: DirtyPages, written: &[u8]) -> Result<()> {
+        if !header::has_matching_page_size(written) {
+            return Err(crate::pragma::create_page_size_error(self.get_page_size()));
+        }
+        // A shrinking transaction truncates the file only after this call.
+        let page_count = header::read_page_count(written);
+        pages.set_page_count(page_count);
+        let first_page = self.header_view.convert_to_stored(written, &self.first_page);
+        if first_page == self.first_page {
+            pages.remove_page(0);
+        } else {
+            pages.insert_page(0, Bytes::copy_from_slice(&first_page))?;
+        }
+        self.remove_unchanged_pages(&mut pages)?;
+
+        let version = self.source.commit(pages)?;
+        self.snapshot = Some(SourceSnapshot { page_count, version });
+        self.first_page = first_page;
+        self.header_view.accept_commit(written);
+        // The backup API can put a WAL-mode header into SQLite's cache.
+        self.cached_version = (!header::is_wal_format(written)).then_some(version);
+        Ok(())
+    }
+
+    fn remove_unchanged_pages(&mut self, pages: &mut DirtyPages) -> Result<()> {
+        let base_page_count = self.get_snapshot()?.page_count;
+        let mut base = vec![0; self.get_page_size()];
+        for index in pages.get_indexes().iter().filter(|&index| index != 0) {
+            let was_known = !self.known_pages.insert(index);
+            // If the source has evicted the page, it is published although it may be unchanged.
+            if was_known
+                && index < base_page_count
+                && self.source.read_page(index, &mut base).is_ok()
+                && pages.get_page(index)?.is_some_and(|page| page == base)
+            {
+                pages.remove_page(index);
+            }
+        }
+        Ok(())
+    }
+}

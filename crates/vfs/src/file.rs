@@ -1,0 +1,241 @@
+//! `sqlite3_io_methods` for the main database and for temporary files.
+//!
+//! No panic crosses into SQLite. Every error is kept in the thread's environment, since SQLite
+//! passes on only a result code.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use lazypage_core::{Error, ErrorKind, Result, error};
+
+use crate::ffi::{self, File, IoMethods};
+use crate::pragma::intercept_pragma;
+use crate::spill::TemporaryFile;
+use crate::{Database, DatabaseHandle, PageSource, SqliteFunctions, with_environment};
+
+pub enum FileState {
+    Main(DatabaseHandle, SqliteFunctions),
+    Temporary(TemporaryFile),
+}
+
+pub static IO_METHODS: IoMethods = IoMethods {
+    version: 1,
+    close: close_file,
+    read: read_file,
+    write: write_file,
+    truncate: truncate_file,
+    sync: sync_file,
+    file_size: get_file_size,
+    lock: lock_file,
+    unlock: unlock_file,
+    check_reserved_lock,
+    file_control: control_file,
+    sector_size: get_sector_size,
+    device_characteristics: get_device_characteristics,
+    later_methods: [None; 6],
+};
+
+/// Runs `operation`. If it fails, records the error and returns the code for it.
+pub fn run_guarded(failure_code: c_int, operation: impl FnOnce() -> Result<c_int>) -> c_int {
+    let result = catch_unwind(AssertUnwindSafe(operation))
+        .unwrap_or_else(|_| Err(error!(Internal, "the VFS or its page source panicked")));
+    result.unwrap_or_else(|error| {
+        let code = choose_result_code(&error, failure_code);
+        with_environment(|environment| _ = environment.error.get_or_insert(error));
+        code
+    })
+}
+
+/// A read or write always fails with an I/O error or FULL, which roll back. After BUSY, SQLite
+/// would keep part of the statement's changes.
+fn choose_result_code(error: &Error, failure_code: c_int) -> c_int {
+    match (error.kind, failure_code) {
+        (ErrorKind::StaleSnapshot, ffi::IOERR_LOCK | ffi::IOERR_FSYNC) => ffi::BUSY_SNAPSHOT,
+        (ErrorKind::PermissionDenied, ffi::IOERR_LOCK | ffi::IOERR_FSYNC) => ffi::READONLY,
+        (ErrorKind::ReplicaLocked, ffi::IOERR_LOCK | ffi::CANTOPEN) => ffi::BUSY,
+        (ErrorKind::LimitExceeded, ffi::IOERR_WRITE) => ffi::FULL,
+        _ => failure_code,
+    }
+}
+
+/// # Safety
+/// `file` was opened by this VFS and is not closed. SQLite makes one call at a time on it.
+unsafe fn get_state<'a>(file: *mut File) -> &'a mut FileState {
+    // SAFETY: guaranteed by the caller.
+    unsafe { &mut *(*file).state }
+}
+
+/// Runs `operation` if `file` is the main database, and otherwise returns OK.
+///
+/// # Safety
+/// As for [`get_state`].
+unsafe fn run_on_database(
+    file: *mut File,
+    failure_code: c_int,
+    operation: impl FnOnce(&mut Database<dyn PageSource>) -> Result<()>,
+) -> c_int {
+    // SAFETY: guaranteed by the caller.
+    let FileState::Main(handle, _) = (unsafe { get_state(file) }) else { return ffi::OK };
+    run_guarded(failure_code, || operation((**handle).as_mut()).map(|()| ffi::OK))
+}
+
+unsafe extern "C" fn close_file(file: *mut File) -> c_int {
+    // SAFETY: SQLite closes an open file once, and `state` came from `Box::into_raw`.
+    let state = unsafe {
+        unlock_file(file, ffi::LOCK_NONE);
+        Box::from_raw((*file).state)
+    };
+    run_guarded(ffi::IOERR_UNLOCK, || {
+        drop(state);
+        Ok(ffi::OK)
+    })
+}
+
+unsafe extern "C" fn read_file(
+    file: *mut File,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes an open file and a buffer of `length` bytes.
+    let (state, buffer) = unsafe {
+        (get_state(file), std::slice::from_raw_parts_mut(buffer.cast(), length as usize))
+    };
+    run_guarded(ffi::IOERR_READ, || {
+        let is_complete = match state {
+            FileState::Main(handle, _) => (**handle).as_mut().read_at(offset as u64, buffer)?,
+            FileState::Temporary(temporary) => temporary.read_at(offset as u64, buffer)?,
+        };
+        Ok(if is_complete { ffi::OK } else { ffi::IOERR_SHORT_READ })
+    })
+}
+
+unsafe extern "C" fn write_file(
+    file: *mut File,
+    bytes: *const c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes an open file and `length` readable bytes.
+    let (state, bytes) =
+        unsafe { (get_state(file), std::slice::from_raw_parts(bytes.cast(), length as usize)) };
+    run_guarded(ffi::IOERR_WRITE, || {
+        match state {
+            FileState::Main(handle, _) => (**handle).as_mut().write_at(offset as u64, bytes)?,
+            FileState::Temporary(temporary) => temporary.write_at(offset as u64, bytes)?,
+        }
+        Ok(ffi::OK)
+    })
+}
+
+unsafe extern "C" fn truncate_file(file: *mut File, length: i64) -> c_int {
+    // SAFETY: SQLite passes an open file.
+    let state = unsafe { get_state(file) };
+    run_guarded(ffi::IOERR_TRUNCATE, || {
+        match state {
+            FileState::Main(handle, _) => (**handle).as_mut().set_length(length as u64),
+            FileState::Temporary(temporary) => temporary.set_length(length as u64)?,
+        }
+        Ok(ffi::OK)
+    })
+}
+
+/// The commit happens in `SQLITE_FCNTL_SYNC`, because `synchronous=OFF` skips this call.
+extern "C" fn sync_file(_file: *mut File, _flags: c_int) -> c_int {
+    ffi::OK
+}
+
+unsafe extern "C" fn get_file_size(file: *mut File, size: *mut i64) -> c_int {
+    // SAFETY: SQLite passes an open file and a writable result.
+    let (state, size) = unsafe { (get_state(file), &mut *size) };
+    run_guarded(ffi::IOERR_FSTAT, || {
+        *size = match state {
+            FileState::Main(handle, _) => (**handle).as_mut().get_length(),
+            FileState::Temporary(temporary) => temporary.get_length(),
+        } as i64;
+        Ok(ffi::OK)
+    })
+}
+
+unsafe extern "C" fn lock_file(file: *mut File, level: c_int) -> c_int {
+    let operation = |database: &mut Database<dyn PageSource>| match level {
+        ffi::LOCK_SHARED => database.lock_shared(),
+        _ => database.lock_for_writing(),
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe { run_on_database(file, ffi::IOERR_LOCK, operation) }
+}
+
+unsafe extern "C" fn unlock_file(file: *mut File, level: c_int) -> c_int {
+    let operation = |database: &mut Database<dyn PageSource>| {
+        match level {
+            ffi::LOCK_NONE => database.unlock(),
+            _ => database.unlock_to_shared(),
+        }
+        Ok(())
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe { run_on_database(file, ffi::IOERR_UNLOCK, operation) }
+}
+
+unsafe extern "C" fn check_reserved_lock(_file: *mut File, result: *mut c_int) -> c_int {
+    // SAFETY: SQLite passes a writable result.
+    unsafe { *result = 0 };
+    ffi::OK
+}
+
+unsafe extern "C" fn control_file(
+    file: *mut File,
+    operation: c_int,
+    argument: *mut c_void,
+) -> c_int {
+    // SAFETY: SQLite passes an open file, and the argument that `operation` documents.
+    unsafe {
+        match (operation, get_state(file)) {
+            (ffi::FCNTL_SYNC, _) => run_on_database(file, ffi::IOERR_FSYNC, Database::commit),
+            (ffi::FCNTL_PRAGMA, FileState::Main(handle, functions)) => {
+                let page_size = (**handle).as_mut().get_page_size();
+                answer_pragma(&mut *argument.cast(), page_size, functions)
+            }
+            _ => ffi::NOTFOUND,
+        }
+    }
+}
+
+/// # Safety
+/// `arguments` are those of `SQLITE_FCNTL_PRAGMA`: the result, the name and the optional value.
+unsafe fn answer_pragma(
+    arguments: &mut [*mut c_char; 3],
+    page_size: usize,
+    functions: &SqliteFunctions,
+) -> c_int {
+    if arguments[2].is_null() {
+        return ffi::NOTFOUND;
+    }
+    // SAFETY: both are NUL-terminated strings.
+    let [name, value] = [1, 2].map(|i| unsafe { CStr::from_ptr(arguments[i]) }.to_string_lossy());
+    let (code, text) = match intercept_pragma(&name, &value, page_size) {
+        Ok(None) => return ffi::NOTFOUND,
+        Ok(Some(result)) => (ffi::OK, result.to_owned()),
+        Err(error) => (ffi::ERROR, error.message),
+    };
+    // SAFETY: the copy has room for `text` and its terminator. SQLite frees it.
+    unsafe {
+        let copy: *mut u8 = (functions.malloc)(text.len() as c_int + 1).cast();
+        if !copy.is_null() {
+            copy.copy_from_nonoverlapping(text.as_ptr(), text.len());
+            copy.add(text.len()).write(0);
+        }
+        arguments[0] = copy.cast();
+    }
+    code
+}
+
+extern "C" fn get_sector_size(_file: *mut File) -> c_int {
+    512
+}
+
+/// A journal never outlives its process, so SQLite need not protect it against power loss.
+extern "C" fn get_device_characteristics(_file: *mut File) -> c_int {
+    ffi::IOCAP_SAFE_APPEND | ffi::IOCAP_SEQUENTIAL | ffi::IOCAP_POWERSAFE_OVERWRITE
+}

@@ -1,0 +1,147 @@
+//! The database header as SQLite sees it, which differs from the stored one in three fields.
+//!
+//! - **Change counter.** SQLite drops its page cache when the counter changes. Stored counters can
+//!   be equal for different content, so SQLite sees a private counter that changes with every
+//!   [`ContentVersion`](crate::ContentVersion). The stored counter never changes, which keeps page 0
+//!   out of most commits.
+//! - **Schema cookie.** SQLite reloads the schema when the cookie changes. An offset is added when
+//!   it could otherwise see a cookie that it associates with another schema.
+//! - **File format versions.** A header from a WAL-mode file is presented as a rollback-mode one.
+
+use std::ops::Range;
+
+pub const HEADER_BYTES: usize = 100;
+const PAGE_SIZE: Range<usize> = 16..18;
+const FORMAT_VERSIONS: Range<usize> = 18..20;
+const CHANGE_COUNTER: usize = 24;
+const PAGE_COUNT: usize = 28;
+const SCHEMA_COOKIE: usize = 40;
+/// The page count is valid only if this field equals the change counter.
+const VERSION_VALID_FOR: usize = 92;
+const WAL_FORMAT: u8 = 2;
+
+pub fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
+    Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
+}
+
+fn read_field(page: &[u8], offset: usize) -> u32 {
+    read_u32(page, offset).expect("a page is longer than the header")
+}
+
+fn write_field(page: &mut [u8], offset: usize, value: u32) {
+    page[offset..offset + 4].copy_from_slice(&value.to_be_bytes());
+}
+
+fn has_valid_page_count(page: &[u8]) -> bool {
+    read_field(page, CHANGE_COUNTER) == read_field(page, VERSION_VALID_FOR)
+}
+
+pub fn read_page_count(page: &[u8]) -> u32 {
+    read_field(page, PAGE_COUNT)
+}
+
+/// Returns the header's encoding of `page_size`, in which 65,536 is 1.
+fn encode_page_size(page_size: usize) -> [u8; 2] {
+    [(page_size >> 8) as u8, (page_size >> 16) as u8]
+}
+
+pub fn write_page_size(header: &mut [u8], page_size: usize) {
+    header[PAGE_SIZE].copy_from_slice(&encode_page_size(page_size));
+}
+
+/// Returns whether the header's page size is the length of `page`.
+pub fn has_matching_page_size(page: &[u8]) -> bool {
+    page[PAGE_SIZE] == encode_page_size(page.len())
+}
+
+pub fn is_wal_format(page: &[u8]) -> bool {
+    page[FORMAT_VERSIONS].contains(&WAL_FORMAT)
+}
+
+/// Translates page 0 between its stored and its presented form, for one connection.
+#[derive(Debug, Default)]
+pub struct HeaderView {
+    change_counter: u32,
+    cookie_offset: u32,
+    /// The highest schema cookie that SQLite has seen.
+    highest_cookie: Option<u32>,
+    /// The stored cookie and the digest of the schema that SQLite may have loaded, if known.
+    schema_identity: Option<(u32, u64)>,
+}
+
+impl HeaderView {
+    /// Switches to other content, whose page 0 is `stored`.
+    pub fn switch_content(&mut self, stored: &[u8], schema_digest: u64) {
+        // A commit that was refused has left SQLite with the counter plus 1.
+        self.change_counter = self.change_counter.wrapping_add(2);
+        let cookie = read_field(stored, SCHEMA_COOKIE);
+        if self.schema_identity.replace((cookie, schema_digest)) == Some((cookie, schema_digest)) {
+            return;
+        }
+        let unused_cookie = self.highest_cookie.map_or(0, |highest| highest.wrapping_add(1));
+        let presented_cookie = cookie.max(unused_cookie);
+        self.cookie_offset = presented_cookie - cookie;
+        self.highest_cookie = Some(presented_cookie);
+    }
+
+    /// Switches to a volume without pages, which SQLite reads as all zeros.
+    pub fn switch_to_empty(&mut self) {
+        self.change_counter = self.change_counter.wrapping_add(2);
+        self.cookie_offset = 0;
+        self.highest_cookie.get_or_insert(0);
+        self.schema_identity = None;
+    }
+
+    /// Makes SQLite reload the schema after the next switch.
+    pub fn invalidate_schema(&mut self) {
+        self.schema_identity = None;
+    }
+
+    /// Returns a number that changes whenever SQLite must reload the schema.
+    pub fn get_presented_cookie(&self, stored: &[u8]) -> u32 {
+        read_field(stored, SCHEMA_COOKIE).wrapping_add(self.cookie_offset)
+    }
+
+    /// Converts a stored page 0 to its presented form.
+    pub fn present_page(&self, page: &mut [u8]) {
+        let valid_for = self.change_counter ^ u32::from(!has_valid_page_count(page));
+        write_field(page, CHANGE_COUNTER, self.change_counter);
+        write_field(page, VERSION_VALID_FOR, valid_for);
+        write_field(page, SCHEMA_COOKIE, self.get_presented_cookie(page));
+        for version in page[FORMAT_VERSIONS].iter_mut().filter(|version| **version == WAL_FORMAT) {
+            *version = 1;
+        }
+    }
+
+    /// Returns whether SQLite wrote `written` for a commit. A rollback restores the old counter.
+    pub fn is_commit(&self, written: &[u8]) -> bool {
+        read_field(written, CHANGE_COUNTER) != self.change_counter
+    }
+
+    /// Returns the stored form of `written`, which replaces `base`. `base` is empty in a new volume.
+    pub fn convert_to_stored(&self, written: &[u8], base: &[u8]) -> Vec<u8> {
+        let mut page = written.to_vec();
+        let cookie = read_field(written, SCHEMA_COOKIE).wrapping_sub(self.cookie_offset);
+        write_field(&mut page, SCHEMA_COOKIE, cookie);
+        if !base.is_empty() && has_valid_page_count(base) {
+            let counter = CHANGE_COUNTER..CHANGE_COUNTER + 4;
+            for field in [FORMAT_VERSIONS, counter, VERSION_VALID_FOR..HEADER_BYTES] {
+                page[field.clone()].copy_from_slice(&base[field]);
+            }
+        } else {
+            write_field(&mut page, CHANGE_COUNTER, 1);
+            write_field(&mut page, VERSION_VALID_FOR, 1);
+        }
+        page
+    }
+
+    /// Records that SQLite committed `written` as page 0.
+    pub fn accept_commit(&mut self, written: &[u8]) {
+        self.change_counter = read_field(written, CHANGE_COUNTER);
+        let cookie = read_field(written, SCHEMA_COOKIE);
+        if self.highest_cookie != Some(cookie) {
+            self.highest_cookie = self.highest_cookie.max(Some(cookie));
+            self.schema_identity = None;
+        }
+    }
+}

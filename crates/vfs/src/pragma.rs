@@ -1,0 +1,26 @@
+//! The pragmas that would break a volume, which SQLite offers to the VFS before running them.
+
+use lazypage_core::{Error, Result, bail, error};
+
+pub fn create_page_size_error(page_size: usize) -> Error {
+    error!(
+        SqlError,
+        "a volume's page size is fixed, here at {page_size} bytes. To change it, export the volume, \
+         run `PRAGMA page_size` and VACUUM on the file, and import that as a new volume"
+    )
+}
+
+/// Returns the pragma's result, or `None` to let SQLite run it.
+pub fn intercept_pragma(name: &str, value: &str, page_size: usize) -> Result<Option<&'static str>> {
+    let value = value.to_ascii_lowercase();
+    match name.to_ascii_lowercase().as_str() {
+        // As for an unsupported journal mode, the result names the mode that stays in effect.
+        "locking_mode" if value == "exclusive" => Ok(Some("normal")),
+        // SQLite accepts any prefix of a journal mode.
+        "journal_mode" if !value.is_empty() && "off".starts_with(&value) => {
+            bail!(SqlError, "journal_mode=OFF cannot roll back a refused commit; use MEMORY")
+        }
+        "page_size" if value.parse() != Ok(page_size) => Err(create_page_size_error(page_size)),
+        _ => Ok(None),
+    }
+}

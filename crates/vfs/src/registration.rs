@@ -1,0 +1,189 @@
+//! `sqlite3_vfs`: registration, opening files, and the clock.
+//!
+//! The VFS never opens a named file. A main database comes from the opener, and every other file
+//! is temporary, so no journal can be hot.
+
+use std::ffi::{CStr, CString, c_char, c_int};
+
+use lazypage_core::{Result, bail};
+
+use crate::ffi::{self, File, Vfs};
+use crate::file::{FileState, IO_METHODS, run_guarded};
+use crate::{Database, PageSource, SqliteFunctions, with_environment};
+
+/// The Unix epoch in milliseconds since the start of the Julian period.
+const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
+
+/// The database behind an open file. It is dropped when SQLite closes the file.
+pub type DatabaseHandle = Box<dyn AsMut<Database<dyn PageSource>>>;
+
+/// Provides the database for a file name.
+pub type Opener = fn(&OpenRequest<'_>) -> Result<DatabaseHandle>;
+
+/// The file name that SQLite opens.
+pub struct OpenRequest<'a> {
+    name: &'a CStr,
+    functions: &'a SqliteFunctions,
+}
+
+impl OpenRequest<'_> {
+    /// Returns the name, without URI parameters.
+    pub fn get_name(&self) -> String {
+        self.name.to_string_lossy().into_owned()
+    }
+
+    /// Returns the URI parameter `key`.
+    pub fn get_parameter(&self, key: &CStr) -> Option<String> {
+        // SAFETY: `name` is the pointer that SQLite passed to `xOpen` for a main database.
+        unsafe {
+            let value = (self.functions.uri_parameter)(self.name.as_ptr(), key.as_ptr());
+            (!value.is_null()).then(|| CStr::from_ptr(value).to_string_lossy().into_owned())
+        }
+    }
+}
+
+struct Registration {
+    functions: SqliteFunctions,
+    opener: Opener,
+    default_vfs: *mut Vfs,
+}
+
+/// Registers a VFS called `name`, for the life of the process. It does not become the default.
+///
+/// # Safety
+/// `functions` are those of one SQLite library, which stays loaded.
+pub unsafe fn register_vfs(functions: SqliteFunctions, name: &CStr, opener: Opener) -> Result<()> {
+    // SAFETY: guaranteed by the caller. A registered VFS is never freed.
+    let Some(default_vfs) =
+        (unsafe { (functions.vfs_find)(std::ptr::null()).cast::<Vfs>().as_mut() })
+    else {
+        bail!(Internal, "SQLite has no default VFS");
+    };
+    let dynamic_loading = default_vfs.dynamic_loading;
+    let registration = Registration { functions, opener, default_vfs };
+    let vfs = Box::new(Vfs {
+        version: 2,
+        file_size: size_of::<File>() as c_int,
+        max_path_length: 1024,
+        next: std::ptr::null_mut(),
+        name: CString::from(name).into_raw(),
+        app_data: Box::into_raw(Box::new(registration)).cast(),
+        open: open_file,
+        delete: delete_file,
+        access: check_access,
+        full_pathname: get_full_pathname,
+        // SQLite's own implementations of these ignore the VFS argument.
+        dynamic_loading,
+        randomness: Some(fill_random),
+        sleep: Some(sleep_microseconds),
+        current_time: None,
+        get_last_error: None,
+        current_time_ms: Some(get_current_time_ms),
+    });
+    // SAFETY: the VFS and everything that it points to are leaked.
+    let code = unsafe { (functions.vfs_register)(Box::into_raw(vfs).cast(), 0) };
+    if code != ffi::OK {
+        bail!(Internal, "sqlite3_vfs_register returned {code}");
+    }
+    Ok(())
+}
+
+/// # Safety
+/// `vfs` was created by [`register_vfs`].
+unsafe fn get_registration<'a>(vfs: *mut Vfs) -> &'a Registration {
+    // SAFETY: guaranteed by the caller.
+    unsafe { &*(*vfs).app_data.cast() }
+}
+
+unsafe extern "C" fn open_file(
+    vfs: *mut Vfs,
+    name: *const c_char,
+    file: *mut File,
+    flags: c_int,
+    output_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite passes this VFS, room for a `File`, and a name and result that may be null.
+    let (Registration { functions, opener, .. }, name, file) = unsafe {
+        file.write(File { methods: std::ptr::null(), state: std::ptr::null_mut() });
+        if !output_flags.is_null() {
+            *output_flags = flags;
+        }
+        (get_registration(vfs), (!name.is_null()).then(|| CStr::from_ptr(name)), &mut *file)
+    };
+    run_guarded(ffi::CANTOPEN, || {
+        let state = match name {
+            Some(name) if flags & ffi::OPEN_MAIN_DB != 0 => {
+                FileState::Main(opener(&OpenRequest { name, functions })?, *functions)
+            }
+            _ if flags & (ffi::OPEN_SUPER_JOURNAL | ffi::OPEN_WAL) != 0 => {
+                bail!(InvalidArgument, "a transaction cannot write a volume and another database")
+            }
+            _ => FileState::Temporary(Default::default()),
+        };
+        *file = File { methods: &IO_METHODS, state: Box::into_raw(Box::new(state)) };
+        Ok(ffi::OK)
+    })
+}
+
+extern "C" fn delete_file(_vfs: *mut Vfs, _name: *const c_char, _sync_directory: c_int) -> c_int {
+    ffi::OK
+}
+
+unsafe extern "C" fn check_access(
+    _vfs: *mut Vfs,
+    _name: *const c_char,
+    _flags: c_int,
+    exists: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite passes a writable result.
+    unsafe { *exists = 0 };
+    ffi::OK
+}
+
+unsafe extern "C" fn get_full_pathname(
+    _vfs: *mut Vfs,
+    name: *const c_char,
+    capacity: c_int,
+    output: *mut c_char,
+) -> c_int {
+    // SAFETY: `name` is NUL-terminated, and `output` has `capacity` bytes.
+    unsafe {
+        let length = CStr::from_ptr(name).count_bytes() + 1;
+        if length > capacity as usize {
+            return ffi::CANTOPEN;
+        }
+        output.copy_from_nonoverlapping(name, length);
+    }
+    ffi::OK
+}
+
+unsafe extern "C" fn fill_random(vfs: *mut Vfs, length: c_int, output: *mut c_char) -> c_int {
+    // SAFETY: the arguments are forwarded to the default VFS.
+    unsafe {
+        let default_vfs = get_registration(vfs).default_vfs;
+        (*default_vfs).randomness.map_or(0, |method| method(default_vfs, length, output))
+    }
+}
+
+unsafe extern "C" fn sleep_microseconds(vfs: *mut Vfs, microseconds: c_int) -> c_int {
+    // SAFETY: the arguments are forwarded to the default VFS.
+    unsafe {
+        let default_vfs = get_registration(vfs).default_vfs;
+        (*default_vfs).sleep.map_or(0, |method| method(default_vfs, microseconds))
+    }
+}
+
+unsafe extern "C" fn get_current_time_ms(vfs: *mut Vfs, julian_ms: *mut i64) -> c_int {
+    let pinned_time = with_environment(|environment| environment.time_ms);
+    // SAFETY: SQLite passes a writable result. The default VFS has this method from version 2 on.
+    unsafe {
+        if let Some(time_ms) = pinned_time {
+            *julian_ms = UNIX_EPOCH_JULIAN_MS.saturating_add_unsigned(time_ms);
+            return ffi::OK;
+        }
+        let default_vfs = get_registration(vfs).default_vfs;
+        let method =
+            if (*default_vfs).version >= 2 { (*default_vfs).current_time_ms } else { None };
+        method.map_or(ffi::ERROR, |method| method(default_vfs, julian_ms))
+    }
+}
