@@ -92,7 +92,7 @@ pub fn is_complete_sql(sql: &str) -> bool {
 
 /// The kinds of statement that the runner treats differently.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Verb {
+pub enum Verb {
     Insert,
     UpdateOrDelete,
     Begin,
@@ -106,7 +106,7 @@ pub(crate) enum Verb {
 }
 
 /// Classifies one valid statement.
-pub(crate) fn find_verb(sql: &str) -> Verb {
+pub fn find_verb(sql: &str) -> Verb {
     let has_keyword = |keyword| tokenize(sql).any(|token| token.is_keyword(keyword));
     let mut tokens = tokenize(sql).skip_while(|token| token.text == ";");
     let mut keyword = tokens.next();

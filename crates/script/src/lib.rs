@@ -22,7 +22,7 @@ mod verification;
 
 pub use connection::Connection;
 pub use lazypage_vfs::{ContentVersion, DirtyPages, MemorySource, PageSource, SourceSnapshot};
-pub use lexer::{is_complete_sql, may_write, split_statements};
+pub use lexer::{Verb, find_verb, is_complete_sql, may_write, split_statements};
 pub use options::{
     ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };
