@@ -15,7 +15,7 @@ use lazypage_link::{BlockedPeers, Link, LinkProfile};
 use lazypage_transport::{ClientConfig, NativeTransport, Protocol, QuicTuning, TransportOptions};
 use support::{TestCluster, build_link_options, run_exchange};
 
-const WAKE_INTERVAL: Duration = Duration::from_micros(2000);
+const WAKE_INTERVAL: Duration = Duration::from_millis(8);
 /// IP and UDP headers, and about 30 bytes of QUIC, per 1,200-byte datagram.
 const WIRE_OVERHEAD: f64 = 1228.0 / 1170.0;
 
@@ -73,14 +73,18 @@ fn parse_variant(changes: &str) -> Variant {
                 variant.post_quantum = true;
                 variant.tuning = QuicTuning {
                     send_parity: false,
+                    send_tail_probe: false,
                     coalesce_first_request: false,
                     tolerate_random_loss: false,
                     client_window_bytes: 12_000,
                     server_window_bytes: 12_000,
                     initial_rtt: Duration::from_millis(333),
+                    repeat_short_flights: false,
                 };
             }
             "parity" => variant.tuning.send_parity = value > 0,
+            "repeat" => variant.tuning.repeat_short_flights = value > 0,
+            "probe" => variant.tuning.send_tail_probe = value > 0,
             "coalesce" => variant.tuning.coalesce_first_request = value > 0,
             "loss-tolerance" => variant.tuning.tolerate_random_loss = value > 0,
             "client-window" => variant.tuning.client_window_bytes = value,

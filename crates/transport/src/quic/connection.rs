@@ -1,36 +1,20 @@
-//! One QUIC connection: its shared state, and the task that transmits and runs its timers.
+//! The state of one QUIC connection, shared by its endpoint, its driver and its streams.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::io;
-use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quinn::{UdpPoller, udp};
-use quinn_proto::{
-    ConnectionError, ConnectionEvent, ConnectionHandle, EndpointEvent, Event, StreamEvent,
-    StreamId, Transmit,
-};
+use quinn_proto::{ConnectionError, ConnectionEvent, Event, StreamEvent, StreamId};
 
-use super::QuicEndpoint;
-use super::parity::ParityEncoder;
+use super::flight::MIN_PROTECTED_RTT;
 
 /// How long a client's second handshake flight waits for the first request.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(10);
-/// Below this round-trip time, a retransmission is cheaper than parity.
-const MIN_PARITY_RTT: Duration = Duration::from_millis(40);
-/// Datagrams that are closer together than this belong to one flight.
-const MIN_FLIGHT_GAP: Duration = Duration::from_millis(10);
 const MAX_EARLY_DATAGRAMS: usize = 24;
-/// A driver yields after this many system calls.
-const MAX_TRANSMITS_PER_POLL: usize = 4;
-const MAX_SEGMENTS_PER_TRANSMIT: usize = 32;
-/// RFC 9000, section 8.1. Parity counts against this limit too.
-const AMPLIFICATION_LIMIT: u64 = 3;
 
 pub(crate) struct QuicConnection {
     pub(super) state: Mutex<ConnectionState>,
@@ -44,11 +28,12 @@ pub(super) struct ConnectionState {
     pub connection_wakers: Vec<Waker>,
     /// Nothing is transmitted until this time, or until a stream is written.
     pub hold_deadline: Option<Instant>,
-    driver_waker: Option<Waker>,
-    is_established: bool,
+    pub driver_waker: Option<Waker>,
+    pub is_established: bool,
     /// 1-RTT datagrams that overtook the end of the handshake, which quinn would discard.
     early_datagrams: Vec<ConnectionEvent>,
-    received_bytes: u64,
+    pub received_bytes: u64,
+    pub receive_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -71,6 +56,7 @@ impl QuicConnection {
             is_established: false,
             early_datagrams: Vec::new(),
             received_bytes,
+            receive_time: None,
         };
         Arc::new(Self { state: Mutex::new(state) })
     }
@@ -125,9 +111,15 @@ impl QuicConnection {
     }
 
     /// Returns whether the peer may send parity that covers `datagram`.
-    pub(super) fn receive_datagram(&self, event: ConnectionEvent, datagram: &[u8]) -> bool {
+    pub(super) fn receive_datagram(
+        &self,
+        event: ConnectionEvent,
+        datagram: &[u8],
+        now: Instant,
+    ) -> bool {
         let mut state = self.state.lock();
         state.received_bytes += datagram.len() as u64;
+        state.receive_time = Some(now);
         let has_short_header = datagram.first().is_some_and(|byte| byte & 0x80 == 0);
         if !has_short_header || !state.protocol.is_handshaking() {
             state.protocol.handle_event(event);
@@ -140,48 +132,13 @@ impl QuicConnection {
             }
         }
         state.wake_driver();
-        state.protocol.rtt() >= MIN_PARITY_RTT / 2
+        state.protocol.rtt() >= MIN_PROTECTED_RTT / 2
     }
 
     pub(super) fn receive_event(&self, event: ConnectionEvent) {
         let mut state = self.state.lock();
         state.protocol.handle_event(event);
         state.wake_driver();
-    }
-
-    /// Runs the connection until it has ended. Dropping the future ends it.
-    pub(super) fn drive(
-        self: Arc<Self>,
-        endpoint: Arc<QuicEndpoint>,
-        handle: ConnectionHandle,
-    ) -> impl Future<Output = ()> {
-        let mut driver = Driver {
-            socket_poller: endpoint.socket.clone().create_io_poller(),
-            connection: self,
-            endpoint,
-            handle,
-            is_drained: false,
-            buffer: Vec::new(),
-            blocked_transmit: None,
-            sent_bytes: 0,
-            encoder: ParityEncoder::default(),
-            data_frame_count: 0,
-            flight_end: None,
-        };
-        async move {
-            let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-            poll_fn(|context| {
-                let Some(deadline) = driver.run_step(context) else { return Poll::Ready(()) };
-                // An early expiry is harmless, and cheaper than moving the timer at every step.
-                if timer.is_elapsed() || deadline < timer.deadline().into_std() {
-                    timer.as_mut().reset(deadline.into());
-                }
-                ready!(timer.as_mut().poll(context));
-                context.waker().wake_by_ref();
-                Poll::Pending
-            })
-            .await
-        }
     }
 }
 
@@ -196,14 +153,14 @@ impl ConnectionState {
         }
     }
 
-    fn set_error(&mut self, error: ConnectionError) {
+    pub fn set_error(&mut self, error: ConnectionError) {
         self.error.get_or_insert(error);
         self.hold_deadline = None;
         let stream_wakers = self.streams.values_mut().filter_map(|stream| stream.waker.take());
         stream_wakers.chain(self.connection_wakers.drain(..)).for_each(Waker::wake);
     }
 
-    fn dispatch_events(&mut self, now: Instant, coalesce_first_request: bool) {
+    pub fn dispatch_events(&mut self, now: Instant, coalesce_first_request: bool) {
         while let Some(event) = self.protocol.poll() {
             match event {
                 Event::ConnectionLost { reason } => self.set_error(reason),
@@ -229,164 +186,6 @@ impl ConnectionState {
                     self.connection_wakers.drain(..).for_each(Waker::wake);
                 }
             }
-        }
-    }
-}
-
-struct Driver {
-    connection: Arc<QuicConnection>,
-    endpoint: Arc<QuicEndpoint>,
-    handle: ConnectionHandle,
-    is_drained: bool,
-    socket_poller: Pin<Box<dyn UdpPoller>>,
-    buffer: Vec<u8>,
-    /// Describes `buffer`, while the socket is not writable.
-    blocked_transmit: Option<Transmit>,
-    sent_bytes: u64,
-    encoder: ParityEncoder,
-    /// Frames sent so far whose loss would delay the peer. Other datagrams get no parity.
-    data_frame_count: u64,
-    /// When the current flight will have left the bottleneck, so that parity delays no data.
-    flight_end: Option<Instant>,
-}
-
-impl Driver {
-    /// Does all pending work. Returns the next deadline, or `None` when the connection has ended.
-    fn run_step(&mut self, context: &mut Context<'_>) -> Option<Instant> {
-        let connection = self.connection.clone();
-        let mut state = connection.state.lock();
-        let now = Instant::now();
-        state.driver_waker = Some(context.waker().clone());
-        state.protocol.handle_timeout(now);
-        state.dispatch_events(now, self.endpoint.tuning.coalesce_first_request);
-        state.hold_deadline.take_if(|deadline| *deadline <= now);
-        if state.hold_deadline.is_none() {
-            self.transmit_datagrams(&mut state, context, now);
-        }
-        if self.flight_end.take_if(|end| *end + MIN_FLIGHT_GAP <= now).is_some() {
-            self.transmit_parity(&state);
-        }
-
-        let events: Vec<_> = std::iter::from_fn(|| state.protocol.poll_endpoint_events()).collect();
-        self.is_drained |= events.iter().any(EndpointEvent::is_drained);
-        let is_finished = self.is_drained
-            || state.error.as_ref().is_some_and(|error| {
-                // A server keeps the draining period, so that a late datagram starts nothing new.
-                state.protocol.side().is_client() || *error == ConnectionError::LocallyClosed
-            });
-        let parity_deadline = self.flight_end.map(|end| end + MIN_FLIGHT_GAP);
-        let deadlines = [state.protocol.poll_timeout(), state.hold_deadline, parity_deadline];
-        drop(state);
-        if !events.is_empty() {
-            self.endpoint.handle_events(self.handle, events);
-        }
-        let deadline =
-            deadlines.into_iter().flatten().min().unwrap_or(now + Duration::from_secs(1));
-        (!is_finished).then_some(deadline)
-    }
-
-    fn transmit_datagrams(
-        &mut self,
-        state: &mut ConnectionState,
-        context: &mut Context<'_>,
-        now: Instant,
-    ) {
-        let max_segments =
-            self.endpoint.socket.max_transmit_segments().min(MAX_SEGMENTS_PER_TRANSMIT);
-        for _ in 0..MAX_TRANSMITS_PER_POLL {
-            let transmit = match self.blocked_transmit.take() {
-                Some(transmit) => transmit,
-                None => {
-                    self.buffer.clear();
-                    let transmit =
-                        state.protocol.poll_transmit(now, max_segments, &mut self.buffer);
-                    let Some(transmit) = transmit else { return };
-                    if !self.reserve_bytes(state, transmit.size) {
-                        continue;
-                    }
-                    self.record_flight(state, &transmit, now);
-                    transmit
-                }
-            };
-            let result = match self.socket_poller.as_mut().poll_writable(context) {
-                Poll::Pending => {
-                    self.blocked_transmit = Some(transmit);
-                    return;
-                }
-                Poll::Ready(result) => result.and_then(|()| {
-                    self.endpoint.send_transmit(&udp::Transmit {
-                        destination: transmit.destination,
-                        ecn: transmit.ecn.and_then(|ecn| udp::EcnCodepoint::from_bits(ecn as u8)),
-                        contents: &self.buffer[..transmit.size],
-                        segment_size: transmit.segment_size,
-                        src_ip: transmit.src_ip,
-                    })
-                }),
-            };
-            // Any other error is equivalent to packet loss.
-            if result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
-                self.blocked_transmit = Some(transmit);
-            }
-        }
-        context.waker().wake_by_ref();
-    }
-
-    /// Returns whether `byte_count` more bytes are within the amplification limit.
-    fn reserve_bytes(&mut self, state: &ConnectionState, byte_count: usize) -> bool {
-        let total_bytes = self.sent_bytes + byte_count as u64;
-        let is_allowed = state.is_established
-            || state.protocol.side().is_client()
-            || total_bytes <= AMPLIFICATION_LIMIT * state.received_bytes;
-        if is_allowed {
-            self.sent_bytes = total_bytes;
-        }
-        is_allowed
-    }
-
-    /// Adds the datagrams of `transmit` to the current flight, unless they hold no data.
-    fn record_flight(&mut self, state: &ConnectionState, transmit: &Transmit, now: Instant) {
-        let statistics = state.protocol.stats();
-        let data_frame_count = statistics.frame_tx.stream + statistics.frame_tx.crypto;
-        let has_data =
-            std::mem::replace(&mut self.data_frame_count, data_frame_count) < data_frame_count;
-        let rtt = statistics.path.rtt;
-        if !has_data || !self.endpoint.tuning.send_parity || rtt < MIN_PARITY_RTT {
-            return;
-        }
-        let datagrams =
-            self.buffer[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size));
-        datagrams.for_each(|datagram| self.encoder.add_datagram(datagram));
-        // The path carries about one window per round trip. The factor keeps the estimate ahead of
-        // the clock during a bulk transfer, which therefore gets parity only at its end.
-        let duration =
-            rtt.mul_f64(1.25 * transmit.size as f64 / statistics.path.cwnd.max(1) as f64);
-        let start = self.flight_end.map_or(now, |end| end.max(now));
-        self.flight_end = Some((start + duration).min(now + rtt / 2));
-    }
-
-    fn transmit_parity(&mut self, state: &ConnectionState) {
-        let datagrams = self.encoder.finish_flight();
-        if state.error.is_some() || state.protocol.rtt() < MIN_PARITY_RTT {
-            return;
-        }
-        for datagram in datagrams {
-            if self.reserve_bytes(state, datagram.len()) {
-                let protocol = &state.protocol;
-                self.endpoint.send_unreliably(
-                    protocol.remote_address(),
-                    protocol.local_ip(),
-                    &datagram,
-                );
-            }
-        }
-    }
-}
-
-impl Drop for Driver {
-    fn drop(&mut self) {
-        self.connection.state.lock().set_error(ConnectionError::LocallyClosed);
-        if !self.is_drained {
-            self.endpoint.handle_events(self.handle, vec![EndpointEvent::drained()]);
         }
     }
 }

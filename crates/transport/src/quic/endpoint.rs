@@ -18,6 +18,7 @@ use quinn_proto::{
     ClientConfig, ConnectionHandle, DatagramEvent, EcnCodepoint, EndpointEvent, Incoming,
 };
 
+use super::driver::drive_connection;
 use super::parity::{ParityDecoder, is_parity};
 use super::{QuicConnection, QuicTuning};
 use crate::client::ByteCounters;
@@ -88,7 +89,7 @@ impl QuicEndpoint {
             .map_err(io::Error::other)?;
         let connection = state.add_route(handle, QuicConnection::new(protocol, 0), address);
         drop(state);
-        let driver = connection.clone().drive(self.clone(), handle);
+        let driver = drive_connection(connection.clone(), self.clone(), handle);
         tokio::spawn(async move {
             tokio::select! {
                 biased;
@@ -169,7 +170,7 @@ impl QuicEndpoint {
             Some(DatagramEvent::Response(response)) => Some(response),
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(route) = state.routes.get_mut(&handle)
-                    && route.connection.receive_datagram(event, datagram)
+                    && route.connection.receive_datagram(event, datagram, now)
                 {
                     route.decoder.add_datagram(datagram);
                 }
@@ -189,7 +190,11 @@ impl QuicEndpoint {
                             if let Some(route) = state.routes.get_mut(&handle) {
                                 route.decoder.add_datagram(datagram);
                             }
-                            tokio::spawn(connection.clone().drive(self.clone(), handle));
+                            tokio::spawn(drive_connection(
+                                connection.clone(),
+                                self.clone(),
+                                handle,
+                            ));
                             serve(connection);
                             None
                         }

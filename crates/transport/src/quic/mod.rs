@@ -8,7 +8,9 @@
 
 mod congestion;
 mod connection;
+mod driver;
 mod endpoint;
+mod flight;
 mod galois;
 mod parity;
 mod stream;

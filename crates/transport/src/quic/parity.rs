@@ -18,8 +18,8 @@ use super::galois::{add_scaled, divide, solve_in_place};
 const PARITY_TAG: u8 = 0x0F;
 const MAX_BLOCK_SOURCES: usize = 32;
 const MAX_ROWS: usize = 8;
-/// Only the tail of a longer flight is protected: retransmission repairs the rest meanwhile.
-const MAX_PENDING_SOURCES: usize = 2 * MAX_BLOCK_SOURCES;
+/// The most datagrams that `encode_parity` should be given.
+pub(super) const MAX_FLIGHT_DATAGRAMS: usize = 2 * MAX_BLOCK_SOURCES;
 const MAX_HISTORY_DATAGRAMS: usize = 3 * MAX_BLOCK_SOURCES;
 const MAX_DATAGRAM_BYTES: usize = 1500;
 const LENGTH_BYTES: usize = 2;
@@ -56,33 +56,16 @@ pub(super) fn is_parity(datagram: &[u8]) -> bool {
     datagram.first() == Some(&PARITY_TAG)
 }
 
-/// Collects the datagrams of a flight.
-#[derive(Default)]
-pub(super) struct ParityEncoder {
-    sources: VecDeque<Bytes>,
-}
-
-impl ParityEncoder {
-    pub fn add_datagram(&mut self, datagram: &[u8]) {
-        if self.sources.len() == MAX_PENDING_SOURCES {
-            self.sources.pop_front();
-        }
-        self.sources.push_back(Bytes::copy_from_slice(datagram));
+/// Returns the datagrams that protect `flight`. A single datagram is repeated, which also works
+/// before the receiver has any state for the connection.
+pub(super) fn encode_parity(flight: &[Bytes]) -> Vec<Bytes> {
+    if flight.len() <= 1 {
+        return flight.to_vec();
     }
-
-    /// Ends the flight and returns the datagrams that protect it. A single datagram is repeated,
-    /// which also works before the receiver has any state for the connection.
-    pub fn finish_flight(&mut self) -> Vec<Bytes> {
-        let sources = Vec::from(std::mem::take(&mut self.sources));
-        if sources.len() <= 1 {
-            return sources;
-        }
-        let block_length = sources.len().div_ceil(sources.len().div_ceil(MAX_BLOCK_SOURCES));
-        let blocks = sources.chunks(block_length);
-        blocks
-            .flat_map(|block| (0..get_row_count(block.len())).map(|row| encode_row(block, row)))
-            .collect()
-    }
+    let blocks = flight.chunks(flight.len().div_ceil(flight.len().div_ceil(MAX_BLOCK_SOURCES)));
+    blocks
+        .flat_map(|block| (0..get_row_count(block.len())).map(|row| encode_row(block, row)))
+        .collect()
 }
 
 fn encode_row(block: &[Bytes], row_index: u8) -> Bytes {

@@ -15,9 +15,7 @@ fn generate_flight(max_count: usize) -> impl Strategy<Value = Vec<Bytes>> {
 }
 
 fn encode_flight(flight: &[Bytes]) -> Vec<Bytes> {
-    let mut encoder = ParityEncoder::default();
-    flight.iter().for_each(|datagram| encoder.add_datagram(datagram));
-    [flight, &encoder.finish_flight()].concat()
+    [flight, &encode_parity(flight)].concat()
 }
 
 /// Returns the distinct datagrams that the receiver passes to QUIC, ordered by id.
@@ -40,7 +38,7 @@ fn decode_flight(arrivals: &[Bytes]) -> Vec<Bytes> {
 proptest! {
     #[test]
     fn recovers_as_many_losses_as_there_are_rows(
-        flight in generate_flight(MAX_PENDING_SOURCES),
+        flight in generate_flight(MAX_FLIGHT_DATAGRAMS),
         losses: [Index; 4],
     ) {
         let block_count = flight.len().div_ceil(MAX_BLOCK_SOURCES);

@@ -30,6 +30,11 @@ pub(crate) enum Side {
 pub struct QuicTuning {
     /// Follows each flight with parity datagrams, so that a loss costs no retransmission.
     pub send_parity: bool,
+    /// Sends a flight of up to three datagrams again after one round trip of silence.
+    pub repeat_short_flights: bool,
+    /// Follows each flight with a PING, whose acknowledgement reveals the loss of the flight's tail
+    /// after one round trip. QUIC's probe timeout takes about three on a new connection.
+    pub send_tail_probe: bool,
     /// Sends the first request in place of the padding of the client's second handshake flight.
     pub coalesce_first_request: bool,
     /// Treats loss as congestion only if it is heavy or comes with queueing delay.
@@ -47,6 +52,8 @@ impl Default for QuicTuning {
     fn default() -> Self {
         Self {
             send_parity: true,
+            repeat_short_flights: true,
+            send_tail_probe: true,
             coalesce_first_request: true,
             tolerate_random_loss: true,
             client_window_bytes: 24_000,

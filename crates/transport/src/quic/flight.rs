@@ -1,0 +1,156 @@
+//! Decides what to send after a flight of data, so that its loss does not cost QUIC's probe timeout,
+//! which is about three round trips on a new connection. No I/O or clock.
+//!
+//! 1. When the flight has left the bottleneck: parity, and a PING. The PING's acknowledgement
+//!    reveals what parity could not repair after one round trip.
+//! 2. If the peer is still silent a round trip later, as after a burst of losses: the flight again,
+//!    provided that it is short. QUIC discards duplicates.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::QuicTuning;
+use super::parity::{MAX_FLIGHT_DATAGRAMS, encode_parity};
+
+/// Below this round-trip time, a retransmission is cheaper than redundancy.
+pub(super) const MIN_PROTECTED_RTT: Duration = Duration::from_millis(40);
+/// Datagrams that are closer together than this belong to one flight.
+const MIN_FLIGHT_GAP: Duration = Duration::from_millis(10);
+/// Covers the peer's acknowledgement delay.
+const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(40);
+const MAX_REPEATED_DATAGRAMS: usize = 3;
+const MAX_REPEAT_COUNT: u8 = 3;
+
+#[derive(Default)]
+pub(super) struct FlightProtector {
+    /// Only the tail of a longer flight is kept: retransmission repairs the rest meanwhile.
+    datagrams: VecDeque<Bytes>,
+    /// When the current flight will have left the bottleneck, so that parity delays no data.
+    end_time: Option<Instant>,
+    repeat: Option<Repeat>,
+}
+
+struct Repeat {
+    datagrams: Vec<Bytes>,
+    /// Anything that arrives after this time may be the peer's response.
+    response_time: Instant,
+    deadline: Instant,
+    remaining_count: u8,
+}
+
+/// What to send now.
+#[derive(Default)]
+pub(super) struct Redundancy {
+    pub datagrams: Vec<Bytes>,
+    pub needs_ping: bool,
+}
+
+impl FlightProtector {
+    /// Adds a datagram that holds data to the current flight.
+    pub fn add_datagram(
+        &mut self,
+        datagram: &[u8],
+        now: Instant,
+        rtt: Duration,
+        window_bytes: u64,
+    ) {
+        if self.datagrams.len() == MAX_FLIGHT_DATAGRAMS {
+            self.datagrams.pop_front();
+        }
+        self.datagrams.push_back(Bytes::copy_from_slice(datagram));
+        self.repeat = None;
+        // The path carries about one window per round trip. The factor keeps the estimate ahead of
+        // the clock during a bulk transfer, which therefore gets parity only at its end.
+        let duration = rtt.mul_f64(1.25 * datagram.len() as f64 / window_bytes.max(1) as f64);
+        let start_time = self.end_time.map_or(now, |end_time| end_time.max(now));
+        self.end_time = Some((start_time + duration).min(now + rtt / 2));
+    }
+
+    /// When `take_redundancy` next has something to do.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let parity_deadline = self.end_time.map(|end_time| end_time + MIN_FLIGHT_GAP);
+        parity_deadline.or(self.repeat.as_ref().map(|repeat| repeat.deadline))
+    }
+
+    /// `rtt` is `None` until the peer has acknowledged something, and nothing is repeated until
+    /// then. `receive_time` is when the latest datagram arrived.
+    pub fn take_redundancy(
+        &mut self,
+        tuning: &QuicTuning,
+        now: Instant,
+        rtt: Option<Duration>,
+        receive_time: Option<Instant>,
+    ) -> Redundancy {
+        self.repeat.take_if(|repeat| receive_time > Some(repeat.response_time));
+        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+            return Redundancy::default();
+        }
+        let (flight, remaining_count, redundancy) = match self.repeat.take() {
+            Some(Repeat { datagrams, remaining_count, .. }) => (
+                datagrams.clone(),
+                remaining_count - 1,
+                Redundancy { datagrams, needs_ping: false },
+            ),
+            None => {
+                self.end_time = None;
+                let flight = Vec::from(std::mem::take(&mut self.datagrams));
+                if rtt.is_some_and(|rtt| rtt < MIN_PROTECTED_RTT) {
+                    return Redundancy::default();
+                }
+                let datagrams =
+                    if tuning.send_parity { encode_parity(&flight) } else { Vec::new() };
+                (
+                    flight,
+                    MAX_REPEAT_COUNT,
+                    Redundancy { datagrams, needs_ping: tuning.send_tail_probe },
+                )
+            }
+        };
+        if let Some(rtt) = rtt
+            && tuning.repeat_short_flights
+            && flight.len() <= MAX_REPEATED_DATAGRAMS
+            && remaining_count > 0
+        {
+            let (response_time, deadline) = (now + rtt / 3, now + rtt + ACKNOWLEDGEMENT_MARGIN);
+            self.repeat =
+                Some(Repeat { datagrams: flight, response_time, deadline, remaining_count });
+        }
+        redundancy
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RTT: Duration = Duration::from_millis(300);
+
+    /// Returns the count of datagrams sent at each deadline, for a peer that responds or not.
+    fn list_redundancy(datagram_count: u8, rtt: Duration, has_response: bool) -> Vec<usize> {
+        let (mut protector, start_time) = (FlightProtector::default(), Instant::now());
+        (0..datagram_count)
+            .for_each(|index| protector.add_datagram(&[index; 1200], start_time, rtt, 64_000));
+        let take_next = || {
+            let now = protector.get_deadline()?;
+            let receive_time = Some(start_time + rtt).filter(|time| has_response && *time <= now);
+            Some(
+                protector
+                    .take_redundancy(&QuicTuning::default(), now, Some(rtt), receive_time)
+                    .datagrams
+                    .len(),
+            )
+        };
+        std::iter::from_fn(take_next).filter(|count| *count > 0).collect()
+    }
+
+    #[test]
+    fn flight_gets_parity_and_is_repeated_only_if_short_and_unanswered() {
+        assert_eq!(list_redundancy(2, RTT, true), [1]);
+        assert_eq!(list_redundancy(2, RTT, false), [1, 2, 2, 2]);
+        assert_eq!(list_redundancy(16, RTT, false), [3]);
+        assert_eq!(list_redundancy(200, RTT, true), [8]);
+        assert!(list_redundancy(2, Duration::from_millis(1), false).is_empty());
+    }
+}
