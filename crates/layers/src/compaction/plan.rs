@@ -30,6 +30,9 @@ pub struct CompactionPolicy {
     pub min_garbage_bytes: u64,
     /// The limit on the bytes of all objects divided by the estimated bytes that are needed.
     pub max_space_amplification: f64,
+    /// The limit on the bytes of all objects divided by the bytes that manifests reference. It is
+    /// exact, so it holds even if garbage is underestimated.
+    pub max_object_overhead: f64,
     /// No further task is added to a plan whose inputs have reached this size.
     pub max_plan_bytes: u64,
 }
@@ -44,6 +47,7 @@ impl Default for CompactionPolicy {
             max_garbage_ratio: 0.22,
             // The promise is 1.5. The rest allows for indexes and for errors of the estimate.
             max_space_amplification: 1.43,
+            max_object_overhead: 1.25,
             min_garbage_bytes: 32 << 10,
             max_plan_bytes: 256 << 20,
         }
@@ -253,7 +257,9 @@ fn select_sparse_objects<K>(
     let garbage: f64 = volumes.iter().map(estimate_volume_garbage).sum();
     let needed_bytes =
         live_bytes as f64 - garbage.min(live_bytes as f64 * policy.max_garbage_ratio);
-    let limit = (needed_bytes * policy.max_space_amplification - live_bytes as f64) as u64;
+    let total_limit = (needed_bytes * policy.max_space_amplification)
+        .min(live_bytes as f64 * policy.max_object_overhead);
+    let limit = (total_limit - live_bytes as f64) as u64;
     let limit = if policy.force { 0 } else { limit.max(policy.min_garbage_bytes) };
     sparse.sort_by(|left, right| left.1.total_cmp(&right.1));
     let mut selected = BTreeSet::new();
