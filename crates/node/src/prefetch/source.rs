@@ -125,7 +125,8 @@ pub fn trace_scripts(
 ) -> Result<Trace> {
     let mut connection = source.open_connection()?;
     let sandbox = Sandbox { max_cpu_time: MAX_PREFETCH_CPU_TIME, ..Sandbox::default() };
-    let options = RunOptions { sandbox: Some(sandbox), ..RunOptions::default() };
+    let options =
+        RunOptions { sandbox: Some(sandbox), discard_rows: true, ..RunOptions::default() };
     let started_at = std::time::Instant::now();
     for (position, script) in prelude.iter().chain(scripts).enumerate() {
         let result = connection.run_script(script, &options);
