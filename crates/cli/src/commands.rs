@@ -5,6 +5,8 @@ mod credentials;
 mod local_cluster;
 mod page;
 mod server;
+mod status;
+mod topology;
 mod transfer;
 mod volume;
 

@@ -5,13 +5,16 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use anyhow::Result;
 use clap::Args;
 use lazypage_client::admin::Admin;
+use lazypage_cluster::{AdminSettings, read_toml_file};
+use lazypage_core::error;
+use lazypage_store::StoreAddress;
 use lazypage_transport::{ClientConfig, NativeTransport};
 
 use crate::{logging::LogFormat, output::UsageError};
 
 const CONFIG_VARIABLE: &str = "LAZYPAGE_CONFIG";
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Global options")]
 pub struct GlobalArguments {
     /// The configuration file [default for client commands: $LAZYPAGE_CONFIG]
@@ -46,6 +49,16 @@ impl GlobalArguments {
 
     pub fn load_client_config(&self) -> Result<ClientConfig> {
         Ok(ClientConfig::load(&self.get_client_config_path()?)?)
+    }
+
+    /// Returns the key directory and the stores of an administrator's configuration.
+    pub fn load_admin_settings(&self) -> Result<(PathBuf, Vec<StoreAddress>)> {
+        let path = self.get_client_config_path()?;
+        let AdminSettings { key_dir, stores } = read_toml_file(&path)?;
+        let key_directory = key_dir.ok_or_else(|| {
+            error!(PermissionDenied, "{} has no key_dir; use the admin's client.toml", path.display())
+        })?;
+        Ok((path.with_file_name("").join(key_directory), stores))
     }
 
     pub fn connect_admin(&self) -> Result<Admin> {

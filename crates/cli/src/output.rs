@@ -43,6 +43,15 @@ impl Report {
         Self::new(json!({ field: items }), text)
     }
 
+    /// Adds the fields of `other`, and its text after an empty line.
+    pub fn append_report(&mut self, other: Self) {
+        if let (Value::Object(fields), Value::Object(other_fields)) = (&mut self.json, other.json) {
+            fields.extend(other_fields);
+        }
+        self.text.push(b'\n');
+        self.text.extend(other.text);
+    }
+
     /// A JSON object, shown as one line per entry of `fields`.
     pub fn from_fields(json: Value, fields: &[&str]) -> Self {
         let rows = fields.iter().map(|&field| vec![field.to_owned(), format_cell(&json[field])]);

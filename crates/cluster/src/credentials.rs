@@ -7,21 +7,25 @@ use std::{
 
 use anyhow::Result;
 use lazypage_core::Access;
+use lazypage_store::StoreAddress;
 use lazypage_transport::{
     ClientConfig, keys,
     token::{ALL_VOLUMES, Claims, TokenIssuer},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::layout::write_file;
+use crate::{Deployment, write_file};
 
 pub(crate) const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
-/// The key that an administrator's client configuration has in addition to a device's.
+/// The keys that an administrator's client configuration has in addition to a device's.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AdminSettings {
     /// Where `lazypage token create` finds the issuer key.
     pub key_dir: Option<PathBuf>,
+    /// The stores, which the `cluster` commands contact directly, with the peer certificate.
+    #[serde(default)]
+    pub stores: Vec<StoreAddress>,
 }
 
 /// Returns a token that is valid for at least `lifetime`, and for less than a second more.
@@ -39,11 +43,12 @@ pub fn issue_token(
 }
 
 /// Writes a client configuration with a new admin token, readable by its owner only.
-pub fn write_admin_config(path: &Path, endpoints: Vec<String>, key_directory: &Path) -> Result<()> {
+pub fn write_admin_config(path: &Path, deployment: &Deployment) -> Result<()> {
+    let (endpoints, key_directory) = (deployment.list_endpoints(), &deployment.key_dir);
     let issuer = TokenIssuer::load(key_directory)?;
     let token = issue_token(&issuer, "admin", &[ALL_VOLUMES], Access::Admin, ADMIN_TOKEN_LIFETIME)?;
     let ca = keys::read_device_roots(key_directory)?;
     let config = ClientConfig { endpoints, ca, token, ..ClientConfig::default() };
-    let settings = AdminSettings { key_dir: Some(std::path::absolute(key_directory)?) };
-    write_file(&std::path::absolute(path)?, &(toml::to_string(&settings)? + &config.encode_toml()?))
+    let settings = AdminSettings { key_dir: Some(std::path::absolute(key_directory)?), stores: deployment.list_store_addresses() };
+    write_file(&std::path::absolute(path)?, &(config.encode_toml()? + &toml::to_string(&settings)?))
 }

@@ -211,8 +211,12 @@ impl Deployment {
 
     /// Returns the machines that run a process with `role`.
     pub fn list_machines(&self, role: Role) -> impl Iterator<Item = &Machine> {
-        let is_used = role == Role::Node || self.s3.is_none();
-        self.machines.iter().filter(move |machine| is_used && machine.roles.contains(&role))
+        self.machines.iter().filter(move |machine| self.list_roles(machine).any(|it| it == role))
+    }
+
+    /// Returns the processes that `machine` runs.
+    pub fn list_roles(&self, machine: &Machine) -> impl Iterator<Item = Role> {
+        machine.roles.iter().copied().filter(|&role| role == Role::Node || self.s3.is_none())
     }
 
     /// Returns the addresses that devices connect to.

@@ -140,8 +140,7 @@ impl LocalCluster {
             cluster.write_machine_configs(&deployment, machine)?;
         }
         cluster.bootstrap_nodes()?;
-        cluster.write_client_config()?;
-        write_file(&cluster.layout.settings_file(), &toml::to_string(&deployment)?)?;
+        cluster.save_deployment(&deployment)?;
         Ok(cluster)
     }
 
@@ -177,7 +176,52 @@ impl LocalCluster {
 
     /// Returns the machines and their addresses.
     pub fn get_deployment(&self) -> Deployment {
-        self.deployment.lock().clone()
+        let mut deployment = self.deployment.lock();
+        // Another launcher may have added a machine.
+        if let Ok(saved) = read_toml_file(&self.layout.settings_file()) {
+            *deployment = saved;
+        }
+        deployment.clone()
+    }
+
+    /// Configures a new machine and returns the names of its processes. They join the cluster
+    /// when they are started.
+    pub fn add_machine(&self, roles: &[Role]) -> Result<Vec<String>> {
+        let _lock = self.layout.lock_cluster()?;
+        let mut deployment = self.get_deployment();
+        let id = deployment.machines.iter().map(|machine| machine.id).max().unwrap_or(0) + 1;
+        let base_port = loop {
+            let port = self.port_allocator.lock().allocate_ports(PORTS_PER_MACHINE)?;
+            let is_distant = |it: &Machine| it.base_port.abs_diff(port) >= PORTS_PER_MACHINE;
+            if deployment.machines.iter().all(is_distant) {
+                break port;
+            }
+        };
+        let machine = Machine::on_loopback(id, base_port, roles.to_vec());
+        deployment.machines.push(machine.clone());
+        self.write_machine_configs(&deployment, &machine)?;
+        self.save_deployment(&deployment)?;
+        let roles = deployment.list_roles(&machine);
+        Ok(roles.map(|role| machine.get_process_name(role)).collect())
+    }
+
+    /// Stops a process that has left the cluster, and never starts it again. Its files remain.
+    pub fn forget_process(&self, name: &str) -> Result<()> {
+        self.stop_process(name)?;
+        let _lock = self.layout.lock_cluster()?;
+        let mut deployment = self.get_deployment();
+        // The machine stays in the list, so that its id is not reused.
+        for machine in &mut deployment.machines {
+            let roles = machine.roles.iter().copied();
+            machine.roles = roles.filter(|&role| machine.get_process_name(role) != name).collect();
+        }
+        self.save_deployment(&deployment)
+    }
+
+    fn save_deployment(&self, deployment: &Deployment) -> Result<()> {
+        deployment.validate()?;
+        write_file(&self.layout.settings_file(), &toml::to_string(deployment)?)?;
+        self.write_client_config()
     }
 
     /// Returns whether the processes outlive this value.
@@ -207,8 +251,8 @@ impl LocalCluster {
 
     /// Writes [`Layout::client_config_file`] again, with a new admin token.
     pub fn write_client_config(&self) -> Result<()> {
-        let (endpoints, layout) = (self.get_deployment().list_endpoints(), &self.layout);
-        write_admin_config(&layout.client_config_file(), endpoints, &layout.keys_directory())
+        let deployment = self.get_deployment().with_base_directory(self.layout.root());
+        write_admin_config(&self.layout.client_config_file(), &deployment)
     }
 
     /// Returns a token for `device`. `"*"` in `volumes` matches every volume.
@@ -269,7 +313,7 @@ impl LocalCluster {
     /// Paths are written relative to the file, so that a copy of the directory is a separate cluster.
     fn write_machine_configs(&self, deployment: &Deployment, machine: &Machine) -> Result<()> {
         let deployment = deployment.clone().with_base_directory(Path::new(".."));
-        for &role in &machine.roles {
+        for role in deployment.list_roles(machine) {
             let name = machine.get_process_name(role);
             let text = match role {
                 Role::Node => toml::to_string(&deployment.build_node_config(machine))?,

@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, ValueEnum};
-use lazypage_cluster::{AdminSettings, issue_token, read_toml_file};
-use lazypage_core::{Access, TransactionId, error, limits::check_name};
+use lazypage_cluster::issue_token;
+use lazypage_core::{Access, TransactionId, limits::check_name};
 use lazypage_transport::{
     ClientConfig,
     keys::{self, CertificateRole, RotationStep},
@@ -16,7 +16,6 @@ use lazypage_transport::{
 };
 use serde_json::json;
 
-use super::server::get_parent_directory;
 use crate::{context::GlobalArguments, output::Report};
 
 #[derive(Subcommand)]
@@ -105,13 +104,7 @@ pub fn run_token_command(global: &GlobalArguments, command: TokenCommand) -> Res
 
 /// A configuration that is used with a weaker token does not lend that token its issuer key.
 fn load_admin_issuer(global: &GlobalArguments) -> Result<TokenIssuer> {
-    let config_path = global.get_client_config_path()?;
-    let settings: AdminSettings = read_toml_file(&config_path)?;
-    let key_directory = settings.key_dir.ok_or_else(|| {
-        let path = config_path.display();
-        error!(PermissionDenied, "{path} has no key_dir; use the admin's file or --issuer-key")
-    })?;
-    let key_directory = get_parent_directory(&config_path)?.join(key_directory);
+    let (key_directory, _) = global.load_admin_settings()?;
     let token = global.load_client_config()?.token;
     let claims = TokenVerifier::load(&key_directory)?.verify_token(&token, SystemTime::now())?;
     claims.check_access(ALL_VOLUMES, Access::Admin)?;

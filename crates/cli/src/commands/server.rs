@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use lazypage_cluster::{Deployment, NodeConfig, Role, StoreConfig, read_toml_file};
 use serde_json::json;
@@ -27,7 +27,7 @@ pub fn run_serve_command(config_path: &Path, arguments: &ServeArguments) -> Resu
     let deployment = load_deployment(config_path)?;
     let machine = deployment.get_machine(arguments.machine)?;
     let has_role = |role: Role| {
-        deployment.list_machines(role).any(|other| other.id == machine.id)
+        deployment.list_roles(machine).any(|it| it == role)
             && arguments.role.as_ref().is_none_or(|selected| selected == role.as_str())
     };
     let node_config = has_role(Role::Node).then(|| deployment.build_node_config(machine));
@@ -71,12 +71,12 @@ async fn bootstrap_empty_node(config: &NodeConfig) -> Result<()> {
 
 /// Reads a cluster file, and resolves its paths.
 pub fn load_deployment(path: &Path) -> Result<Deployment> {
-    Ok(Deployment::read_file(path)?.with_base_directory(&get_parent_directory(path)?))
+    Ok(Deployment::read_file(path)?.with_base_directory(&path.with_file_name("")))
 }
 
 pub fn run_node_command(config_path: &Path) -> Result<Report> {
     let mut config: NodeConfig = read_toml_file(config_path)?;
-    let directory = get_parent_directory(config_path)?;
+    let directory = config_path.with_file_name("");
     config.data_dir = directory.join(&config.data_dir);
     config.key_dir = directory.join(&config.key_dir);
     run_server(async { lazypage_node::run_node(config, listen_for_shutdown()?).await })
@@ -84,16 +84,10 @@ pub fn run_node_command(config_path: &Path) -> Result<Report> {
 
 pub fn run_store_command(config_path: &Path) -> Result<Report> {
     let mut config: StoreConfig = read_toml_file(config_path)?;
-    let directory = get_parent_directory(config_path)?;
+    let directory = config_path.with_file_name("");
     config.data_dir = directory.join(&config.data_dir);
     config.key_dir = directory.join(&config.key_dir);
     run_server(async { Ok(lazypage_store::run_store(config, listen_for_shutdown()?).await?) })
-}
-
-/// Returns the directory that the relative paths in a configuration file start from.
-pub fn get_parent_directory(config_path: &Path) -> Result<std::path::PathBuf> {
-    let path = std::path::absolute(config_path)?;
-    Ok(path.parent().with_context(|| format!("{} is not a file", path.display()))?.to_owned())
 }
 
 fn run_server(server: impl Future<Output = Result<()>>) -> Result<Report> {

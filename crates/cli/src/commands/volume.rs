@@ -7,6 +7,7 @@ use lazypage_core::{
     LeaseId, Lsn, PageSize, TransactionId,
     wire::{LeaseInfo, NamedSnapshot, VolumeInfo},
 };
+use lazypage_placement::Change;
 use serde_json::{Value, json};
 
 use crate::output::{Report, format_time};
@@ -88,6 +89,8 @@ pub enum LeaseCommand {
 pub enum DeviceCommand {
     /// Refuse all tokens of a device from now on, and free its leases
     Revoke { device: String },
+    /// Accept the tokens of a revoked device again
+    Restore { device: String },
 }
 
 pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Report> {
@@ -166,9 +169,14 @@ pub fn run_lease_command(admin: &Admin, command: LeaseCommand) -> Result<Report>
 }
 
 pub fn run_device_command(admin: &Admin, command: DeviceCommand) -> Result<Report> {
-    let DeviceCommand::Revoke { device } = command;
-    admin.revoke_device(&device)?;
-    Ok(Report::new(json!({ "device": device }), format!("revoked device {device}")))
+    let (device, verb) = match &command {
+        DeviceCommand::Revoke { device } => admin.revoke_device(device).map(|()| (device, "revoked"))?,
+        DeviceCommand::Restore { device } => {
+            super::topology::submit_change(admin, &Change::RestoreDevice(device.clone()))?;
+            (device, "restored")
+        }
+    };
+    Ok(Report::new(json!({ "device": device }), format!("{verb} device {device}")))
 }
 
 pub fn run_gc_command(admin: &Admin, volume: &str) -> Result<Report> {

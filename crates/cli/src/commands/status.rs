@@ -1,0 +1,97 @@
+//! The cluster's own view of its nodes, shards, hot volumes and stores.
+
+use anyhow::{Context, Result};
+use lazypage_placement::{ClusterStatus, METADATA_GROUP_ID};
+use lazypage_store::StoreReport;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::topology::Stores;
+use crate::{
+    context::GlobalArguments,
+    output::{Report, format_objects},
+};
+
+#[derive(Deserialize)]
+struct HotVolumes {
+    #[serde(default)]
+    hot_volumes: Vec<Value>,
+}
+
+pub fn report_status(global: &GlobalArguments) -> Result<Report> {
+    let reply = global.connect_admin()?.get_cluster_status()?;
+    let status: ClusterStatus = serde_json::from_str(&reply).context("cannot parse the status")?;
+    let HotVolumes { hot_volumes } = serde_json::from_str(&reply)?;
+
+    let node_columns =
+        ["name", "state", "is_live", "replica_count", "leader_count", "max_lag_entries", "log_bytes"];
+    let mut report = Report::from_list("nodes", list_nodes(&status), &node_columns);
+    report.append_report(report_shards(&status));
+    match Stores::connect(global).and_then(|stores| stores.list_stores()) {
+        Ok(stores) if stores.is_empty() => {}
+        Ok(stores) => {
+            let columns = ["name", "state", "is_live", "object_count", "stored_bytes", "unconfirmed_object_count"];
+            report.append_report(Report::from_list("stores", stores.iter().map(convert_store).collect(), &columns));
+        }
+        Err(error) => eprintln!("note: the stores are not listed: {error:#}"),
+    }
+    if !hot_volumes.is_empty() {
+        report.append_report(Report::from_list("hot_volumes", hot_volumes, &["name", "commits_per_s"]));
+    }
+    Ok(report)
+}
+
+fn list_nodes(status: &ClusterStatus) -> Vec<Value> {
+    let groups = status.topology.groups.keys().filter(|&&group_id| group_id != METADATA_GROUP_ID);
+    let leaders: Vec<_> = groups.filter_map(|&group_id| status.find_leader(group_id)).collect();
+    let nodes = status.topology.nodes.iter().map(|(node_id, node)| {
+        let observed = status.nodes.get(node_id).cloned().unwrap_or_default();
+        let lags = leaders.iter().filter_map(|(_, leader)| {
+            let matched_index = leader.metrics.matched_indexes.get(node_id)?;
+            Some(leader.metrics.last_log_index.saturating_sub(*matched_index))
+        });
+        json!({
+            "name": node.address.name,
+            "state": node.state,
+            "is_live": observed.is_live,
+            "device_address": node.address.device_address,
+            "replica_count": observed.replicas.keys().filter(|&&id| id != METADATA_GROUP_ID).count(),
+            "leader_count": leaders.iter().filter(|(leader_id, _)| leader_id == node_id).count(),
+            "max_lag_entries": lags.max().unwrap_or(0),
+            "log_bytes": observed.replicas.values().map(|it| it.metrics.log_bytes).sum::<u64>(),
+        })
+    });
+    nodes.collect()
+}
+
+/// The JSON has every shard. The text has only those that have no leader or are moving.
+fn report_shards(status: &ClusterStatus) -> Report {
+    let get_name = |node_id: &u64| status.topology.nodes.get(node_id).map(|it| &it.address.name);
+    let groups = status.topology.groups.iter().filter(|(id, _)| **id != METADATA_GROUP_ID);
+    let shards: Vec<Value> = groups
+        .map(|(&shard, assignment)| {
+            json!({
+                "shard": shard,
+                "leader": status.find_leader(shard).and_then(|(node_id, _)| get_name(&node_id)),
+                "replicas": assignment.replicas.iter().map(get_name).collect::<Vec<_>>(),
+                "is_moving": assignment.moving_since.is_some(),
+            })
+        })
+        .collect();
+    let is_unsettled = |shard: &&Value| shard["leader"].is_null() || shard["is_moving"] == true;
+    let unsettled: Vec<Value> = shards.iter().filter(is_unsettled).cloned().collect();
+    let text = if unsettled.is_empty() {
+        format!("all {} shards have a leader, and none is moving", shards.len())
+    } else {
+        format_objects(&unsettled, &["shard", "leader", "replicas", "is_moving"])
+    };
+    Report::new(json!({ "shards": shards }), text)
+}
+
+fn convert_store(store: &StoreReport) -> Value {
+    let mut json = store.status.as_ref().map_or_else(|| json!({}), |status| json!(status));
+    json["name"] = json!(store.name);
+    json["state"] = json!(store.state);
+    json["is_live"] = json!(store.status.is_some());
+    json
+}

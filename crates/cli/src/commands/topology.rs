@@ -1,0 +1,132 @@
+//! Drains, activates and removes nodes and stores. Each change can be repeated after an interruption.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lazypage_client::admin::Admin;
+use lazypage_core::error;
+use lazypage_placement::{Change, ClusterStatus};
+use lazypage_store::{StoreClient, StoreReport, StoreState};
+use lazypage_transport::keys::PeerIdentity;
+use serde_json::json;
+
+use crate::{context::GlobalArguments, output::Report};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum TargetState {
+    Active,
+    Drained,
+    Removed,
+}
+
+/// Returns once the node or store `name` has reached `state`, however long its data takes to move.
+pub fn change_member(global: &GlobalArguments, name: &str, state: TargetState) -> Result<Report> {
+    let admin = global.connect_admin()?;
+    let topology = get_cluster_status(&admin)?.topology;
+    match topology.nodes.iter().find(|(_, node)| node.address.name == name) {
+        Some((&node_id, _)) => change_node(&admin, node_id, state)?,
+        None if topology.removed_nodes.iter().any(|id| name == format!("node{id}")) => {
+            anyhow::ensure!(state == TargetState::Removed, "{name} has been removed");
+        }
+        None => change_store(&Stores::connect(global)?, name, state)?,
+    }
+    let state = match state {
+        TargetState::Active => "active",
+        TargetState::Drained => "drained",
+        TargetState::Removed => "removed",
+    };
+    Ok(Report::new(json!({ "name": name, "state": state }), format!("{name} is {state}")))
+}
+
+pub fn submit_change(admin: &Admin, change: &Change) -> Result<()> {
+    admin.change_topology(serde_json::to_string(change)?)?;
+    Ok(())
+}
+
+fn get_cluster_status(admin: &Admin) -> Result<ClusterStatus> {
+    serde_json::from_str(&admin.get_cluster_status()?).context("cannot parse the cluster's status")
+}
+
+fn change_node(admin: &Admin, node_id: u64, state: TargetState) -> Result<()> {
+    let change = match state {
+        TargetState::Active => return submit_change(admin, &Change::ActivateNode(node_id)),
+        TargetState::Drained => Change::DrainNode(node_id),
+        TargetState::Removed => Change::RemoveNode(node_id),
+    };
+    submit_change(admin, &change)?;
+    wait_for_completion("shard replicas to move", || {
+        let topology = get_cluster_status(admin)?.topology;
+        let replica_count = topology.groups.values().filter(|it| it.has_host(node_id)).count();
+        let is_awaiting_removal = state == TargetState::Removed && topology.nodes.contains_key(&node_id);
+        Ok((replica_count > 0 || is_awaiting_removal).then_some(replica_count as u64))
+    })
+}
+
+fn change_store(stores: &Stores, name: &str, state: TargetState) -> Result<()> {
+    let find_store = || Ok(stores.list_stores()?.into_iter().find(|store| store.name == name));
+    let store: Result<Option<StoreReport>> = find_store();
+    store?.with_context(|| format!("no node or store is named {name:?}"))?;
+    if state == TargetState::Active {
+        return stores.set_state(name, StoreState::Active);
+    }
+    stores.set_state(name, StoreState::Draining)?;
+    wait_for_completion("objects to copy", || {
+        let Some(store) = find_store()?.filter(|store| !store.is_drained()) else { return Ok(None) };
+        match store.status {
+            Some(status) => Ok(Some(status.unconfirmed_object_count.unwrap_or(status.object_count))),
+            // The other stores rebuild a dead store's copies.
+            None if state == TargetState::Removed => Ok(None),
+            None => Err(error!(Unavailable, "{name} does not answer; remove it if it is dead").into()),
+        }
+    })?;
+    if state == TargetState::Removed {
+        stores.set_state(name, StoreState::Removed)?;
+    }
+    Ok(())
+}
+
+/// Polls until `count_remaining` returns `None`, with a spinner on a terminal.
+fn wait_for_completion(unit: &str, count_remaining: impl Fn() -> Result<Option<u64>>) -> Result<()> {
+    let spinner = indicatif::ProgressBar::new_spinner();
+    while let Some(remaining_count) = count_remaining()? {
+        spinner.set_message(format!("{remaining_count} {unit}"));
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    spinner.finish_and_clear();
+    Ok(())
+}
+
+/// A blocking client of the stores, which keep their own membership.
+pub struct Stores {
+    /// `None` for a cluster on S3.
+    client: Option<StoreClient>,
+    runtime: tokio::runtime::Runtime,
+    timeout: Duration,
+}
+
+impl Stores {
+    pub fn connect(global: &GlobalArguments) -> Result<Self> {
+        let (key_directory, addresses) = global.load_admin_settings()?;
+        let identity = PeerIdentity::load(&key_directory)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let create_client = || runtime.block_on(async { StoreClient::new(&addresses, &identity) });
+        let client = (!addresses.is_empty()).then(create_client).transpose()?;
+        Ok(Self { client, runtime, timeout: global.timeout })
+    }
+
+    pub fn list_stores(&self) -> Result<Vec<StoreReport>> {
+        self.client.as_ref().map_or(Ok(Vec::new()), |client| self.run_call(client.list_stores()))
+    }
+
+    fn set_state(&self, name: &str, state: StoreState) -> Result<()> {
+        let client = self.client.as_ref().context("the cluster has no stores")?;
+        self.run_call(client.set_store_state(name, state))
+    }
+
+    fn run_call<T>(&self, call: impl Future<Output = lazypage_core::Result<T>>) -> Result<T> {
+        let result = self.runtime.block_on(async { tokio::time::timeout(self.timeout, call).await });
+        Ok(result.map_err(|_| error!(Unavailable, "no store answered in {:?}", self.timeout))??)
+    }
+}
