@@ -2,7 +2,11 @@
 
 mod cluster;
 mod credentials;
+mod demo;
 mod local_cluster;
+mod outbox;
+mod shell;
+mod sql;
 mod page;
 mod server;
 mod status;
@@ -16,10 +20,12 @@ use anyhow::Result;
 use clap::Subcommand;
 use lazypage_core::Lsn;
 
-use crate::{context::GlobalArguments, output::Report};
+use crate::{context::{GlobalArguments, ReplicaArguments}, output::Report};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run the wake cycle on two devices and a temporary cluster
+    Demo,
     /// Start, inspect, change or stop a cluster
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -33,6 +39,13 @@ pub enum Command {
         #[arg(long, value_name = "LSN")]
         snapshot: Option<Lsn>,
     },
+    /// Sync a replica and run SQL as one transaction, or open a shell
+    Sql(sql::SqlArguments),
+    /// Upload a replica's queued writes and move it to the latest snapshot
+    Sync(ReplicaArguments),
+    /// Inspect and resolve a replica's queued and refused writes
+    #[command(subcommand)]
+    Outbox(outbox::OutboxCommand),
     /// Create, inspect, restore or delete volumes
     #[command(subcommand)]
     Volume(volume::VolumeCommand),
@@ -79,6 +92,10 @@ impl Command {
 
 pub fn run_command(command: Command, global: &GlobalArguments) -> Result<Report> {
     match command {
+        Command::Demo => demo::run_demo_command(global.json),
+        Command::Sql(arguments) => sql::run_sql_command(global, &arguments),
+        Command::Sync(arguments) => outbox::run_sync_command(&arguments.open_replica(global)?),
+        Command::Outbox(command) => outbox::run_outbox_command(global, command),
         Command::Cluster(command) => cluster::run_cluster_command(global, command),
         Command::Import { file, volume } => {
             transfer::run_import_command(&global.connect_admin()?, &file, &volume)

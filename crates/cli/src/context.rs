@@ -1,14 +1,14 @@
 //! The flags that every command accepts, and the connections that they describe.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use lazypage_client::admin::Admin;
+use lazypage_client::{Client, Replica, admin::Admin};
 use lazypage_cluster::{AdminSettings, read_toml_file};
 use lazypage_core::error;
 use lazypage_store::StoreAddress;
-use lazypage_transport::{ClientConfig, NativeTransport};
+use lazypage_transport::ClientConfig;
 
 use crate::{logging::LogFormat, output::UsageError};
 
@@ -61,8 +61,25 @@ impl GlobalArguments {
         Ok((path.with_file_name("").join(key_directory), stores))
     }
 
+    pub fn connect_client(&self) -> Result<Client> {
+        Ok(Client::connect(&self.load_client_config()?)?.with_timeout(self.timeout))
+    }
+
     pub fn connect_admin(&self) -> Result<Admin> {
-        let config = self.load_client_config()?;
-        Ok(Admin::new(Arc::new(NativeTransport::new(&config)?), config.token, self.timeout))
+        Ok(self.connect_client()?.get_admin())
+    }
+}
+
+#[derive(Args)]
+pub struct ReplicaArguments {
+    pub volume: String,
+    /// The device's directory for this volume, with its pages and its outbox
+    #[arg(long, value_name = "DIR")]
+    replica: PathBuf,
+}
+
+impl ReplicaArguments {
+    pub fn open_replica(&self, global: &GlobalArguments) -> Result<Replica> {
+        Ok(global.connect_client()?.open_replica(&self.volume, &self.replica)?)
     }
 }

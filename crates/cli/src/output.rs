@@ -143,6 +143,7 @@ fn get_advice(error: &Error) -> Option<String> {
         (ErrorKind::PermissionDenied | ErrorKind::TokenExpired, _) => {
             "`lazypage token create` makes a token; pass it in LAZYPAGE_TOKEN"
         }
+        (ErrorKind::VolumeRecreated, _) => "the next sync resets the replica and keeps its outbox",
         (ErrorKind::OutcomeUnknown, _) => "check the data before you write again",
         _ => return None,
     };

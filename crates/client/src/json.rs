@@ -10,6 +10,8 @@ use lazypage_core::{
 use serde::Deserialize;
 use serde_json::{Map, Value as Json, json};
 
+use crate::{OutboxWrite, WriteMode, WriteStatus};
+
 /// Converts a SQLite value.
 pub fn convert_value(value: &Value) -> Json {
     match value {
@@ -54,6 +56,56 @@ pub fn convert_conflict(conflict: &Conflict) -> Json {
         "expected": convert_rows(&conflict.expected),
         "found": convert_rows(&conflict.found),
     })
+}
+
+/// Converts an outbox entry. `error` is the kind, and `script` is in the form of [`parse_script`].
+pub fn convert_outbox_write(write: &OutboxWrite) -> Json {
+    let mut json = write.error.as_ref().map_or_else(|| json!({ "error": null }), convert_error);
+    let statements = write.script.iter().flat_map(|script| &script.statements);
+    json["transaction_id"] = write.transaction_id.to_string().into();
+    json["state"] = write.state.as_str().into();
+    json["mode"] = format!("{:?}", write.mode).to_lowercase().into();
+    json["statements"] = statements.map(|statement| statement.sql.as_str()).collect();
+    json["script"] = write.script.as_ref().map(convert_script).into();
+    json
+}
+
+/// The inverse of [`parse_script`].
+pub fn convert_script(script: &Script) -> Json {
+    let convert_statement = |statement: &Statement| {
+        json!({
+            "sql": statement.sql,
+            "parameters": statement.parameters.iter().map(convert_value).collect::<Json>(),
+            "bind": statement.bind,
+            "optional": statement.optional,
+        })
+    };
+    let parameters = script.parameters.iter().map(|(name, value)| (name, convert_value(value)));
+    json!({
+        "statements": script.statements.iter().map(convert_statement).collect::<Json>(),
+        "parameters": parameters.collect::<Json>(),
+        "foreign_keys": script.foreign_keys,
+        "user_version": script.user_version,
+    })
+}
+
+/// Parses `strict`, `checked` or `script`.
+pub fn parse_write_mode(text: &str) -> Result<WriteMode> {
+    match text {
+        "strict" => Ok(WriteMode::Strict),
+        "checked" => Ok(WriteMode::Checked),
+        "script" => Ok(WriteMode::Script),
+        _ => bail!(InvalidArgument, "write mode {text:?} is not strict, checked or script"),
+    }
+}
+
+/// Returns `read`, `queued` or `committed`. A write that changed nothing counts as committed.
+pub fn format_write_status(status: WriteStatus) -> &'static str {
+    match status {
+        WriteStatus::Read => "read",
+        WriteStatus::Queued => "queued",
+        WriteStatus::Committed(_) | WriteStatus::Unchanged => "committed",
+    }
 }
 
 /// The inverse of [`convert_value`]. A boolean becomes 0 or 1.
@@ -173,6 +225,7 @@ mod tests {
             ..Statement::new("SELECT ?")
         };
         assert_eq!(script.statements, [first_statement, Statement::new("DELETE FROM job")]);
+        assert_eq!(parse_script(&convert_script(&script).to_string()), Ok(script));
     }
 
     #[test]

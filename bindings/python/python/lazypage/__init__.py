@@ -1,0 +1,7 @@
+"""Lazily replicated SQLite databases that work offline. `connect` is the DB-API 2.0 entry point."""
+
+from ._native import (Client, OutboxWrite, QueryResult, Replica, ReplicaStatus, Statement, Subscription, SyncReport, Transaction, WriteResult)
+from .dbapi import (BINARY, DATETIME, NUMBER, ROWID, STRING, Binary, Connection, Cursor, Date, DateFromTicks, Time, TimeFromTicks, Timestamp, TimestampFromTicks, apilevel, connect, paramstyle, threadsafety)
+from .errors import (Warning, Error, InterfaceError, DatabaseError, DataError, OperationalError, IntegrityError, InternalError, ProgrammingError, NotSupportedError, StaleSnapshotError, ConflictError, ResetError, UnavailableError, NotResidentError, PermissionDeniedError, OutcomeUnknownError)
+
+__all__ = ['Client', 'OutboxWrite', 'QueryResult', 'Replica', 'ReplicaStatus', 'Statement', 'Subscription', 'SyncReport', 'Transaction', 'WriteResult', 'BINARY', 'DATETIME', 'NUMBER', 'ROWID', 'STRING', 'Binary', 'Connection', 'Cursor', 'Date', 'DateFromTicks', 'Time', 'TimeFromTicks', 'Timestamp', 'TimestampFromTicks', 'apilevel', 'connect', 'paramstyle', 'threadsafety', 'Warning', 'Error', 'InterfaceError', 'DatabaseError', 'DataError', 'OperationalError', 'IntegrityError', 'InternalError', 'ProgrammingError', 'NotSupportedError', 'StaleSnapshotError', 'ConflictError', 'ResetError', 'UnavailableError', 'NotResidentError', 'PermissionDeniedError', 'OutcomeUnknownError']

@@ -1,0 +1,199 @@
+//! Converts values, statements, options and errors between Python and Rust.
+
+use std::time::Duration;
+
+use lazypage_client::{
+    Error, ReadToken, Rows, Script, Value, WriteOptions, json, parse_script,
+};
+use lazypage_core::error;
+use pyo3::{
+    IntoPyObjectExt,
+    exceptions::PyValueError,
+    prelude::*,
+    types::{PyByteArray, PyBytes, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple},
+};
+
+/// Runs `call` without the interpreter lock.
+pub fn run_blocking<T: Send>(
+    py: Python<'_>,
+    call: impl FnOnce() -> lazypage_client::Result<T> + Send,
+) -> PyResult<T> {
+    py.detach(call).map_err(convert_error)
+}
+
+pub fn convert_error(error: Error) -> PyErr {
+    Python::attach(|py| build_exception(py, &error).map_or_else(|cause| cause, PyErr::from_value))
+}
+
+pub fn build_exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>> {
+    let fields = convert_json(py, &json::convert_error(error))?;
+    py.import("lazypage.errors")?.call_method1("build_error", (fields,))
+}
+
+pub fn convert_json<'py>(py: Python<'py>, json: &serde_json::Value) -> PyResult<Bound<'py, PyAny>> {
+    py.import("json")?.call_method1("loads", (json.to_string(),))
+}
+
+pub fn parse_seconds(seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds)
+        .map_err(|cause| PyValueError::new_err(format!("invalid timeout {seconds}: {cause}")))
+}
+
+pub fn convert_rows(py: Python<'_>, rows: &Rows) -> PyResult<Py<PyList>> {
+    let list = PyList::empty(py);
+    let mut values = Vec::with_capacity(rows.columns.len());
+    for row in &rows.rows {
+        for value in row {
+            values.push(match value {
+                Value::Null => py.None(),
+                Value::Integer(integer) => integer.into_py_any(py)?,
+                Value::Real(real) => real.into_py_any(py)?,
+                Value::Text(text) => text.into_py_any(py)?,
+                Value::Blob(bytes) => PyBytes::new(py, bytes).into_py_any(py)?,
+            });
+        }
+        list.append(PyTuple::new(py, values.drain(..))?)?;
+    }
+    Ok(list.unbind())
+}
+
+fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+    Ok(if object.is_none() {
+        Value::Null
+    } else if object.is_instance_of::<PyInt>() {
+        Value::Integer(object.extract()?)
+    } else if object.is_instance_of::<PyString>() {
+        Value::Text(object.extract()?)
+    } else if object.is_instance_of::<PyFloat>() {
+        Value::Real(object.extract()?)
+    } else if let Ok(bytes) = object.cast::<PyBytes>() {
+        Value::Blob(bytes.as_bytes().to_vec())
+    } else if object.is_instance_of::<PyByteArray>() || object.is_instance_of::<PyMemoryView>() {
+        return extract_value(&object.py().get_type::<PyBytes>().call1((object,))?);
+    } else if object.hasattr("isoformat")? {
+        // A date, time or datetime, in the form that SQLite's date functions read and write.
+        Value::Text(object.str()?.extract()?)
+    } else {
+        let type_name = object.get_type().name()?;
+        return Err(convert_error(error!(
+            InvalidArgument,
+            "a parameter of type {type_name} is not None, int, float, str, bytes or a date"
+        )));
+    })
+}
+
+/// A sequence for `?` placeholders, or a mapping for `:name` placeholders.
+#[derive(Default)]
+pub struct Parameters {
+    pub positional: Vec<Value>,
+    pub named: Vec<(String, Value)>,
+}
+
+impl Parameters {
+    pub fn extract(object: Option<&Bound<'_, PyAny>>) -> PyResult<Self> {
+        let mut parameters = Self::default();
+        let Some(object) = object else { return Ok(parameters) };
+        if object.is_instance_of::<PyString>() || object.is_instance_of::<PyBytes>() {
+            let error = error!(InvalidArgument, "parameters is one value; write (value,)");
+            return Err(convert_error(error));
+        }
+        if !object.is_instance_of::<PyTuple>()
+            && let Ok(mapping) = object.cast::<PyMapping>()
+        {
+            for item in mapping.items()? {
+                let (name, value): (String, Bound<'_, PyAny>) = item.extract()?;
+                parameters.named.push((name, extract_value(&value)?));
+            }
+        } else {
+            for item in object.try_iter()? {
+                parameters.positional.push(extract_value(&item?)?);
+            }
+        }
+        Ok(parameters)
+    }
+}
+
+#[pyclass(frozen, module = "lazypage")]
+pub struct Statement {
+    pub statement: lazypage_client::Statement,
+    pub named: Vec<(String, Value)>,
+}
+
+#[pymethods]
+impl Statement {
+    #[new]
+    #[pyo3(signature = (sql, parameters=None, *, bind=None, optional=false))]
+    fn new(
+        sql: String,
+        parameters: Option<&Bound<'_, PyAny>>,
+        bind: Option<Vec<String>>,
+        optional: bool,
+    ) -> PyResult<Self> {
+        let Parameters { positional: parameters, named } = Parameters::extract(parameters)?;
+        let bind = bind.unwrap_or_default();
+        let statement = lazypage_client::Statement { sql, parameters, bind, optional, ..Default::default() };
+        Ok(Self { statement, named })
+    }
+}
+
+/// Builds a transaction from a string of SQL, or from a sequence of [`Statement`]s.
+pub fn build_script(sql: &Bound<'_, PyAny>, parameters: Option<&Bound<'_, PyAny>>) -> PyResult<Script> {
+    let Parameters { positional, named } = Parameters::extract(parameters)?;
+    if let Ok(text) = sql.cast::<PyString>() {
+        return Ok(Script { parameters: named, ..parse_script(text.to_str()?, &positional) });
+    }
+    if !positional.is_empty() {
+        let error = error!(InvalidArgument, "pass positional parameters to each Statement");
+        return Err(convert_error(error));
+    }
+    let mut script = Script { parameters: named, ..Script::default() };
+    for item in sql.try_iter()? {
+        let item = item?;
+        let Statement { statement, named } = item.cast::<Statement>()?.get();
+        script.statements.push(statement.clone());
+        for (name, value) in named {
+            match script.parameters.iter().find(|(other_name, _)| other_name == name) {
+                None => script.parameters.push((name.clone(), value.clone())),
+                Some((_, other_value)) if other_value == value => {}
+                Some(_) => {
+                    return Err(convert_error(error!(
+                        InvalidArgument,
+                        "parameter {name:?} has two values in one script; use ? placeholders"
+                    )));
+                }
+            }
+        }
+    }
+    Ok(script)
+}
+
+/// One read token, or several.
+#[derive(FromPyObject)]
+pub enum ReadTokens {
+    One(String),
+    Several(Vec<String>),
+}
+
+pub fn build_write_options(
+    mode: Option<&str>,
+    based_on: Option<ReadTokens>,
+    transaction_id: Option<&str>,
+) -> PyResult<WriteOptions> {
+    let build_options = || {
+        let mut options = WriteOptions {
+            mode: mode.map(json::parse_write_mode).transpose()?,
+            transaction_id: transaction_id.map(str::parse).transpose()?,
+            ..WriteOptions::default()
+        };
+        let tokens = match based_on {
+            Some(ReadTokens::One(token)) => vec![token],
+            Some(ReadTokens::Several(tokens)) => tokens,
+            None => Vec::new(),
+        };
+        for token in tokens {
+            options.based_on.get_or_insert_default().merge(token.parse::<ReadToken>()?);
+        }
+        Ok(options)
+    };
+    build_options().map_err(convert_error)
+}

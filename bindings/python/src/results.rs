@@ -1,0 +1,137 @@
+//! The immutable records that calls return.
+
+use lazypage_client::json;
+use pyo3::{prelude::*, types::PyList};
+
+use crate::convert::{build_exception, convert_json, convert_rows};
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct QueryResult {
+    columns: Vec<String>,
+    rows: Py<PyList>,
+    read_token: String,
+    lsn: u64,
+    included_write_count: usize,
+    missing_write_count: usize,
+    pages_fetched: u64,
+    bytes_down: u64,
+    round_trips: u64,
+}
+
+impl QueryResult {
+    pub fn convert(py: Python<'_>, result: lazypage_client::QueryResult) -> PyResult<Self> {
+        Ok(Self {
+            rows: convert_rows(py, &result.rows)?,
+            columns: result.rows.columns,
+            read_token: result.read_token.to_string(),
+            lsn: result.view.snapshot.id.lsn,
+            included_write_count: result.view.included_write_count,
+            missing_write_count: result.view.missing_write_count,
+            pages_fetched: result.statistics.pages_fetched,
+            bytes_down: result.statistics.bytes_down,
+            round_trips: result.statistics.round_trips,
+        })
+    }
+}
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct WriteResult {
+    status: &'static str,
+    lsn: u64,
+    columns: Vec<String>,
+    rows: Py<PyList>,
+    transaction_id: Option<String>,
+    attempt_count: u32,
+}
+
+impl WriteResult {
+    pub fn convert(py: Python<'_>, result: lazypage_client::WriteResult) -> PyResult<Self> {
+        Ok(Self {
+            status: json::format_write_status(result.status),
+            lsn: result.lsn,
+            rows: convert_rows(py, &result.rows)?,
+            columns: result.rows.columns,
+            transaction_id: result.transaction_id.map(|id| id.to_string()),
+            attempt_count: result.attempt_count,
+        })
+    }
+}
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct OutboxWrite {
+    transaction_id: String,
+    state: &'static str,
+    error: Option<Py<PyAny>>,
+    statements: Vec<String>,
+    script: Py<PyAny>,
+}
+
+pub fn convert_writes(py: Python<'_>, writes: &[lazypage_client::OutboxWrite]) -> PyResult<Vec<Py<OutboxWrite>>> {
+    let convert_write = |write: &lazypage_client::OutboxWrite| {
+        let error = write.error.as_ref().map(|error| build_exception(py, error)).transpose()?;
+        let statements = write.script.iter().flat_map(|script| &script.statements);
+        let write = OutboxWrite {
+            transaction_id: write.transaction_id.to_string(),
+            state: write.state.as_str(),
+            error: error.map(Bound::unbind),
+            statements: statements.map(|statement| statement.sql.clone()).collect(),
+            script: convert_json(py, &write.script.as_ref().map(json::convert_script).into())?.unbind(),
+        };
+        Py::new(py, write)
+    };
+    writes.iter().map(convert_write).collect()
+}
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct SyncReport {
+    lsn: u64,
+    committed: Vec<(String, u64)>,
+    conflicts: Vec<Py<OutboxWrite>>,
+    failed_pins: Vec<(String, String)>,
+    reassigned_rowids: Vec<(String, String, i64, i64)>,
+    was_reset: bool,
+    pages_fetched: u64,
+    bytes_down: u64,
+    round_trips: u64,
+}
+
+impl SyncReport {
+    pub fn convert(py: Python<'_>, report: lazypage_client::SyncReport) -> PyResult<Self> {
+        let failed_pins = report.failed_pins.into_iter();
+        let reassigned = report.reassigned_rowids.into_iter();
+        Ok(Self {
+            lsn: report.snapshot.id.lsn,
+            committed: report.committed.iter().map(|(id, it)| (id.to_string(), it.lsn)).collect(),
+            conflicts: convert_writes(py, &report.refused)?,
+            failed_pins: failed_pins.map(|(name, error)| (name, error.to_string())).collect(),
+            reassigned_rowids: reassigned.map(|(id, it)| (id.to_string(), it.table, it.first, it.last)).collect(),
+            was_reset: report.was_reset,
+            pages_fetched: report.statistics.pages_fetched,
+            bytes_down: report.statistics.bytes_down,
+            round_trips: report.statistics.round_trips,
+        })
+    }
+}
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct ReplicaStatus {
+    lsn: Option<u64>,
+    page_count: u32,
+    resident_page_count: usize,
+    queued_write_count: usize,
+    refused_write_count: usize,
+    is_offline: bool,
+}
+
+impl From<lazypage_client::ReplicaStatus> for ReplicaStatus {
+    fn from(status: lazypage_client::ReplicaStatus) -> Self {
+        Self {
+            lsn: status.snapshot.map(|snapshot| snapshot.id.lsn),
+            page_count: status.snapshot.map_or(0, |snapshot| snapshot.page_count),
+            resident_page_count: status.resident_page_count,
+            queued_write_count: status.queued_write_count,
+            refused_write_count: status.refused_write_count,
+            is_offline: status.is_offline,
+        }
+    }
+}

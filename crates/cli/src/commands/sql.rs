@@ -1,0 +1,178 @@
+//! `sql`: one transaction on a replica.
+
+use std::{
+fs::File, io::{self, Read}, path::PathBuf,
+};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use lazypage_client::{
+    ReadToken, Replica, Rows, Script, TransactionId, Value, WriteMode, WriteOptions, WriteResult, WriteStatus,
+    json::{self, convert_rows, format_write_status, parse_write_mode},
+};
+use lazypage_core::limits::{MAX_SCRIPT_BYTES, check_limit};
+use serde_json::json;
+
+use super::{outbox::warn_of_reassigned_rowids, shell};
+use crate::{
+    context::{GlobalArguments, ReplicaArguments},
+    output::{Report, UsageError, format_table},
+};
+
+/// Escapes and hexadecimal blobs make the text of a script longer than its encoding.
+const MAX_INPUT_BYTES: usize = 2 * MAX_SCRIPT_BYTES;
+
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("input").args(["sql", "script"]))]
+pub struct SqlArguments {
+    #[command(flatten)]
+    pub replica: ReplicaArguments,
+    /// Statements, or - to read them from standard input. Without them, a shell opens
+    sql: Option<String>,
+    /// A JSON file of statements with parameters and bind names, in place of SQL
+    #[arg(long, value_name = "FILE.json")]
+    script: Option<PathBuf>,
+    /// When another commit came first: strict refuses the write; checked commits it if it reads
+    /// and changes the same rows; script runs it on the new data [default: strict, or checked
+    /// with --offline]
+    #[arg(long, value_name = "strict|checked|script", value_parser = parse_write_mode)]
+    pub mode: Option<WriteMode>,
+    /// Stay on the replica's snapshot, and fetch pages as needed
+    #[arg(long)]
+    no_sync: bool,
+    /// Use no network; queue a write for the next sync
+    #[arg(long)]
+    offline: bool,
+    /// Run a stale or conflicting transaction again on the new data, until it commits
+    #[arg(long, conflicts_with = "offline")]
+    retry: bool,
+    /// Delay all other writers until this transaction commits, for a long migration
+    #[arg(long, conflicts_with = "offline")]
+    reserve: bool,
+    /// Refuse the write if the results of the read that returned this token have changed
+    #[arg(long, value_name = "READ_TOKEN", requires = "input")]
+    based_on: Vec<ReadToken>,
+    /// Identifies the write, so that a retry is applied once
+    #[arg(long, value_name = "UUID", requires = "input")]
+    transaction_id: Option<TransactionId>,
+}
+
+impl SqlArguments {
+    pub fn build_write_options(&self) -> WriteOptions {
+        let merge_tokens = |mut merged: ReadToken, token| {
+            merged.merge(token);
+            merged
+        };
+        WriteOptions {
+            mode: self.mode,
+            based_on: self.based_on.iter().cloned().reduce(merge_tokens),
+            transaction_id: self.transaction_id,
+            retry: self.retry,
+            reserve: self.reserve,
+            ..WriteOptions::default()
+        }
+    }
+
+    /// Syncs unless a flag says otherwise, and fetches the pages of `script` in that round trip.
+    pub fn sync_replica(&self, replica: &Replica, script: Option<&Script>) -> Result<()> {
+        if !self.no_sync && !self.offline {
+            // A script-mode write runs on the server and needs no pages.
+            let script = script.filter(|_| self.mode != Some(WriteMode::Script));
+            warn_of_reassigned_rowids(&replica.sync_and_prefetch(script.cloned().as_slice())?);
+        }
+        Ok(())
+    }
+
+    pub fn run_transaction(&self, replica: &Replica, script: &Script) -> Result<WriteResult> {
+        self.sync_replica(replica, Some(script))?;
+        Ok(replica.execute_script(script, &self.build_write_options())?)
+    }
+
+    /// Returns `None` if there is no transaction to run but a shell to open.
+    fn read_script(&self, is_json: bool) -> Result<Option<Script>> {
+        let sql = match (&self.script, self.sql.as_deref()) {
+            (Some(path), _) => {
+ let text = read_text(File::open(path), &path.to_string_lossy())?;
+ return Ok(Some(json::parse_script(&text)?)); }
+            (None, None) if !is_json => return Ok(None),
+            (None, None | Some("-")) => read_text(Ok(std::io::stdin()), "standard input")?,
+            (None, Some(sql)) => sql.to_owned(),
+        };
+        let script = lazypage_client::parse_script(&sql, &[]);
+        if script.statements.is_empty() {
+            return Err(UsageError("SQL has no statement".into()).into());
+        }
+        Ok(Some(script))
+    }
+}
+
+pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Result<Report> {
+    let script = arguments.read_script(global.json)?;
+    let replica = arguments.replica.open_replica(global)?;
+    replica.set_offline(arguments.offline);
+    let Some(script) = script else { return shell::run_shell(&replica, arguments) };
+    let result = arguments.run_transaction(&replica, &script).map_err(|failure| {
+        match (failure.downcast::<lazypage_core::Error>(), arguments.transaction_id) {
+            (Ok(error), Some(id)) if error.transaction_id.is_none() => error.with_transaction_id(id).into(),
+            (Ok(error), _) => error.into(),
+            (Err(failure), _) => failure,
+        }
+    })?;
+    replica.wait_for_own_writes();
+
+    let (statistics, status) = (replica.get_statistics(), replica.get_status());
+    if status.refused_write_count > 0 {
+        let count = status.refused_write_count;
+        eprintln!("warning: {count} refused write(s) remain; see `lazypage outbox list`");
+    }
+    if !global.json {
+        return Ok(Report::new(json!({}), format_result(&result)));
+    }
+    let mut json = json!({
+        "status": format_write_status(result.status),
+        "lsn": result.lsn,
+        "read_token": result.read_token.map(|token| token.to_string()),
+        "transaction_id": result.transaction_id.map(|id| id.to_string()),
+        "attempt_count": result.attempt_count,
+        "pages_fetched": statistics.pages_fetched,
+        "bytes_down": statistics.bytes_down,
+        "bytes_up": statistics.bytes_up,
+        "round_trips": statistics.round_trips,
+        "queued_write_count": status.queued_write_count,
+        "refused_write_count": status.refused_write_count,
+    });
+    let mut rows = convert_rows(&result.rows);
+    (json["columns"], json["rows"]) = (rows["columns"].take(), rows["rows"].take());
+    Ok(Report::new(json, ""))
+}
+
+pub fn format_result(result: &WriteResult) -> String {
+    let rows = format_rows(&result.rows);
+    match (result.status, result.transaction_id) {
+        (WriteStatus::Queued, Some(id)) => format!("{rows}queued as {id}\n"),
+        (WriteStatus::Committed(_), _) => format!("{rows}committed LSN {}\n", result.lsn),
+        (WriteStatus::Unchanged, _) => format!("{rows}nothing changed\n"),
+        _ => rows,
+    }
+}
+
+pub fn format_rows(rows: &Rows) -> String {
+    if rows.columns.is_empty() {
+        return String::new();
+    }
+    let format_value = |value: &Value| match value {
+        Value::Text(text) => text.clone(),
+        value => value.to_string(),
+    };
+    let body = rows.rows.iter().map(|row| row.iter().map(format_value).collect());
+    format_table(std::iter::once(rows.columns.clone()).chain(body).collect())
+}
+
+fn read_text(input: io::Result<impl Read>, input_name: &str) -> Result<String> {
+    let mut bytes = Vec::new();
+    input
+        .and_then(|input| input.take(MAX_INPUT_BYTES as u64 + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {input_name}"))?;
+    check_limit("the input size in bytes", bytes.len(), MAX_INPUT_BYTES)?;
+    String::from_utf8(bytes).with_context(|| format!("{input_name} is not UTF-8 text"))
+}
