@@ -1,0 +1,136 @@
+// The scenario that every client passes. Run it under bindings/conformance/with-cluster.
+
+import dev.lazypage.*
+import java.io.File
+
+private const val VOLUME = "conformance"
+private const val LIST_JOBS = "SELECT id, status FROM job WHERE technician_id = ? ORDER BY id"
+private const val READ_STATUS = "SELECT status FROM job WHERE id = ?"
+private const val SET_STATUS = "UPDATE job SET status = ? WHERE id = ?"
+
+private fun assertEqual(actual: Any?, expected: Any?) =
+    check(actual == expected) { "expected $expected, found $actual" }
+
+private fun assertFails(kind: ErrorKind, call: () -> Unit) {
+    val exception = runCatching(call).exceptionOrNull()
+    assertEqual((exception as? LazypageException.Failed)?.failure?.kind ?: exception, kind)
+}
+
+private fun runCommand(vararg arguments: String): String =
+    ProcessBuilder("lazypage", "--json", *arguments).start().inputStream.reader().readText()
+
+private fun Replica.listJobs(technicianId: Long) = query(LIST_JOBS, listOf(Value.Integer(technicianId)))
+
+private fun Replica.readStatus(jobId: Long) = query(READ_STATUS, listOf(Value.Integer(jobId)))
+
+private fun Replica.setStatus(jobId: Long, status: String, options: WriteOptions = WriteOptions()) =
+    execute(SET_STATUS, listOf(Value.Text(status), Value.Integer(jobId)), options)
+
+private fun Replica.assertStatus(jobId: Long, expected: String) =
+    assertEqual(readStatus(jobId).rows, listOf(listOf(Value.Text(expected))))
+
+private fun expireSnapshot(lsn: ULong) {
+    for (lease in Regex(""""lease_id":"(\d+)"""").findAll(runCommand("lease", "list", VOLUME))) {
+        runCommand("lease", "revoke", VOLUME, lease.groupValues[1])
+    }
+    val deadline = System.nanoTime() + 120_000_000_000
+    while ("SnapshotExpired" !in runCommand("page", "read", VOLUME, "0", "--snapshot", "$lsn")) {
+        check(System.nanoTime() < deadline) { "snapshot $lsn did not expire" }
+        runCommand("gc", VOLUME)
+    }
+}
+
+private fun runScenario(client: Client) {
+    var tablet = client.openReplica(VOLUME, "conformance-tablet")
+    val office = client.openReplica(VOLUME, "conformance-office")
+
+    // Lazy read
+    tablet.sync()
+    val jobs = tablet.listJobs(7)
+    assertEqual(jobs.rows, (0L..7L).map { listOf(Value.Integer(7 + 2500 * it), Value.Text("scheduled")) })
+    check(jobs.statistics.pagesFetched in 1UL..29UL && jobs.statistics.roundTrips == 1UL)
+    assertEqual(tablet.listJobs(7).statistics.pagesFetched, 0UL)
+
+    // Stale refusal
+    office.sync()
+    check(!office.setStatus(7, "urgent").isQueued)
+    assertFails(ErrorKind.STALE_SNAPSHOT) { tablet.setStatus(7, "started") }
+    check(tablet.listOutbox().isEmpty())
+
+    // Pinned query
+    tablet.pinQuery("other jobs", LIST_JOBS, listOf(Value.Integer(900)))
+    office.setStatus(900, "urgent")
+    tablet.sync()
+    tablet.setOffline(true)
+    assertEqual(tablet.listJobs(900).rows[0][1], Value.Text("urgent"))
+    assertFails(ErrorKind.NOT_RESIDENT) { tablet.readStatus(1700) }
+
+    // Offline write across a restart
+    val queued = tablet.setStatus(2507, "done")
+    check(queued.isQueued)
+    tablet.close()
+    tablet = client.openReplica(VOLUME, "conformance-tablet")
+    tablet.assertStatus(2507, "done")
+    office.setStatus(1700, "urgent")
+    assertEqual(tablet.sync().committedIds, listOf(queued.transactionId))
+    office.sync()
+    office.assertStatus(2507, "done")
+
+    // Read token
+    val screen = tablet.readStatus(5007)
+    office.setStatus(5007, "cancelled")
+    tablet.sync()
+    for (mode in WriteMode.entries) {
+        val options = WriteOptions(basedOn = listOf(screen.readToken), mode = mode)
+        assertFails(ErrorKind.CONFLICT) { tablet.setStatus(5007, "done", options) }
+    }
+
+    // Conflict
+    tablet.setOffline(true)
+    tablet.setStatus(7507, "done")
+    office.setStatus(7507, "cancelled")
+    tablet.setOffline(false)
+    val refused = tablet.sync().conflicts.single()
+    assertEqual(refused.state to refused.statements.single().sql, WriteState.REFUSED to SET_STATUS)
+    check(Value.Text("cancelled") in refused.failure!!.conflict!!.found.rows.flatten())
+    tablet.discardWrite(refused.transactionId)
+    tablet.assertStatus(7507, "cancelled")
+
+    // Reset
+    office.setStatus(1200, "cancelled")
+    val oldLsn = tablet.sync().lsn
+    office.setStatus(1200, "urgent")
+    expireSnapshot(oldLsn)
+    assertFails(ErrorKind.SNAPSHOT_EXPIRED) { tablet.readStatus(1200) }
+    tablet.sync()
+    tablet.assertStatus(1200, "urgent")
+    assertEqual(tablet.listJobs(900).statistics.pagesFetched, 0UL)
+}
+
+private fun createToken(lifetime: String): String {
+    val output = runCommand("token", "create", "--volume", VOLUME, "--access", "read", "--expires", lifetime)
+    return Regex(""""token":"(.*?)"""").find(output)!!.groupValues[1]
+}
+
+private fun checkTokenRefresh(config: String) {
+    var isBackendReachable = false
+    val provider = object : TokenProvider {
+        override fun fetchToken() = if (isBackendReachable) createToken("1h") else error("unreachable")
+    }
+    val client = Client(config, tokenProvider = provider)
+    client.setToken(createToken("0s"))
+    val replica = client.openReplica(VOLUME, "conformance-refresh")
+    assertFails(ErrorKind.TOKEN_EXPIRED) { replica.sync() }
+    isBackendReachable = true
+    replica.sync()
+    replica.assertStatus(1200, "urgent")
+}
+
+fun main() {
+    val config = File(System.getenv("LAZYPAGE_CONFIG")).readText()
+    runScenario(Client(config))
+    checkTokenRefresh(config)
+    // The example of docs/mobile.md, which the build extracts.
+    runWakeCycle(config, "example-replica")
+    println("Kotlin conformance passed")
+}
