@@ -7,8 +7,8 @@ mod types;
 use std::{sync::Arc, time::Duration};
 
 use lazypage_client::{
-    self as client, ClientConfig, ErrorKind, FileStore, Outcome, ReadOptions, ReplicaOptions, Value,
-    parse_script,
+    self as client, ClientConfig, ErrorKind, FileStore, Outcome, ReadOptions, ReplicaOptions,
+    Value, parse_script,
 };
 use parking_lot::Mutex;
 
@@ -33,23 +33,39 @@ impl Client {
     /// `config` is the text of a client configuration. A call fails after `timeout_ms` without
     /// progress.
     #[uniffi::constructor(default(timeout_ms = 30000, token_provider = None))]
-    pub fn new(config: &str, timeout_ms: u32, token_provider: Option<Arc<dyn TokenProvider>>) -> Result<Self> {
+    pub fn new(
+        config: &str,
+        timeout_ms: u32,
+        token_provider: Option<Arc<dyn TokenProvider>>,
+    ) -> Result<Self> {
         let client = client::Client::connect(&ClientConfig::parse_toml(config)?)?;
         let client = client.with_timeout(Duration::from_millis(timeout_ms.into()));
         let Some(provider) = token_provider else { return Ok(Self(client)) };
         Ok(Self(client.with_token_refresher(Arc::new(move || {
             provider.fetch_token().map_err(|cause| {
-                client::Error::new(ErrorKind::TokenExpired, format!("the token provider failed: {cause}"))
+                client::Error::new(
+                    ErrorKind::TokenExpired,
+                    format!("the token provider failed: {cause}"),
+                )
             })
         }))))
     }
 
     /// Opens or creates the replica of `volume` in `directory`, without using the network.
     #[uniffi::method(default(cache_bytes = None))]
-    pub fn open_replica(&self, volume: &str, directory: &str, cache_bytes: Option<u64>) -> Result<Replica> {
+    pub fn open_replica(
+        &self,
+        volume: &str,
+        directory: &str,
+        cache_bytes: Option<u64>,
+    ) -> Result<Replica> {
         let mut options = ReplicaOptions::default();
         options.cache_bytes = cache_bytes.unwrap_or(options.cache_bytes);
-        Ok(Replica(self.0.open_replica_in(volume, Arc::new(FileStore::open(directory)?), options)?))
+        Ok(Replica(self.0.open_replica_in(
+            volume,
+            Arc::new(FileStore::open(directory)?),
+            options,
+        )?))
     }
 
     pub fn set_token(&self, token: &str) {
@@ -76,23 +92,41 @@ impl Replica {
 
     /// Reads the snapshot plus the queued writes, and fetches the missing pages.
     #[uniffi::method(default(parameters = [], confirmed_only = false))]
-    pub fn query(&self, sql: &str, parameters: Vec<Value>, confirmed_only: bool) -> Result<QueryResult> {
+    pub fn query(
+        &self,
+        sql: &str,
+        parameters: Vec<Value>,
+        confirmed_only: bool,
+    ) -> Result<QueryResult> {
         let script = parse_script(sql, &parameters);
         Ok(self.0.query_script(&script, ReadOptions { confirmed_only })?.into())
     }
 
     /// Runs `sql` as one transaction. Returns once it is acknowledged, or queued if offline.
-    pub fn execute(&self, sql: &str, parameters: Vec<Value>, options: WriteOptions) -> Result<WriteResult> {
+    pub fn execute(
+        &self,
+        sql: &str,
+        parameters: Vec<Value>,
+        options: WriteOptions,
+    ) -> Result<WriteResult> {
         Ok(self.0.execute(sql, &parameters, &options.try_into()?)?.into())
     }
 
     /// Like `execute`, for statements that have their own parameters and pass values on.
-    pub fn execute_script(&self, statements: Vec<Statement>, options: WriteOptions) -> Result<WriteResult> {
+    pub fn execute_script(
+        &self,
+        statements: Vec<Statement>,
+        options: WriteOptions,
+    ) -> Result<WriteResult> {
         Ok(self.0.execute_script(&build_script(statements), &options.try_into()?)?.into())
     }
 
     /// Puts a write in the outbox without using the network. The next sync sends it.
-    pub fn queue_script(&self, statements: Vec<Statement>, options: WriteOptions) -> Result<WriteResult> {
+    pub fn queue_script(
+        &self,
+        statements: Vec<Statement>,
+        options: WriteOptions,
+    ) -> Result<WriteResult> {
         let pending = self.0.queue_script(&build_script(statements), &options.try_into()?)?;
         Ok(pending.get_local_result().into())
     }

@@ -3,16 +3,57 @@
 use lazypage_client::{self as client, ErrorKind, Value, WriteMode, WriteState, WriteStatus};
 
 #[uniffi::remote(Enum)]
-pub enum Value { Null, Integer(i64), Real(f64), Text(String), Blob(Vec<u8>) }
+pub enum Value {
+    Null,
+    Integer(i64),
+    Real(f64),
+    Text(String),
+    Blob(Vec<u8>),
+}
 
 #[uniffi::remote(Enum)]
-pub enum WriteMode { Strict, Checked, Script }
+pub enum WriteMode {
+    Strict,
+    Checked,
+    Script,
+}
 
 #[uniffi::remote(Enum)]
-pub enum WriteState { Queued, Refused, Blocked, Unknown }
+pub enum WriteState {
+    Queued,
+    Refused,
+    Blocked,
+    Unknown,
+}
 
 #[uniffi::remote(Enum)]
-pub enum ErrorKind { StaleSnapshot, SnapshotExpired, VolumeRecreated, Conflict, Unavailable, Overloaded, NotResident, PermissionDenied, TokenExpired, OutcomeUnknown, SqlError, VolumeNotFound, VolumeExists, SnapshotNotFound, PageOutOfRange, TransactionIdReused, ReplicaLocked, Blocked, SchemaOutdated, LimitExceeded, InvalidArgument, UnsupportedVersion, Corrupt, Io, Internal }
+pub enum ErrorKind {
+    StaleSnapshot,
+    SnapshotExpired,
+    VolumeRecreated,
+    Conflict,
+    Unavailable,
+    Overloaded,
+    NotResident,
+    PermissionDenied,
+    TokenExpired,
+    OutcomeUnknown,
+    SqlError,
+    VolumeNotFound,
+    VolumeExists,
+    SnapshotNotFound,
+    PageOutOfRange,
+    TransactionIdReused,
+    ReplicaLocked,
+    Blocked,
+    SchemaOutdated,
+    LimitExceeded,
+    InvalidArgument,
+    UnsupportedVersion,
+    Corrupt,
+    Io,
+    Internal,
+}
 
 /// What went wrong. After `Unavailable` or `Overloaded` with a `transaction_id`, that write stays
 /// queued: do not repeat it.
@@ -95,9 +136,10 @@ pub struct Statement {
 }
 
 pub(crate) fn build_script(statements: Vec<Statement>) -> client::Script {
-    let statements = statements.into_iter().map(|Statement { sql, parameters, bind, is_optional }| {
-        client::Statement { sql, parameters, bind, optional: is_optional, ..Default::default() }
-    });
+    let statements =
+        statements.into_iter().map(|Statement { sql, parameters, bind, is_optional }| {
+            client::Statement { sql, parameters, bind, optional: is_optional, ..Default::default() }
+        });
     client::Script { statements: statements.collect(), ..Default::default() }
 }
 
@@ -209,9 +251,13 @@ pub struct OutboxWrite {
 impl From<client::OutboxWrite> for OutboxWrite {
     fn from(write: client::OutboxWrite) -> Self {
         let statements = write.script.into_iter().flat_map(|script| script.statements);
-        let statements = statements.map(|client::Statement { sql, parameters, bind, optional, .. }| {
-            Statement { sql, parameters, bind, is_optional: optional }
-        });
+        let statements =
+            statements.map(|client::Statement { sql, parameters, bind, optional, .. }| Statement {
+                sql,
+                parameters,
+                bind,
+                is_optional: optional,
+            });
         Self {
             transaction_id: write.transaction_id.to_string(),
             state: write.state,

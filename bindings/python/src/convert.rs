@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use lazypage_client::{
-    Error, ReadToken, Rows, Script, Value, WriteOptions, json, parse_script,
-};
+use lazypage_client::{Error, ReadToken, Rows, Script, Value, WriteOptions, json, parse_script};
 use lazypage_core::error;
 use pyo3::{
     IntoPyObjectExt,
     exceptions::PyValueError,
     prelude::*,
-    types::{PyByteArray, PyBytes, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple},
+    types::{
+        PyByteArray, PyBytes, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple,
+    },
 };
 
 /// Runs `call` without the interpreter lock.
@@ -131,13 +131,17 @@ impl Statement {
     ) -> PyResult<Self> {
         let Parameters { positional: parameters, named } = Parameters::extract(parameters)?;
         let bind = bind.unwrap_or_default();
-        let statement = lazypage_client::Statement { sql, parameters, bind, optional, ..Default::default() };
+        let statement =
+            lazypage_client::Statement { sql, parameters, bind, optional, ..Default::default() };
         Ok(Self { statement, named })
     }
 }
 
 /// Builds a transaction from a string of SQL, or from a sequence of [`Statement`]s.
-pub fn build_script(sql: &Bound<'_, PyAny>, parameters: Option<&Bound<'_, PyAny>>) -> PyResult<Script> {
+pub fn build_script(
+    sql: &Bound<'_, PyAny>,
+    parameters: Option<&Bound<'_, PyAny>>,
+) -> PyResult<Script> {
     let Parameters { positional, named } = Parameters::extract(parameters)?;
     if let Ok(text) = sql.cast::<PyString>() {
         return Ok(Script { parameters: named, ..parse_script(text.to_str()?, &positional) });

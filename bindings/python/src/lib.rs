@@ -10,7 +10,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use lazypage_client::{ClientConfig, FileStore, ReplicaOptions, parse_script};
 use lazypage_core::{PageSize, error};
-use lazypage_script::{Verb, find_verb};
+use lazypage_script::{Verb, find_verb, may_write};
 use pyo3::prelude::*;
 
 use crate::{
@@ -31,7 +31,8 @@ impl Client {
         timeout: f64,
         refresh_token: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
-        let config = config.map_or_else(ClientConfig::load_from_environment, |it| ClientConfig::load(&it));
+        let config =
+            config.map_or_else(ClientConfig::load_from_environment, |it| ClientConfig::load(&it));
         let mut config = config.map_err(convert_error)?;
         config.token = token.unwrap_or(config.token);
         let client = lazypage_client::Client::connect(&config).map_err(convert_error)?;
@@ -53,7 +54,8 @@ impl Client {
     ) -> PyResult<Replica> {
         let mut options = ReplicaOptions::default();
         options.cache_bytes = cache_bytes.unwrap_or(options.cache_bytes);
-        let open_replica = || self.0.open_replica_in(volume, Arc::new(FileStore::open(directory)?), options);
+        let open_replica =
+            || self.0.open_replica_in(volume, Arc::new(FileStore::open(directory)?), options);
         run_blocking(py, open_replica).map(Replica::new)
     }
 
@@ -63,7 +65,9 @@ impl Client {
 
     #[pyo3(signature = (volume, *, page_size=4096))]
     fn create_volume(&self, py: Python<'_>, volume: &str, page_size: u32) -> PyResult<()> {
-        run_blocking(py, || self.0.get_admin().create_volume(volume, PageSize::new(page_size)?).map(drop))
+        run_blocking(py, || {
+            self.0.get_admin().create_volume(volume, PageSize::new(page_size)?).map(drop)
+        })
     }
 
     fn import_file(&self, py: Python<'_>, path: PathBuf, volume: &str) -> PyResult<u64> {
@@ -71,27 +75,35 @@ impl Client {
     }
 
     #[pyo3(signature = (volume, path, *, snapshot=None))]
-    fn export_file(&self, py: Python<'_>, volume: &str, path: PathBuf, snapshot: Option<u64>) -> PyResult<u64> {
-        run_blocking(py, || Ok(self.0.get_admin().export_file(volume, snapshot, &path, |_| {})?.id.lsn))
+    fn export_file(
+        &self,
+        py: Python<'_>,
+        volume: &str,
+        path: PathBuf,
+        snapshot: Option<u64>,
+    ) -> PyResult<u64> {
+        run_blocking(py, || {
+            Ok(self.0.get_admin().export_file(volume, snapshot, &path, |_| {})?.id.lsn)
+        })
     }
 }
 
 /// Returns the kind of each statement of `sql`, with its text.
 #[pyfunction]
 fn classify_statements(sql: &str) -> Vec<(&'static str, String)> {
-    let classify = |sql: &str| {
+    let is_savepoint = |sql: &str| {
         let keyword = sql.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or("");
-        let is_query = ["SELECT", "VALUES", "WITH", "EXPLAIN"].iter().any(|it| it.eq_ignore_ascii_case(keyword));
-        match find_verb(sql) {
-            Verb::Begin => "begin",
-            Verb::Commit => "commit",
-            Verb::Rollback => "rollback",
-            Verb::Insert => "insert",
-            Verb::UpdateOrDelete => "change",
-            Verb::Pragma if !sql.contains('=') => "read",
-            Verb::Other if is_query => "read",
-            _ => "other",
-        }
+        keyword.eq_ignore_ascii_case("SAVEPOINT") || keyword.eq_ignore_ascii_case("RELEASE")
+    };
+    let classify = |sql: &str| match find_verb(sql) {
+        Verb::Begin => "begin",
+        Verb::Commit => "commit",
+        Verb::Rollback => "rollback",
+        Verb::Insert => "insert",
+        Verb::UpdateOrDelete => "change",
+        Verb::RollbackToSavepoint => "other",
+        _ if !may_write(sql) && !is_savepoint(sql) => "read",
+        _ => "other",
     };
     parse_script(sql, &[]).statements.into_iter().map(|it| (classify(&it.sql), it.sql)).collect()
 }

@@ -10,7 +10,8 @@ use pyo3::{
 
 use crate::{
     convert::{
-        ReadTokens, Statement, build_script, build_write_options, convert_rows, parse_seconds, run_blocking,
+        ReadTokens, Statement, build_script, build_write_options, convert_rows, parse_seconds,
+        run_blocking,
     },
     results::{OutboxWrite, QueryResult, ReplicaStatus, SyncReport, WriteResult, convert_writes},
 };
@@ -64,7 +65,8 @@ impl Replica {
         retry: bool,
     ) -> PyResult<WriteResult> {
         let (py, script) = (sql.py(), build_script(sql, parameters)?);
-        let options = WriteOptions { retry, ..build_write_options(mode, based_on, transaction_id)? };
+        let options =
+            WriteOptions { retry, ..build_write_options(mode, based_on, transaction_id)? };
         WriteResult::convert(py, self.run_call(py, |it| it.execute_script(&script, &options))?)
     }
 
@@ -82,7 +84,12 @@ impl Replica {
     }
 
     #[pyo3(signature = (name, sql, parameters=None))]
-    fn pin_query(&self, name: &str, sql: &Bound<'_, PyAny>, parameters: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
+    fn pin_query(
+        &self,
+        name: &str,
+        sql: &Bound<'_, PyAny>,
+        parameters: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<()> {
         let script = build_script(sql, parameters)?;
         self.run_call(sql.py(), |replica| replica.pin_query(name, &script))
     }
@@ -157,7 +164,11 @@ fn describe_ended() -> lazypage_client::Error {
 
 #[pymethods]
 impl Transaction {
-    fn execute(&self, py: Python<'_>, statement: &Statement) -> PyResult<(Vec<String>, Py<PyList>, u64)> {
+    fn execute(
+        &self,
+        py: Python<'_>,
+        statement: &Statement,
+    ) -> PyResult<(Vec<String>, Py<PyList>, u64)> {
         let (rows, changed_row_count) = run_blocking(py, || {
             let mut transaction = self.0.lock();
             let transaction = transaction.as_mut().ok_or_else(describe_ended)?;
@@ -169,7 +180,10 @@ impl Transaction {
     }
 
     fn commit(&self, py: Python<'_>) -> PyResult<WriteResult> {
-        WriteResult::convert(py, run_blocking(py, || self.0.lock().take().ok_or_else(describe_ended)?.commit())?)
+        WriteResult::convert(
+            py,
+            run_blocking(py, || self.0.lock().take().ok_or_else(describe_ended)?.commit())?,
+        )
     }
 
     fn rollback(&self, py: Python<'_>) {

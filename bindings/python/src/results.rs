@@ -66,7 +66,10 @@ pub struct OutboxWrite {
     script: Py<PyAny>,
 }
 
-pub fn convert_writes(py: Python<'_>, writes: &[lazypage_client::OutboxWrite]) -> PyResult<Vec<Py<OutboxWrite>>> {
+pub fn convert_writes(
+    py: Python<'_>,
+    writes: &[lazypage_client::OutboxWrite],
+) -> PyResult<Vec<Py<OutboxWrite>>> {
     let convert_write = |write: &lazypage_client::OutboxWrite| {
         let error = write.error.as_ref().map(|error| build_exception(py, error)).transpose()?;
         let statements = write.script.iter().flat_map(|script| &script.statements);
@@ -75,7 +78,8 @@ pub fn convert_writes(py: Python<'_>, writes: &[lazypage_client::OutboxWrite]) -
             state: write.state.as_str(),
             error: error.map(Bound::unbind),
             statements: statements.map(|statement| statement.sql.clone()).collect(),
-            script: convert_json(py, &write.script.as_ref().map(json::convert_script).into())?.unbind(),
+            script: convert_json(py, &write.script.as_ref().map(json::convert_script).into())?
+                .unbind(),
         };
         Py::new(py, write)
     };
@@ -104,7 +108,9 @@ impl SyncReport {
             committed: report.committed.iter().map(|(id, it)| (id.to_string(), it.lsn)).collect(),
             conflicts: convert_writes(py, &report.refused)?,
             failed_pins: failed_pins.map(|(name, error)| (name, error.to_string())).collect(),
-            reassigned_rowids: reassigned.map(|(id, it)| (id.to_string(), it.table, it.first, it.last)).collect(),
+            reassigned_rowids: reassigned
+                .map(|(id, it)| (id.to_string(), it.table, it.first, it.last))
+                .collect(),
             was_reset: report.was_reset,
             pages_fetched: report.statistics.pages_fetched,
             bytes_down: report.statistics.bytes_down,

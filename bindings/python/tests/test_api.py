@@ -8,9 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-import pytest
-
 import lazypage
+import pytest
 from lazypage.dbapi import Mode
 
 MODES = ["strict", "checked", "script"]
@@ -106,7 +105,9 @@ def test_threads_share_a_replica_and_a_subscriber_follows(volume: str) -> None:
         lazypage.Statement("UPDATE item SET count = :count + :step WHERE id = 1"),
     ]
     with ThreadPoolExecutor(4) as pool:
-        results = list(pool.map(lambda _: writer.execute(script, {"step": 2}, mode="script"), range(20)))
+        results = list(
+            pool.map(lambda _: writer.execute(script, {"step": 2}, mode="script"), range(20))
+        )
     assert sorted(result.lsn for result in results) == list(range(2, 22))
     assert writer.find_outcome(results[0].transaction_id or "") == results[0].lsn
     report = subscription.wait_for_snapshot(120)

@@ -6,9 +6,8 @@ import time
 from pathlib import Path
 from typing import Any
 
-import pytest
-
 import lazypage
+import pytest
 
 VOLUME = "conformance"
 LIST_JOBS = "SELECT id, status FROM job WHERE technician_id = ? ORDER BY id"

@@ -37,7 +37,10 @@ fn main() -> Result<()> {
         assert_eq!(replica.query(SCAN_JOBS, &[])?.rows.rows, [params![310_000, 86_800_000]]);
         Ok(())
     };
-    let (cold_scan_ms, warm_scan_ms) = (measure_median_ms(3, scan_jobs)?, measure_median_ms(3, scan_jobs)?);
-    println!("rust {cold_query_ms:.2} {warm_query_us:.1} {commit_ms:.2} {cold_scan_ms:.0} {warm_scan_ms:.0}");
+    let (cold_scan_ms, warm_scan_ms) =
+        (measure_median_ms(3, scan_jobs)?, measure_median_ms(3, scan_jobs)?);
+    println!(
+        "rust {cold_query_ms:.2} {warm_query_us:.1} {commit_ms:.2} {cold_scan_ms:.0} {warm_scan_ms:.0}"
+    );
     Ok(())
 }

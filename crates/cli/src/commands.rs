@@ -5,10 +5,10 @@ mod credentials;
 mod demo;
 mod local_cluster;
 mod outbox;
-mod shell;
-mod sql;
 mod page;
 mod server;
+mod shell;
+mod sql;
 mod status;
 mod topology;
 mod transfer;
@@ -20,7 +20,10 @@ use anyhow::Result;
 use clap::Subcommand;
 use lazypage_core::Lsn;
 
-use crate::{context::{GlobalArguments, ReplicaArguments}, output::Report};
+use crate::{
+    context::{GlobalArguments, ReplicaArguments},
+    output::Report,
+};
 
 #[derive(Subcommand)]
 pub enum Command {

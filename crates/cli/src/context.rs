@@ -56,7 +56,11 @@ impl GlobalArguments {
         let path = self.get_client_config_path()?;
         let AdminSettings { key_dir, stores } = read_toml_file(&path)?;
         let key_directory = key_dir.ok_or_else(|| {
-            error!(PermissionDenied, "{} has no key_dir; use the admin's client.toml", path.display())
+            error!(
+                PermissionDenied,
+                "{} has no key_dir; use the admin's client.toml",
+                path.display()
+            )
         })?;
         Ok((path.with_file_name("").join(key_directory), stores))
     }

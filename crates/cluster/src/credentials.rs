@@ -49,6 +49,9 @@ pub fn write_admin_config(path: &Path, deployment: &Deployment) -> Result<()> {
     let token = issue_token(&issuer, "admin", &[ALL_VOLUMES], Access::Admin, ADMIN_TOKEN_LIFETIME)?;
     let ca = keys::read_device_roots(key_directory)?;
     let config = ClientConfig { endpoints, ca, token, ..ClientConfig::default() };
-    let settings = AdminSettings { key_dir: Some(std::path::absolute(key_directory)?), stores: deployment.list_store_addresses() };
+    let settings = AdminSettings {
+        key_dir: Some(std::path::absolute(key_directory)?),
+        stores: deployment.list_store_addresses(),
+    };
     write_file(&std::path::absolute(path)?, &(config.encode_toml()? + &toml::to_string(&settings)?))
 }

@@ -119,7 +119,9 @@ class Connection:
             if self._transaction is not None:
                 return self._transaction.commit()
             if self._script:
-                return self.replica.execute(self._script, mode="script", based_on=self._list_reads())
+                return self.replica.execute(
+                    self._script, mode="script", based_on=self._list_reads()
+                )
             return None
         finally:
             self.rollback()

@@ -101,7 +101,9 @@ def build_error(fields: dict[str, Any]) -> Error:
     """Creates the exception for the JSON form of a Rust client error."""
     kind, message = fields["error"], fields["message"]
     is_constraint = kind == "SqlError" and "constraint failed" in message
-    error = (IntegrityError if is_constraint else _ERROR_CLASSES.get(kind, OperationalError))(message)
+    error = (IntegrityError if is_constraint else _ERROR_CLASSES.get(kind, OperationalError))(
+        message
+    )
     error.kind = kind
     error.transaction_id = fields.get("transaction_id")
     error.conflict = fields.get("conflict")

@@ -147,7 +147,8 @@ fn change_member(global: &GlobalArguments, member: &Member, state: TargetState) 
         return topology::change_member(global, &member.name, state);
     };
     let cluster = open_cluster(directory)?;
-    let report = topology::change_member(&select_local_config(global, &cluster), &member.name, state)?;
+    let report =
+        topology::change_member(&select_local_config(global, &cluster), &member.name, state)?;
     if state == TargetState::Removed {
         cluster.forget_process(&member.name)?;
     }

@@ -49,11 +49,16 @@ pub fn run_demo_command(is_json: bool) -> Result<Report> {
     rusqlite::Connection::open(&path)?.execute_batch(CREATE_DATABASE)?;
     let page_count = cluster.connect_admin()?.import_file(&path, VOLUME, |_| {})?.page_count;
     let size = DecimalBytes(path.metadata()?.len());
-    demo.print_line(&format!("Imported a SQLite file of 200,000 jobs: {page_count} pages, {size}.\n"));
+    demo.print_line(&format!(
+        "Imported a SQLite file of 200,000 jobs: {page_count} pages, {size}.\n"
+    ));
 
     let tablet = open_device(&cluster, "tablet", directory)?;
     let dispatcher = open_device(&cluster, "dispatcher", directory)?;
-    demo.print_line(&format!("{:<10}  {:>5}  {:>10}  {:>5}  step", "device", "pages", "bytes down", "ms"));
+    demo.print_line(&format!(
+        "{:<10}  {:>5}  {:>10}  {:>5}  step",
+        "device", "pages", "bytes down", "ms"
+    ));
     run_wake_cycles(&mut demo, &tablet, &dispatcher)?;
 
     let traffic = tablet.replica.get_statistics();
@@ -79,7 +84,9 @@ fn run_wake_cycles(demo: &mut Demo, tablet: &Device, dispatcher: &Device) -> Res
         ensure!(replica.query(LIST_JOBS, &[])?.rows.rows.len() == 8, "expected 8 jobs");
         Ok(())
     })?;
-    demo.run_step(tablet, "commits: job A is started", |replica| set_status(replica, 0, "started"))?;
+    demo.run_step(tablet, "commits: job A is started", |replica| {
+        set_status(replica, 0, "started")
+    })?;
     demo.run_step(tablet, "goes offline and queues: jobs A and B are done", |replica| {
         replica.set_offline(true);
         set_status(replica, 0, "done")?;
@@ -90,17 +97,26 @@ fn run_wake_cycles(demo: &mut Demo, tablet: &Device, dispatcher: &Device) -> Res
         set_status(replica, 1, "cancelled")?;
         set_status(replica, 2, "cancelled")
     })?;
-    demo.run_step(tablet, "wakes: A commits; B is a Conflict and stays in the outbox", |replica| {
-        replica.set_offline(false);
-        let sync = replica.sync()?;
-        let errors: Vec<_> = sync.refused.iter().flat_map(|it| &it.error).map(|it| it.kind).collect();
-        ensure!(sync.committed.len() == 1 && errors == [ErrorKind::Conflict], "unexpected {sync:?}");
-        Ok(())
-    })?;
+    demo.run_step(
+        tablet,
+        "wakes: A commits; B is a Conflict and stays in the outbox",
+        |replica| {
+            replica.set_offline(false);
+            let sync = replica.sync()?;
+            let errors: Vec<_> =
+                sync.refused.iter().flat_map(|it| &it.error).map(|it| it.kind).collect();
+            ensure!(
+                sync.committed.len() == 1 && errors == [ErrorKind::Conflict],
+                "unexpected {sync:?}"
+            );
+            Ok(())
+        },
+    )?;
     for device in [tablet, dispatcher] {
         demo.run_step(device, "syncs and reads: A done, B cancelled, C cancelled", |replica| {
             replica.sync()?;
-            for (job_index, expected) in ["done", "cancelled", "cancelled"].into_iter().enumerate() {
+            for (job_index, expected) in ["done", "cancelled", "cancelled"].into_iter().enumerate()
+            {
                 let (status, _) = read_status(replica, job_index)?;
                 ensure!(status == [[Value::from(expected)]], "job {job_index} is {status:?}");
             }
@@ -133,7 +149,8 @@ fn set_status(replica: &Replica, job_index: usize, status: &str) -> Result<()> {
 impl Demo {
     fn print_line(&self, line: &str) {
         if !self.is_json {
-            let _ = crate::output::print_report(&Report::new(json!({}), format!("{line}\n")), false);
+            let _ =
+                crate::output::print_report(&Report::new(json!({}), format!("{line}\n")), false);
         }
     }
 
@@ -148,7 +165,9 @@ impl Demo {
         let elapsed_ms = started_at.elapsed().as_millis();
         let traffic = device.replica.get_statistics().subtract_earlier(earlier);
         let (name, pages, bytes) = (device.name, traffic.pages_fetched, traffic.bytes_down);
-        self.print_line(&format!("{name:<10}  {pages:>5}  {bytes:>10}  {elapsed_ms:>5}  {description}"));
+        self.print_line(&format!(
+            "{name:<10}  {pages:>5}  {bytes:>10}  {elapsed_ms:>5}  {description}"
+        ));
         self.steps.push(json!({
             "device": name,
             "step": description,

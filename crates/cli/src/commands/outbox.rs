@@ -48,9 +48,7 @@ pub fn run_sync_command(replica: &Replica) -> Result<Report> {
         eprintln!("warning: some cached pages are not readable offline yet: {error}");
     }
     let (lsn, statistics) = (sync.snapshot.id.lsn, replica.get_statistics());
-    let convert_commit = |(id, snapshot): &(TransactionId, lazypage_client::SnapshotId)| {
-        json!({ "transaction_id": id.to_string(), "lsn": snapshot.lsn })
-    };
+    let convert_commit = |(id, snapshot): &(TransactionId, lazypage_client::SnapshotId)| json!({ "transaction_id": id.to_string(), "lsn": snapshot.lsn });
     let mut json = json!({
         "lsn": lsn,
         "committed": sync.committed.iter().map(convert_commit).collect::<Value>(),
@@ -86,11 +84,13 @@ pub fn run_outbox_command(global: &GlobalArguments, command: OutboxCommand) -> R
             let retry_write = if force { Replica::force_write } else { Replica::retry_write };
             let id = retry_write(&replica, transaction_id)?;
             let pending = replica.watch_write(id);
-            let pending = pending.ok_or_else(|| lazypage_core::error!(Internal, "write {id} is lost"))?;
+            let pending =
+                pending.ok_or_else(|| lazypage_core::error!(Internal, "write {id} is lost"))?;
             let result = if offline { pending.get_local_result() } else { pending.wait()? };
             replica.wait_for_own_writes();
             let status = format_write_status(result.status);
-            let json = json!({ "status": status, "lsn": result.lsn, "transaction_id": id.to_string() });
+            let json =
+                json!({ "status": status, "lsn": result.lsn, "transaction_id": id.to_string() });
             Ok(Report::new(json, format_result(&result)))
         }
         OutboxCommand::Discard { replica, transaction_id } => {

@@ -3,10 +3,10 @@
 use std::io::{IsTerminal, Write};
 
 use anyhow::{Result, bail};
-use lazypage_client::{Replica, Script, Statement, Value, WriteMode, WriteTransaction, parse_script};
-use lazypage_script::{
-    Verb, find_verb, is_complete_sql, split_statements,
+use lazypage_client::{
+    Replica, Script, Statement, Value, WriteMode, WriteTransaction, parse_script,
 };
+use lazypage_script::{Verb, find_verb, is_complete_sql, split_statements};
 use rustyline::{DefaultEditor, error::ReadlineError};
 
 use super::{
@@ -145,7 +145,9 @@ impl Shell<'_> {
 
     fn commit_transaction(&mut self) -> Result<String> {
         match self.transaction.take() {
-            Some(Transaction::Interactive(transaction)) => Ok(format_result(&transaction.commit()?)),
+            Some(Transaction::Interactive(transaction)) => {
+                Ok(format_result(&transaction.commit()?))
+            }
             Some(Transaction::Buffered(script)) => self.run_script(&script),
             Some(Transaction::Aborted) | None => bail!("BEGIN has failed; nothing was committed"),
         }
@@ -190,6 +192,8 @@ impl Shell<'_> {
             Some(Value::Text(text)) => text.lines(),
             _ => "".lines(),
         });
-        Ok(crate::output::format_table(lines.map(|line| vec![line.replace('\t', "    ")]).collect()))
+        Ok(crate::output::format_table(
+            lines.map(|line| vec![line.replace('\t', "    ")]).collect(),
+        ))
     }
 }

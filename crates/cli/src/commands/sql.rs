@@ -1,13 +1,16 @@
 //! `sql`: one transaction on a replica.
 
 use std::{
-fs::File, io::{self, Read}, path::PathBuf,
+    fs::File,
+    io::{self, Read},
+    path::PathBuf,
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
 use lazypage_client::{
-    ReadToken, Replica, Rows, Script, TransactionId, Value, WriteMode, WriteOptions, WriteResult, WriteStatus,
+    ReadToken, Replica, Rows, Script, TransactionId, Value, WriteMode, WriteOptions, WriteResult,
+    WriteStatus,
     json::{self, convert_rows, format_write_status, parse_write_mode},
 };
 use lazypage_core::limits::{MAX_SCRIPT_BYTES, check_limit};
@@ -92,8 +95,9 @@ impl SqlArguments {
     fn read_script(&self, is_json: bool) -> Result<Option<Script>> {
         let sql = match (&self.script, self.sql.as_deref()) {
             (Some(path), _) => {
- let text = read_text(File::open(path), &path.to_string_lossy())?;
- return Ok(Some(json::parse_script(&text)?)); }
+                let text = read_text(File::open(path), &path.to_string_lossy())?;
+                return Ok(Some(json::parse_script(&text)?));
+            }
             (None, None) if !is_json => return Ok(None),
             (None, None | Some("-")) => read_text(Ok(std::io::stdin()), "standard input")?,
             (None, Some(sql)) => sql.to_owned(),
@@ -113,7 +117,9 @@ pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Re
     let Some(script) = script else { return shell::run_shell(&replica, arguments) };
     let result = arguments.run_transaction(&replica, &script).map_err(|failure| {
         match (failure.downcast::<lazypage_core::Error>(), arguments.transaction_id) {
-            (Ok(error), Some(id)) if error.transaction_id.is_none() => error.with_transaction_id(id).into(),
+            (Ok(error), Some(id)) if error.transaction_id.is_none() => {
+                error.with_transaction_id(id).into()
+            }
             (Ok(error), _) => error.into(),
             (Err(failure), _) => failure,
         }

@@ -23,20 +23,42 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
     let status: ClusterStatus = serde_json::from_str(&reply).context("cannot parse the status")?;
     let HotVolumes { hot_volumes } = serde_json::from_str(&reply)?;
 
-    let node_columns =
-        ["name", "state", "is_live", "replica_count", "leader_count", "max_lag_entries", "log_bytes"];
+    let node_columns = [
+        "name",
+        "state",
+        "is_live",
+        "replica_count",
+        "leader_count",
+        "max_lag_entries",
+        "log_bytes",
+    ];
     let mut report = Report::from_list("nodes", list_nodes(&status), &node_columns);
     report.append_report(report_shards(&status));
     match Stores::connect(global).and_then(|stores| stores.list_stores()) {
         Ok(stores) if stores.is_empty() => {}
         Ok(stores) => {
-            let columns = ["name", "state", "is_live", "object_count", "stored_bytes", "unconfirmed_object_count"];
-            report.append_report(Report::from_list("stores", stores.iter().map(convert_store).collect(), &columns));
+            let columns = [
+                "name",
+                "state",
+                "is_live",
+                "object_count",
+                "stored_bytes",
+                "unconfirmed_object_count",
+            ];
+            report.append_report(Report::from_list(
+                "stores",
+                stores.iter().map(convert_store).collect(),
+                &columns,
+            ));
         }
         Err(error) => eprintln!("note: the stores are not listed: {error:#}"),
     }
     if !hot_volumes.is_empty() {
-        report.append_report(Report::from_list("hot_volumes", hot_volumes, &["name", "commits_per_s"]));
+        report.append_report(Report::from_list(
+            "hot_volumes",
+            hot_volumes,
+            &["name", "commits_per_s"],
+        ));
     }
     Ok(report)
 }

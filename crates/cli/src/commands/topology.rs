@@ -59,7 +59,8 @@ fn change_node(admin: &Admin, node_id: u64, state: TargetState) -> Result<()> {
     wait_for_completion("shard replicas to move", || {
         let topology = get_cluster_status(admin)?.topology;
         let replica_count = topology.groups.values().filter(|it| it.has_host(node_id)).count();
-        let is_awaiting_removal = state == TargetState::Removed && topology.nodes.contains_key(&node_id);
+        let is_awaiting_removal =
+            state == TargetState::Removed && topology.nodes.contains_key(&node_id);
         Ok((replica_count > 0 || is_awaiting_removal).then_some(replica_count as u64))
     })
 }
@@ -73,12 +74,18 @@ fn change_store(stores: &Stores, name: &str, state: TargetState) -> Result<()> {
     }
     stores.set_state(name, StoreState::Draining)?;
     wait_for_completion("objects to copy", || {
-        let Some(store) = find_store()?.filter(|store| !store.is_drained()) else { return Ok(None) };
+        let Some(store) = find_store()?.filter(|store| !store.is_drained()) else {
+            return Ok(None);
+        };
         match store.status {
-            Some(status) => Ok(Some(status.unconfirmed_object_count.unwrap_or(status.object_count))),
+            Some(status) => {
+                Ok(Some(status.unconfirmed_object_count.unwrap_or(status.object_count)))
+            }
             // The other stores rebuild a dead store's copies.
             None if state == TargetState::Removed => Ok(None),
-            None => Err(error!(Unavailable, "{name} does not answer; remove it if it is dead").into()),
+            None => {
+                Err(error!(Unavailable, "{name} does not answer; remove it if it is dead").into())
+            }
         }
     })?;
     if state == TargetState::Removed {
@@ -88,7 +95,10 @@ fn change_store(stores: &Stores, name: &str, state: TargetState) -> Result<()> {
 }
 
 /// Polls until `count_remaining` returns `None`, with a spinner on a terminal.
-fn wait_for_completion(unit: &str, count_remaining: impl Fn() -> Result<Option<u64>>) -> Result<()> {
+fn wait_for_completion(
+    unit: &str,
+    count_remaining: impl Fn() -> Result<Option<u64>>,
+) -> Result<()> {
     let spinner = indicatif::ProgressBar::new_spinner();
     while let Some(remaining_count) = count_remaining()? {
         spinner.set_message(format!("{remaining_count} {unit}"));
@@ -126,7 +136,8 @@ impl Stores {
     }
 
     fn run_call<T>(&self, call: impl Future<Output = lazypage_core::Result<T>>) -> Result<T> {
-        let result = self.runtime.block_on(async { tokio::time::timeout(self.timeout, call).await });
+        let result =
+            self.runtime.block_on(async { tokio::time::timeout(self.timeout, call).await });
         Ok(result.map_err(|_| error!(Unavailable, "no store answered in {:?}", self.timeout))??)
     }
 }

@@ -170,7 +170,9 @@ pub fn run_lease_command(admin: &Admin, command: LeaseCommand) -> Result<Report>
 
 pub fn run_device_command(admin: &Admin, command: DeviceCommand) -> Result<Report> {
     let (device, verb) = match &command {
-        DeviceCommand::Revoke { device } => admin.revoke_device(device).map(|()| (device, "revoked"))?,
+        DeviceCommand::Revoke { device } => {
+            admin.revoke_device(device).map(|()| (device, "revoked"))?
+        }
         DeviceCommand::Restore { device } => {
             super::topology::submit_change(admin, &Change::RestoreDevice(device.clone()))?;
             (device, "restored")

@@ -1,3 +1,10 @@
 //! Tests on clusters of real processes. They form one executable, to keep the link time low.
 
 mod support;
+
+mod cluster_commands;
+mod conformance;
+mod import_export;
+mod raw_pages;
+mod security;
+mod sql_commands;
