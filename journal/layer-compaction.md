@@ -38,8 +38,9 @@ amplification is all bytes written over bytes flushed. The figures are the mean 
 | Tiers 8 wide | 7.7 | 6.6 / 100 | 9.3, 20 | 2,380 |
 | Garbage 28%, objects 1.08 (not kept) | 10.7 | 8.9 / 143 | 9.7, 18 | 2,320 |
 | No relocation (breaks the space bound) | 3.6 | 3.0 / 48 | 9.3, 20 | 3,900 |
-| **One budget: all objects at most 1.43 times the needed bytes** | **5.2** | 4.8 / 68 | 9.3, 20 | 2,655 |
+| One budget: all objects at most 1.43 times the needed bytes | 5.2 | 4.8 / 68 | 9.3, 20 | 2,655 |
 | The same with garbage at 16% (not kept) | 5.6 | 4.9 / 78 | 9.1, 18 | 2,670 |
+| **Objects also at most 1.25 times their live bytes** | **5.7** | 5.3 / 73 | 9.3, 20 | 2,590 |
 
 The wrong guess was that garbage merges cost most, by rewriting young layers whose history is still
 retained. Choosing the best-yielding run made amplification slightly *worse*. It stays because it
@@ -47,7 +48,9 @@ removed the oscillation (8.1 to 11.0 between periods, now level) and can rewrite
 
 Turning relocation off showed the real cause: it was over half of all writes. Two fixed budgets waste
 space, because garbage in layers is usually well below its limit while objects are kept 87% full.
-With one budget, relocation uses what garbage leaves.
+With one budget, relocation uses what garbage leaves. Alone, that budget failed the shard's fault test,
+which limits objects to 1.25 times their live bytes. The planner now enforces that limit too. It costs
+0.5 in amplification, and unlike the budget it does not depend on an estimate.
 
 The floor with this tiering is the 3.6 of the run without relocation. Not tried: separate objects for
 short-lived and long-lived layers, which should close part of the gap.
