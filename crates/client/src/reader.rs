@@ -241,7 +241,9 @@ impl PageReader {
             script,
             &self.touched,
         );
-        prefetch.byte_limit = Some(self.get_byte_limit().min(query.byte_limit as usize) as u32);
+        // The server counts compressed bytes.
+        let byte_limit = (self.get_byte_limit() / 2).clamp(1, query.byte_limit as usize);
+        prefetch.byte_limit = Some(byte_limit as u32);
         if self.view.included.len() <= MAX_PRELUDE_SCRIPT_COUNT {
             let scripts = self.view.included.iter().filter_map(|(_, script)| script.as_deref());
             prefetch.prelude = scripts.map(Script::to_wire).collect();

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     cache::VolumeIdentity,
+    entry::{EntryState, OutboxEntry},
     journal::Journal,
-    outbox::{EntryState, OutboxEntry},
     store::DeviceStore,
 };
 
@@ -155,6 +155,8 @@ impl Ledger {
         self.prepare_journal()?;
         self.journal.append_durably(&changes)?;
         changes.into_iter().for_each(|change| self.content.apply_change(change));
+        // An empty record says that the previous one was durable, so damage to it is detected.
+        let _ = self.journal.append(&Vec::<Change>::new());
         Ok(())
     }
 

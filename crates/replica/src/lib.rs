@@ -5,6 +5,7 @@
 //! natively, in a browser and in the simulator. Applications use `lazypage-client` instead.
 
 mod cache;
+mod entry;
 mod journal;
 mod ledger;
 mod outbox;
@@ -19,7 +20,7 @@ mod upload;
 mod working_set;
 
 pub use cache::{Page, PageCache, VolumeIdentity};
-pub use outbox::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
+pub use entry::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
 pub use overlay::{Overlay, SpillFile};
 pub use page_write::PageWrite;
 pub use read_ahead::ReadAhead;

@@ -84,8 +84,11 @@ impl Shared {
             && !self.in_flight.contains(&id)
     }
 
-    pub(super) fn deliver_outcomes(&mut self) {
-        for (id, outcome) in self.state.take_outcomes() {
+    /// Passes the new outcomes to their watchers. Returns whether there were any.
+    pub(super) fn deliver_outcomes(&mut self) -> bool {
+        let outcomes = self.state.take_outcomes();
+        let has_outcomes = !outcomes.is_empty();
+        for (id, outcome) in outcomes {
             if !matches!(outcome, Outcome::Committed { .. }) {
                 self.cached_view = None;
             }
@@ -93,6 +96,7 @@ impl Shared {
                 let _ = watcher.outcome.set(outcome);
             }
         }
+        has_outcomes
     }
 
     /// Returns whether the reply to `batch` should bring the replica up to date.

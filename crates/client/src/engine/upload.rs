@@ -29,6 +29,10 @@ impl Shared {
         engine: &Engine,
         wish: &mut Option<SyncWish>,
     ) -> Result<Option<UploadStep>> {
+        self.state.block_dependents(|entry| !self.in_flight.contains(&entry.get_id()));
+        if self.deliver_outcomes() {
+            engine.signal.notify_waiters();
+        }
         while !self.is_preparing {
             let (batch, wish) = match self.state.plan_upload(&self.in_flight, self.staged_id) {
                 UploadStep::Send(batch) => {

@@ -1,0 +1,172 @@
+//! One write in the outbox: its body, its state, what it depends on and how it is retried.
+
+use std::sync::Arc;
+
+use lazypage_core::{
+    Digest, Error, ErrorKind, Result, SnapshotId, TransactionId, bail, error,
+    script::{RowidRange, Script},
+    wire::WriteRef,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::PageWrite;
+
+/// How a write is checked when other devices have committed since the replica's snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WriteMode {
+    /// Sends pages. Refused with `StaleSnapshot` if any other commit came first.
+    Strict,
+    /// Runs again on the server. Refused with `Conflict` unless every statement reads and changes
+    /// the same rows as on the device.
+    Checked,
+    /// Runs on the server's latest snapshot like a stored procedure, with only its own guards.
+    Script,
+}
+
+/// What is known about an entry's outcome.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum EntryState {
+    /// No outcome is known yet.
+    Queued,
+    /// The write made `snapshot`, which the replica has not reached, and inserted `rowids`.
+    Committed { snapshot: SnapshotId, rowids: Vec<RowidRange> },
+    /// Nothing was applied. `is_recorded` means that the server will repeat this for the id.
+    Refused { error: Error, is_recorded: bool },
+    /// The write may have been applied, and the server cannot tell.
+    Unknown(Error),
+}
+
+/// One write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutboxEntry {
+    /// The id, and where the server starts to search for it.
+    pub reference: WriteRef,
+    /// The same for every attempt.
+    pub digest: Digest,
+    /// How it is sent.
+    pub mode: WriteMode,
+    /// Absent for raw pages.
+    pub script: Option<Arc<Script>>,
+    /// Present in `Strict` mode.
+    pub pages: Option<Arc<PageWrite>>,
+    /// Whether `script` has been recorded. A `Checked` entry is not sent until it is.
+    pub is_recorded: bool,
+    /// The earlier entries without which this one must not be applied.
+    pub requires: Vec<WriteRef>,
+    /// Whether a request may have carried it.
+    pub is_sent: bool,
+    /// Its outcome so far.
+    pub state: EntryState,
+    /// Its encoded size when it was queued.
+    pub byte_count: usize,
+}
+
+/// Returns the id of the retry of a write whose refusal is recorded under `id`.
+pub fn derive_retry_id(id: TransactionId) -> TransactionId {
+    TransactionId(Digest::hash_bytes(&[b"retry", &id.0[..]].concat()).0)
+}
+
+impl OutboxEntry {
+    /// Creates a queued entry without a body.
+    pub fn new(reference: WriteRef, digest: Digest, mode: WriteMode) -> Self {
+        Self {
+            reference,
+            digest,
+            mode,
+            script: None,
+            pages: None,
+            is_recorded: false,
+            requires: Vec::new(),
+            is_sent: false,
+            state: EntryState::Queued,
+            byte_count: 0,
+        }
+    }
+
+    /// Returns the transaction id.
+    pub fn get_id(&self) -> TransactionId {
+        self.reference.id
+    }
+
+    /// Returns whether no outcome is known yet.
+    pub fn is_queued(&self) -> bool {
+        self.state == EntryState::Queued
+    }
+
+    /// Returns the snapshot that the entry made, if it is committed.
+    pub fn get_commit(&self) -> Option<SnapshotId> {
+        match self.state {
+            EntryState::Committed { snapshot, .. } => Some(snapshot),
+            _ => None,
+        }
+    }
+
+    /// Returns the error of an entry that waits for the application.
+    pub fn get_error(&self) -> Option<&Error> {
+        match &self.state {
+            EntryState::Refused { error, .. } | EntryState::Unknown(error) => Some(error),
+            EntryState::Queued | EntryState::Committed { .. } => None,
+        }
+    }
+
+    /// Returns whether the server must derive its expectations from the replica's snapshot.
+    pub fn needs_recording(&self) -> bool {
+        self.is_queued() && self.mode == WriteMode::Checked && !self.is_recorded
+    }
+
+    /// Returns whether this entry may build on `earlier`.
+    pub(crate) fn depends_on(&self, earlier: &Self) -> bool {
+        match (&self.script, &earlier.script) {
+            _ if earlier.mode == WriteMode::Strict && !earlier.is_recorded => true,
+            (Some(script), Some(earlier)) if self.is_recorded => script.depends_on(earlier),
+            // Without a recording, any rowid that the application has seen may be in the SQL.
+            (_, Some(earlier)) => !self.needs_recording() && !earlier.rowids.pinned.is_empty(),
+            (_, None) => true,
+        }
+    }
+
+    pub(crate) fn requires_id(&self, id: TransactionId) -> bool {
+        self.requires.iter().any(|required| required.id == id)
+    }
+
+    /// Stops the entry from being sent to another volume. Returns whether it stays.
+    pub(crate) fn detach_from_volume(&mut self) -> bool {
+        let error = error!(VolumeRecreated, "the volume was replaced after this write was queued");
+        let error = error.with_transaction_id(self.get_id());
+        self.reference.created_lsn = None;
+        match self.state {
+            EntryState::Committed { .. } => return false,
+            EntryState::Queued if self.is_sent => self.state = EntryState::Unknown(error),
+            EntryState::Queued => self.state = EntryState::Refused { error, is_recorded: false },
+            EntryState::Refused { .. } | EntryState::Unknown(_) => {}
+        }
+        true
+    }
+
+    /// Returns the entry that retries this one.
+    pub(crate) fn build_retry(&self, is_forced: bool) -> Result<Self> {
+        let mut retry = Self { state: EntryState::Queued, ..self.clone() };
+        let is_too_old = self.get_error().is_some_and(|e| e.kind == ErrorKind::OutcomeUnknown);
+        if matches!(self.state, EntryState::Refused { is_recorded: true, .. })
+            || (is_too_old && is_forced)
+        {
+            retry.reference.id = derive_retry_id(self.get_id());
+            retry.is_sent = false;
+        }
+        if is_forced {
+            let Some(script) = &mut retry.script else {
+                bail!(InvalidArgument, "write {} is raw pages and has no SQL", self.get_id());
+            };
+            Arc::make_mut(script).clear_expectations();
+            retry.reference.created_lsn = retry.reference.created_lsn.filter(|_| !is_too_old);
+            (retry.mode, retry.pages, retry.is_recorded) = (WriteMode::Script, None, false);
+        } else if self.mode == WriteMode::Strict && self.is_recorded {
+            (retry.mode, retry.pages) = (WriteMode::Checked, None);
+        } else if self.mode == WriteMode::Checked && !self.is_recorded {
+            // Recording now would take the expectations from a snapshot that nobody has seen.
+            let id = self.get_id();
+            bail!(InvalidArgument, "write {id} has no expectations: force it or discard it");
+        }
+        Ok(retry)
+    }
+}

@@ -1,0 +1,6 @@
+//! Tests of the replica's logic, with frames built by hand.
+
+mod outbox;
+mod storage;
+mod support;
+mod sync;

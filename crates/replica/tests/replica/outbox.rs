@@ -1,0 +1,87 @@
+//! Ordering, blocking and retrying of entries.
+
+use std::collections::HashSet;
+
+use lazypage_core::{ErrorKind, Outcome, TransactionId, error};
+use lazypage_replica::{MemoryStore, ReplicaState, UploadStep, WriteMode, derive_retry_id};
+
+use crate::support::*;
+
+/// Queues entries 1, 2 and 3, of which 3 writes the same row as 1.
+fn create_state(store: &MemoryStore) -> ReplicaState {
+    let mut state = open_state(store);
+    run_sync(&mut state, 1, &[]);
+    for (number, row_hash) in [(1, 10), (2, 20), (3, 10)] {
+        state.enqueue_entry(create_entry(number, row_hash), &[]).unwrap();
+    }
+    state
+}
+
+fn refuse_entry(state: &mut ReplicaState, id: TransactionId) {
+    state.apply_outcome(id, Outcome::Refused(error!(Conflict, "changed")));
+}
+
+fn list_error_kinds(state: &ReplicaState) -> Vec<Option<ErrorKind>> {
+    state.get_entries().iter().map(|entry| entry.get_error().map(|error| error.kind)).collect()
+}
+
+#[test]
+fn later_exchange_names_its_predecessor_and_requirements() {
+    let mut state = create_state(&MemoryStore::default());
+    let UploadStep::Send(batch) = state.plan_upload(&HashSet::from([create_id(1)]), None) else {
+        panic!("entries 2 and 3 can be sent");
+    };
+    let writes = state.build_writes(&batch).unwrap();
+    assert_eq!(writes[0].after.map(|after| after.id), Some(create_id(1)));
+    assert_eq!((writes[0].requires.len(), writes[1].after), (0, None));
+    assert_eq!(writes[1].requires[0].id, create_id(1));
+    assert!(state.discard_entry(create_id(2)).is_err(), "a sent entry may have been applied");
+}
+
+#[test]
+fn refusal_blocks_only_dependent_entries() {
+    let store = MemoryStore::default();
+    refuse_entry(&mut create_state(&store), create_id(1));
+    let expected = [Some(ErrorKind::Conflict), None, Some(ErrorKind::Blocked)];
+    assert_eq!(list_error_kinds(&open_state(&store)), expected);
+}
+
+#[test]
+fn retry_derives_the_id_and_brings_blocked_entries_along() {
+    let mut state = create_state(&MemoryStore::default());
+    refuse_entry(&mut state, create_id(1));
+    let id = state.retry_entry(create_id(1), false).unwrap();
+    assert_eq!(id, derive_retry_id(create_id(1)));
+    assert_eq!(list_ids(&state), [create_id(2), id, create_id(3)]);
+    assert_eq!(list_error_kinds(&state), [None; 3]);
+    assert_eq!(state.get_entries()[2].requires[0].id, id);
+}
+
+#[test]
+fn forced_retry_leaves_dependent_entries_blocked() {
+    let mut state = create_state(&MemoryStore::default());
+    refuse_entry(&mut state, create_id(1));
+    state.retry_entry(create_id(1), true).unwrap();
+    assert_eq!(list_error_kinds(&state), [None, Some(ErrorKind::Blocked), None]);
+    assert_eq!(state.get_entries()[2].mode, WriteMode::Script);
+}
+
+#[test]
+fn entry_does_not_wait_for_a_refusal_that_the_server_never_recorded() {
+    let mut state = create_state(&MemoryStore::default());
+    let UploadStep::Send(batch) = state.plan_upload(&HashSet::new(), None) else { panic!() };
+    state.build_writes(&batch).unwrap();
+    state.apply_outcome(create_id(1), Outcome::Refused(error!(StaleSnapshot, "moved")));
+    state.forget_refused_entry(create_id(1));
+    assert_eq!(list_error_kinds(&state), [None, Some(ErrorKind::Blocked)]);
+}
+
+#[test]
+fn reset_keeps_every_undecided_entry_and_no_page() {
+    let mut state = create_state(&MemoryStore::default());
+    run_sync(&mut state, 2, &[0]);
+    state.schedule_reset();
+    assert!(state.reset_if_due().unwrap());
+    assert_eq!(list_error_kinds(&state), [Some(ErrorKind::VolumeRecreated); 3]);
+    assert_eq!((state.get_snapshot(), state.get_cache().get_page_count()), (None, 0));
+}
