@@ -66,6 +66,15 @@ pub(super) struct ExchangeCall {
     may_wait_for_grant: bool,
 }
 
+/// Returns whether `error` concerns the write itself, so that sending it again cannot help.
+pub(super) fn is_rejection(error: &Error) -> bool {
+    use ErrorKind::*;
+    matches!(
+        error.kind,
+        PermissionDenied | InvalidArgument | LimitExceeded | PageOutOfRange | Corrupt
+    )
+}
+
 impl Shared {
     fn find_watcher(&self, id: TransactionId) -> Option<Arc<Watcher>> {
         self.watchers.get(&id).and_then(Weak::upgrade)
@@ -270,22 +279,17 @@ impl Shared {
 
     /// Leaves a write that the server will never accept to the application, so that it does not
     /// hold up the others. Any other stays queued.
-    fn apply_undecided(&mut self, id: TransactionId, error: Error) {
-        use ErrorKind::*;
-        let is_first_attempt = self.find_watcher(id).is_some_and(|w| w.is_first_attempt());
-        match error.kind {
-            PermissionDenied | InvalidArgument | LimitExceeded | SchemaOutdated
-            | PageOutOfRange | Corrupt | TransactionIdReused
-                if is_first_attempt || error.kind == TransactionIdReused =>
-            {
-                self.state.fail_entry(id, EntryState::Refused { error, is_recorded: false });
-            }
-            PermissionDenied | InvalidArgument | LimitExceeded | SchemaOutdated
-            | PageOutOfRange | OutcomeUnknown => {
-                self.state.fail_entry(id, EntryState::Unknown(error))
-            }
-            _ => self.record_upload_failure(error),
+    pub(super) fn apply_undecided(&mut self, id: TransactionId, error: Error) {
+        if !is_rejection(&error) && error.kind != ErrorKind::OutcomeUnknown {
+            return self.record_upload_failure(error);
         }
+        let is_first_attempt = self.find_watcher(id).is_some_and(|w| w.is_first_attempt());
+        let state = if is_first_attempt && is_rejection(&error) {
+            EntryState::Refused { error, is_recorded: false }
+        } else {
+            EntryState::Unknown(error)
+        };
+        self.state.fail_entry(id, state);
     }
 
     fn record_upload_failure(&mut self, error: Error) {

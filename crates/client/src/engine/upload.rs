@@ -10,7 +10,7 @@ use lazypage_core::{
 };
 use lazypage_replica::{Batch, EntryState, PageWrite, UploadStep};
 
-use super::{Engine, Retry, Shared, SyncWish, describe_offline};
+use super::{Engine, Retry, Shared, SyncWish, describe_offline, exchange::is_rejection};
 
 /// The window starts at one chunk, so that the first ones finish within a short wake.
 const MAX_IN_FLIGHT_CHUNK_COUNT: usize = 8;
@@ -122,6 +122,9 @@ impl Engine {
             UploadStep::Record { lsn, scripts } => self.record_entries(lsn, &scripts, retry),
             UploadStep::Stage(id, pages) => {
                 match self.stage_chunks(id, &pages, retry) {
+                    Err(error) if is_rejection(&error) => {
+                        self.update(|shared| shared.apply_undecided(id, error));
+                    }
                     // The write itself may have moved the head, so only its commit can tell.
                     Err(error) if error.kind != ErrorKind::StaleSnapshot => return Err(error),
                     _ => self.lock().staged_id = Some(id),

@@ -198,8 +198,20 @@ impl Replica {
             (Some(error), _) => return self.find_earlier_success(attempt, error),
         }
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
-        entry.script = Some(script);
+        let mut script = Arc::unwrap_or_clone(script);
+        script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
+        entry.script = Some(Arc::new(script));
         engine.submit_entry(entry, attempt.create_submission())
+    }
+
+    /// Returns the snapshot's `user_version`, if the database header is on the device.
+    fn read_resident_user_version(&self) -> Option<i32> {
+        const USER_VERSION_OFFSET: usize = 60;
+        let mut shared = self.engine.lock();
+        let snapshot = shared.state.get_snapshot()?;
+        let mut page = vec![0; snapshot.page_size.as_usize()];
+        shared.state.get_cache().read_page(0, snapshot.id.lsn, &mut page).then_some(())?;
+        Some(i32::from_be_bytes(*page[USER_VERSION_OFFSET..].first_chunk()?))
     }
 
     pub(super) fn prepare_script(&self, script: &Script, options: &WriteOptions) -> Script {

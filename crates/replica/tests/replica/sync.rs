@@ -106,7 +106,8 @@ fn delta_is_applied_only_to_its_own_base() {
     let mut state = open_state(&MemoryStore::default());
     run_sync(&mut state, 1, &[0, 1]);
     let create_delta = |index, base_index| {
-        let delta = PageDelta::encode(&create_content(base_index, 1), &create_content(index, 2));
+        let delta =
+            PageDelta::encode(&create_content(base_index, 1), &create_content(base_index, 2));
         let content = PageContent::Delta { base_lsn: 1, delta: delta.unwrap() };
         FetchedPage { index, version: 2, content }
     };
