@@ -20,9 +20,3 @@ pub fn parse_script(sql: &str, parameters: &[Value]) -> Script {
         statements.map(|sql| Statement { parameters: parameters.to_vec(), ..Statement::new(sql) });
     Script { statements: statements.collect(), ..Script::default() }
 }
-
-/// Returns `false` only for a statement that certainly does not write.
-fn may_write(sql: &str) -> bool {
-    let sql = sql.trim_start().to_ascii_uppercase();
-    !["SELECT", "VALUES", "EXPLAIN"].iter().any(|keyword| sql.starts_with(keyword))
-}

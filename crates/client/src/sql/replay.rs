@@ -73,9 +73,8 @@ impl Session {
         let id = entry.get_id();
         let view = &mut self.get_reader().view;
         let mode = match entry.mode {
-            _ if entry.is_recorded => RunMode::Verify,
             // Its expectations must include the effects of the missing write.
-            WriteMode::Checked if view.needs_pages => {
+            WriteMode::Checked if view.needs_pages && !entry.is_recorded => {
                 view.considered_ids.push(id);
                 return Ok(());
             }
@@ -92,15 +91,8 @@ impl Session {
             }
             Err(error) => return Err(error),
         };
-        let rowids = &execution.rows.inserted_rowids;
         // On a newer snapshot, the inserts receive other rowids than when they were recorded.
-        let amended = execution.script.or_else(|| {
-            (script.rowids.inserted != *rowids).then(|| {
-                let mut script = Script::clone(script);
-                script.rowids.inserted.clone_from(rowids);
-                script
-            })
-        });
+        let amended = execution.script.filter(|new| !entry.is_recorded || new != &**script);
         if let Some(amended) = &amended {
             self.get_reader().engine.lock().state.amend_script(id, amended.clone());
         }

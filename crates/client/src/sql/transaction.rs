@@ -7,11 +7,10 @@ use lazypage_core::{
     script::{ReadToken, Rows, Script, Statement, Value},
 };
 use lazypage_replica::WriteMode;
-use lazypage_script::RunOptions;
+use lazypage_script::{RunOptions, may_write};
 
 use super::{
-    ReadOptions, may_write, read::create_read_options, replay::RowidCheck, session::Session,
-    write::Attempt,
+    ReadOptions, read::create_read_options, replay::RowidCheck, session::Session, write::Attempt,
 };
 use crate::{PendingWrite, Replica, ViewInfo, WriteOptions, WriteResult, engine::WriterGuard};
 

@@ -8,10 +8,10 @@ use lazypage_core::{
     wire::WriteRef,
 };
 use lazypage_replica::{OutboxEntry, WriteMode, derive_retry_id};
-use lazypage_script::{Execution, RunMode, RunOptions, is_terminal_error};
+use lazypage_script::{Execution, RunMode, RunOptions, is_terminal_error, may_write};
 
 use super::{
-    ReadOptions, may_write, parse_script,
+    ReadOptions, parse_script,
     replay::RowidCheck,
     session::{Session, copy_changes},
 };
@@ -329,7 +329,11 @@ impl Replica {
         let seen_ids = reader.view.list_included_ids();
         let mut entry = OutboxEntry::new(attempt.reference, script.compute_digest(), attempt.mode);
         entry.is_recorded = execution.script.is_some();
-        let script = execution.script.map_or(script, Arc::new);
+        let mut recorded = execution.script;
+        if let Some(recorded) = recorded.as_mut().filter(|_| are_rows_shown) {
+            recorded.pin_rowids(&observed_rowids);
+        }
+        let script = recorded.map_or(script, Arc::new);
         entry.script = Some(script.clone());
         if attempt.mode == WriteMode::Strict {
             let mut overlay = reader.view.overlay.create_child();
