@@ -1,0 +1,89 @@
+//! A transport that records requests and loses requests or replies on command.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use futures::{StreamExt, future::BoxFuture, stream};
+use lazypage_core::{
+    error,
+    transport::{CallOptions, FrameStream, TrafficCounters, Transport},
+    wire::{Envelope, Frame, Operation, Request},
+};
+
+/// What happens to a call.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    None,
+    /// Neither the request nor any error arrives.
+    BlackHole,
+    /// The server handles the request, and the call fails with `Io`, which the
+    /// client does not retry, after this many frames.
+    CutAfter(usize),
+    /// The reply stalls after this many frames.
+    StallAfter(usize),
+}
+
+type Policy = Box<dyn FnMut(&Operation) -> Fault + Send>;
+
+pub struct Link {
+    inner: Arc<dyn Transport>,
+    policy: Mutex<Policy>,
+    operations: Mutex<Vec<Operation>>,
+}
+
+impl Link {
+    pub fn new(inner: Arc<dyn Transport>) -> Self {
+        Self { inner, policy: Mutex::new(Box::new(|_| Fault::None)), operations: Mutex::default() }
+    }
+
+    pub fn set_policy(&self, policy: impl FnMut(&Operation) -> Fault + Send + 'static) {
+        *self.policy.lock().unwrap() = Box::new(policy);
+    }
+
+    pub fn set_fault(&self, fault: Fault) {
+        self.set_policy(move |_| fault);
+    }
+
+    /// Returns the requests since the last call.
+    pub fn take_operations(&self) -> Vec<Operation> {
+        std::mem::take(&mut self.operations.lock().unwrap())
+    }
+}
+
+impl Transport for Link {
+    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+        let Request::Volume { operation, .. } = &envelope.request else {
+            return self.inner.start_call(envelope, options);
+        };
+        self.operations.lock().unwrap().push(operation.clone());
+        let fault = self.policy.lock().unwrap()(operation);
+        if fault == Fault::BlackHole {
+            return stream::pending().boxed();
+        }
+        let frames = self.inner.start_call(envelope, options);
+        match fault {
+            Fault::CutAfter(count) => {
+                let frames = frames.collect::<Vec<lazypage_core::Result<Frame>>>();
+                let frames = stream::once(frames).flat_map(stream::iter).take(count.max(1));
+                let frames = frames.skip(usize::from(count == 0));
+                frames.chain(stream::iter([Err(error!(Io, "the link was cut"))])).boxed()
+            }
+            Fault::StallAfter(count) => frames.take(count).chain(stream::pending()).boxed(),
+            Fault::None | Fault::BlackHole => frames,
+        }
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.inner.sleep(duration)
+    }
+
+    fn disconnect(&self) {
+        self.inner.disconnect();
+    }
+
+    fn get_counters(&self) -> TrafficCounters {
+        self.inner.get_counters()
+    }
+}

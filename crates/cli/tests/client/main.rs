@@ -1,0 +1,10 @@
+//! The Rust client against a running cluster, with faults injected between the two.
+
+mod faults;
+mod link;
+mod manual;
+mod outbox;
+mod pages;
+mod reads;
+mod support;
+mod writes;

@@ -1,0 +1,213 @@
+//! Online writes in the three modes.
+
+use std::{sync::Arc, time::Duration};
+
+use lazypage_client::{
+    ErrorKind, MemoryStore, Outcome, TransactionId, Value, WriteMode, WriteOptions, WriteStatus,
+    params, parse_script,
+};
+use lazypage_core::{
+    Access,
+    wire::{Operation, WriteBody},
+};
+
+use crate::{link::Fault, support::*};
+
+#[test]
+fn second_writer_is_stale_and_both_increments_apply_after_a_retry() {
+    let volume = Volume::create(JOBS_SQL);
+    let (first, second) = (volume.create_device(), volume.create_device());
+    let (sql, options) = (format_increment(1), WriteOptions::default());
+    assert_eq!(first.execute(&sql, &[], &options).unwrap().lsn, 2);
+    assert_eq!(second.execute(&sql, &[], &options).unwrap_err().kind, ErrorKind::StaleSnapshot);
+    assert_eq!(second.list_outbox(), []);
+    second.sync().unwrap();
+    assert_eq!(second.execute(&sql, &[], &options).unwrap().lsn, 3);
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 2.into());
+}
+
+#[test]
+fn contending_writers_with_retry_lose_no_increment() {
+    for mode in MODES {
+        let volume = Volume::create(JOBS_SQL);
+        let options = WriteOptions { retry: true, ..create_options(mode) };
+        std::thread::scope(|scope| {
+            for device in [(); 6].map(|()| volume.create_device()) {
+                let options = &options;
+                scope.spawn(move || {
+                    for _ in 0..10 {
+                        device.execute(&format_increment(1), &[], options).unwrap();
+                    }
+                });
+            }
+        });
+        assert_eq!(volume.read_verified(&format_visits_query(1)), 60.into(), "{mode:?}");
+    }
+}
+
+#[test]
+fn write_based_on_a_changed_screen_conflicts_after_a_sync() {
+    for mode in MODES {
+        let volume = Volume::create(JOBS_SQL);
+        let device = volume.create_device();
+        let read_token = |id: i64| {
+            let screen = device.query("SELECT status FROM job WHERE id = ?", params![id]).unwrap();
+            screen.read_token.to_string().parse().unwrap()
+        };
+        let tokens = [read_token(1), read_token(2)];
+        volume.commit_sql("UPDATE job SET status = 'cancelled' WHERE id = 1");
+        device.sync().unwrap();
+        let [changed, unchanged] =
+            tokens.map(|token| WriteOptions::based_on(token).with_mode(mode));
+        let sql = "UPDATE job SET status = 'done' WHERE id = ?";
+        let error = device.execute(sql, params![1], &WriteOptions { retry: true, ..changed });
+        assert_eq!(error.unwrap_err().kind, ErrorKind::Conflict, "{mode:?}");
+        device.execute(sql, params![2], &unchanged).unwrap();
+        let statuses = volume.read_verified("SELECT group_concat(status) FROM job WHERE id <= 2");
+        assert_eq!(statuses, "cancelled,done".into());
+    }
+}
+
+#[test]
+fn pipelined_writes_take_effect_in_order() {
+    for mode in MODES {
+        let volume = Volume::create(JOBS_SQL);
+        let device = volume.create_device();
+        let sql = "UPDATE job SET status = status || ? WHERE id = 1";
+        let submit =
+            |n: i64| device.submit_script(&parse_script(sql, params![n]), &create_options(mode));
+        let pending: Vec<_> = (0..30).map(|n| submit(n).unwrap()).collect();
+        let lsns: Vec<_> = pending.iter().rev().map(|write| write.wait().unwrap().lsn).collect();
+        assert_eq!(lsns, Vec::from_iter((2..32).rev()), "{mode:?}");
+        let expected = (0..30).fold("open".to_owned(), |text, n| format!("{text}{n}"));
+        assert_eq!(device.read_value("SELECT status FROM job WHERE id = 1"), expected.into());
+    }
+}
+
+#[test]
+fn script_write_fetches_nothing_and_its_acknowledgement_waits_for_no_page() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device();
+    device.read_value(&format_visits_query(1));
+    device.link.take_operations();
+    device.link.set_fault(Fault::StallAfter(1));
+    let sql = "UPDATE job SET visits = 7 WHERE id = 1900 RETURNING owner";
+    let result = device.execute(sql, &[], &create_options(WriteMode::Script)).unwrap();
+    assert_eq!(result.rows.rows, [[Value::Integer(100)]]);
+    assert!(matches!(device.link.take_operations()[..], [Operation::Exchange(_)]));
+}
+
+#[test]
+fn reply_to_a_commit_keeps_the_working_set_readable() {
+    for mode in MODES {
+        let volume = Volume::create(JOBS_SQL);
+        let device = volume.create_device();
+        device.read_value(&format_visits_query(1));
+        device.execute(&format_increment(1), &[], &create_options(mode)).unwrap();
+        device.wait_for_own_writes();
+        device.set_offline(true);
+        let result = device.query(&format_visits_query(1), &[]).unwrap();
+        assert_eq!(result.rows.rows, [[Value::Integer(1)]]);
+        assert_eq!((result.view.snapshot.id.lsn, result.view.included_write_count), (2, 0));
+    }
+}
+
+#[test]
+fn strict_write_uploads_deltas() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device();
+    device.execute(&format_increment(1), &[], &WriteOptions::default()).unwrap();
+    let Some(Operation::Exchange(exchange)) = device.link.take_operations().pop() else { panic!() };
+    let WriteBody::Pages(commit) = &exchange.writes[0].body else { panic!() };
+    assert!(commit.pages.iter().map(|(_, page)| page.get_byte_count()).sum::<usize>() < 300);
+}
+
+#[test]
+fn supplied_id_makes_a_write_idempotent() {
+    for (number, mode) in (1..).zip(MODES) {
+        let volume = Volume::create(JOBS_SQL);
+        let id = TransactionId([number; 16]);
+        let options = WriteOptions { transaction_id: Some(id), ..create_options(mode) };
+        assert_eq!(volume.create_device().find_outcome(id).unwrap(), None);
+        for sql in ["INSERT INTO note VALUES (1, 1, 'once')"; 2] {
+            assert_eq!(volume.create_device().execute(sql, &[], &options).unwrap().lsn, 2);
+        }
+        let device = volume.create_device();
+        let error = device.execute(&format_increment(1), &[], &options).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::TransactionIdReused, "{mode:?}");
+        assert_eq!(device.list_outbox(), []);
+        assert!(matches!(device.find_outcome(id).unwrap(), Some(Outcome::Committed { .. })));
+        assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 1.into());
+    }
+}
+
+#[test]
+fn interactive_transaction_commits_or_rolls_back_as_a_whole() {
+    let volume = Volume::create(JOBS_SQL);
+    for mode in [WriteMode::Strict, WriteMode::Checked] {
+        let device = volume.create_device();
+        for should_commit in [false, true] {
+            let mut transaction = device.begin_write(&create_options(mode)).unwrap();
+            let visits = transaction.execute(&format_visits_query(1), &[]).unwrap().rows.remove(0);
+            transaction.execute("UPDATE job SET visits = ? + 1 WHERE id = 1", &visits).unwrap();
+            assert!(transaction.execute("INSERT INTO job (id) VALUES (1)", &[]).is_err());
+            transaction.execute("INSERT INTO note VALUES (NULL, 1, 'visit')", &[]).unwrap();
+            if should_commit {
+                assert!(matches!(transaction.commit().unwrap().status, WriteStatus::Committed(_)));
+            }
+        }
+    }
+    let sql = "SELECT visits || ',' || (SELECT count(*) FROM note) FROM job WHERE id = 1";
+    assert_eq!(volume.read_verified(sql), "2,2".into());
+}
+
+#[test]
+fn expired_token_is_refreshed_within_the_call() {
+    let volume = Volume::create(JOBS_SQL);
+    let (cluster, name) = (volume.cluster.clone(), volume.name.clone());
+    let issue = move |seconds| {
+        cluster
+            .issue_token("tablet", &[&name], Access::Submit, Duration::from_secs(seconds))
+            .unwrap()
+    };
+    let expired = issue(0);
+    let unrefreshed = volume.open_device(MemoryStore::default(), |client| {
+        client.set_token(&expired);
+        client
+    });
+    while unrefreshed.sync().map_err(|error| error.kind).err() != Some(ErrorKind::TokenExpired) {
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    let refresher = Arc::new(move || Ok(issue(3600)));
+    let device = volume.open_device(MemoryStore::default(), |client| {
+        client.set_token(&expired);
+        client.with_token_refresher(refresher.clone())
+    });
+    device.queue_sql(&format_increment(1), WriteMode::Script);
+    assert_eq!(device.sync().unwrap().committed.len(), 1);
+
+    let error = device.execute(&format_increment(1), &[], &WriteOptions::default()).unwrap_err();
+    assert_eq!((error.kind, device.list_outbox()), (ErrorKind::PermissionDenied, vec![]));
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 1.into());
+}
+
+#[test]
+fn reserved_migration_commits_at_its_first_attempt_beside_other_writers() {
+    let volume = Volume::create(JOBS_SQL);
+    let (admin, writer) = (volume.create_device(), volume.create_device());
+    let commit_count = std::thread::scope(|scope| {
+        let migration = scope.spawn(|| {
+            let options = WriteOptions { reserve: true, ..WriteOptions::default() };
+            admin.execute("CREATE INDEX job_by_detail ON job (detail)", &[], &options).unwrap()
+        });
+        let mut commit_count = 0;
+        while !migration.is_finished() || commit_count == 0 {
+            writer.execute(&format_increment(1), &[], &create_options(WriteMode::Script)).unwrap();
+            commit_count += 1;
+        }
+        assert_eq!(migration.join().unwrap().attempt_count, 1);
+        commit_count
+    });
+    assert_eq!(volume.read_verified(&format_visits_query(1)), Value::Integer(commit_count));
+    assert_eq!(volume.read_verified("SELECT count(*) FROM sqlite_schema"), 4.into());
+}
