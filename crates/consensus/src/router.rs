@@ -130,6 +130,7 @@ impl Router {
         peer.state.lock().reply_senders.insert(request_id, sender);
         let message = Message::Request { request_id, group_id, request };
         let is_queued = peer.enqueue_message(message, entry_bytes);
+        // Dropping the guard of a refused request resolves it at once.
         let guard = is_queued.then_some(RequestGuard { peer, request_id });
         async move {
             let _guard = guard;
