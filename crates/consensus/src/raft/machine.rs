@@ -70,6 +70,7 @@ pub(crate) struct AppliedState {
     machine: Arc<dyn ErasedMachine>,
     /// Held during every synchronous call of `machine`, which serializes them.
     progress: Mutex<Progress>,
+    /// Never set while `progress` is locked, since a reader may hold it and lock `progress`.
     pub index: watch::Sender<u64>,
     /// Signalled when an announced snapshot lets the log be truncated.
     pub snapshot_announced: Notify,
@@ -115,6 +116,7 @@ impl AppliedState {
         let mut progress = self.progress.lock();
         self.machine.install_snapshot(loaded, build_position(&log_id, 0));
         *progress = Progress { log_id: Some(log_id), membership, snapshot: Some(snapshot) };
+        drop(progress);
         self.index.send_replace(log_id.index);
     }
 
@@ -137,6 +139,7 @@ impl AppliedState {
             }
         }
         progress.log_id = Some(entry.log_id);
+        drop(progress);
         self.index.send_replace(entry.log_id.index);
         responses
     }
