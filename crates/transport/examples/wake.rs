@@ -73,6 +73,7 @@ fn parse_variant(changes: &str) -> Variant {
                 variant.post_quantum = true;
                 variant.tuning = QuicTuning {
                     send_parity: false,
+                    protect_client_hello: false,
                     send_tail_probe: false,
                     coalesce_first_request: false,
                     tolerate_random_loss: false,
@@ -84,6 +85,7 @@ fn parse_variant(changes: &str) -> Variant {
             }
             "parity" => variant.tuning.send_parity = value > 0,
             "repeat" => variant.tuning.repeat_short_flights = value > 0,
+            "client-hello" => variant.tuning.protect_client_hello = value > 0,
             "probe" => variant.tuning.send_tail_probe = value > 0,
             "coalesce" => variant.tuning.coalesce_first_request = value > 0,
             "loss-tolerance" => variant.tuning.tolerate_random_loss = value > 0,

@@ -201,7 +201,10 @@ impl ConnectionPool {
         loop {
             if let Some(target) = targets.pop_front() {
                 report_attempt(target, None);
-                handshakes.push(self.get_connection(target).map(move |result| (target, result)));
+                let is_hedge = !handshakes.is_empty();
+                handshakes.push(
+                    self.get_connection(target, is_hedge).map(move |result| (target, result)),
+                );
             }
             tokio::select! {
                 biased;
@@ -222,7 +225,7 @@ impl ConnectionPool {
         }
     }
 
-    fn get_connection(self: &Arc<Self>, target: Target) -> Handshake {
+    fn get_connection(self: &Arc<Self>, target: Target, is_hedge: bool) -> Handshake {
         let mut state = self.state.lock();
         if let Some(pooled) = state.connections.get_mut(&target)
             && !pooled.connection.is_closed()
@@ -236,7 +239,7 @@ impl ConnectionPool {
             return handshake.boxed();
         }
         let generation = *self.generation.borrow();
-        let handshake = self.clone().connect_target(target, generation).boxed().shared();
+        let handshake = self.clone().connect_target(target, is_hedge, generation).boxed().shared();
         state.handshakes.extend(handshake.downgrade().map(|weak| (target, weak)));
         handshake.boxed()
     }
@@ -244,6 +247,7 @@ impl ConnectionPool {
     async fn connect_target(
         self: Arc<Self>,
         target: Target,
+        is_hedge: bool,
         generation: u64,
     ) -> Result<SharedConnection> {
         let address = resolve_endpoint(&self.endpoints[target.endpoint_index]).await?;
@@ -251,7 +255,9 @@ impl ConnectionPool {
         let connection = SharedConnection::from(if target.is_https {
             https::connect_https(address, roots, self.post_quantum, counters).await?
         } else {
-            quic::connect_quic(address, roots, self.post_quantum, &self.options, counters).await?
+            let mut options = self.options.clone();
+            options.tuning.protect_client_hello &= !is_hedge;
+            quic::connect_quic(address, roots, self.post_quantum, &options, counters).await?
         });
         let mut state = self.state.lock();
         if *self.generation.borrow() == generation {

@@ -167,6 +167,10 @@ impl Driver {
         let has_data =
             std::mem::replace(&mut self.data_frame_count, data_frame_count) < data_frame_count;
         let path = statistics.path;
+        let is_client_hello = !state.is_established && state.protocol.side().is_client();
+        if is_client_hello && !self.endpoint.tuning.protect_client_hello {
+            return;
+        }
         if has_data && path.rtt >= MIN_PROTECTED_RTT {
             let segment_size = transmit.segment_size.unwrap_or(transmit.size);
             for datagram in self.buffer[..transmit.size].chunks(segment_size) {

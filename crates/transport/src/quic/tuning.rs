@@ -30,6 +30,9 @@ pub(crate) enum Side {
 pub struct QuicTuning {
     /// Follows each flight with parity datagrams, so that a loss costs no retransmission.
     pub send_parity: bool,
+    /// Includes a client's first flight in `send_parity`. A hedged handshake never does: the first
+    /// one may be slow only because the uplink is.
+    pub protect_client_hello: bool,
     /// Sends a flight of up to three datagrams again after one round trip of silence.
     pub repeat_short_flights: bool,
     /// Follows each flight with a PING, whose acknowledgement reveals the loss of the flight's tail
@@ -52,13 +55,14 @@ impl Default for QuicTuning {
     fn default() -> Self {
         Self {
             send_parity: true,
+            protect_client_hello: true,
             repeat_short_flights: true,
             send_tail_probe: true,
             coalesce_first_request: true,
             tolerate_random_loss: true,
             client_window_bytes: 24_000,
             server_window_bytes: 64_000,
-            initial_rtt: Duration::from_millis(250),
+            initial_rtt: Duration::from_millis(333),
         }
     }
 }
