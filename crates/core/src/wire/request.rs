@@ -56,7 +56,8 @@ pub enum Operation {
     },
     /// Stores one chunk of a large commit durably: no frames, or `StaleSnapshot`.
     Stage(Chunk),
-    /// The chunks stored for a transaction: one `StagedChunks`.
+    /// The chunks stored for a transaction: one `StagedChunks`, or `StaleSnapshot` if the head is
+    /// past `base_lsn`, possibly through that very transaction.
     ListStagedChunks {
         transaction_id: TransactionId,
         base_lsn: Lsn,

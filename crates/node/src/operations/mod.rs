@@ -91,6 +91,10 @@ pub async fn run_operation(
         }
         Operation::ListStagedChunks { transaction_id, base_lsn } => {
             let volume_id = context.resolve_linearizably(volume).await?;
+            let head_lsn = shard.get_head(volume_id)?.snapshot.id.lsn;
+            if base_lsn < head_lsn {
+                bail!(StaleSnapshot, "base {base_lsn} is not the latest snapshot, {head_lsn}");
+            }
             let chunks = shard.list_staged_chunks(volume_id, transaction_id, base_lsn)?;
             sink.send_frame(&Frame::StagedChunks(chunks)).await
         }
