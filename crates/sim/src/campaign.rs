@@ -14,7 +14,8 @@ use crate::parallel::{get_core_count, map_parallel};
 
 /// The faults of every run. Retention is minimal, so garbage collection always has work.
 const FAULT_ARGUMENTS: &str = "--process-fault-interval-s 2 --device-fault-interval-s 15 \
-    --message-fault-percent 3 --constant-gc --shards 4 --tuning retention=1s";
+    --message-fault-percent 3 --constant-gc --shards 4 --tuning retention=1s \
+    --tuning hourly_retention=0s --tuning flush_interval=1s --tuning checkpoint_interval=2s";
 /// Every second run has caches that hold almost nothing.
 const SMALL_CACHE_ARGUMENTS: &str =
     "--tuning memory_cache_bytes=1000000 --tuning disk_cache_bytes=1000000";

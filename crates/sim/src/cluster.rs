@@ -15,9 +15,6 @@ use tokio::sync::watch;
 use crate::faults::proxy::Proxy;
 use crate::options::RunOptions;
 
-/// Names a file with the milliseconds that a node adds to its wall clock.
-const CLOCK_OFFSET_VARIABLE: &str = "LAZYPAGE_CLOCK_OFFSET_FILE";
-
 /// A local cluster, and the proxies between its processes.
 pub struct OwnCluster {
     pub cluster: LocalCluster,
@@ -87,11 +84,12 @@ impl OwnCluster {
         let gates = processes.iter().map(create_gates).collect();
         let mut own = Self { cluster, processes, gates, proxies: Vec::new(), proxy_runtime: None };
         own.write_configs(&options.variations.tuning, has_proxies)?;
-        for (index, process) in own.processes.iter().enumerate() {
-            own.set_clock_offset(index, 0)?;
-            if options.variations.process_fault_interval_s.is_some() {
-                let path = own.get_clock_file(index);
-                own.cluster.set_environment(&process.name, CLOCK_OFFSET_VARIABLE, path);
+        if options.variations.process_fault_interval_s.is_some() {
+            for (index, name) in own.cluster.list_names(Role::Node).iter().enumerate() {
+                own.set_clock_offset(index, 0)?;
+                let path = Some(own.get_clock_file(index));
+                own.cluster
+                    .edit_node_config(name, |config| config.tuning.clock_offset_file = path)?;
             }
         }
         own.cluster.start_all()?;

@@ -120,7 +120,7 @@ pub fn read_constants(connection: &Connection, schema: &Schema) -> Result<Variab
     let mut rows = query_rows(connection, sql, &Variables::new()).context("constants_sql")?;
     ensure!(rows.len() == 1, "constants_sql returned {} rows, expected 1", rows.len());
     let statement = connection.prepare(sql)?;
-    Ok(statement.column_names().into_iter().map(str::to_owned).zip(rows.remove(0)).collect())
+    Ok(statement.column_names().map(str::to_owned).zip(rows.remove(0)).collect())
 }
 
 /// Returns all rows of one statement.

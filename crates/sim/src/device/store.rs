@@ -195,3 +195,6 @@ impl DeviceFile for SimulatedFile {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -46,14 +46,18 @@ pub struct CallState {
 
 impl CallState {
     fn count_outcome(&self, outcome: &Outcome) {
+        let error = if let Outcome::Refused(error) = outcome { Some(error) } else { None };
+        let conflict = error.and_then(|error| error.conflict.as_ref());
+        if conflict.is_some_and(|conflict| conflict.kind == ConflictKind::EmptyBind) {
+            // The write is skipped, so it is not among the commits either.
+            return;
+        }
         let mut counters = self.counters.lock();
         counters.write_attempt_count += 1;
-        let Outcome::Refused(error) = outcome else { return };
-        let is_skip = error.conflict.as_ref().is_some_and(|it| it.kind == ConflictKind::EmptyBind);
-        match error.kind {
-            ErrorKind::StaleSnapshot => counters.stale_count += 1,
-            ErrorKind::Blocked => counters.blocked_count += 1,
-            ErrorKind::Conflict if !is_skip => counters.conflict_count += 1,
+        match error.map(|error| error.kind) {
+            Some(ErrorKind::StaleSnapshot) => counters.stale_count += 1,
+            Some(ErrorKind::Blocked) => counters.blocked_count += 1,
+            Some(ErrorKind::Conflict) => counters.conflict_count += 1,
             _ => {}
         }
     }
