@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lazypage_core::{
-    Lsn, Result, error,
+    ErrorKind, Lsn, Result, error,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
@@ -65,6 +65,9 @@ impl Subscription {
                     self.stream = Some(stream);
                 }
                 Err(error) => {
+                    if error.kind == ErrorKind::VolumeRecreated {
+                        self.reported_lsn = None;
+                    }
                     // A quiet subscription is not a stalled one.
                     if engine.get_time() >= retry.get_deadline() {
                         retry.note_progress(&engine);

@@ -229,7 +229,7 @@ fn large_commit_resumes_and_a_stale_one_is_refused_before_its_upload() {
 
     let error = loser.execute(sql, &[], &WriteOptions::default()).unwrap_err();
     assert_eq!(error.kind, ErrorKind::StaleSnapshot);
-    assert!(count_chunks(&loser) <= 1);
+    assert_eq!(count_chunks(&loser), 0);
     assert_eq!(volume.read_verified("SELECT max(length(detail)) FROM job"), 6_000_000.into());
 }
 

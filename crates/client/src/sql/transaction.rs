@@ -7,7 +7,7 @@ use lazypage_core::{
     script::{ReadToken, Rows, Script, Statement, Value},
 };
 use lazypage_replica::WriteMode;
-use lazypage_script::{RunOptions, may_write};
+use lazypage_script::{RunMode, RunOptions, may_write};
 
 use super::{
     ReadOptions, read::create_read_options, replay::RowidCheck, session::Session, write::Attempt,
@@ -102,8 +102,10 @@ impl Replica {
         let attempt = Attempt::new(self, options, true);
         let session = self.open_write_session(None, &attempt, attempt.is_online)?;
         let script = self.prepare_script(&Script::default(), options);
+        // Only a recording has each statement's own named parameters, which a retry needs.
+        let run_options = RunOptions { mode: RunMode::RecordChecked, ..attempt.get_run_options() };
         Ok(WriteTransaction {
-            open: OpenTransaction::begin(session, script, attempt.get_run_options())?,
+            open: OpenTransaction::begin(session, script, run_options)?,
             replica: self.clone(),
             options: options.clone().with_mode(attempt.mode),
             is_online: attempt.is_online,
