@@ -6,7 +6,7 @@ use lazypage_core::{ErrorKind, Result, script::Script};
 use lazypage_script::{RunOptions, is_terminal_error};
 
 use super::session::{Session, normalize_script};
-use crate::{Replica, view::View};
+use crate::{Replica, WriteMode, view::View};
 
 impl Replica {
     /// Keeps everything that `script` touches available offline, from now on if the replica is
@@ -35,11 +35,19 @@ impl Replica {
 
     /// Runs `script` and rolls it back, so that its pages are resident and in the working set.
     pub fn rehearse_script(&self, script: &Script) -> Result<()> {
+        self.rehearse_write(script, WriteMode::Checked)
+    }
+
+    /// Like [`Self::rehearse_script`], for a write that will be sent in `mode`. One in `Script`
+    /// mode needs no pages, so syncs do not refresh them.
+    pub fn rehearse_write(&self, script: &Script, mode: WriteMode) -> Result<()> {
         self.ensure_snapshot_for(Some(script))?;
         let script = Arc::new(self.engine.stamp_script(script));
         let mut session = Session::open_with_writes(&self.engine, true, &[])?;
         let execution = session.run_script(&script, RunOptions::default())?;
-        session.learn_script(&script, execution.is_write);
+        if mode != WriteMode::Script {
+            session.learn_script(&script, execution.is_write);
+        }
         Ok(())
     }
 
