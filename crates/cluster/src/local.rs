@@ -1,7 +1,7 @@
 //! Creates and opens a cluster on loopback, and edits its configuration.
 //!
 //! Invariant: nodes are bootstrapped only before the settings file exists, and no process starts
-//! before it does. A node whose data is lost later therefore recovers from its peers.
+//! before it does; or by an explicit rebuild. A node whose data is lost recovers from its peers.
 
 use std::{
     collections::BTreeMap,
@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lazypage_client::admin::Admin;
 use lazypage_core::Access;
 use lazypage_node::{NodeConfig, Tuning};
@@ -122,10 +122,8 @@ impl LocalCluster {
         let _lock = layout.lock_cluster()?;
         ensure!(!Self::exists(directory), "{} already holds a cluster", directory.display());
         for role in [Role::Node, Role::Store] {
-            for machine in deployment.list_machines(role) {
-                let data_directory = layout.data_directory(&machine.get_process_name(role));
-                ensure!(
-                    fs::read_dir(&data_directory).map_or(true, |mut it| it.next().is_none()),
+            if let Some(data_directory) = find_data(&layout, &deployment, role) {
+                bail!(
                     "{} has data but {} is missing; restore that file or choose another directory",
                     data_directory.display(),
                     layout.settings_file().display()
@@ -325,6 +323,28 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Makes a new cluster of nodes whose data is all lost, keeping the keys and the stores.
+    /// [`Admin::rebuild_cluster`] then recovers the volumes.
+    pub fn bootstrap_lost_nodes(&self) -> Result<()> {
+        let _lock = self.layout.lock_cluster()?;
+        for process in self.list_processes().iter().filter(|process| process.role == Role::Node) {
+            ensure!(process.pid.is_none(), "{} is running; stop the cluster first", process.name);
+        }
+        let deployment = self.get_deployment();
+        if let Some(data_directory) = find_data(&self.layout, &deployment, Role::Node) {
+            bail!(
+                "{} has data, which may hold commits that object storage lacks; \
+                 move it away to confirm their loss",
+                data_directory.display()
+            );
+        }
+        // Every initial node must list the same nodes.
+        let nodes: Vec<_> =
+            deployment.list_machines(Role::Node).map(Machine::get_node_address).collect();
+        self.edit_node_configs(|config| config.nodes = nodes.clone())?;
+        self.bootstrap_nodes()
+    }
+
     fn bootstrap_nodes(&self) -> Result<()> {
         let deployment = self.get_deployment().with_base_directory(self.layout.root());
         // A thread of its own allows a caller that is inside a tokio runtime.
@@ -359,6 +379,14 @@ impl Drop for LocalCluster {
             eprintln!("cannot stop the cluster in {}: {error:#}", self.layout.root().display());
         }
     }
+}
+
+/// Returns a non-empty data directory of a process with `role`.
+fn find_data(layout: &Layout, deployment: &Deployment, role: Role) -> Option<PathBuf> {
+    let machines = deployment.list_machines(role);
+    let mut directories =
+        machines.map(|machine| layout.data_directory(&machine.get_process_name(role)));
+    directories.find(|directory| fs::read_dir(directory).is_ok_and(|mut it| it.next().is_some()))
 }
 
 fn plan_deployment(options: &ClusterOptions, allocator: &mut PortAllocator) -> Result<Deployment> {

@@ -13,15 +13,18 @@ use crate::{
 };
 
 #[derive(Deserialize)]
-struct HotVolumes {
-    #[serde(default)]
+struct VolumeTotals {
+    volume_count: u64,
+    stored_bytes: u64,
+    unflushed_bytes: u64,
     hot_volumes: Vec<Value>,
 }
 
 pub fn report_status(global: &GlobalArguments) -> Result<Report> {
     let reply = global.connect_admin()?.get_cluster_status()?;
     let status: ClusterStatus = serde_json::from_str(&reply).context("cannot parse the status")?;
-    let HotVolumes { hot_volumes } = serde_json::from_str(&reply)?;
+    let VolumeTotals { volume_count, stored_bytes, unflushed_bytes, hot_volumes } =
+        serde_json::from_str(&reply)?;
 
     let node_columns = [
         "name",
@@ -34,6 +37,11 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
     ];
     let mut report = Report::from_list("nodes", list_nodes(&status), &node_columns);
     report.append_report(report_shards(&status));
+    let totals = json!({ "volume_count": volume_count, "stored_bytes": stored_bytes, "unflushed_bytes": unflushed_bytes });
+    report.append_report(Report::from_fields(
+        totals,
+        &["volume_count", "stored_bytes", "unflushed_bytes"],
+    ));
     match Stores::connect(global).and_then(|stores| stores.list_stores()) {
         Ok(stores) if stores.is_empty() => {}
         Ok(stores) => {

@@ -4,7 +4,9 @@ mod support;
 
 mod cluster_commands;
 mod conformance;
+mod documentation;
 mod import_export;
+mod operations;
 mod raw_pages;
 mod security;
 mod sql_commands;

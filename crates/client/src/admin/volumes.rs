@@ -166,6 +166,13 @@ impl Admin {
         Ok(read_json(self.manage_cluster(ClusterOperation::ChangeTopology { json })?).ok())
     }
 
+    /// On a new cluster, adopts the volumes that a lost cluster left in object storage. Returns one
+    /// JSON report per shard.
+    pub fn rebuild_cluster(&self) -> Result<Vec<String>> {
+        let frames = self.manage_cluster(ClusterOperation::Rebuild)?;
+        Ok(frames.into_iter().filter_map(|frame| read_json(vec![frame]).ok()).collect())
+    }
+
     fn manage_volume(&self, name: &str, operation: VolumeAdminOperation) -> Result<Vec<Frame>> {
         self.send_operation(&reference_by_name(name), Operation::Admin(operation), false)
     }
