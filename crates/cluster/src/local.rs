@@ -348,10 +348,7 @@ impl LocalCluster {
     fn bootstrap_nodes(&self) -> Result<()> {
         let deployment = self.get_deployment().with_base_directory(self.layout.root());
         // A thread of its own allows a caller that is inside a tokio runtime.
-        let bootstrap_machine = |machine| {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(lazypage_node::bootstrap_node(&deployment.build_node_config(machine)))
-        };
+        let bootstrap_machine = |machine| bootstrap_node(&deployment.build_node_config(machine));
         std::thread::scope(|scope| {
             let threads: Vec<_> = (deployment.list_machines(Role::Node))
                 .map(|machine| scope.spawn(move || bootstrap_machine(machine)))
@@ -379,6 +376,13 @@ impl Drop for LocalCluster {
             eprintln!("cannot stop the cluster in {}: {error:#}", self.layout.root().display());
         }
     }
+}
+
+/// Makes a node an initial voter. Its log is unlocked on return, because the runtime that holds
+/// the log's tasks ends here.
+pub fn bootstrap_node(config: &NodeConfig) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(lazypage_node::bootstrap_node(config))
 }
 
 /// Returns a non-empty data directory of a process with `role`.

@@ -37,15 +37,15 @@ pub fn run_serve_command(config_path: &Path, arguments: &ServeArguments) -> Resu
         "machine {} has no such role",
         machine.id
     );
+    if let Some(config) = node_config.as_ref().filter(|_| arguments.bootstrap) {
+        bootstrap_empty_node(config)?;
+    }
     run_server(async {
         let (node_stopped_sender, node_stopped) = tokio::sync::oneshot::channel::<()>();
         let (node_shutdown, store_shutdown) = (listen_for_shutdown()?, listen_for_shutdown()?);
         let serve_node = async {
             let _node_stopped_sender = node_stopped_sender;
             let Some(config) = node_config else { return Ok(()) };
-            if arguments.bootstrap {
-                bootstrap_empty_node(&config).await?;
-            }
             lazypage_node::run_node(config, node_shutdown).await
         };
         let serve_store = async {
@@ -60,13 +60,13 @@ pub fn run_serve_command(config_path: &Path, arguments: &ServeArguments) -> Resu
 
 /// Refusing a restart keeps the flag out of service definitions, where it would make a node that
 /// has lost its disk vote as if it had never stored anything.
-async fn bootstrap_empty_node(config: &NodeConfig) -> Result<()> {
+fn bootstrap_empty_node(config: &NodeConfig) -> Result<()> {
     ensure!(
         std::fs::read_dir(&config.data_dir).map_or(true, |mut entries| entries.next().is_none()),
         "{} is not empty; --bootstrap is only for the first start, so remove the flag",
         config.data_dir.display()
     );
-    lazypage_node::bootstrap_node(config).await
+    lazypage_cluster::bootstrap_node(config)
 }
 
 /// Reads a cluster file, and resolves its paths.

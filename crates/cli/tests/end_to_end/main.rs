@@ -6,6 +6,7 @@ mod cluster_commands;
 mod conformance;
 mod documentation;
 mod import_export;
+mod object_storage;
 mod operations;
 mod raw_pages;
 mod security;
