@@ -1,0 +1,134 @@
+//! Whole runs against real clusters. They need the `lazypage` program, which
+//! `cargo test --workspace` or `cargo build -p lazypage` builds.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use lazypage_cluster::{ClusterOptions, LocalCluster};
+use serde_json::Value;
+
+const MODES: [&str; 3] = ["strict", "checked", "script"];
+
+fn get_workload_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/workloads/{name}.toml"))
+}
+
+/// Returns the report, after checking that the exit code agrees with it.
+fn run_simulator(workload: &Path, arguments: &[&str]) -> Value {
+    let directory = tempfile::tempdir().unwrap();
+    let report_file = directory.path().join("report.json");
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lazypage-sim"));
+    command.arg("run").arg(workload).arg("--report").arg(&report_file).args(arguments);
+    if !arguments.contains(&"--config") {
+        command.args(["--shards", "2"]);
+    }
+    let output = command.output().unwrap();
+    println!(
+        "{}{}",
+        String::from_utf8_lossy(&output.stderr),
+        String::from_utf8_lossy(&output.stdout)
+    );
+    let report: Value = serde_json::from_slice(&std::fs::read(report_file).unwrap()).unwrap();
+    assert_eq!(report["passed"], output.status.success());
+    report
+}
+
+fn assert_passed(report: &Value) {
+    assert_eq!(report["violations"], serde_json::json!([]));
+    assert_eq!(report["unresolved_write_count"], 0);
+}
+
+fn get_commit_count(report: &Value) -> u64 {
+    let counts = ["acknowledged_write_count", "drained_write_count"].map(|it| &report["total"][it]);
+    counts.iter().map(|count| count.as_u64().unwrap()).sum()
+}
+
+#[test]
+fn short_smoke_passes_in_every_mode() {
+    std::thread::scope(|scope| {
+        for mode in MODES {
+            scope.spawn(move || {
+                let report = run_simulator(&get_workload_path("short_smoke"), &["--mode", mode]);
+                assert_passed(&report);
+                assert_eq!(report["faults"].as_array().unwrap().len(), 4);
+                assert_eq!(report["groups"]["offline_writers"]["issued_write_count"], 6 * 3 * 4);
+            });
+        }
+    });
+}
+
+#[test]
+fn random_faults_cause_no_violation() {
+    let arguments = "--mode checked --process-fault-interval-s 2 --device-fault-interval-s 2 \
+        --message-fault-percent 10 --constant-gc --tuning retention=1s";
+    let arguments: Vec<&str> = arguments.split_whitespace().collect();
+    let report = run_simulator(&get_workload_path("short_smoke"), &arguments);
+    assert_passed(&report);
+    assert_ne!(report["total"]["device_fault_count"], 0);
+}
+
+#[test]
+fn transactions_without_a_row_are_skipped() {
+    for mode in MODES {
+        let arguments = ["--mode", mode, "--devices-per-process", "1"];
+        let report = run_simulator(&get_workload_path("counter"), &arguments);
+        assert_passed(&report);
+        assert_eq!((get_commit_count(&report), &report["total"]["skipped_count"]), (5, &7.into()));
+        assert_eq!(report["simulator"]["worker_count"], 4);
+    }
+}
+
+#[test]
+fn false_invariants_assertions_and_sql_errors_fail_the_run() {
+    let valid_text = std::fs::read_to_string(get_workload_path("counter")).unwrap();
+    let cases = [
+        ("balance = 0 AND", "balance = 1 AND", "--skip-integrity-check", "invariant is_empty"),
+        ("balance >= 0", "balance >= 1", "--mode=script", "false assertion"),
+        ("balance >= 0", "balance >= 1", "--mode=strict", "false assertion"),
+        (":balance - 1", "iif(:balance > 1, :balance - 1, json('{'))", "--mode=script", "SqlError"),
+    ];
+    for (valid, invalid, argument, expected_message) in cases {
+        let workload = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&workload, valid_text.replace(valid, invalid)).unwrap();
+        let report = run_simulator(workload.path(), &[argument]);
+        assert_eq!(report["passed"], false);
+        assert!(report["violations"][0].as_str().unwrap().contains(expected_message));
+    }
+}
+
+#[test]
+fn a_second_run_continues_on_the_same_databases() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = ["--reuse-databases", "--work-dir", directory.path().to_str().unwrap()];
+    assert_eq!(get_commit_count(&run_simulator(&get_workload_path("counter"), &arguments)), 5);
+    let arguments = [&arguments[..], &["--cold-caches", "--resident-percent", "100"]].concat();
+    let report = run_simulator(&get_workload_path("counter"), &arguments);
+    assert_passed(&report);
+    assert_eq!(report["total"]["skipped_count"], 12);
+}
+
+#[test]
+fn two_machines_share_one_run() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::create(directory.path(), ClusterOptions::for_tests()).unwrap();
+    cluster.start_all().unwrap();
+    let config_file = cluster.layout().client_config_file();
+    let address =
+        std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let run_machine = |index: &str| {
+        let arguments = ["--config", config_file.to_str().unwrap(), "--rendezvous", &address];
+        let arguments =
+            [&arguments[..], &["--machine-count", "2", "--machine-index", index]].concat();
+        run_simulator(&get_workload_path("counter"), &arguments)
+    };
+    let reports = std::thread::scope(|scope| {
+        ["0", "1"].map(|index| scope.spawn(move || run_machine(index))).map(|it| it.join().unwrap())
+    });
+    assert_passed(&reports[0]);
+    assert_eq!(reports[0]["total"], reports[1]["total"]);
+    assert_eq!(
+        (get_commit_count(&reports[0]), &reports[0]["total"]["device_count"]),
+        (5, &4.into())
+    );
+    assert_eq!(cluster.connect_admin().unwrap().list_volumes().unwrap(), []);
+}
