@@ -113,7 +113,8 @@ pub fn describe_failure(failure: &anyhow::Error) -> Report {
         let kind = if is_io { ErrorKind::Io } else { ErrorKind::InvalidArgument };
         Error::new(kind, format!("{failure:#}"))
     });
-    let mut text = format!("error: {error}\n");
+    let message = format!("error: {error}");
+    let mut text: String = message.lines().map(|it| escape_control_characters(it) + "\n").collect();
     if let Some(advice) = get_advice(&error) {
         text += &format!("hint: {advice}\n");
     }
@@ -182,10 +183,7 @@ pub fn format_table(mut rows: Vec<Vec<String>>) -> String {
         widths.resize(widths.len().max(row.len()), 0);
         for (cell, width) in row.iter_mut().zip(&mut widths) {
             if cell.contains(char::is_control) {
-                let escape = |it: char| {
-                    if it.is_control() { it.escape_debug().to_string() } else { it.into() }
-                };
-                *cell = cell.chars().map(escape).collect();
+                *cell = escape_control_characters(cell);
             }
             *width = cell.chars().count().min(MAX_PADDED_WIDTH).max(*width);
         }
@@ -199,4 +197,9 @@ pub fn format_table(mut rows: Vec<Vec<String>>) -> String {
         text.push('\n');
     }
     text
+}
+
+fn escape_control_characters(text: &str) -> String {
+    let escape = |it: char| if it.is_control() { it.escape_debug().to_string() } else { it.into() };
+    text.chars().map(escape).collect()
 }

@@ -186,13 +186,19 @@ impl Deployment {
         let has_store = self.list_machines(Role::Store).next().is_some();
         ensure!(has_store || self.s3.is_some(), "no machine has a store, and [s3] is absent");
         let (mut ids, mut ports) = (HashSet::new(), HashSet::new());
-        for Machine { id, host, base_port, .. } in &self.machines {
+        for Machine { id, host, base_port, device_address, .. } in &self.machines {
             ensure!(*id > 0 && ids.insert(id), "machine id {id} is 0 or appears twice");
             let is_name = host.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it));
             ensure!(
                 !host.is_empty() && is_name || host.parse::<IpAddr>().is_ok(),
                 "host {host:?} of machine {id} is not a name or IP address; set a port with base_port"
             );
+            if let Some(address) = device_address {
+                ensure!(
+                    address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()),
+                    "device_address {address:?} of machine {id} is not of the form host:port"
+                );
+            }
             let end_port = base_port.checked_add(PORTS_PER_MACHINE).filter(|_| *base_port > 0);
             let end_port = end_port.with_context(|| format!("base_port {base_port} is invalid"))?;
             ensure!(

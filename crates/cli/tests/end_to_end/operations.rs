@@ -146,6 +146,7 @@ fn a_mistake_in_the_cluster_file_is_named() {
         (machine.repeat(2), "appears twice"),
         (machine.to_owned() + &machine.replace("id = 1", "id = 2"), "overlap"),
         (machine.replace(".1\"", ".1:7400\""), "base_port"),
+        (format!("{machine}device_address = \"example.com\""), "host:port"),
         (String::new(), "no machine has a node"),
     ] {
         fs::write(cli.get_path("cluster.toml"), text).unwrap();
