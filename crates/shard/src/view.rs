@@ -76,8 +76,23 @@ impl Shard {
             state.get_volume(volume_id).is_ok_and(|volume| volume.head.snapshot.id.lsn >= lsn)
         })
         .await?;
-        let info = self.read_volume(volume_id, |volume| {
-            volume.check_readable(lsn)?;
+        let info = self.find_snapshot(volume_id, lsn, |volume| volume.check_readable(lsn)).await?;
+        let info = info.ok_or_else(|| {
+            error!(Corrupt, "retained snapshot {lsn} of volume {volume_id} has no commit record")
+        })?;
+        Ok(SnapshotView { shard: self.clone(), info })
+    }
+
+    /// Describes the snapshot `lsn`, which may have expired, if its commit record is still kept.
+    /// `check_volume` sees the same applied state.
+    async fn find_snapshot(
+        &self,
+        volume_id: VolumeId,
+        lsn: Lsn,
+        check_volume: impl Fn(&Volume) -> Result<()>,
+    ) -> Result<Option<SnapshotInfo>> {
+        let read = self.read_volume(volume_id, |volume| {
+            check_volume(volume)?;
             let (known, head) = (volume.find_snapshot(lsn), volume.head.snapshot);
             let manifest = volume.manifest.clone();
             Ok(async move {
@@ -91,10 +106,7 @@ impl Shard {
                 }))
             })
         });
-        let info = info.await?.ok_or_else(|| {
-            error!(Corrupt, "retained snapshot {lsn} of volume {volume_id} has no commit record")
-        })?;
-        Ok(SnapshotView { shard: self.clone(), info })
+        read.await
     }
 }
 
@@ -102,6 +114,16 @@ impl SnapshotView {
     /// Returns the snapshot's id, page size and page count.
     pub fn get_info(&self) -> SnapshotInfo {
         self.info
+    }
+
+    /// Returns whether `ancestor`, which may have expired, is this snapshot or an earlier one of
+    /// its history. Below the record floor no hash is kept, and the answer is `true`.
+    pub async fn is_ancestor(&self, ancestor: SnapshotId) -> Result<bool> {
+        if ancestor.lsn >= self.info.id.lsn {
+            return Ok(ancestor == self.info.id);
+        }
+        let found = self.shard.find_snapshot(self.info.volume_id, ancestor.lsn, |_| Ok(())).await?;
+        Ok(found.is_none_or(|info| info.id == ancestor))
     }
 
     fn check_index(&self, index: PageIndex) -> Result<()> {

@@ -1,7 +1,8 @@
 //! Selects compaction tasks from manifests alone. No I/O, clock or randomness.
 //!
 //! Three rules, each explained in `journal/layer-compaction.md`:
-//! - Garbage: merge when the estimated share of unneeded bytes in a volume is too high.
+//! - Garbage: merge when the estimated share of unneeded bytes in a volume is too high, or in
+//!   the layers after the base of a volume that is no longer written.
 //! - Tiers: merge several neighbouring layers of similar size.
 //! - Relocation: copy the live extents out of the sparsest objects when objects hold too many
 //!   bytes that no manifest references.
@@ -88,7 +89,10 @@ pub fn plan_compaction_during<K: Clone>(
             .map_or(0, |lsn| layers.partition_point(|layer| layer.first_lsn <= lsn));
         let idle_layers = &layers[busy_count..];
         let garbage_merge = (busy_count == 0)
-            .then(|| select_garbage_merge(layers, &volume.retention, policy))
+            .then(|| {
+                select_garbage_merge(layers, &volume.retention, policy)
+                    .or_else(|| select_settled_merge(layers, &volume.retention, policy))
+            })
             .flatten();
         let merge = garbage_merge.or_else(|| select_tier_merge(idle_layers, policy));
         let action = match merge {
@@ -205,6 +209,21 @@ fn select_garbage_merge(
         }
     }
     Some(best_range)
+}
+
+/// Applies the garbage rule to the layers after the largest one, once no snapshot is retained for
+/// being recent. So expired leases return their space even beside a base that dwarfs them.
+fn select_settled_merge(
+    layers: &[Layer],
+    retention: &Retention,
+    policy: &CompactionPolicy,
+) -> Option<Range<usize>> {
+    if policy.force || retention.get_retained_from() < layers.last()?.last_lsn {
+        return None;
+    }
+    let start = (0..layers.len()).max_by_key(|&index| layers[index].get_byte_count())? + 1;
+    let range = select_garbage_merge(&layers[start..], retention, policy)?;
+    Some(start + range.start..start + range.end)
 }
 
 /// Selects the longest run of layers whose total is several times its largest layer, so that each

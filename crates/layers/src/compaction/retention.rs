@@ -30,6 +30,10 @@ impl Retention {
         Self { retained_from, older_lsns: older_lsns.into(), record_floor }
     }
 
+    pub(crate) fn get_retained_from(&self) -> Lsn {
+        self.retained_from
+    }
+
     pub(crate) fn get_record_floor(&self) -> Lsn {
         self.record_floor
     }

@@ -182,7 +182,7 @@ async fn reserve_volume(
 async fn send_sync(context: &Context<'_>, view: &SnapshotView, sync: SyncRequest) -> Result<()> {
     let info = view.get_info();
     if let Some(from) = sync.from {
-        check_ancestor(context, view, from).await?;
+        check_ancestor(view, from).await?;
     }
     context.sink.send_frame(&Frame::Snapshot(info)).await?;
     if let Some(SnapshotId { lsn: since, .. }) = sync.from
@@ -199,27 +199,13 @@ async fn send_sync(context: &Context<'_>, view: &SnapshotView, sync: SyncRequest
 
 /// Fails if the device's snapshot is not in this volume's history, as after all servers were
 /// restored from an older copy of their disks.
-async fn check_ancestor(
-    context: &Context<'_>,
-    view: &SnapshotView,
-    from: SnapshotId,
-) -> Result<()> {
-    let head = view.get_info();
-    let is_ancestor = if from.lsn >= head.id.lsn {
-        from == head.id
-    } else {
-        match context.shard.open_snapshot(head.volume_id, from.lsn).await {
-            Ok(old) => old.get_info().id == from,
-            Err(error) if error.kind == ErrorKind::SnapshotExpired => true,
-            Err(error) => return Err(error),
-        }
-    };
-    if !is_ancestor {
+async fn check_ancestor(view: &SnapshotView, from: SnapshotId) -> Result<()> {
+    if !view.is_ancestor(from).await? {
         bail!(
             VolumeRecreated,
             "the replica's snapshot {} is not in the volume's history, which ends at {}",
             from.lsn,
-            head.id.lsn
+            view.get_info().id.lsn
         );
     }
     Ok(())

@@ -91,6 +91,26 @@ async fn a_lease_holds_its_snapshot_until_it_is_released_revoked_or_expired() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn released_leases_return_their_space_beside_a_large_base_without_a_request() {
+    let shard = TestShard::start(create_short_retention_config()).await.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    model.commit_pages(&shard, 8000, 0..8000).await;
+    for lease_id in 0..4 {
+        sleep_seconds(5).await;
+        model.commit_pages(&shard, 8000, 0..100).await;
+        shard.take_lease(model.id, "tablet", lease_id, Vec::new()).await.unwrap();
+    }
+    sleep_seconds(10).await;
+    let before = shard.get_statistics();
+    shard.release_leases(model.id, (0..4).collect()).await.unwrap();
+    sleep_seconds(10).await;
+    let after = shard.get_statistics();
+    assert!(before.stored_bytes - after.stored_bytes >= 300 * PAGE_BYTES as u64);
+    assert!(after.compacted_bytes - before.compacted_bytes < 200 * PAGE_BYTES as u64);
+    model.verify_snapshot(&shard, 5).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn clocks_that_jump_a_year_forward_expire_no_lease() {
     const YEAR: Duration = Duration::from_secs(365 * 86_400);
     let wall_ms = Arc::new(AtomicU64::new(1));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use lazypage_core::{
     ErrorKind::*,
-    SnapshotHash, TransactionId, VolumeId,
+    SnapshotHash, SnapshotId, TransactionId, VolumeId,
     wire::{VolumeRef, WriteRef},
 };
 use lazypage_shard::{ShardConfig, WriteProposal};
@@ -99,6 +99,13 @@ async fn outcome_records_outlive_their_snapshots_until_the_floor() {
 
     let shard = cluster.restart_all_nodes().await;
     assert_error(shard.open_snapshot(model.id, 1).await, SnapshotExpired);
+    let (head, expired) = (shard.open_head(model.id).unwrap(), model.snapshots[1].id);
+    assert!(head.is_ancestor(expired).await.unwrap());
+    for diverged in
+        [SnapshotId { hash: SnapshotHash([9; 16]), ..expired }, SnapshotId { lsn: 3, ..expired }]
+    {
+        assert!(!head.is_ancestor(diverged).await.unwrap());
+    }
     for (reference, expected_lsn) in [(committed, Some(1)), (unchanged, Some(1)), (absent, None)] {
         let lookup = shard.find_outcome(model.id, reference).await.unwrap();
         assert_eq!(
