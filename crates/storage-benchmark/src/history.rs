@@ -94,7 +94,8 @@ pub async fn run_benchmark(directory: &Path, scale: f64) -> Result<()> {
     let mut plan = load_plan("sleeper")?;
     let commit_count = (plan.databases[0].backlog_count as f64 * scale) as u64;
     plan.databases[0].row_count = (plan.databases[0].row_count as f64 * scale) as u64;
-    let mut database = TracedDatabase::generate_file(&plan, 0, directory)?;
+    let directory = tempfile::tempdir_in(directory)?;
+    let mut database = TracedDatabase::generate_file(&plan, 0, directory.path())?;
     let config = ShardConfig::default();
     let cluster =
         Cluster::start(config.clone(), Default::default(), Default::default(), None).await?;
@@ -104,17 +105,19 @@ pub async fn run_benchmark(directory: &Path, scale: f64) -> Result<()> {
         .read_chunks()?
         .map(|batch| batch.and_then(|batch| model.add_batch(1, &batch).and(Ok(batch))));
     writer.import_chunks(shard, chunks).await?;
+    let run_transaction = |_| database.run_transaction(rand::rng().random_range(0..1 << 31));
+    let batches = (0..commit_count).map(run_transaction).collect::<Result<Vec<_>>>()?;
+    drop((database, directory));
     println!("imported {} pages; {commit_count} commits follow at 400/s", model.0.len());
 
     let (start, mut page_bytes) = (cluster.get_work_counters(), 0);
     let (mut leases, mut pending, mut max_layer_count) = (BTreeMap::new(), Vec::new(), 0);
-    for number in 0..commit_count {
+    for (number, batch) in (0..).zip(batches) {
         if number * LEASE_COUNT >= leases.len() as u64 * commit_count {
             shard.take_lease(writer.id, &format!("sleeper-{number}"), number, Vec::new()).await?;
             leases.insert(writer.head.lsn, number);
             max_layer_count = max_layer_count.max(shard.get_statistics().layer_count);
         }
-        let batch = database.run_transaction(rand::rng().random_range(0..1 << 31))?;
         model.add_batch(writer.head.lsn + 1, &batch)?;
         page_bytes += batch.get_byte_count();
         pending.push(writer.propose_commit(shard, batch)?);
@@ -124,7 +127,6 @@ pub async fn run_benchmark(directory: &Path, scale: f64) -> Result<()> {
         }
     }
     try_join_all(pending).await?;
-    drop(database);
     cluster.get_work_counters().print_since(&start, commit_count, page_bytes);
     println!("at most {max_layer_count} layers");
     measure_summaries(&shard.open_head(writer.id)?, &model).await?;

@@ -2,6 +2,8 @@
 
 mod support;
 
+mod garbage_collection;
+
 mod cluster_commands;
 mod conformance;
 mod documentation;

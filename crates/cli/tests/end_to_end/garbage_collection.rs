@@ -1,0 +1,295 @@
+//! Compaction and garbage collection on real processes: they never change what a reader sees.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use lazypage_client::{
+    Client, ErrorKind, MemoryStore, ReadOptions, ReadTransaction, Replica, ReplicaOptions, Result,
+    Value, WriteMode, WriteOptions,
+};
+use lazypage_cluster::Role;
+use rusqlite::Connection;
+use serde_json::json;
+
+use crate::support::{PAGE_SIZE, TestCluster, build_jobs_sql, wait_until};
+
+const ACCOUNT_COUNT: i64 = 2000;
+const INITIAL_BALANCE: i64 = 100;
+/// The accounts that one query of a scan sums.
+const RANGE_SIZE: i64 = 200;
+
+/// Starts a cluster in which only heads and leased snapshots are retained.
+fn start_with_minimal_retention() -> TestCluster {
+    TestCluster::start_with(|options| {
+        options.tuning.retention = Duration::ZERO;
+        options.tuning.flush_interval = Duration::from_millis(200);
+        options.tuning.checkpoint_interval = Duration::from_millis(200);
+    })
+}
+
+/// Kills and restarts every process, which also empties the nodes' caches.
+fn restart_all_processes(cluster: &TestCluster) {
+    cluster.kill_all().unwrap();
+    cluster.start_all().unwrap();
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+/// Returns the files of all stores that hold layers.
+fn list_layer_files(cluster: &TestCluster) -> Vec<PathBuf> {
+    let directories = cluster.list_names(Role::Store).into_iter();
+    let files = directories.flat_map(|name| list_files(&cluster.layout().data_directory(&name)));
+    files.filter(|path| path.to_string_lossy().contains("layers")).collect()
+}
+
+#[test]
+fn collected_pages_are_read_cold_and_a_missing_object_fails_reads() {
+    let cluster = start_with_minimal_retention();
+    let cli = &cluster.cli;
+    let expected = Connection::open(cli.import_sql("jobs", &build_jobs_sql(5000))).unwrap();
+    for divisor in 2..6 {
+        let sql = format!("UPDATE job SET counter = counter + id WHERE id % {divisor} = 0");
+        cli.run_sql("jobs", "tablet", "", &sql).expect_success();
+        expected.execute_batch(&sql).unwrap();
+        cli.run_ok("gc jobs");
+    }
+    restart_all_processes(&cluster);
+    cli.assert_content_equals("jobs", &expected);
+
+    cluster.kill_all().unwrap();
+    let layer_files = list_layer_files(&cluster);
+    assert!(!layer_files.is_empty());
+    layer_files.iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.start_all().unwrap();
+    for command in
+        ["export jobs lost.db", "page read jobs 7", "sql jobs 'SELECT * FROM job' --replica new"]
+    {
+        let error = cli.run(command).expect_error(1, "Corrupt");
+        assert!(error["message"].as_str().unwrap().contains("missing"), "{error}");
+    }
+}
+
+#[test]
+fn an_idle_head_and_the_snapshot_of_an_own_commit_survive_collection() {
+    let cluster = start_with_minimal_retention();
+    let cli = &cluster.cli;
+    let idle = Connection::open(cli.import_sql("idle", &build_jobs_sql(500))).unwrap();
+    cli.import_sql("jobs", &build_jobs_sql(2000));
+    let own_commit = "UPDATE job SET counter = 7 WHERE id = 1";
+    assert_eq!(cli.run_sql("jobs", "sleeper", "", own_commit).expect_success()["lsn"], 2);
+    for _ in 0..3 {
+        cli.run_sql("jobs", "writer", "", "UPDATE job SET counter = counter + 1").expect_success();
+        cli.run_ok("gc jobs");
+        cli.run_ok("gc idle");
+    }
+    restart_all_processes(&cluster);
+
+    cli.assert_content_equals("idle", &idle);
+    cli.run("page read jobs 0 --snapshot 1").expect_error(4, "SnapshotExpired");
+    let read = cli.run_sql("jobs", "sleeper", "--no-sync", "SELECT sum(counter) FROM job");
+    let read = read.expect_success();
+    assert_eq!((&read["lsn"], &read["rows"]), (&json!(2), &json!([[7]])));
+    assert!(read["pages_fetched"].as_u64() > Some(100));
+}
+
+#[test]
+fn an_expired_lease_frees_its_space_and_the_next_sync_keeps_pages_and_outbox() {
+    let cluster = TestCluster::start_with(|options| {
+        options.tuning.retention = Duration::ZERO;
+        options.tuning.lease = Duration::from_secs(5);
+    });
+    let cli = &cluster.cli;
+    let expected = Connection::open(cli.import_sql("jobs", &build_jobs_sql(4000))).unwrap();
+    let unchanged_query = "SELECT sum(length(note)) FROM job WHERE id <= 1000";
+    let queued = "UPDATE job SET counter = 5 WHERE id = 1";
+    let rewrite = "UPDATE job SET counter = 1000 + id WHERE id > 2000";
+    let first_read = cli.run_sql("jobs", "sleeper", "", unchanged_query).expect_success();
+    cli.run_sql("jobs", "sleeper", "--offline", queued).expect_success();
+    cli.run_sql("jobs", "writer", "", rewrite).expect_success();
+    let imported_bytes = fs::metadata(cli.get_path("jobs.db")).unwrap().len();
+
+    wait_until("the lease has expired", || cli.run("page read jobs 0 --snapshot 1").exit_code == 4);
+    let stored_bytes = cli.run_ok("gc jobs")["stored_bytes"].as_u64().unwrap();
+    assert!(stored_bytes < imported_bytes * 6 / 10, "{stored_bytes} of {imported_bytes} bytes");
+    let stale_read =
+        cli.run_sql("jobs", "sleeper", "--no-sync", "SELECT * FROM job WHERE id = 3000");
+    stale_read.expect_error(4, "SnapshotExpired");
+
+    assert_eq!(cli.run_ok("sync jobs --replica sleeper")["lsn"], 3);
+    let read = cli.run_sql("jobs", "sleeper", "", unchanged_query).expect_success();
+    assert_eq!(read["rows"], first_read["rows"]);
+    assert!(read["pages_fetched"].as_u64() < Some(10), "{read}");
+    expected.execute_batch(&format!("{rewrite}; {queued}")).unwrap();
+    cli.assert_content_equals("jobs", &expected);
+}
+
+#[test]
+fn truncated_and_regrown_pages_are_zero_and_in_the_summary() {
+    let cluster = start_with_minimal_retention();
+    let cli = &cluster.cli;
+    cli.run_ok("volume create raw");
+    cli.commit_pages("raw", "--base 0", &[(0, 1), (1, 2), (2, 3), (3, 4)]).expect_success();
+    cli.run_ok("gc raw");
+    let replica = open_replica(&cluster, "raw");
+    replica.sync().unwrap();
+    let mut transaction = replica.begin_pages().unwrap();
+    transaction.set_page_count(1);
+    transaction.commit(&WriteOptions::default()).unwrap();
+    cli.commit_pages("raw", "--base 2", &[(5, 9)]).expect_success();
+    cli.run_ok("gc raw");
+    restart_all_processes(&cluster);
+
+    let pages = (0..6).map(|index| cli.read_page_byte(&format!("raw {index}")));
+    assert_eq!(pages.collect::<Vec<_>>(), [1, 0, 0, 0, 0, 9]);
+    assert_eq!(cli.run_ok("changes raw --since 1")["pages"], json!([1, 2, 3, 5]));
+}
+
+#[test]
+fn deleting_a_volume_frees_its_objects() {
+    let cluster = start_with_minimal_retention();
+    cluster.cli.import_sql("jobs", &build_jobs_sql(2000));
+    cluster.cli.run_sql("jobs", "tablet", "", "UPDATE job SET counter = 1").expect_success();
+    assert!(!list_layer_files(&cluster).is_empty());
+    cluster.cli.run_ok("volume delete jobs");
+    wait_until("no layer is stored", || list_layer_files(&cluster).is_empty());
+}
+
+/// Opens a replica whose cache holds far fewer pages than the volume has.
+fn open_replica(cluster: &TestCluster, volume: &str) -> Replica {
+    let client = Client::connect(&cluster.get_client_config().unwrap()).unwrap();
+    let options = ReplicaOptions { cache_bytes: 16 * PAGE_SIZE as u64, ..Default::default() };
+    let client = client.with_timeout(Duration::from_secs(120));
+    client.open_replica_in(volume, Arc::new(MemoryStore::default()), options).unwrap()
+}
+
+/// Transfers between distant accounts and collects garbage, both without a pause.
+#[derive(Default)]
+struct BackgroundLoad {
+    transfer_count: AtomicU64,
+    collection_count: AtomicU64,
+    is_stopped: AtomicBool,
+}
+
+/// Stops the load when the test ends, by a panic too.
+struct StopGuard<'a>(&'a BackgroundLoad);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.is_stopped.store(true, Relaxed);
+    }
+}
+
+fn build_transfer_sql(number: u64) -> String {
+    let source = 1 + number * 7919 % ACCOUNT_COUNT as u64;
+    let target = ACCOUNT_COUNT as u64 + 1 - source;
+    format!(
+        "UPDATE account SET balance = balance - {number} WHERE id = {source};
+         UPDATE account SET balance = balance + {number} WHERE id = {target}"
+    )
+}
+
+impl BackgroundLoad {
+    fn run_transfers(&self, cluster: &TestCluster) {
+        let replica = open_replica(cluster, "bank");
+        replica.sync().unwrap();
+        let options = WriteOptions::default().with_mode(WriteMode::Script);
+        while !self.is_stopped.load(Relaxed) {
+            let sql = build_transfer_sql(self.transfer_count.load(Relaxed) + 1);
+            replica.execute(&sql, &[], &options).unwrap();
+            self.transfer_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    fn run_collections(&self, cluster: &TestCluster) {
+        let admin = cluster.connect_admin().unwrap();
+        while !self.is_stopped.load(Relaxed) {
+            match admin.collect_garbage("bank") {
+                Ok(_) => _ = self.collection_count.fetch_add(1, Relaxed),
+                Err(error) => assert!(error.kind.is_transient(), "{error}"),
+            }
+        }
+    }
+
+    /// Waits for more transfers, and then for a collection that began after them.
+    fn wait_for_progress(&self) {
+        for (counter, increase) in [(&self.transfer_count, 5), (&self.collection_count, 2)] {
+            let target = counter.load(Relaxed) + increase;
+            wait_until("the load has progressed", || counter.load(Relaxed) >= target);
+        }
+    }
+}
+
+fn begin_scan(cluster: &TestCluster) -> (Replica, ReadTransaction) {
+    let replica = open_replica(cluster, "bank");
+    replica.sync().unwrap();
+    let transaction = replica.begin_read(ReadOptions::default()).unwrap();
+    (replica, transaction)
+}
+
+fn sum_balances(transaction: &mut ReadTransaction, range_index: i64) -> Result<i64> {
+    let sql = "SELECT sum(balance) FROM account WHERE id > ?1 AND id <= ?1 + ?2";
+    let rows = transaction.query(sql, &[(range_index * RANGE_SIZE).into(), RANGE_SIZE.into()])?;
+    let Value::Integer(sum) = rows.rows[0][0] else { panic!("the sum is {rows:?}") };
+    Ok(sum)
+}
+
+/// Covers the edge cases "Mixed versions" and "GC race".
+#[test]
+fn a_slow_scan_is_exact_or_reset_while_collection_runs_and_the_leader_restarts() {
+    let cluster = start_with_minimal_retention();
+    let accounts_sql = format!(
+        "CREATE TABLE account (id INTEGER PRIMARY KEY, balance INTEGER, padding BLOB);
+         WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {ACCOUNT_COUNT})
+         INSERT INTO account SELECT n, {INITIAL_BALANCE}, randomblob(900) FROM series"
+    );
+    let expected = Connection::open(cluster.cli.import_sql("bank", &accounts_sql)).unwrap();
+    let admin = cluster.connect_admin().unwrap();
+    let (_revoked_replica, mut revoked_scan) = begin_scan(&cluster);
+    let revoked_lease_id = admin.list_leases("bank").unwrap()[0].lease_id;
+    let load = BackgroundLoad::default();
+
+    thread::scope(|scope| {
+        let _stop_guard = StopGuard(&load);
+        scope.spawn(|| load.run_transfers(&cluster));
+        scope.spawn(|| load.run_collections(&cluster));
+        load.wait_for_progress();
+        let (_leased_replica, mut leased_scan) = begin_scan(&cluster);
+        let mut total = 0;
+        for range_index in 0..ACCOUNT_COUNT / RANGE_SIZE {
+            load.wait_for_progress();
+            total += sum_balances(&mut leased_scan, range_index).unwrap();
+            if range_index < 3 {
+                let sum = sum_balances(&mut revoked_scan, range_index).unwrap();
+                assert_eq!(sum, RANGE_SIZE * INITIAL_BALANCE);
+            }
+            if range_index % 4 == 1 {
+                let leader = admin.get_volume_info("bank").unwrap().leader;
+                cluster.kill_process(&leader).unwrap();
+                cluster.start_process(&leader).unwrap();
+                cluster.wait_until_ready().unwrap();
+            }
+        }
+        assert_eq!(total, ACCOUNT_COUNT * INITIAL_BALANCE);
+
+        admin.revoke_lease("bank", revoked_lease_id).unwrap();
+        load.wait_for_progress();
+        let error = sum_balances(&mut revoked_scan, 8).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::SnapshotExpired, "{error}");
+    });
+
+    let transfers: Vec<_> =
+        (1..=load.transfer_count.into_inner()).map(build_transfer_sql).collect();
+    expected.execute_batch(&format!("BEGIN; {}; COMMIT", transfers.join(";"))).unwrap();
+    cluster.cli.assert_content_equals("bank", &expected);
+}

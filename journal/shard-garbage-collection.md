@@ -1,0 +1,62 @@
+# Deleting objects safely
+
+## Problem
+
+Five kinds of object become garbage: the inputs of a compaction, the layers of a deleted volume, abandoned
+upload chunks, uploads whose leader crashed before logging them, and old checkpoints. An object is shared by
+many volumes. Deleting one too early loses data; leaders crash, pause and are deposed at any point.
+
+## Options
+
+- **Reference counts in the replicated state, with a logged delete queue.** This was the first plan. It needs
+  a count update in every command that touches a manifest, a log entry to confirm each batch of deletes, and
+  *still* a listing, because an upload that was never logged has no count. Not built.
+- **A grace period** (delete what is unreferenced and older than some hours). Not built: a paused leader or a
+  wrong clock turns it into data loss, and `gc` could not free anything at once.
+- **Mark from a checkpoint, sweep by listing** (chosen). The checkpoint already holds every reference and the
+  watermark. An object at or below the watermark that it does not refer to can never be referred to again, so
+  the proof does not expire and the sweep needs no leadership, log entry or clock. One 15-line rule covers all
+  five kinds. A store that resurrects a deleted object after an outage is covered too.
+
+The cost is two listings for each sweep, 0.8 for each 1,000 commits on the hot volume against 1.7 puts, and a
+pass over all extents for each checkpoint. Listings need every store, so while one is down deletion waits. That
+costs only space. A long compaction holds the watermark down, and so delays the deletion of newer objects until
+it ends.
+
+A relocation, and the index of a staged commit, refer to old objects. The state machine accepts those only if
+the volume refers to them at that moment: by induction they are then in every checkpoint that covers them.
+
+## Readers
+
+A read could pin its objects, but followers serve reads too, so a pin would have to be replicated. Instead a
+read that finds an object missing waits until its own state no longer refers to it, and starts again. On the
+leader, a reference that survives a read barrier is real loss, and is reported as `Corrupt` at once.
+
+A view holds no tail or manifest, for the same reason: each call looks at the current state. A slow scan
+therefore never keeps flushed pages in memory.
+
+## The clock
+
+A wall clock in each command, with the state taking the maximum, would let one wrong node expire every lease.
+A median of the three nodes' clocks needs them in the Raft protocol, and fails when a bad time server reaches
+two. The shard clock instead sums the leader's monotonic time in steps of at most 5 s. Its only error is to run
+slow, during outages, and a late expiry is harmless.
+
+Letting followers run the clock as well would lose less time in a failover. It was rejected on paper: a node
+that is cut off while the other two are down for weeks returns with a clock weeks ahead, and would expire leases
+that were taken minutes before.
+
+## The lease limit
+
+Every sync attempt makes a lease, so a device can make any number. Evicting its oldest would bound that, but the
+oldest may belong to a clone or a restored backup, and P6 would break silently. The sync is refused instead, at
+10,000 for a device name and volume. The limit is high because tools and tests share one token among many replicas.
+
+## Checks
+
+`tests/replica/random_faults.rs` runs commits, staged commits, truncations, leases and reads on three replicas
+with no retention, a flush and a checkpoint every 100 ms, forced collections, power loss, isolation, and an object
+store that delays and fails 2% of its requests. Every page, version and summary is compared with a model; at the
+end all volumes are deleted and no object may remain. 600 seeds of 400 steps passed.
+
+MUTATIONS

@@ -1,0 +1,28 @@
+# Rebuilding from object storage
+
+## Problem
+
+After all nodes of a shard are lost, object storage still holds a checkpoint and its layers. A new cluster must
+recover them, and devices must never see other bytes under an LSN that they know.
+
+Designing this exposed a worse case. A new cluster that is pointed at old storage starts at term 1 with an empty
+state. It would reuse object names, and its first sweep would delete the lost cluster's data as orphans: the
+natural first step of a recovery would destroy the only copy.
+
+## Options
+
+- **A random prefix for each cluster, and a rebuild that copies** (export, then import). Safe and simple, but it
+  rewrites every page, needs twice the space, and drops the outcome records that keep a queued write from
+  applying twice. Not built.
+- **Generations in the object name** (chosen). The first leader lists the shard's objects once and logs a
+  generation above all that it finds. Sweeps skip earlier generations. A rebuild logs each volume's manifest
+  under a new id, and only then takes ownership of the old generation. No page is copied, and a failed rebuild has
+  deleted nothing. The cost is one listing when a shard is created.
+
+New ids are derived from the old id and the generation, so a repeated rebuild adopts nothing twice.
+
+## What is lost
+
+Everything after the last checkpoint: at most 30 s of a normal shard, and 16 MiB of log of a busy one. Flush
+objects after the checkpoint could recover part of that, but they name no volume, and the gain is under 20 s in a
+disaster that already loses acknowledged commits. Not done.
