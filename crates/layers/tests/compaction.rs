@@ -147,3 +147,18 @@ async fn a_missing_input_does_not_stop_other_volumes() {
     let replacements = fixture.store.run_compaction(tasks, &fixture.namer).await.unwrap();
     assert!(replacements.iter().map(|(key, _)| *key).eq([1]));
 }
+
+#[tokio::test]
+async fn a_corrupt_page_is_not_relocated() {
+    let mut fixture = Fixture::new(2, CacheOptions::default());
+    fixture.flush_volumes(vec![write_pages(1, 4, 0..4), write_pages(1, 2000, 0..2000)]).await;
+    fixture.volumes.pop();
+    let path = fixture.list_objects().await.remove(0).location;
+    let mut bytes = fixture.objects.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+    bytes[2 * PAGE_BYTES] ^= 1;
+    fixture.objects.put(&path, bytes.into()).await.unwrap();
+    fixture.reopen_store();
+    let tasks = plan_compaction(&fixture.volumes, &CompactionPolicy::default());
+    let result = fixture.store.run_compaction(tasks, &fixture.namer).await;
+    assert!(matches!(result, Err(LayerError::Corrupt(_))));
+}

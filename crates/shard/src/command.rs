@@ -58,6 +58,17 @@ impl Command {
     }
 }
 
+/// Returns the command that must be the first one applied after a shard is forced on without a
+/// majority. It gives every volume a new id, and drops leases, uploads and unfinished imports.
+///
+/// Force only a replica that has a Raft snapshot. A sweep deletes old checkpoints before layers, so
+/// a replica that can load its checkpoint has all its layers. One without a snapshot may be of any
+/// age, and its first sweep would delete everything that it does not know.
+pub fn encode_forced_recovery_command(nonce: [u8; 16]) -> Bytes {
+    Command { time: Timestamp::default(), operation: Operation::ReissueVolumeIds { nonce } }
+        .encode()
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
     /// Only advances the shard clock, as every command does.
@@ -89,6 +100,10 @@ pub(crate) enum Operation {
     /// Lets the sweep delete unreferenced objects from this generation on.
     AdoptGenerations {
         oldest_generation: u32,
+    },
+    /// Gives every volume a new id derived from `nonce`, because its LSNs may be used again.
+    ReissueVolumeIds {
+        nonce: [u8; 16],
     },
 }
 

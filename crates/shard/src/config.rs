@@ -58,6 +58,8 @@ pub struct ShardConfig {
     pub checkpoint_interval: Duration,
     /// When to compact. The rate limit is node-wide, in the layer store's options.
     pub compaction: CompactionPolicy,
+    /// How often one plan sets [`CompactionPolicy::assume_worst_case`].
+    pub worst_case_interval: Duration,
     /// How long a read waits for the local replica to catch up before it gets `Unavailable`.
     pub catch_up_timeout: Duration,
     /// The source of displayed times. Durations are measured with `tokio::time`.
@@ -80,6 +82,7 @@ impl Default for ShardConfig {
             checkpoint_log_bytes: 16 * MIB,
             checkpoint_interval: Duration::from_secs(30),
             compaction: CompactionPolicy::default(),
+            worst_case_interval: DAY,
             catch_up_timeout: Duration::from_secs(2),
             wall_clock: WallClock::default(),
         }

@@ -33,6 +33,7 @@ mod view;
 mod volumes;
 mod writes;
 
+pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
 pub use machine::ShardMachine;
 pub use shard::{Pending, Shard};

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use lazypage_core::{Digest, Result, SnapshotId, VolumeId, bail, error};
+use lazypage_core::{Result, bail, error};
 
 use crate::{
     RebuildReport, RebuiltVolume, Shard,
@@ -20,11 +20,6 @@ use crate::{
 
 /// Volumes whose adoption is proposed together.
 const ADOPTION_BATCH_SIZE: usize = 256;
-
-/// Returns the id of a volume in `generation`. It is derived, so a rebuild can be repeated.
-fn derive_volume_id(previous_id: VolumeId, generation: u32) -> VolumeId {
-    VolumeId(Digest::hash_bytes(&[&previous_id.0[..], &generation.to_le_bytes()].concat()).0)
-}
 
 impl Shard {
     /// Returns the shard's generation, and logs one first if it has none.
@@ -68,18 +63,15 @@ impl Shard {
                 report.dropped_upload_count += 1;
                 continue;
             }
-            report.dropped_upload_count += std::mem::take(&mut volume.uploads).len() as u64;
+            report.dropped_upload_count += volume.uploads.len() as u64;
             report.dropped_lease_count += volume.retention.get_leases().len() as u64;
-            volume.retention.move_to_new_cluster(lost_time.clock_ms, self.read_clock(names.term));
+            let previous_id = volume.head.snapshot.volume_id;
+            // The new id is derived, so a repeated rebuild adopts nothing twice.
+            volume.reissue_id(&own.current.to_le_bytes());
+            volume.retention.move_to_new_clock(lost_time.clock_ms, self.read_clock(names.term));
             self.flush_detached_tail(&mut volume, &names).await?;
 
-            let head = &mut volume.head.snapshot;
-            let (previous_id, lsn) = (head.volume_id, head.id.lsn);
-            let id = derive_volume_id(previous_id, own.current);
-            head.volume_id = id;
-            if lsn == 0 {
-                head.id = SnapshotId::create_initial(id);
-            }
+            let (id, lsn) = (volume.head.snapshot.volume_id, volume.head.snapshot.id.lsn);
             report.volumes.push(RebuiltVolume {
                 name: volume.name.to_string(),
                 previous_id,

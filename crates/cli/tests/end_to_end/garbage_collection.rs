@@ -88,7 +88,7 @@ fn an_idle_head_and_the_snapshot_of_an_own_commit_survive_collection() {
     cli.import_sql("jobs", &build_jobs_sql(2000));
     let own_commit = "UPDATE job SET counter = 7 WHERE id = 1";
     assert_eq!(cli.run_sql("jobs", "sleeper", "", own_commit).expect_success()["lsn"], 2);
-    for _ in 0..3 {
+    for _ in 0..4 {
         cli.run_sql("jobs", "writer", "", "UPDATE job SET counter = counter + 1").expect_success();
         cli.run_ok("gc jobs");
         cli.run_ok("gc idle");
@@ -96,7 +96,7 @@ fn an_idle_head_and_the_snapshot_of_an_own_commit_survive_collection() {
     restart_all_processes(&cluster);
 
     cli.assert_content_equals("idle", &idle);
-    cli.run("page read jobs 0 --snapshot 1").expect_error(4, "SnapshotExpired");
+    cli.run("page read jobs 0 --snapshot 3").expect_error(4, "SnapshotExpired");
     let read = cli.run_sql("jobs", "sleeper", "--no-sync", "SELECT sum(counter) FROM job");
     let read = read.expect_success();
     assert_eq!((&read["lsn"], &read["rows"]), (&json!(2), &json!([[7]])));
@@ -160,7 +160,7 @@ fn deleting_a_volume_frees_its_objects() {
     let cluster = start_with_minimal_retention();
     cluster.cli.import_sql("jobs", &build_jobs_sql(2000));
     cluster.cli.run_sql("jobs", "tablet", "", "UPDATE job SET counter = 1").expect_success();
-    assert!(!list_layer_files(&cluster).is_empty());
+    wait_until("a layer is stored", || !list_layer_files(&cluster).is_empty());
     cluster.cli.run_ok("volume delete jobs");
     wait_until("no layer is stored", || list_layer_files(&cluster).is_empty());
 }

@@ -3,9 +3,8 @@
 
 mod merge;
 mod plan;
+mod relocate;
 mod retention;
-
-use std::sync::Arc;
 
 use lazypage_core::Lsn;
 
@@ -131,13 +130,7 @@ impl LayerStore {
                 merge::merge_layers(self, sink, layers, retention).await
             }
             TaskAction::Relocate { layer, extent_indexes } => {
-                let mut output = layer.clone();
-                for &index in extent_indexes {
-                    let bytes = self.blocks.read_extents(&[layer.extents[index].1]).await?;
-                    Arc::make_mut(&mut output.extents)[index].1 =
-                        sink.append_bytes(&bytes[0]).await?;
-                }
-                Ok(output)
+                relocate::relocate_extents(self, sink, layer, extent_indexes).await
             }
         }
     }

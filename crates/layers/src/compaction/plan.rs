@@ -19,6 +19,9 @@ pub struct CompactionPolicy {
     /// Merges each volume into one layer, and frees every object that is partly unreferenced. A
     /// volume that already is one layer without garbage is left alone.
     pub force: bool,
+    /// Counts all history of a layer as garbage if any of its snapshots has expired. The usual
+    /// estimate is too low when one expired snapshot among many held most of the bytes.
+    pub assume_worst_case: bool,
     /// The fewest layers in a tier merge.
     pub min_merge_width: usize,
     /// Above this number of layers, the cheapest neighbours are merged whatever their sizes.
@@ -42,6 +45,7 @@ impl Default for CompactionPolicy {
     fn default() -> Self {
         Self {
             force: false,
+            assume_worst_case: false,
             min_merge_width: 8,
             max_layer_count: 24,
             min_layer_bytes: 32 << 10,
@@ -175,13 +179,16 @@ fn select_garbage_merge(
     retention: &Retention,
     policy: &CompactionPolicy,
 ) -> Option<Range<usize>> {
-    let inner: Vec<_> =
-        layers.iter().map(|layer| estimate_inner_garbage(layer, retention)).collect();
+    let has_expired = |layer: &Layer| {
+        retention.count_retained(layer.first_lsn..layer.last_lsn) < layer.statistics.retained_count
+    };
+    let estimate_garbage = |layer: &Layer| {
+        let is_all_garbage = policy.assume_worst_case && has_expired(layer);
+        let worst_case = if is_all_garbage { layer.statistics.history_bytes } else { 0 };
+        estimate_inner_garbage(layer, retention).max(worst_case as f64)
+    };
+    let inner: Vec<_> = layers.iter().map(estimate_garbage).collect();
     if policy.force {
-        let has_expired = |layer: &Layer| {
-            let statistics = &layer.statistics;
-            retention.count_retained(layer.first_lsn..layer.last_lsn) < statistics.retained_count
-        };
         let is_compact = layers.len() <= 1
             && !layers.iter().any(has_expired)
             && inner.iter().all(|&garbage| garbage == 0.0);

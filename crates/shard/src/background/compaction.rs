@@ -21,6 +21,7 @@ use super::schedule::ChangeTracker;
 use crate::{
     Shard,
     command::{Operation, VolumeOperation},
+    shard::convert_to_millis,
     state::Volume,
 };
 
@@ -77,11 +78,24 @@ fn describe_volume(volume: &Volume) -> VolumeState<VolumeId> {
 }
 
 impl Shard {
-    pub(super) async fn run_compaction_loop(&self) {
+    pub(super) async fn run_compaction_loop(&self, term: u64) {
         let mut tracker = ChangeTracker::default();
         let mut long_tasks = JoinSet::new();
+        let mut policy = self.config.compaction.clone();
+        let interval_ms = convert_to_millis(self.config.worst_case_interval).max(1);
+        let mut period = self.read_clock(term) / interval_ms;
         loop {
             sleep(self.get_poll_interval()).await;
+            let previous_period =
+                std::mem::replace(&mut period, self.read_clock(term) / interval_ms);
+            if period != previous_period {
+                tracker = ChangeTracker::default();
+                policy = CompactionPolicy {
+                    assume_worst_case: true,
+                    max_plan_bytes: u64::MAX,
+                    ..policy
+                };
+            }
             while let Some(joined) = long_tasks.try_join_next() {
                 tracker = ChangeTracker::default();
                 self.finish_step("compaction", joined.unwrap_or(Ok(()))).await;
@@ -89,17 +103,23 @@ impl Shard {
             tracker.observe_count(self.lock_state().change_counts.storage, Instant::now());
             let delay = self.get_poll_interval();
             if tracker.is_due(delay * 2, delay, Instant::now()) {
-                let result = self.run_plan(Some(&mut long_tasks)).await;
+                let result = self.run_plan(&policy, Some(&mut long_tasks)).await;
                 if self.finish_step("compaction", result).await == Some(false) {
                     tracker.clear_pending();
                 }
+                // One plan only: on a busy shard, the worst case would always find more work.
+                policy = self.config.compaction.clone();
             }
         }
     }
 
     /// Plans for the whole shard and runs the short tasks. Long ones are started in `long_tasks`,
     /// or skipped without it. Returns whether any task ran or started.
-    async fn run_plan(&self, mut long_tasks: Option<&mut JoinSet<Result<()>>>) -> Result<bool> {
+    async fn run_plan(
+        &self,
+        policy: &CompactionPolicy,
+        mut long_tasks: Option<&mut JoinSet<Result<()>>>,
+    ) -> Result<bool> {
         let state = &self.background.compaction;
         let _plan_guard = state.plan_lock.lock().await;
         // Read before the manifests, so that a long task is either busy or applied.
@@ -108,7 +128,7 @@ impl Shard {
             self.lock_state().iter_volumes().map(|v| describe_volume(v)).collect();
         let get_busy_lsn = |volume_id: &VolumeId| busy_lsns.get(volume_id).copied();
         let (mut short_tasks, mut has_started) = (Vec::new(), false);
-        for task in plan_compaction_during(&volumes, &self.config.compaction, get_busy_lsn) {
+        for task in plan_compaction_during(&volumes, policy, get_busy_lsn) {
             let is_long = task.get_input_bytes() > LONG_TASK_BYTES;
             match &mut long_tasks {
                 None if is_long => {}
@@ -148,7 +168,7 @@ impl Shard {
         }
         for _ in 0..MAX_FOLLOW_UP_ROUNDS {
             // Another volume's failure is the loop's to report.
-            if !self.run_plan(None).await.unwrap_or(false) {
+            if !self.run_plan(&self.config.compaction, None).await.unwrap_or(false) {
                 break;
             }
         }

@@ -86,7 +86,7 @@ impl Shard {
                     biased;
                     self.run_expiry_loop(term),
                     self.run_flush_loop(),
-                    self.run_compaction_loop(),
+                    self.run_compaction_loop(term),
                     self.run_checkpoint_loop(term),
                     self.run_sweep_loop(),
                 )

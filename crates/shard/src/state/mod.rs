@@ -210,6 +210,7 @@ impl ShardState {
             Operation::AdoptVolume { source_generation, volume } => {
                 self.adopt_volume(source_generation, volume)?;
             }
+            Operation::ReissueVolumeIds { nonce } => self.reissue_volume_ids(&nonce),
             Operation::AdoptGenerations { oldest_generation } => {
                 if let Some(generation) = &mut self.header.generation {
                     generation.oldest_owned = generation.oldest_owned.min(oldest_generation);
@@ -354,6 +355,17 @@ impl ShardState {
             _ = self.update_volume(id, |volume| {
                 volume.retention.release_matching_leases(|lease| *lease.device == *device);
             });
+        }
+    }
+
+    fn reissue_volume_ids(&mut self, nonce: &[u8]) {
+        for volume in self.volumes.values().cloned().collect::<Vec<_>>() {
+            self.delete_volume(volume.head.snapshot.volume_id);
+            if !volume.head.is_importing {
+                let mut volume = Arc::unwrap_or_clone(volume);
+                volume.reissue_id(nonce);
+                self.insert_volume(Arc::new(volume));
+            }
         }
     }
 

@@ -267,12 +267,11 @@ impl Retention {
         snapshots
     }
 
-    /// Drops all leases, and moves the deadlines from a clock that reads `old_ms` to one that
-    /// reads `new_ms`.
-    pub fn move_to_new_cluster(&mut self, old_ms: u64, new_ms: u64) {
+    /// Moves the deadlines from a clock that reads `old_ms` to one that reads `new_ms`. The volume
+    /// must have no lease.
+    pub fn move_to_new_clock(&mut self, old_ms: u64, new_ms: u64) {
         let translate =
             |deadline_ms: u64| deadline_ms.saturating_sub(old_ms).saturating_add(new_ms);
-        self.release_matching_leases(|_| true);
         self.snapshot_floor.translate_deadlines(translate);
         self.record_floor.translate_deadlines(translate);
         for snapshot in &mut self.hourly_snapshots {

@@ -121,6 +121,24 @@ async fn a_new_reference_at_or_below_the_watermark_is_refused() {
 }
 
 #[test]
+fn a_forced_recovery_changes_the_id_and_keeps_the_content() {
+    let mut state = create_state();
+    state.apply_command(create_commit(&state, 1)).unwrap();
+    take_lease(&mut state, "tablet", 1, Vec::new()).unwrap();
+    let (old_head, unflushed_bytes) =
+        (state.get_volume(ID).unwrap().head, state.get_unflushed_bytes());
+    let command = Command::decode(&crate::encode_forced_recovery_command([3; 16])).unwrap();
+    state.apply_command(command).unwrap();
+
+    let resolve_name = |id| state.resolve_volume(&VolumeRef { name: "jobs".into(), id });
+    assert_eq!(resolve_name(Some(ID)).unwrap_err().kind, ErrorKind::VolumeRecreated);
+    let volume = resolve_name(None).unwrap();
+    assert_eq!(volume.head.snapshot.id, old_head.snapshot.id);
+    assert!(volume.retention.get_leases().is_empty());
+    assert_eq!(state.get_unflushed_bytes(), unflushed_bytes);
+}
+
+#[test]
 fn a_captured_checkpoint_is_unaffected_by_later_commands() {
     let mut state = create_state();
     let checkpoint = Checkpoint::capture_state(&state);

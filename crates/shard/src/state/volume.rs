@@ -10,7 +10,7 @@ use std::{
 };
 
 use lazypage_core::{
-    Lsn, Result, SnapshotId, bail, error,
+    Digest, Lsn, Result, SnapshotId, VolumeId, bail, error,
     limits::check_limit,
     wire::{SnapshotInfo, VolumeInfo},
 };
@@ -116,6 +116,18 @@ impl Volume {
             }
         }
         Ok(manifest)
+    }
+
+    /// Derives a new id from the current one and `nonce`, and drops the leases and uploads, which
+    /// belong to devices that know the old id.
+    pub fn reissue_id(&mut self, nonce: &[u8]) {
+        let head = &mut self.head.snapshot;
+        head.volume_id = VolumeId(Digest::hash_bytes(&[&head.volume_id.0, nonce].concat()).0);
+        if head.id.lsn == 0 {
+            head.id = SnapshotId::create_initial(head.volume_id);
+        }
+        self.retention.release_matching_leases(|_| true);
+        self.uploads.clear();
     }
 
     /// Returns a time at or before the next expiry.

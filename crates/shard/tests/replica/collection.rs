@@ -111,6 +111,26 @@ async fn released_leases_return_their_space_beside_a_large_base_without_a_reques
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_worst_case_plan_frees_one_large_lease_among_many_small_ones() {
+    let worst_case_interval = Duration::from_secs(100);
+    let config = ShardConfig { worst_case_interval, ..create_short_retention_config() };
+    let shard = TestShard::start(config).await.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    for lease_id in 0..20 {
+        model.commit_pages(&shard, PAGE_COUNT, 0..if lease_id < 2 { PAGE_COUNT } else { 1 }).await;
+        shard.take_lease(model.id, "tablet", lease_id, Vec::new()).await.unwrap();
+    }
+    sleep_seconds(2).await;
+    shard.collect_garbage_now(model.id).await.unwrap();
+    shard.release_leases(model.id, vec![0]).await.unwrap();
+    sleep_seconds(10).await;
+    assert!(shard.get_statistics().stored_bytes > 2 * VOLUME_BYTES, "the estimate is too low");
+    sleep_seconds(100).await;
+    assert!(shard.get_statistics().stored_bytes < VOLUME_BYTES * 5 / 4);
+    model.verify_snapshot(&shard, 2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn clocks_that_jump_a_year_forward_expire_no_lease() {
     const YEAR: Duration = Duration::from_secs(365 * 86_400);
     let wall_ms = Arc::new(AtomicU64::new(1));
