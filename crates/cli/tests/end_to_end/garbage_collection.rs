@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -11,13 +10,15 @@ use std::{
     time::Duration,
 };
 
+use futures::TryStreamExt;
 use lazypage_client::{
     Client, ErrorKind, MemoryStore, ReadOptions, ReadTransaction, Replica, ReplicaOptions, Result,
     Value, WriteMode, WriteOptions,
 };
-use lazypage_cluster::Role;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rusqlite::Connection;
 use serde_json::json;
+use tokio::runtime::Runtime;
 
 use crate::support::{PAGE_SIZE, TestCluster, build_jobs_sql, wait_until};
 
@@ -41,16 +42,33 @@ fn restart_all_processes(cluster: &TestCluster) {
     cluster.start_all().unwrap();
 }
 
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+/// The cluster's object storage, as the nodes see it.
+struct ObjectStorage {
+    store: Arc<dyn ObjectStore>,
+    runtime: Runtime,
 }
 
-/// Returns the files of all stores that hold layers.
-fn list_layer_files(cluster: &TestCluster) -> Vec<PathBuf> {
-    let directories = cluster.list_names(Role::Store).into_iter();
-    let files = directories.flat_map(|name| list_files(&cluster.layout().data_directory(&name)));
-    files.filter(|path| path.to_string_lossy().contains("layers")).collect()
+impl ObjectStorage {
+    fn connect(cluster: &TestCluster) -> Self {
+        let (config, runtime) =
+            (cluster.read_node_config("node1").unwrap(), Runtime::new().unwrap());
+        let _context = runtime.enter();
+        let store = lazypage_store::open_object_storage(
+            &config.object_storage,
+            &cluster.layout().keys_directory(),
+        );
+        Self { store: store.unwrap(), runtime }
+    }
+
+    fn list_layers(&self) -> Vec<ObjectMeta> {
+        let list_objects = async { self.store.list(Some(&"layers".into())).try_collect().await };
+        self.runtime.block_on(list_objects).unwrap()
+    }
+
+    fn delete_largest_layer(&self) {
+        let largest = self.list_layers().into_iter().max_by_key(|object| object.size).unwrap();
+        self.runtime.block_on(self.store.delete(&largest.location)).unwrap();
+    }
 }
 
 #[test]
@@ -67,11 +85,8 @@ fn collected_pages_are_read_cold_and_a_missing_object_fails_reads() {
     restart_all_processes(&cluster);
     cli.assert_content_equals("jobs", &expected);
 
-    cluster.kill_all().unwrap();
-    let layer_files = list_layer_files(&cluster);
-    assert!(!layer_files.is_empty());
-    layer_files.iter().for_each(|path| fs::remove_file(path).unwrap());
-    cluster.start_all().unwrap();
+    ObjectStorage::connect(&cluster).delete_largest_layer();
+    restart_all_processes(&cluster);
     for command in
         ["export jobs lost.db", "page read jobs 7", "sql jobs 'SELECT * FROM job' --replica new"]
     {
@@ -160,9 +175,10 @@ fn deleting_a_volume_frees_its_objects() {
     let cluster = start_with_minimal_retention();
     cluster.cli.import_sql("jobs", &build_jobs_sql(2000));
     cluster.cli.run_sql("jobs", "tablet", "", "UPDATE job SET counter = 1").expect_success();
-    wait_until("a layer is stored", || !list_layer_files(&cluster).is_empty());
+    let storage = ObjectStorage::connect(&cluster);
+    wait_until("a layer is stored", || !storage.list_layers().is_empty());
     cluster.cli.run_ok("volume delete jobs");
-    wait_until("no layer is stored", || list_layer_files(&cluster).is_empty());
+    wait_until("no layer is stored", || storage.list_layers().is_empty());
 }
 
 /// Opens a replica whose cache holds far fewer pages than the volume has.
