@@ -11,5 +11,6 @@ mod import_export;
 mod object_storage;
 mod operations;
 mod raw_pages;
+mod rebuild;
 mod security;
 mod sql_commands;
