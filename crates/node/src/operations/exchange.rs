@@ -111,18 +111,23 @@ async fn decide_write(
     successes: &HashMap<TransactionId, bool>,
 ) -> Result<Decision> {
     let mut intent = match write.body {
-        WriteBody::Pages(commit) => Intent::Pages(commit),
+        WriteBody::Pages(commit) => Intent::Pages { commit, follows_refusal: false },
         WriteBody::Script(script) => Intent::Script(Arc::from(script)),
     };
+    let mut has_refusal = successes.values().any(|is_success| !is_success);
     let after = write.after.into_iter().map(|reference| (reference, false));
     for (reference, is_required) in after.chain(write.requires.into_iter().map(|r| (r, true))) {
         let is_success = match successes.get(&reference.id) {
             Some(is_success) => *is_success,
             None => writer.wait_for_predecessor(reference).await?,
         };
+        has_refusal |= !is_success;
         if is_required && !is_success {
             intent = Intent::Blocked(reference);
         }
+    }
+    if let Intent::Pages { follows_refusal, .. } = &mut intent {
+        *follows_refusal = has_refusal;
     }
     writer.decide_write(write.reference, write.digest, &intent, ticket).await
 }

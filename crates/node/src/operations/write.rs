@@ -40,7 +40,11 @@ const MIGRATION_SANDBOX: Sandbox = Sandbox {
 
 /// What a write asks for.
 pub enum Intent {
-    Pages(PageCommit),
+    /// With `follows_refusal`, a base past the head is a refused write's and will never exist.
+    Pages {
+        commit: PageCommit,
+        follows_refusal: bool,
+    },
     Script(Arc<Script>),
     Restore {
         to_lsn: Lsn,
@@ -183,10 +187,14 @@ impl<'a> Writer<'a> {
             Intent::Blocked(required) => {
                 return Err(error!(Blocked, "the required write {} did not succeed", required.id));
             }
-            Intent::Pages(commit) => (commit.base_lsn, commit.base_hash),
+            Intent::Pages { commit, .. } => (commit.base_lsn, commit.base_hash),
             Intent::Restore { base_lsn, .. } => (*base_lsn, None),
         };
         if base_lsn > base.id.lsn {
+            if base_hash.is_some() && matches!(intent, Intent::Pages { follows_refusal: true, .. })
+            {
+                return Err(error!(StaleSnapshot, "base {base_lsn} belongs to a refused write"));
+            }
             // The base may be a pending commit of the same device.
             self.sequencer.wait_until_applied(self.sequencer.get_outcome_count()).await?;
             shard.read_barrier().await?;
@@ -200,7 +208,7 @@ impl<'a> Writer<'a> {
                 let change = shard.prepare_restore(self.volume_id, reference.id, *to_lsn, base_lsn);
                 change.await.and_then(|change| PreparedPages::from_change(base, change))
             }
-            Intent::Pages(commit) => prepare_pages(shard, base, reference.id, commit).await,
+            Intent::Pages { commit, .. } => prepare_pages(shard, base, reference.id, commit).await,
             Intent::Script(_) | Intent::Blocked(_) => unreachable!("these have returned above"),
         };
         // A duplicate of this write may have committed, which expires its base and its chunks.
