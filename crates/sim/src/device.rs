@@ -20,9 +20,8 @@ use rand::Rng;
 
 pub use self::environment::Environment;
 use self::faults::DeviceFaults;
-use self::process::Process;
+use self::process::{Process, ProcessStart};
 use self::state::{DeviceState, Phase, Task};
-use self::store::StoreImage;
 use crate::faults::messages::CallState;
 use crate::plan::DevicePlan;
 use crate::random::RandomStream;
@@ -56,6 +55,8 @@ pub struct Device {
     /// An index into the plan's devices.
     plan_index: usize,
     token: String,
+    /// Whether the device is killed, restored and cloned.
+    has_faults: bool,
     link: Link,
     calls: Arc<CallState>,
     inner: Mutex<Inner>,
@@ -89,6 +90,7 @@ impl Device {
             name,
             environment: environment.clone(),
             plan_index,
+            has_faults,
             link,
             inner: Mutex::new(Inner {
                 state: DeviceState::new(
@@ -242,14 +244,13 @@ impl Device {
     fn restart_process(&self) -> Result<bool> {
         let mut inner = self.inner.lock();
         let previous = inner.process.take();
-        let (image, was_restored, clock_offset_ms) = match (&mut inner.faults, previous) {
-            (Some(faults), Some(previous)) => faults.recover_image(&previous),
-            _ => (StoreImage::default(), false, 0),
+        let start = match (&mut inner.faults, previous) {
+            (Some(faults), Some(previous)) => faults.recover_store(&previous),
+            _ => ProcessStart::default(),
         };
-        let can_lose_power = inner.faults.is_some();
         drop(inner);
-        let process =
-            Process::open_process(self, &self.link, image, can_lose_power, clock_offset_ms)?;
+        let was_restored = start.is_restored;
+        let process = Process::open_process(self, &self.link, start)?;
         self.inner.lock().process = Some(Arc::new(process));
         Ok(was_restored)
     }
@@ -290,6 +291,10 @@ impl Device {
         let (plan, on_wake) = (self.get_plan(), &self.get_group().on_wake);
         let schema = self.environment.plan.get_schema(plan.database_index);
         let summary = inner.state.summarize_run(on_wake, |step| schema.is_write_only(step));
+        if let Some(process) = inner.process.as_ref().filter(|it| it.history.is_enabled()) {
+            let outbox = process.replica.list_outbox();
+            process.history.record_outbox(outbox.iter().map(|write| write.transaction_id));
+        }
         let (start, end) = (inner.link_counters_at_start, inner.link_counters_at_end);
         let log = &mut inner.state.log;
         log.counters.bytes_down = end.down.byte_count - start.down.byte_count;

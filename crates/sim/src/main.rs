@@ -1,5 +1,6 @@
 //! The `lazypage-sim` command.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -21,6 +22,11 @@ struct Arguments {
 enum Command {
     /// Runs one workload, and exits with 0 only if it passed.
     Run(Box<RunOptions>),
+    /// Checks a recorded history against the promises, and exits with 0 only if it keeps them.
+    Check {
+        /// The directory that `run --history` wrote.
+        history: PathBuf,
+    },
     /// Runs seeded workloads with random faults until enough have been injected.
     Campaign(CampaignOptions),
     /// Hosts devices for `run`.
@@ -39,6 +45,11 @@ fn run_command(command: Command) -> Result<bool> {
                     .with_context(|| format!("cannot write {}", path.display()))?;
             }
             Ok(report.passed)
+        }
+        Command::Check { history } => {
+            let report = lazypage_history::check_history(&history)?;
+            println!("{}", serde_json::to_string_pretty(&report)?);
+            Ok(report.violation_count == 0)
         }
         Command::Campaign(options) => {
             let report = run_campaign(&options)?;

@@ -48,7 +48,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     pub devices_per_process: Option<u32>,
     /// Records every request, reply and page read into this directory, and checks the record.
-    #[arg(long = "history", value_name = "DIR")]
+    #[arg(long = "history", value_name = "DIR", conflicts_with_all = ["rendezvous", "reuse_databases"])]
     pub history_directory: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Variations of the workload")]
     pub variations: Variations,

@@ -9,6 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use lazypage_history::{Auditor, Recorder, check_history};
 use lazypage_transport::{ClientConfig, NativeTransport};
 
 use crate::clock::LoadClock;
@@ -31,6 +32,7 @@ const START_DELAY: Duration = Duration::from_millis(500);
 const PRIMARY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const CONSTANT_GC_TIMEOUT: Duration = Duration::from_secs(5);
 const CONSTANT_GC_PAUSE: Duration = Duration::from_millis(20);
+const AUDIT_INTERVAL: Duration = Duration::from_millis(100);
 /// Threads for work that only waits for the cluster.
 const REQUEST_THREAD_COUNT: usize = 64;
 
@@ -92,7 +94,18 @@ pub fn run_workload(options: &RunOptions) -> Result<Report> {
             &hash_text(&fingerprint),
         )?,
     };
-    let transport = Arc::new(NativeTransport::new(&config)?);
+    let history_directory = options.history_directory.as_deref();
+    ensure!(
+        history_directory
+            .is_none_or(|it| fs::read_dir(it).map_or(true, |mut it| it.next().is_none())),
+        "the directory of --history is not empty"
+    );
+    let recorder = Recorder::open(history_directory)?;
+    if let Some(own) = &own_cluster {
+        let node_config = own.cluster.read_node_config(&own.processes[0].name)?;
+        recorder.record_min_lease_duration(node_config.tuning.lease);
+    }
+    let transport = recorder.wrap_transport(Arc::new(NativeTransport::new(&config)?));
     let mut run = Run {
         options,
         plan,
@@ -109,8 +122,16 @@ pub fn run_workload(options: &RunOptions) -> Result<Report> {
     let catalog_file = work_directory.join("catalog");
     run.load_databases(&catalog_file)?;
     let workers = run.prepare_devices(config_file)?;
-    run.run_load(workers, own_cluster.as_ref(), faults)?;
+    let mut auditor = history_directory.map(|_| run.create_auditor());
+    run.run_load(workers, own_cluster.as_ref(), faults, auditor.as_mut())?;
     run.check_databases()?;
+    if let Some((directory, mut auditor)) = history_directory.zip(auditor) {
+        if let Err(error) = auditor.finish_audit() {
+            run.measurements.load.violations.add_violation(format!("cannot audit: {error}"));
+        }
+        recorder.flush()?;
+        run.check_history(directory)?;
+    }
 
     let report = Report::new(options, plan, &run.measurements);
     if !report.passed {
@@ -219,6 +240,7 @@ impl Run<'_> {
         workers: Workers,
         own: Option<&OwnCluster>,
         faults: &[Fault],
+        auditor: Option<&mut Auditor>,
     ) -> Result<()> {
         let variations = &self.options.variations;
         if let Some(own) = own
@@ -240,6 +262,7 @@ impl Run<'_> {
         let clock = LoadClock::new(start_time);
         let (watch_sender, watch_receiver) = mpsc::channel();
         let (gc_sender, gc_receiver) = mpsc::channel();
+        let (audit_sender, audit_receiver) = mpsc::channel::<()>();
         let run = &*self;
         let (results, faults, servers) = std::thread::scope(|scope| {
             let injector = injector.as_ref();
@@ -248,8 +271,17 @@ impl Run<'_> {
             if variations.constant_gc {
                 scope.spawn(move || run.collect_garbage_until(gc_receiver));
             }
+            if let Some(auditor) = auditor {
+                scope.spawn(move || {
+                    while audit_receiver.recv_timeout(AUDIT_INTERVAL)
+                        == Err(RecvTimeoutError::Timeout)
+                    {
+                        auditor.audit_new_commits();
+                    }
+                });
+            }
             let load_result = workers.run_command::<()>(&WorkerCommand::RunLoad { start_time });
-            drop(gc_sender);
+            drop((gc_sender, audit_sender));
             let faults = injection.map(|thread| thread.join());
             let results = load_result
                 .and_then(|_| workers.run_command::<LoadResults>(&WorkerCommand::CollectResults));
@@ -280,6 +312,23 @@ impl Run<'_> {
                 return;
             }
         }
+    }
+
+    fn create_auditor(&self) -> Auditor {
+        let names =
+            self.database_indexes.iter().map(|it| self.catalog.format_volume_name(self.plan, *it));
+        Auditor::new(self.connection.transport.clone(), &self.connection.token, names)
+    }
+
+    fn check_history(&mut self, directory: &Path) -> Result<()> {
+        let report = check_history(directory)?;
+        self.measurements.load.violations.merge_violations(Violations {
+            messages: report.violations.iter().map(ToString::to_string).collect(),
+            total_count: report.violation_count,
+        });
+        self.measurements.history = Some(serde_json::to_value(&report.coverage)?);
+        self.finish_phase("history");
+        Ok(())
     }
 
     fn check_databases(&mut self) -> Result<()> {

@@ -150,6 +150,7 @@ impl Worker {
             ..LoadResults::default()
         };
         self.devices.iter().for_each(|device| device.add_results(&mut results));
+        self.environment.recorder.flush()?;
         Ok(results)
     }
 }

@@ -19,6 +19,12 @@ fn run_simulator(workload: &Path, arguments: &[&str]) -> Value {
     let report_file = directory.path().join("report.json");
     let mut command = Command::new(env!("CARGO_BIN_EXE_lazypage-sim"));
     command.arg("run").arg(workload).arg("--report").arg(&report_file).args(arguments);
+    let history_directory = directory.path().join("history");
+    let has_history =
+        !["--rendezvous", "--reuse-databases"].iter().any(|it| arguments.contains(it));
+    if has_history {
+        command.arg("--history").arg(&history_directory);
+    }
     if !arguments.contains(&"--config") {
         command.args(["--shards", "2"]);
     }
@@ -30,6 +36,11 @@ fn run_simulator(workload: &Path, arguments: &[&str]) -> Value {
     );
     let report: Value = serde_json::from_slice(&std::fs::read(report_file).unwrap()).unwrap();
     assert_eq!(report["passed"], output.status.success());
+    if has_history && output.status.success() {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lazypage-sim"));
+        assert!(command.arg("check").arg(history_directory).output().unwrap().status.success());
+        assert!(report["history"]["replica_syncs"].as_u64().unwrap() > 0);
+    }
     report
 }
 

@@ -10,6 +10,7 @@ use anyhow::Result;
 use lazypage_cluster::{AdminSettings, issue_token, read_toml_file};
 use lazypage_core::Access;
 use lazypage_core::transport::Transport;
+use lazypage_history::Recorder;
 use lazypage_link::{BlockedPeers, Link, LinkProfile};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::token::TokenIssuer;
@@ -38,6 +39,7 @@ pub struct Environment {
     pub blocked_peers: BlockedPeers,
     /// Set during the load.
     pub are_faults_enabled: Arc<AtomicBool>,
+    pub recorder: Recorder,
     config: ClientConfig,
     issuer: Option<TokenIssuer>,
     runtime: Runtime,
@@ -69,6 +71,7 @@ impl Environment {
         let issuer = key_directory.filter(|it| it.is_dir()).map(|it| TokenIssuer::load(&it));
         let options =
             TransportOptions { runtime: Some(runtime.handle().clone()), ..Default::default() };
+        let recorder = Recorder::open(setup.options.history_directory.as_deref())?;
         Ok(Self {
             options: setup.options.clone(),
             plan: setup.options.load_plan()?,
@@ -76,7 +79,9 @@ impl Environment {
             clock: OnceLock::new(),
             blocked_peers: BlockedPeers::default(),
             are_faults_enabled: Arc::default(),
-            stray_transport: Arc::new(NativeTransport::with_options(&config, options)?),
+            stray_transport: recorder
+                .wrap_transport(Arc::new(NativeTransport::with_options(&config, options)?)),
+            recorder,
             config,
             issuer: issuer.transpose()?,
             runtime,
@@ -107,7 +112,9 @@ impl Environment {
             socket_factory: Some(Arc::new(LinkSocketFactory(link.clone()))),
             ..TransportOptions::default()
         };
-        Ok(Arc::new(NativeTransport::with_options(&self.config, options)?))
+        Ok(self
+            .recorder
+            .wrap_transport(Arc::new(NativeTransport::with_options(&self.config, options)?)))
     }
 
     pub(super) fn create_call_state(&self, random: RandomStream) -> CallState {

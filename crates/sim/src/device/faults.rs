@@ -6,7 +6,7 @@ use std::time::Duration;
 use lazypage_link::Link;
 use rand::Rng;
 
-use super::process::Process;
+use super::process::{Process, ProcessStart};
 use super::store::StoreImage;
 use super::{Device, Inner};
 use crate::random::{RandomStream, draw_interarrival_s};
@@ -40,17 +40,14 @@ impl DeviceFaults {
             .collect()
     }
 
-    /// Returns the store that follows the crash of `process`, whether it is a backup, and the
-    /// offset of the device's clock in milliseconds.
-    pub fn recover_image(&mut self, process: &Process) -> (StoreImage, bool, i64) {
+    /// Returns what follows the crash of `process`.
+    pub fn recover_store(&mut self, process: &Process) -> ProcessStart {
         let clock_offset_ms = self.random.random_range(-MAX_CLOCK_OFFSET_MS..MAX_CLOCK_OFFSET_MS);
-        match self.backup.clone().filter(|_| std::mem::take(&mut self.is_restore_due)) {
-            Some(backup) => (backup, true, clock_offset_ms),
-            None => {
-                let power_loss = self.random.random_bool(0.5).then_some(&mut self.random);
-                (process.store.crash_store(power_loss), false, clock_offset_ms)
-            }
-        }
+        let backup = self.backup.clone().filter(|_| std::mem::take(&mut self.is_restore_due));
+        let is_restored = backup.is_some();
+        let power_loss = self.random.random_bool(0.5).then_some(&mut self.random);
+        let image = backup.unwrap_or_else(|| process.store.crash_store(power_loss));
+        ProcessStart { image, copy_name: None, is_restored, clock_offset_ms }
     }
 }
 
@@ -87,11 +84,16 @@ impl Device {
     /// Syncs a copy of the device once, which sends the writes in its outbox a second time.
     fn run_clone(&self, link: &Link, image: StoreImage, delay: Duration) {
         std::thread::sleep(delay);
-        match Process::open_process(self, link, image, false, 0) {
+        let copy_name = Some(format!("{}-clone-{:08x}", self.name, rand::random::<u32>()));
+        match Process::open_process(
+            self,
+            link,
+            ProcessStart { image, copy_name, ..Default::default() },
+        ) {
             Ok(process) => {
                 process.set_online(true);
                 // The original device and the checks show whether it did any harm.
-                let _ = process.replica.sync();
+                let _ = process.sync_replica();
             }
             Err(error) => {
                 self.inner.lock().state.add_violation(format!("cannot open a clone: {error:#}"))

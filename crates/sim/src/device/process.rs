@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use lazypage_client::{
     Client, Error, Outcome, PendingWrite, Platform, ReadOptions, Replica, ReplicaOptions, Result,
-    Statement, SystemPlatform, TransactionId, Value, WriteMode, WriteOptions, WriteResult,
-    WriteStatus,
+    SnapshotInfo, Statement, SystemPlatform, TransactionId, Value, WriteMode, WriteOptions,
+    WriteResult, WriteStatus,
 };
+use lazypage_history::{ReplicaRecorder, read_clock};
 use lazypage_link::Link;
 
 use super::Device;
@@ -87,13 +88,25 @@ impl Platform for SkewedPlatform {
     }
 }
 
+/// What a process starts from.
+#[derive(Default)]
+pub struct ProcessStart {
+    pub image: StoreImage,
+    /// The replica's name in the history, if it is not the device's own replica.
+    pub copy_name: Option<String>,
+    /// Whether `image` is a backup, which may lack later writes.
+    pub is_restored: bool,
+    pub clock_offset_ms: i64,
+}
+
 /// An open replica with its transport and store.
 pub struct Process {
     pub client: Client,
     pub replica: Replica,
     pub store: SimulatedStore,
     transport: Arc<DeviceTransport>,
-    mode: WriteMode,
+    pub mode: WriteMode,
+    pub history: ReplicaRecorder,
 }
 
 /// Runs the statements of `transaction` one by one, after their delays if `has_delays`.
@@ -111,41 +124,65 @@ fn run_statements<T>(
     Ok(())
 }
 
-fn convert_result(result: WriteResult) -> Reply {
-    match (result.status, result.transaction_id) {
-        (WriteStatus::Queued, Some(transaction_id)) => {
-            Reply::Submitted { transaction_id, handle: None }
-        }
-        _ => Reply::Finished { attempt_count: result.attempt_count },
-    }
-}
-
 impl Process {
-    /// Opens the replica of `device` on a copy of `image`, offline.
-    pub fn open_process(
-        device: &Device,
-        link: &Link,
-        image: StoreImage,
-        can_lose_power: bool,
-        clock_offset_ms: i64,
-    ) -> anyhow::Result<Self> {
+    /// Opens the replica of `device` offline.
+    pub fn open_process(device: &Device, link: &Link, start: ProcessStart) -> anyhow::Result<Self> {
         let environment = &device.environment;
         let transport = environment.create_transport(link)?;
         let transport = Arc::new(DeviceTransport::new(transport, device.calls.clone()));
         let platform =
-            SkewedPlatform { system: SystemPlatform::default(), offset_ms: clock_offset_ms };
+            SkewedPlatform { system: SystemPlatform::default(), offset_ms: start.clock_offset_ms };
         let client = Client::with_platform(transport.clone(), &device.token, Arc::new(platform));
-        let store = SimulatedStore::from_image(image, can_lose_power);
+        let store = SimulatedStore::from_image(start.image, device.has_faults);
         let volume = device.format_volume_name();
-        let replica =
-            client.open_replica_in(&volume, Arc::new(store.clone()), ReplicaOptions::default())?;
+        let replica_name = start.copy_name.as_ref().unwrap_or(&device.name);
+        let history = environment.recorder.create_replica_recorder(&volume, replica_name);
+        if start.is_restored {
+            history.record_restore();
+        }
+        let options =
+            ReplicaOptions { page_observer: history.create_page_observer(), ..Default::default() };
+        let replica = client.open_replica_in(&volume, Arc::new(store.clone()), options)?;
         replica.set_offline(true);
         let mode = match environment.options.mode {
             Mode::Strict => WriteMode::Strict,
             Mode::Checked => WriteMode::Checked,
             Mode::Script => WriteMode::Script,
         };
-        Ok(Self { client, replica, store, transport, mode })
+        let process = Self { client, replica, store, transport, mode, history };
+        process.record_snapshot();
+        Ok(process)
+    }
+
+    fn record_snapshot(&self) {
+        if self.history.is_enabled() {
+            let start = read_clock();
+            self.history.record_snapshot(start, self.replica.get_status().snapshot);
+        }
+    }
+
+    /// Syncs the replica, and returns its snapshot.
+    pub fn sync_replica(&self) -> Result<SnapshotInfo> {
+        let start = read_clock();
+        let snapshot = self.replica.sync()?.snapshot;
+        self.history.record_sync(start, &snapshot);
+        Ok(snapshot)
+    }
+
+    fn convert_result(&self, result: WriteResult) -> Reply {
+        let finished = Reply::Finished { attempt_count: result.attempt_count };
+        let Some(transaction_id) = result.transaction_id else { return finished };
+        match result.status {
+            WriteStatus::Queued => {
+                self.history.record_queued(transaction_id);
+                return Reply::Submitted { transaction_id, handle: None };
+            }
+            WriteStatus::Committed(snapshot) => {
+                self.history.record_applied(transaction_id, Some(snapshot.lsn))
+            }
+            _ => self.history.record_applied(transaction_id, None),
+        }
+        finished
     }
 
     /// Returns whether the process has been killed.
@@ -176,7 +213,7 @@ impl Process {
     /// Executes `call`, and blocks until it has a result.
     pub fn execute_call(&self, call: &Call) -> Reply {
         let result = match call {
-            Call::Sync { .. } => self.replica.sync().map(|_| Reply::Finished { attempt_count: 1 }),
+            Call::Sync { .. } => self.sync_replica().map(|_| Reply::Finished { attempt_count: 1 }),
             Call::Run { transaction, .. } if transaction.kind == TransactionKind::Read => {
                 self.run_read(transaction, true).map(|()| Reply::Finished { attempt_count: 1 })
             }
@@ -187,6 +224,10 @@ impl Process {
                 self.wait_for_write(*transaction_id, handle)
             }
         };
+        if let (Call::Wait { transaction_id, .. }, Ok(Reply::Refused(_))) = (call, &result) {
+            self.history.record_refused(*transaction_id);
+        }
+        self.record_snapshot();
         result.unwrap_or_else(Reply::Failed)
     }
 
@@ -231,7 +272,7 @@ impl Process {
                 Method::Retry => return self.run_with_retry(transaction, options),
             }
         };
-        Ok(match convert_result(pending.get_local_result()) {
+        Ok(match self.convert_result(pending.get_local_result()) {
             Reply::Submitted { transaction_id, .. } => {
                 Reply::Submitted { transaction_id, handle: Some(Arc::new(pending)) }
             }
@@ -245,12 +286,13 @@ impl Process {
         options: WriteOptions,
     ) -> Result<Reply> {
         let options = WriteOptions { retry: true, ..options };
-        self.replica.execute_script(&transaction.script, &options).map(convert_result).or_else(
-            |error| match error.transaction_id.filter(|_| error.kind.is_transient()) {
+        self.replica
+            .execute_script(&transaction.script, &options)
+            .map(|it| self.convert_result(it))
+            .or_else(|error| match error.transaction_id.filter(|_| error.kind.is_transient()) {
                 Some(transaction_id) => Ok(Reply::Submitted { transaction_id, handle: None }),
                 None => Err(error),
-            },
-        )
+            })
     }
 
     fn wait_for_write(
@@ -272,7 +314,7 @@ impl Process {
             Err(_) => handle.wait(),
             result => result,
         };
-        result.map(convert_result).or_else(|error| {
+        result.map(|it| self.convert_result(it)).or_else(|error| {
             if self.replica.watch_write(id).is_some() {
                 self.replica.discard_write(id)?;
             }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use lazypage_link::{Link, LinkProfile};
 
 use super::Device;
-use super::process::Process;
+use super::process::{Process, ProcessStart};
 use super::store::StoreImage;
 use crate::random::create_stream;
 use crate::transaction::EmptyResult;
@@ -21,9 +21,11 @@ impl Device {
             return Ok(StoreImage::default());
         };
         let link = Link::new(LinkProfile::default(), 0);
-        let process = Process::open_process(self, &link, StoreImage::default(), false, 0)?;
+        let copy_name = Some(format!("{}-template", self.name));
+        let process =
+            Process::open_process(self, &link, ProcessStart { copy_name, ..Default::default() })?;
         process.set_online(true);
-        let page_count = process.replica.sync()?.snapshot.page_count as usize;
+        let page_count = process.sync_replica()?.page_count as usize;
         let random =
             &mut create_stream(self.environment.plan.workload.seed, "resident", &self.name, 0);
         let indexes = rand::seq::index::sample(
@@ -41,12 +43,12 @@ impl Device {
     /// Syncs, runs each distinct transaction of the device's steps once and rolls it back.
     pub fn warm_device(&self, template: &StoreImage) -> Result<()> {
         let (plan, group) = (self.get_plan(), self.get_group());
-        let can_lose_power = self.inner.lock().faults.is_some();
-        let process = Process::open_process(self, &self.link, template.clone(), can_lose_power, 0)?;
+        let start = ProcessStart { image: template.clone(), ..Default::default() };
+        let process = Process::open_process(self, &self.link, start)?;
         self.link.set_profile(LinkProfile::default());
         self.link.set_up();
         process.set_online(true);
-        process.replica.sync()?;
+        process.sync_replica()?;
         let schema = self.environment.plan.get_schema(plan.database_index);
         let names = group.list_steps().flat_map(|step| schema.list_step_transactions(step));
         let random = &mut self.environment.create_device_stream(plan, "warm");
@@ -56,7 +58,9 @@ impl Device {
             let transaction = self.draw_transaction(name, 0.0, random)?;
             let result = match transaction.kind {
                 TransactionKind::Read => process.run_read(&transaction, false),
-                TransactionKind::Write => process.replica.rehearse_script(&transaction.script),
+                TransactionKind::Write => {
+                    process.replica.rehearse_write(&transaction.script, process.mode)
+                }
             };
             match result {
                 Err(error) if transaction.classify_conflict(&error) == EmptyResult::Skip => {}
