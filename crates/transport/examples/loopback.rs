@@ -1,7 +1,7 @@
 //! Measures QUIC, HTTPS and the peer RPC on loopback: latency, throughput and the server's CPU time.
 //!
 //! `cargo run --release -p lazypage-transport --example loopback [-- wakes]`. With `wakes`, it
-//! only times wakes, for use in a network namespace whose loopback interface has delay and loss.
+//! only times wakes, between the addresses that `tun_link.py` provides.
 
 #[allow(dead_code)]
 #[path = "../tests/transport/support.rs"]
@@ -63,8 +63,16 @@ async fn main() {
         .enable_all()
         .build()
         .unwrap();
-    let cluster =
-        runtime.spawn(TestCluster::start_with(1, |config| config.socket_count = 4)).await.unwrap();
+    let start_cluster = TestCluster::start_with(1, move |config| {
+        config.socket_count = 4;
+        if is_wakes_only {
+            config.listen_address = ([10, 0, 0, 1], 7400).into();
+        }
+    });
+    let mut cluster = runtime.spawn(start_cluster).await.unwrap();
+    if is_wakes_only {
+        cluster.endpoints = vec!["10.0.0.2:7400".into()];
+    }
     println!("| Operation | Per second | p50 ms | p90 | p99 | Server CPU us |");
     for protocol in [Protocol::Quic, Protocol::Https] {
         let config = cluster.build_config(protocol);

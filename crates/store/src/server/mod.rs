@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use lazypage_core::limits::check_limit;
 use lazypage_core::{Error, Result, bail, error};
 use lazypage_transport::keys::PeerIdentity;
@@ -143,19 +144,22 @@ impl Store {
             Ok(decoded) => decoded,
             Err(error) => return self.send_reply(responder, Err(error)),
         };
-        let is_write = matches!(request, Request::Put { .. } | Request::Delete { .. });
-        let _permit = match request {
+        let permits = match request {
             Request::Gossip(_) => None,
-            _ if is_write => self.write_permits.acquire().await.ok(),
-            _ => self.read_permits.acquire().await.ok(),
+            Request::Put { .. } | Request::Delete { .. } => Some(&self.write_permits),
+            _ => Some(&self.read_permits),
         };
-        if is_write || !responder.is_cancelled() {
-            let answer_request = move |store: &Store| {
-                store.send_reply(responder, store.execute_request(request, payload));
-                Ok(())
-            };
-            let _ = self.access_disk(answer_request).await;
-        }
+        // A cancelled request stops waiting, or a stuck disk would accumulate them without limit.
+        let _permit = tokio::select! {
+            biased;
+            permit = OptionFuture::from(permits.map(Semaphore::acquire)) => permit,
+            () = responder.wait_for_cancellation() => return,
+        };
+        let answer_request = move |store: &Store| {
+            store.send_reply(responder, store.execute_request(request, payload));
+            Ok(())
+        };
+        let _ = self.access_disk(answer_request).await;
     }
 
     fn send_reply(&self, responder: Responder, result: Result<(Reply, Bytes)>) {

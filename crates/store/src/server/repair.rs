@@ -51,8 +51,7 @@ impl Store {
             Some(StoreState::Removed) => return 0,
             state => state == Some(StoreState::Active),
         };
-        // A dead store is replaced by the next in rank. A drain does not count on that: it is
-        // complete only with as many copies as the active stores could hold.
+        // A dead store is replaced by the next in rank, if there is one.
         let stores = self.topology.list_stores().into_iter();
         let mut stores: Placements =
             stores.filter(|store| store.1 == StoreState::Active).map(|store| store.0).collect();

@@ -34,11 +34,13 @@ thread_local! {
         RefCell::new(vec![0; RECEIVE_BATCH_SIZE * RECEIVE_BUFFER_BYTES]);
 }
 
+type ConnectionHandler = Box<dyn FnOnce(Arc<QuicConnection>) + Send>;
+
 /// What a server does with a connection attempt.
 #[cfg_attr(not(feature = "server"), allow(dead_code))]
 pub(crate) enum Admission {
     /// Starts the handshake, and passes the connection to the function.
-    Accept(Box<dyn FnOnce(Arc<QuicConnection>)>),
+    Accept(ConnectionHandler),
     /// Makes the client prove its address first.
     Retry,
     Refuse,
@@ -56,6 +58,9 @@ struct EndpointState {
     routes: HashMap<ConnectionHandle, Route>,
     /// Routes parity datagrams, which have no connection id.
     handles_by_address: HashMap<SocketAddr, ConnectionHandle>,
+    /// Started after the lock is released: a runtime that is shutting down drops a spawned driver
+    /// at once, and that takes the lock.
+    accepted_connections: Vec<(ConnectionHandle, Arc<QuicConnection>, ConnectionHandler)>,
 }
 
 struct Route {
@@ -71,8 +76,12 @@ impl QuicEndpoint {
         tuning: QuicTuning,
         counters: Arc<ByteCounters>,
     ) -> Arc<Self> {
-        let state =
-            EndpointState { protocol, routes: HashMap::new(), handles_by_address: HashMap::new() };
+        let state = EndpointState {
+            protocol,
+            routes: HashMap::new(),
+            handles_by_address: HashMap::new(),
+            accepted_connections: Vec::new(),
+        };
         Arc::new(Self { socket, tuning, counters, state: Mutex::new(state) })
     }
 
@@ -148,6 +157,12 @@ impl QuicEndpoint {
                     }
                 }
             }
+            let accepted_connections = std::mem::take(&mut state.accepted_connections);
+            drop(state);
+            for (handle, connection, serve) in accepted_connections {
+                tokio::spawn(drive_connection(connection.clone(), self.clone(), handle));
+                serve(connection);
+            }
             Poll::Ready(Ok(()))
         })
     }
@@ -190,12 +205,7 @@ impl QuicEndpoint {
                             if let Some(route) = state.routes.get_mut(&handle) {
                                 route.decoder.add_datagram(datagram);
                             }
-                            tokio::spawn(drive_connection(
-                                connection.clone(),
-                                self.clone(),
-                                handle,
-                            ));
-                            serve(connection);
+                            state.accepted_connections.push((handle, connection, serve));
                             None
                         }
                         Err(error) => error.response,
