@@ -236,6 +236,6 @@ impl Engine {
 
 impl Drop for Engine {
     fn drop(&mut self) {
-        drop(self.lock_current());
+        while self.lock().poll_exchanges(&mut Context::from_waker(Waker::noop())) {}
     }
 }

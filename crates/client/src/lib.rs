@@ -19,6 +19,7 @@
 //! # }
 //! ```
 #![warn(missing_docs)]
+#![cfg_attr(not(feature = "sql"), allow(dead_code, reason = "parts of the engine serve only SQL"))]
 
 #[cfg(feature = "native")]
 #[allow(missing_docs)]

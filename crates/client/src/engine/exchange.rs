@@ -26,6 +26,8 @@ use crate::Client;
 
 /// Writes that nothing reads go without a sync, until this many wait in the outbox for one.
 const MAX_UNSYNCED_WRITE_COUNT: usize = 16;
+/// A burst of writes needs no sync for each of them.
+const MAX_IMPLICIT_SYNC_COUNT: usize = 2;
 const MAX_REASSIGNED_ROWID_COUNT: usize = 1024;
 
 /// The new snapshot and the pinned queries that failed, once the sync has ended.
@@ -114,7 +116,8 @@ impl Shared {
         let is_blind = !self.has_read_since_sync
             && entries.all(|entry| entry.mode == WriteMode::Script)
             && self.state.iterate_live_entries().count() <= MAX_UNSYNCED_WRITE_COUNT;
-        batch.is_last && !is_blind
+        let sync_count = self.exchanges.iter().filter(|call| call.sync.is_some()).count();
+        batch.is_last && !is_blind && sync_count < MAX_IMPLICIT_SYNC_COUNT
     }
 
     /// Sends `batch`, which may be empty, with the sync of `wish` if there is one.
@@ -164,7 +167,8 @@ impl Shared {
         Ok(())
     }
 
-    /// Applies every frame that has arrived. Returns whether anything changed.
+    /// Applies the frames that have arrived. Returns whether anything changed, in which case more
+    /// may be waiting.
     pub(super) fn poll_exchanges(&mut self, context: &mut Context) -> bool {
         let mut is_changed = false;
         let mut exchanges = std::mem::take(&mut self.exchanges);
@@ -172,12 +176,17 @@ impl Shared {
             while let Some(stream) = &mut call.stream {
                 let Poll::Ready(frame) = stream.poll_next_unpin(context) else { break };
                 is_changed = true;
+                let is_outcome = matches!(frame, Some(Ok(Frame::Outcome { .. })));
                 if let Err(error) =
                     frame.transpose().and_then(|frame| self.apply_frame(call, frame))
                 {
                     self.is_unreachable = true;
                     self.fail_exchange(call, &error);
                     return false;
+                }
+                // The acknowledgement does not wait for the fsyncs of the move that follows it.
+                if is_outcome && call.undecided_ids.is_empty() {
+                    break;
                 }
             }
             true
