@@ -24,9 +24,9 @@ pub struct WriteOptions {
     pub based_on: Option<ReadToken>,
     /// Makes the write idempotent: a repetition returns the first outcome. By default random.
     pub transaction_id: Option<TransactionId>,
-    /// Runs a stale or conflicting write again on the new snapshot until it commits, in a fair
-    /// queue with other writers. `based_on` is still checked. Only `execute` and `execute_script`
-    /// retry, and other writes of this replica wait for them.
+    /// Runs the write on newer snapshots until it commits; `based_on` is still checked. A `Strict`
+    /// write queues for a reservation, and a `Checked` one runs on the server's latest snapshot.
+    /// Only `execute` and `execute_script` retry.
     pub retry: bool,
     /// Delays all other writers from before the write starts until it commits, for a long
     /// migration. Only `execute` and `execute_script` reserve.

@@ -116,7 +116,10 @@ impl OutboxEntry {
 
     /// Returns whether this entry may build on `earlier`.
     pub(crate) fn depends_on(&self, earlier: &Self) -> bool {
+        let is_chained = (self.pages.as_ref().zip(earlier.pages.as_ref()))
+            .is_some_and(|(own, pages)| own.base == pages.derive_snapshot(earlier.get_id()));
         match (&self.script, &earlier.script) {
+            _ if is_chained => true,
             _ if earlier.mode == WriteMode::Strict && !earlier.is_recorded => true,
             (Some(script), Some(earlier)) if self.is_recorded => script.depends_on(earlier),
             // Without a recording, any rowid that the application has seen may be in the SQL.

@@ -109,12 +109,13 @@ fn stale_strict_write_stays_and_is_retried_as_a_checked_one() {
     let device = volume.create_device().download_all();
     let id = device.queue_sql(EDIT_SQL, WriteMode::Strict);
     device.queue_sql(&format_increment(1), WriteMode::Strict);
+    (3..6).for_each(|job_id| _ = device.queue_sql(&format_increment(job_id), WriteMode::Strict));
     volume.commit_sql(&format_increment(2));
     let report = device.sync().unwrap();
     assert_eq!(report.refused[0].error.as_ref().unwrap().kind, ErrorKind::StaleSnapshot);
-    assert_eq!(device.list_states(), [WriteState::Refused, WriteState::Blocked]);
+    assert_eq!(device.list_states()[1..], [WriteState::Blocked; 4]);
     device.retry_write(id).unwrap();
-    assert_eq!(device.sync().unwrap().committed.len(), 2);
+    assert_eq!(device.sync().unwrap().committed.len(), 5);
     assert_eq!(
         volume.read_verified("SELECT status || visits FROM job WHERE id = 1"),
         "done1".into()

@@ -138,7 +138,7 @@ fn full_copy_stays_complete_without_being_declared_in_a_sync() {
 
     let start = device.get_statistics();
     let device = device.download_all();
-    assert_eq!(device.get_statistics().subtract_earlier(start).pages_fetched, 21);
+    assert_eq!(device.get_statistics().subtract_earlier(start).pages_fetched, 20);
     device.set_offline(true);
     assert_eq!(device.read_value("SELECT sum(visits) FROM job"), 20.into());
     let error = open_device_with_cache(&volume, 100).download_volume(|_, _| true).unwrap_err();

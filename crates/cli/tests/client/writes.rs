@@ -69,6 +69,23 @@ fn write_based_on_a_changed_screen_conflicts_after_a_sync() {
 }
 
 #[test]
+fn retry_of_a_checked_write_keeps_its_id_and_may_change_no_row() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device();
+    let id = TransactionId([9; 16]);
+    let options = WriteOptions { transaction_id: Some(id), ..create_options(WriteMode::Checked) };
+    let sql = format!("{}; DELETE FROM note", format_increment(1));
+    volume.commit_sql(&format_increment(1));
+    assert_eq!(device.execute(&sql, &[], &options).unwrap_err().kind, ErrorKind::Conflict);
+    let options = WriteOptions { retry: true, ..options };
+    for _ in 0..2 {
+        assert_eq!(device.execute(&sql, &[], &options).unwrap().lsn, 3);
+    }
+    assert!(matches!(device.find_outcome(id).unwrap(), Some(Outcome::Committed { .. })));
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 2.into());
+}
+
+#[test]
 fn pipelined_writes_take_effect_in_order() {
     for mode in MODES {
         let volume = Volume::create(JOBS_SQL);

@@ -289,6 +289,10 @@ impl Shared {
     /// Leaves a write that the server will never accept to the application, so that it does not
     /// hold up the others. Any other stays queued.
     pub(super) fn apply_undecided(&mut self, id: TransactionId, error: Error) {
+        self.state.block_dependents(|entry| entry.get_id() == id);
+        if !self.is_waiting_to_be_sent(id) {
+            return;
+        }
         if !is_rejection(&error) && error.kind != ErrorKind::OutcomeUnknown {
             return self.record_upload_failure(error);
         }

@@ -186,10 +186,12 @@ impl WriteTransaction {
         let OpenTransaction { mut session, script } = self.open;
         let execution = session.get_connection().commit_transaction()?;
         let attempt = Attempt::new(&self.replica, &self.options, self.is_online);
-        let engine = &self.replica.engine;
-        match engine.find_repeated_write(attempt.reference.id, script.compute_digest())? {
+        let (replica, digest) = (&self.replica, script.compute_digest());
+        match replica.engine.find_repeated_write(attempt.reference.id, digest)? {
             Some(pending) => Ok(pending),
-            None => self.replica.submit_execution(session, execution, Arc::new(script), &attempt),
+            None => {
+                replica.submit_execution(session, execution, Arc::new(script), digest, &attempt)
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Outcome, Result,
+    Digest, Error, ErrorKind, Outcome, Result,
     script::{ConflictKind, Script, Value},
     wire::WriteRef,
 };
@@ -20,9 +20,6 @@ use crate::{
     write::Submission,
 };
 
-/// A `checked` write that has lost this often queues for a reservation when it loses again.
-const MAX_UNRESERVED_LOSS_COUNT: u32 = 1;
-
 /// Everything about one attempt but its SQL.
 pub(super) struct Attempt<'a> {
     pub options: &'a WriteOptions,
@@ -30,6 +27,8 @@ pub(super) struct Attempt<'a> {
     pub is_online: bool,
     pub reference: WriteRef,
     pub ticket: Option<Ticket>,
+    /// Lifts the guard of `script` mode against an UPDATE or DELETE of no row.
+    pub allows_no_change: bool,
     pub start_statistics: Statistics,
 }
 
@@ -43,6 +42,7 @@ impl<'a> Attempt<'a> {
             is_online,
             reference: replica.engine.create_reference(options),
             ticket: None,
+            allows_no_change: false,
             start_statistics: replica.engine.get_statistics(),
         }
     }
@@ -66,19 +66,14 @@ impl<'a> Attempt<'a> {
             ..Submission::default()
         }
     }
+}
 
-    /// Returns whether running the write again on a newer snapshot can cure `error`.
-    fn is_lost(&self, error: &Error) -> bool {
-        let conflict_kind = error.conflict.as_ref().map(|conflict| conflict.kind);
-        match error.kind {
-            ErrorKind::StaleSnapshot => true,
-            ErrorKind::Conflict => {
-                self.mode == WriteMode::Checked
-                    && conflict_kind != Some(ConflictKind::ReadTokenChanged)
-            }
-            _ => false,
-        }
-    }
+/// Returns whether `error` says that a recorded expectation does not hold.
+fn is_expectation_failure(error: &Error) -> bool {
+    use ConflictKind::*;
+    let kind = error.conflict.as_ref().map(|conflict| conflict.kind);
+    error.transaction_id.is_some()
+        && matches!(kind, Some(ResultChanged | RowsChanged | ConstraintChanged | RowidReassigned))
 }
 
 impl Replica {
@@ -99,17 +94,19 @@ impl Replica {
     /// Like [`Self::execute`], for statements with named parameters and `bind` names.
     pub fn execute_script(&self, script: &Script, options: &WriteOptions) -> Result<WriteResult> {
         let mut attempt = Attempt::new(self, options, true);
-        if !attempt.is_online || !(options.retry || options.reserve) {
-            return self.start_write(script, &attempt)?.wait_if_online(attempt.is_online);
+        match attempt.mode {
+            _ if !attempt.is_online => self.start_write(script, &attempt)?.wait_if_online(false),
+            _ if options.reserve => {
+                let _writer = self.engine.acquire_writer()?;
+                self.engine.run_reserved(|ticket| {
+                    attempt.ticket = Some(ticket);
+                    self.run_attempt(script, &attempt)?.wait()
+                })
+            }
+            WriteMode::Strict if options.retry => self.retry_under_reservation(script, attempt),
+            WriteMode::Checked if options.retry => self.retry_on_head(script, attempt),
+            _ => self.start_write(script, &attempt)?.wait(),
         }
-        let _writer = self.engine.acquire_writer()?;
-        if options.reserve {
-            return self.engine.run_reserved(|ticket| {
-                attempt.ticket = Some(ticket);
-                self.run_attempt(script, &attempt)?.wait()
-            });
-        }
-        self.execute_until_committed(script, attempt)
     }
 
     /// Like [`Self::execute_script`], but returns once the write is durable on the device and on
@@ -129,39 +126,53 @@ impl Replica {
         self.run_attempt(script, attempt)
     }
 
-    fn execute_until_committed(
+    /// Runs a strict write until its base is the head, queueing for a reservation when it is not.
+    fn retry_under_reservation(
         &self,
         script: &Script,
         mut attempt: Attempt,
     ) -> Result<WriteResult> {
-        let mut loss_count = 0;
+        let _writer = self.engine.acquire_writer()?;
+        attempt.ticket = Some(self.engine.create_retry_ticket());
+        let mut attempt_count = 1;
         loop {
-            let is_granted = attempt.ticket.is_some();
-            let needs_ticket =
-                attempt.mode == WriteMode::Strict || loss_count >= MAX_UNRESERVED_LOSS_COUNT;
-            attempt.ticket = needs_ticket.then(|| self.engine.create_retry_ticket());
             let pending = match self.run_attempt(script, &attempt) {
                 Err(error) if error.kind == ErrorKind::SnapshotExpired => {
                     self.sync()?;
                     continue;
                 }
-                result => result.inspect_err(|_| self.engine.retire_ticket(is_granted))?,
+                result => result.inspect_err(|_| self.engine.retire_ticket(attempt_count > 1))?,
             };
             match pending.wait() {
-                Err(error) if attempt.is_lost(&error) => {
-                    if error.kind == ErrorKind::Conflict {
-                        attempt.reference.id = derive_retry_id(attempt.reference.id);
-                    }
-                    loss_count += 1;
+                Err(error) if error.kind == ErrorKind::StaleSnapshot => {
+                    attempt_count += 1;
                     self.engine.wait_for_grant(&pending.watcher)?;
                 }
                 Err(error) if error.kind.is_transient() => return Err(error),
                 result => {
-                    // A conflict that is not retried has queued the ticket all the same.
-                    self.engine.retire_ticket(needs_ticket && result.is_err());
-                    let attempt_count = loss_count + 1;
+                    self.engine.retire_ticket(false);
                     return result.map(|result| WriteResult { attempt_count, ..result });
                 }
+            }
+        }
+    }
+
+    /// Runs a checked write on the server's head, where it cannot lose.
+    ///
+    /// The application has seen nothing of a run on the device, so repeating that until it commits
+    /// has the same effect, takes more round trips and can starve (journal/write-retries.md).
+    fn retry_on_head(&self, script: &Script, mut attempt: Attempt) -> Result<WriteResult> {
+        attempt.mode = WriteMode::Script;
+        attempt.allows_no_change = true;
+        loop {
+            // The next checked write needs a snapshot that includes this one.
+            self.engine.lock().has_read_since_sync = true;
+            match self.start_write(script, &attempt)?.wait() {
+                // The id was supplied by the application, and has lost before.
+                Err(error) if is_expectation_failure(&error) => {
+                    attempt.reference.id = derive_retry_id(attempt.reference.id);
+                }
+                result => return result,
             }
         }
     }
@@ -179,10 +190,17 @@ impl Replica {
         if let Some(pending) = engine.find_repeated_write(attempt.reference.id, digest)? {
             return Ok(pending);
         }
-        let script = Arc::new(self.prepare_script(script, attempt.options));
+        let mut script = self.prepare_script(script, attempt.options);
+        if attempt.allows_no_change {
+            let based_on = script.based_on.take();
+            script.clear_expectations();
+            script.based_on = based_on;
+            script.statements.iter_mut().for_each(|each| each.optional |= each.bind.is_empty());
+        }
+        let script = Arc::new(script);
         let error = match self.run_locally(&script, attempt) {
             Ok(Some((session, execution))) => {
-                return self.submit_execution(session, execution, script, attempt);
+                return self.submit_execution(session, execution, script, digest, attempt);
             }
             Ok(None) => None,
             Err(error) => Some(error),
@@ -305,6 +323,7 @@ impl Replica {
         mut session: Session,
         execution: Execution,
         script: Arc<Script>,
+        digest: Digest,
         attempt: &Attempt,
     ) -> Result<PendingWrite> {
         let Execution { mut rows, is_write, changes, observed_rowids, .. } = execution;
@@ -327,7 +346,7 @@ impl Replica {
             rows = Default::default();
         }
         let seen_ids = reader.view.list_included_ids();
-        let mut entry = OutboxEntry::new(attempt.reference, script.compute_digest(), attempt.mode);
+        let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         entry.is_recorded = execution.script.is_some();
         let mut recorded = execution.script;
         if let Some(recorded) = recorded.as_mut().filter(|_| are_rows_shown) {
