@@ -126,6 +126,7 @@ async fn forward_request(
     let message = [&shard_id.to_le_bytes()[..], &flags, &request.encoded].concat();
     let Ok(mut replies) = channel.start_call(message.into()) else { return Ok(false) };
     metrics::counter!("lazypage_forwarded_requests_total").increment(1);
+    let initial_leader = node.topology.find_leader(shard_id);
     let (mut has_relayed, mut received_at) = (false, Instant::now());
     loop {
         tokio::select! {
@@ -145,8 +146,10 @@ async fn forward_request(
             },
             () = sink.wait_for_cancellation() => break,
             () = sleep(LEADER_CHECK_INTERVAL) => {
-                let is_replaced = (node.topology.find_leader(shard_id))
-                    .is_some_and(|current| current != leader.id);
+                node.topology.refresh_leader_hint(shard_id);
+                let current = node.topology.find_leader(shard_id);
+                let is_replaced =
+                    current != initial_leader && current.is_some_and(|id| id != leader.id);
                 if is_replaced || received_at.elapsed() > FORWARD_IDLE_TIMEOUT {
                     break;
                 }

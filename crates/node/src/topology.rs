@@ -1,11 +1,13 @@
 //! Connects the node to the placement service: its local replicas, and where the others are.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture};
-use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, Host, Network, NodeId};
+use lazypage_consensus::{
+    BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Network, NodeId,
+};
 use lazypage_core::{Error, Result, error};
 use lazypage_layers::LayerStore;
 use lazypage_placement::{Change, Directory, NodeAddress, Placement, ShardHost};
@@ -14,6 +16,10 @@ use lazypage_transport::peer::{PeerClient, PeerHandler, Responder, Service};
 use object_store::ObjectStore;
 use parking_lot::{Mutex, RwLock};
 use serde_json::{Value, json};
+use tokio::time::Instant;
+
+/// The interval between queries for a shard's leader, and their timeout.
+const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Carries one service's requests to other nodes, by node id.
 pub struct PeerNetwork {
@@ -75,13 +81,19 @@ impl ShardHost for LocalShards {
     }
 }
 
+/// The last known leader of a shard that has no local replica.
+#[derive(Default)]
+pub struct LeaderHint {
+    node_id: Option<NodeId>,
+    query_time: Option<Instant>,
+}
+
 /// What this node knows of the cluster.
 pub struct Topology {
     pub directory: Arc<Directory>,
     pub placement: Placement,
     pub local: Arc<LocalShards>,
-    /// For shards with no local replica, the node that last served a forwarded request.
-    pub leader_hints: Mutex<HashMap<GroupId, NodeId>>,
+    pub leader_hints: Arc<Mutex<HashMap<GroupId, LeaderHint>>>,
 }
 
 impl Topology {
@@ -100,29 +112,61 @@ impl Topology {
         self.local.shards.read().values().cloned().collect()
     }
 
-    /// Returns the leader that the local replica follows.
+    /// Returns the status of the local replica, if the leader keeps it informed.
+    fn get_member_status(&self, shard_id: GroupId) -> Option<GroupStatus> {
+        let topology = self.directory.get_topology();
+        let is_leaving = (topology.groups.get(&shard_id))
+            .is_some_and(|assignment| assignment.leaving.contains(&self.local.host.get_node_id()));
+        Some(self.get_shard(shard_id)?.get_status()).filter(|it| it.is_recovered && !is_leaving)
+    }
+
+    /// Returns the leader that the local replica follows, or else the last one seen.
     pub fn find_leader(&self, shard_id: GroupId) -> Option<NodeId> {
-        self.get_shard(shard_id)?.get_status().leader
+        match self.get_member_status(shard_id) {
+            Some(status) => status.leader,
+            None => self.leader_hints.lock().get(&shard_id)?.node_id,
+        }
     }
 
     /// Lists the nodes that may lead a shard, the most likely first.
     pub fn list_leader_candidates(&self, shard_id: GroupId) -> Vec<NodeAddress> {
         let topology = self.directory.get_topology();
-        let mut node_ids = match (self.get_shard(shard_id), topology.groups.get(&shard_id)) {
-            (Some(shard), _) if shard.get_status().is_recovered => {
-                shard.get_status().leader.into_iter().collect()
-            }
+        let mut node_ids = match (self.get_member_status(shard_id), topology.groups.get(&shard_id))
+        {
+            (Some(status), _) => status.leader.into_iter().collect(),
             (_, Some(assignment)) => assignment.list_hosts(),
             (_, None) => self.directory.list_nodes(),
         };
-        let hint = self.leader_hints.lock().get(&shard_id).copied();
-        node_ids.sort_by_key(|node_id| Some(*node_id) != hint);
+        if node_ids.len() > 1 {
+            let hint = self.find_leader(shard_id);
+            node_ids.sort_by_key(|node_id| Some(*node_id) != hint);
+        }
         node_ids.into_iter().filter_map(|node_id| self.directory.get_address(node_id)).collect()
     }
 
     /// Notes that `node_id` served a request of the shard.
     pub fn record_leader(&self, shard_id: GroupId, node_id: NodeId) {
-        self.leader_hints.lock().insert(shard_id, node_id);
+        self.leader_hints.lock().entry(shard_id).or_default().node_id = Some(node_id);
+    }
+
+    /// Asks a shard's replicas for their leader in the background, unless there is a local one or
+    /// they were just asked. A machine that lost power refuses nothing, so only they can tell.
+    pub fn refresh_leader_hint(&self, shard_id: GroupId) {
+        if self.get_member_status(shard_id).is_some() {
+            return;
+        }
+        let mut hints = self.leader_hints.lock();
+        let query_time = &mut hints.entry(shard_id).or_default().query_time;
+        if query_time.is_some_and(|time| time.elapsed() < LEADER_QUERY_INTERVAL) {
+            return;
+        }
+        *query_time = Some(Instant::now());
+        let (placement, hints) = (self.placement.clone(), self.leader_hints.clone());
+        tokio::spawn(async move {
+            if let Some(leader) = placement.query_leader(shard_id, LEADER_QUERY_INTERVAL).await {
+                hints.lock().entry(shard_id).or_default().node_id = Some(leader);
+            }
+        });
     }
 
     /// Returns whether the tokens of `device` are refused.

@@ -52,6 +52,8 @@ pub(crate) enum Operation {
     Heartbeat(NodeAddress, BTreeMap<GroupId, ReplicaReport>),
     Change(Change),
     GetStatus,
+    /// Asks the receiver, not the controller, whom its replica of the group follows.
+    GetLeader(GroupId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,6 +68,8 @@ pub(crate) enum Outcome {
     Done,
     Status(ClusterStatus),
     Failed(Error),
+    /// The term and its leader.
+    Leader(Option<(u64, NodeId)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
 use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, Host, Network, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -77,7 +78,7 @@ pub async fn bootstrap_cluster(
     }
     let local_groups = topology.groups.iter().filter(|(_, it)| it.has_host(host.get_node_id()));
     let writes = local_groups.map(|(id, it)| host.bootstrap_group(*id, it.replicas.clone()));
-    futures::future::try_join_all(writes).await.map_err(Error::from_cause)?;
+    try_join_all(writes).await.map_err(Error::from_cause)?;
     directory.update_topology(Arc::new(topology));
     directory.save_topology().await.map_err(Error::from_cause)
 }
@@ -162,6 +163,20 @@ impl Placement {
                 .all(|id| replicas.get(id).is_some_and(|group| group.get_status().is_recovered))
     }
 
+    /// Asks the replicas of a group for its leader, and returns that of the highest term among the
+    /// answers that arrive within `duration`. It does not need the metadata group.
+    pub async fn query_leader(&self, group_id: GroupId, duration: Duration) -> Option<NodeId> {
+        let topology = self.0.agent.directory.get_topology();
+        let queries = topology.groups.get(&group_id)?.list_hosts().into_iter().map(|target| {
+            timeout(duration, self.0.call_node(target, Operation::GetLeader(group_id)))
+        });
+        let leaders = join_all(queries).await.into_iter().filter_map(|outcome| match outcome {
+            Ok(Some(Outcome::Leader(leader))) => leader,
+            _ => None,
+        });
+        leaders.max().map(|(_, leader)| leader)
+    }
+
     /// Returns the state of each replica on this node. It needs no other node.
     pub fn list_local_replicas(&self) -> BTreeMap<GroupId, ReplicaReport> {
         self.0.agent.build_reports()
@@ -177,9 +192,14 @@ impl Service {
     async fn handle_request(&self, request: Request) -> Reply {
         let known_version = request.topology_version;
         let controller = self.agent.controller.lock().clone();
-        let outcome = match controller {
-            Some(controller) => controller.handle_request(request).await,
-            None => Outcome::NotLeader(self.controller_hint.lock().0),
+        let outcome = match (&request.operation, controller) {
+            (Operation::GetLeader(group_id), _) => {
+                let status =
+                    self.agent.replicas.lock().get(group_id).map(|group| group.get_status());
+                Outcome::Leader(status.and_then(|status| Some((status.term, status.leader?))))
+            }
+            (_, Some(controller)) => controller.handle_request(request).await,
+            (_, None) => Outcome::NotLeader(self.controller_hint.lock().0),
         };
         let topology = Some(self.agent.directory.get_topology());
         Reply { topology: topology.filter(|it| it.version > known_version), outcome }
@@ -196,24 +216,26 @@ impl Service {
         hint.unwrap_or(candidates[guess_count % candidates.len()])
     }
 
+    /// Sends `operation` to `target`, and adopts a newer topology from the reply.
+    async fn call_node(&self, target: NodeId, operation: Operation) -> Option<Outcome> {
+        let topology_version = self.agent.directory.get_topology().version;
+        let request = Request { topology_version, operation };
+        let Reply { topology, outcome } = if target == self.address.id {
+            self.handle_request(request).await
+        } else {
+            decode_value(&self.network.send_request(target, encode_value(&request)).await.ok()?)
+                .ok()?
+        };
+        topology.into_iter().for_each(|topology| self.agent.directory.update_topology(topology));
+        Some(outcome)
+    }
+
     /// Makes one attempt. It fails with `Unavailable` if another node should be tried.
     async fn call_controller(&self, operation: Operation) -> Result<Outcome, Error> {
         let target = self.select_controller();
-        let topology_version = self.agent.directory.get_topology().version;
-        let request = Request { topology_version, operation };
-        let exchange = async {
-            if target == self.address.id {
-                return Some(self.handle_request(request).await);
-            }
-            decode_value(&self.network.send_request(target, encode_value(&request)).await.ok()?)
-                .ok()
-        };
-        let reply =
-            timeout(self.agent.config.heartbeat_interval * 3, exchange).await.ok().flatten();
-        let Reply { topology, outcome } =
-            reply.unwrap_or(Reply { topology: None, outcome: Outcome::NotLeader(None) });
-        topology.into_iter().for_each(|topology| self.agent.directory.update_topology(topology));
-
+        let call =
+            timeout(self.agent.config.heartbeat_interval * 3, self.call_node(target, operation));
+        let outcome = call.await.ok().flatten().unwrap_or(Outcome::NotLeader(None));
         let mut hint = self.controller_hint.lock();
         if let Outcome::NotLeader(leader) = outcome {
             // One hint is followed at a time, so that stale hints cannot form a cycle.

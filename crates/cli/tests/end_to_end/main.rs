@@ -14,3 +14,4 @@ mod raw_pages;
 mod rebuild;
 mod security;
 mod sql_commands;
+mod topology;

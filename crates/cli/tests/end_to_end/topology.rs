@@ -1,0 +1,138 @@
+//! Nodes are restarted, added, removed and replaced while clients commit.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    time::{Duration, Instant},
+};
+
+use lazypage_cluster::Role;
+use lazypage_core::PageSize;
+use lazypage_placement::ClusterStatus;
+
+use crate::support::{PAGE_SIZE, TestCluster, wait_until};
+
+const VOLUME_COUNT: usize = 8;
+
+fn build_page(lsn: u64) -> Vec<u8> {
+    lsn.to_le_bytes().repeat(PAGE_SIZE / 8)
+}
+
+/// Ends the load when the scenario returns or panics.
+struct StopGuard<'a>(&'a AtomicBool);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Runs `scenario` while one client per volume commits. No call may fail, and every commit must be
+/// readable afterwards. The scenario's argument waits for further commits.
+fn run_under_load(cluster: &TestCluster, scenario: impl FnOnce(&dyn Fn())) {
+    let (is_stopped, commit_count) = (AtomicBool::new(false), AtomicU64::new(0));
+    let run_client = |index: usize| {
+        let (admin, volume) = (cluster.connect_admin().unwrap(), format!("volume{index}"));
+        admin.create_volume(&volume, PageSize::default()).unwrap();
+        let (mut lsn, mut longest_call) = (0, Duration::ZERO);
+        while !is_stopped.load(Ordering::Relaxed) {
+            let (pages, start_time) = (BTreeMap::from([(0, build_page(lsn + 1))]), Instant::now());
+            assert_eq!(admin.commit_pages(&volume, lsn, None, &pages).unwrap().lsn, lsn + 1);
+            longest_call = longest_call.max(start_time.elapsed());
+            lsn += 1;
+            commit_count.fetch_add(1, Ordering::Relaxed);
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        for earlier_lsn in (1..=lsn).rev().step_by(10) {
+            assert_eq!(
+                admin.read_page(&volume, 0, Some(earlier_lsn)).unwrap(),
+                build_page(earlier_lsn)
+            );
+        }
+        println!("{volume}: {lsn} commits, the longest in {longest_call:.2?}");
+    };
+    let wait_for_commits = || {
+        let expected_count = commit_count.load(Ordering::Relaxed) + 200;
+        wait_until("clients commit", || commit_count.load(Ordering::Relaxed) >= expected_count);
+    };
+    std::thread::scope(|scope| {
+        let _guard = StopGuard(&is_stopped);
+        for index in 0..VOLUME_COUNT {
+            scope.spawn(move || run_client(index));
+        }
+        wait_for_commits();
+        scenario(&wait_for_commits);
+        wait_for_commits();
+    });
+}
+
+/// Waits until exactly `node_ids` hold the shards, and each shard has its preferred leader.
+fn wait_for_placement(cluster: &TestCluster, node_ids: &[u64]) {
+    let admin = cluster.connect_admin().unwrap();
+    wait_until(&format!("the shards are on nodes {node_ids:?}"), || {
+        let Ok(json) = admin.get_cluster_status() else { return false };
+        let status: ClusterStatus = serde_json::from_str(&json).unwrap();
+        let groups = &status.topology.groups;
+        let hosts: BTreeSet<_> = groups.values().flat_map(|it| it.list_hosts()).collect();
+        status.topology.is_settled()
+            && hosts.iter().eq(node_ids)
+            && groups
+                .iter()
+                .all(|(id, it)| status.find_leader(*id).map(|it| it.0) == it.preferred_leader)
+    });
+}
+
+fn add_node(cluster: &TestCluster) {
+    let name = cluster.add_machine(&[Role::Node]).unwrap().remove(0);
+    cluster.start_process(&name).unwrap();
+}
+
+#[test]
+fn rolling_restart_fails_no_call() {
+    let cluster = TestCluster::start();
+    run_under_load(&cluster, |wait_for_commits| {
+        for name in cluster.list_names(Role::Node) {
+            cluster.stop_process(&name).unwrap();
+            wait_for_commits();
+            cluster.start_process(&name).unwrap();
+            cluster.wait_until_process_ready(&name).unwrap();
+        }
+        wait_for_placement(&cluster, &[1, 2, 3]);
+    });
+}
+
+#[test]
+fn added_nodes_take_over_from_a_removed_and_a_drained_one() {
+    let cluster = TestCluster::start();
+    let admin = cluster.connect_admin().unwrap();
+    run_under_load(&cluster, |wait_for_commits| {
+        add_node(&cluster);
+        add_node(&cluster);
+        wait_for_placement(&cluster, &[1, 2, 3, 4, 5]);
+        admin.change_topology(r#"{"remove_node": 1}"#.into()).unwrap();
+        admin.change_topology(r#"{"drain_node": 2}"#.into()).unwrap();
+        wait_for_placement(&cluster, &[3, 4, 5]);
+        wait_for_commits();
+        cluster.kill_process("node1").unwrap();
+        cluster.kill_process("node2").unwrap();
+    });
+}
+
+#[test]
+fn silent_node_is_replaced_without_an_operator() {
+    let cluster = TestCluster::start_with(|options| {
+        options.node_count = 4;
+        options.tuning.placement.dead_node_timeout = Duration::from_secs(5);
+    });
+    run_under_load(&cluster, |wait_for_commits| {
+        // Like a machine without power, a paused process neither answers nor refuses.
+        cluster.pause_process("node1").unwrap();
+        wait_for_commits();
+        wait_for_placement(&cluster, &[2, 3, 4]);
+        // Every shard has three live copies again, so it survives the loss of another disk.
+        cluster.wipe_process("node2").unwrap();
+        wait_for_commits();
+        cluster.start_process("node2").unwrap();
+        cluster.wait_until_process_ready("node2").unwrap();
+    });
+}
