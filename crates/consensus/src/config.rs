@@ -46,8 +46,10 @@ impl HostConfig {
     pub(crate) fn build_raft_config(&self) -> openraft::Config {
         let interval_ms = self.heartbeat_interval.as_millis() as u64;
         openraft::Config {
-            heartbeat_interval: interval_ms,
-            heartbeat_min_interval: Some(interval_ms / 2),
+            // The host's timer triggers heartbeats, so this is only how long their replies count.
+            heartbeat_interval: if crate::sw("A") { interval_ms * 4 } else { interval_ms },
+            heartbeat_min_interval: (!crate::sw("A")).then_some(interval_ms / 2),
+            enable_tick: !crate::sw("A"),
             // A follower waits for the leader lease (the maximum) and then a value in this range.
             election_timeout_min: interval_ms * 9 / 2,
             election_timeout_max: interval_ms * 13 / 2,

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -11,9 +12,10 @@ use openraft::EntryPayload;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use crate::message::{Message, Reply, Request, decode_batch};
-use crate::raft::{Entry, LogId, RaftMembership, Vote, build_log_id, get_term};
+use crate::raft::{Entry, LogId, Payload, RaftMembership, Vote, build_log_id, get_term};
 use crate::replica::{InboundRequest, Replica};
 use crate::router::Router;
 use crate::wal::{HardState, Record, Wal};
@@ -22,9 +24,6 @@ use crate::{
     leadership, recovery,
 };
 
-/// Puts a forced group's term above any that its lost majority is likely to have reached.
-const FORCED_TERM_INCREMENT: u64 = 1 << 20;
-
 /// What the replicas of a host share.
 pub(crate) struct HostContext {
     pub node_id: NodeId,
@@ -32,10 +31,21 @@ pub(crate) struct HostContext {
     pub wal: Arc<Wal>,
     pub router: Arc<Router>,
     pub is_releasing_leadership: AtomicBool,
+    /// The number of entries that the groups have proposed and not yet applied.
+    pub in_flight_entry_count: AtomicUsize,
+    start_time: Instant,
     failure: watch::Sender<Option<String>>,
 }
 
 impl HostContext {
+    /// Returns the next multiple of `period` since the host started. Groups that act at the same
+    /// instants share wake-ups, network writes and fsyncs.
+    pub fn get_next_tick(&self, period: Duration) -> Instant {
+        let (now, period_ns) = (Instant::now(), period.as_nanos().max(1));
+        let phase_ns = (now - self.start_time).as_nanos() % period_ns;
+        now + Duration::from_nanos((period_ns - phase_ns) as u64)
+    }
+
     pub fn report_failure(&self, error: &Error) {
         tracing::error!(self.node_id, %error, "consensus has failed");
         self.failure.send_modify(|failure| _ = failure.get_or_insert_with(|| error.to_string()));
@@ -78,6 +88,8 @@ impl Host {
             router: Arc::new(Router::new(node_id, config.clone(), network)),
             config,
             is_releasing_leadership: AtomicBool::new(false),
+            in_flight_entry_count: AtomicUsize::new(0),
+            start_time: Instant::now(),
             failure: watch::Sender::new(None),
         });
         let wal_writer = tokio::spawn({
@@ -137,13 +149,19 @@ impl Host {
         if self.is_started(group_id) || wal.read_group(group_id, |log| log.state.vote.is_some()) {
             return Err(Error::GroupExists(group_id));
         }
-        self.write_membership(group_id, HardState::default(), build_log_id(0, 0), voters).await
+        self.write_membership(group_id, HardState::default(), build_log_id(0, 0), voters, None)
+            .await
     }
 
     /// Makes this node the only voter of a group that has lost its majority. Call it before
     /// `start_group`. Commands that are not in this node's log are lost even if they were
-    /// acknowledged, and the other replicas must never run again on their old disks.
-    pub async fn force_group(&self, group_id: GroupId) -> Result<(), Error> {
+    /// acknowledged, and other replicas discard their logs when they learn of it.
+    /// `first_command` is applied after the existing log, and before anything is served.
+    pub async fn force_group(
+        &self,
+        group_id: GroupId,
+        first_command: Option<Bytes>,
+    ) -> Result<(), Error> {
         let HostContext { node_id, wal, .. } = &*self.0.context;
         if self.is_started(group_id) {
             return Err(Error::GroupExists(group_id));
@@ -159,8 +177,8 @@ impl Host {
             return Err(Error::Refused(format!("node {node_id} has no log of group {group_id}")));
         };
         let term = state.vote.map_or(0, |vote| vote.leader_id.term).max(get_term(&last_log_id));
-        let log_id = build_log_id(term + FORCED_TERM_INCREMENT, last_log_id.index + 1);
-        self.write_membership(group_id, state, log_id, [*node_id].into()).await
+        let log_id = build_log_id(recovery::get_forced_term(term), last_log_id.index + 1);
+        self.write_membership(group_id, state, log_id, [*node_id].into(), first_command).await
     }
 
     async fn write_membership(
@@ -169,13 +187,18 @@ impl Host {
         state: HardState,
         log_id: LogId,
         voters: BTreeSet<NodeId>,
+        command: Option<Bytes>,
     ) -> Result<(), Error> {
         let HostContext { node_id, wal, .. } = &*self.0.context;
         let membership = RaftMembership::new_with_defaults(vec![voters], []);
-        let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
+        let mut entries = vec![Entry { log_id, payload: EntryPayload::Membership(membership) }];
+        entries.extend(command.map(|command| Entry {
+            log_id: build_log_id(get_term(&log_id), log_id.index + 1),
+            payload: EntryPayload::Normal(Payload::Commands(vec![command])),
+        }));
         let vote = Some(Vote::new(get_term(&log_id), *node_id));
         let state = HardState { vote, bound: None, is_trusted: true, ..state };
-        let records = [Record::Append(vec![entry]), Record::State(Box::new(state))];
+        let records = [Record::Append(entries), Record::State(Box::new(state))];
         wal.write_records(group_id, records, None);
         Ok(wal.flush().await?)
     }

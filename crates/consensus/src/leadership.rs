@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, RaftMetrics, ServerState};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::message::{Reply, Request};
 use crate::raft::{LogId, Raft, Types, get_term};
@@ -16,11 +16,11 @@ use crate::{Error, GroupStatus, Membership, NodeId};
 const MAX_TRANSFER_LAG: u64 = 16;
 
 fn build_status(
+    applied: Option<LogId>,
     replica: &Replica,
     metrics: &RaftMetrics<Types>,
     target: Option<LogId>,
 ) -> GroupStatus {
-    let applied = replica.applied.get_log_id();
     let term = metrics.vote.leader_id.term;
     let membership = metrics.membership_config.membership();
     let has_quorum = metrics
@@ -53,27 +53,57 @@ pub(crate) async fn publish_status(
     let metrics = raft.metrics();
     let mut server_metrics = raft.server_metrics();
     let mut applied_index = replica.applied.index.subscribe();
-    let mut timer = interval(replica.host.config.heartbeat_interval);
-    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut vote = raft.watch_vote_progress();
+    let interval = replica.host.config.heartbeat_interval;
+    let mut has_new_vote = true;
     loop {
         raft.runtime_config().elect(replica.get_log_bound().is_none());
-        let current = metrics.borrow_watched().clone();
-        if let Err(error) = &current.running_state {
-            return Error::Refused(format!("group {} failed: {error}", replica.group_id));
-        }
-        let status = build_status(replica, &current, recovery_target);
-        let is_awaiting_entries =
-            !status.is_recovered || (current.state == ServerState::Leader && !status.is_serving);
+        let (status, is_leader) = {
+            let applied = replica.applied.get_log_id();
+            let current = metrics.borrow_watched();
+            if let Err(error) = &current.running_state {
+                return Error::Refused(format!("group {} failed: {error}", replica.group_id));
+            }
+            (
+                build_status(applied, replica, &current, recovery_target),
+                current.state == ServerState::Leader,
+            )
+        };
+        // The metrics change with every message, so they are watched only during a transition.
+        let is_in_transition =
+            has_new_vote || !status.is_recovered || status.leader.is_none() || !crate::sw("S");
+        let is_awaiting_entries = !status.is_recovered || (is_leader && !status.is_serving);
         replica.status.send_if_modified(|published| {
             let is_modified = *published != status;
             *published = status;
             is_modified
         });
+        let period = if is_leader || is_in_transition { interval } else { interval * 3 };
         tokio::select! {
             biased;
-            _ = timer.tick() => {}
-            Ok(()) = server_metrics.changed() => {}
+            () = sleep_until(replica.host.get_next_tick(period)) => has_new_vote = false,
+            Ok(()) = vote.changed() => has_new_vote = true,
+            Ok(()) = server_metrics.changed(), if is_in_transition => {}
             Ok(()) = applied_index.changed(), if is_awaiting_entries => {}
+        }
+    }
+}
+
+/// While this replica leads, sends heartbeats at the same instants as the host's other groups.
+pub(crate) async fn send_heartbeats(replica: &Replica, raft: &Raft) {
+    let metrics = raft.metrics();
+    let interval = replica.host.config.heartbeat_interval;
+    if !crate::sw("A") {
+        return std::future::pending().await;
+    }
+    loop {
+        sleep_until(replica.host.get_next_tick(interval)).await;
+        // Only a leader has these times. Replication that was just acknowledged is a heartbeat.
+        let is_due = metrics.borrow_watched().heartbeat.iter().flatten().any(|(node_id, time)| {
+            *node_id != replica.host.node_id && time.is_none_or(|it| it.elapsed() >= interval / 2)
+        });
+        if is_due {
+            let _ = raft.trigger().heartbeat().await;
         }
     }
 }

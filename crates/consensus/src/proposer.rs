@@ -1,13 +1,17 @@
 //! Orders a group's proposals and batches them into log entries.
 //!
 //! Few entries are in flight at once, so under load the commands that arrive during one round of
-//! replication share the next entry.
+//! replication share the next entry. While the host has any entry in flight, its groups submit
+//! at common instants, so that their entries also share network writes and fsyncs. A lone writer
+//! is never delayed.
 
 use std::collections::VecDeque;
 use std::marker::PhantomData;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -18,12 +22,15 @@ use openraft::raft::ClientWriteResult;
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::sleep_until;
 
 use crate::ProposeError;
 use crate::raft::{Erased, Payload, Raft, Types};
 use crate::replica::Replica;
 
 const MAX_ENTRIES_IN_FLIGHT: usize = 2;
+/// See `journal/raft-cpu.md` for the choice.
+const PACING_PERIOD: Duration = Duration::from_millis(2);
 /// The size at which an entry stops taking commands.
 const MAX_ENTRY_BYTES: usize = 512 << 10;
 /// Added to the size of each command, which bounds the number of small ones.
@@ -111,6 +118,18 @@ impl ProposalQueue {
         permit.map_err(|_| ProposeError::Overloaded)
     }
 
+    fn is_empty(&self) -> bool {
+        self.commands.lock().as_ref().is_none_or(VecDeque::is_empty)
+    }
+
+    fn has_full_entry(&self) -> bool {
+        let mut byte_count = 0;
+        self.commands.lock().iter().flatten().any(|queued| {
+            byte_count += queued.command.len() + COMMAND_OVERHEAD_BYTES;
+            byte_count >= MAX_ENTRY_BYTES
+        })
+    }
+
     /// Removes the commands of the next entry, which all have the same term.
     fn take_batch(&self) -> Option<(u64, Vec<Bytes>, Vec<Waiter>)> {
         let mut queue = self.commands.lock();
@@ -179,21 +198,52 @@ pub(crate) async fn submit_entry<'a>(
     }
 }
 
+/// Counts an entry as in flight on its host.
+struct InFlightGuard<'a>(&'a AtomicUsize);
+
+impl<'a> InFlightGuard<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for InFlightGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// Waits until the next entry should be submitted.
+async fn wait_for_batch(replica: &Replica) {
+    let (queue, host) = (&replica.proposals, &replica.host);
+    while queue.is_empty() {
+        queue.command_queued.notified().await;
+    }
+    let is_busy = host.in_flight_entry_count.load(Ordering::Relaxed) > 0;
+    if is_busy && !queue.has_full_entry() && crate::sw("C") {
+        let period = if crate::sw("4") { PACING_PERIOD * 2 } else { PACING_PERIOD };
+        sleep_until(host.get_next_tick(period)).await;
+    }
+}
+
 /// Moves queued commands into the log.
 pub(crate) async fn run_proposer(replica: &Replica, raft: &Raft) {
     let mut in_flight = FuturesUnordered::new();
+    let mut batch_ready = pin!(wait_for_batch(replica));
     loop {
-        while in_flight.len() < MAX_ENTRIES_IN_FLIGHT
-            && let Some((term, commands, waiters)) = replica.proposals.take_batch()
-        {
-            let result = submit_entry(replica, raft, term, Payload::Commands(commands)).await;
-            in_flight.push(result.map(|result| complete_waiters(waiters, result)));
-        }
         let has_capacity = in_flight.len() < MAX_ENTRIES_IN_FLIGHT;
         tokio::select! {
             biased;
-            Some(()) = in_flight.next() => {}
-            () = replica.proposals.command_queued.notified(), if has_capacity => {}
+            Some(()) = in_flight.next() => continue,
+            () = &mut batch_ready, if has_capacity => batch_ready.set(wait_for_batch(replica)),
         }
+        let Some((term, commands, waiters)) = replica.proposals.take_batch() else { continue };
+        let guard = InFlightGuard::new(&replica.host.in_flight_entry_count);
+        let result = submit_entry(replica, raft, term, Payload::Commands(commands)).await;
+        in_flight.push(result.map(|result| {
+            drop(guard);
+            complete_waiters(waiters, result);
+        }));
     }
 }

@@ -23,6 +23,19 @@ use crate::raft::{LogId, Snapshot, StoredMembership, Vote, get_term};
 use crate::wal::{GroupLog, HardState, LogBound, Record, Wal};
 use crate::{GroupId, NodeId};
 
+/// The bits of a term above these count how often the group was forced on after a lost majority.
+const ERA_SHIFT: u32 = 24;
+
+/// Logs of different eras may disagree on committed entries.
+pub(crate) fn get_era(vote: Option<Vote>) -> u64 {
+    vote.map_or(0, |vote| vote.leader_id.term >> ERA_SHIFT)
+}
+
+/// Returns the first term of the era after that of `term`.
+pub(crate) fn get_forced_term(term: u64) -> u64 {
+    ((term >> ERA_SHIFT) + 1) << ERA_SHIFT
+}
+
 /// A replica's durable state, as it answers a recovery query.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -76,6 +89,12 @@ impl Reports {
         if is_newer {
             self.by_node.insert(node_id, report);
         }
+        let era = self.get_newest_era();
+        self.by_node.retain(|_, report| get_era(report.vote) == era);
+    }
+
+    fn get_newest_era(&self) -> u64 {
+        self.by_node.values().map(|report| get_era(report.vote)).max().unwrap_or(0)
     }
 
     /// Returns the nodes to ask. Those that have answered are asked again, because the membership
@@ -138,7 +157,10 @@ impl Reports {
             .map(|(log_id, membership)| LogBound { log_id, membership });
         let mut records = Vec::new();
         // The snapshot is committed, so a log that lacks its last entry has nothing to add to it.
-        if purged.is_some_and(|log_id| !log.contains_log_id(log_id)) {
+        // Nor has a log of an earlier era.
+        if purged.is_some_and(|log_id| !log.contains_log_id(log_id))
+            || get_era(log.state.vote) < self.get_newest_era()
+        {
             records.push(Record::TruncateFrom(0));
         }
         let vote = Some(self.select_vote());

@@ -172,6 +172,7 @@ impl Replica {
         let mut tasks = FuturesUnordered::from_iter([
             leadership::publish_status(self, raft, recovery_target).map(Err).boxed(),
             leadership::balance_leadership(self, raft).map(Ok).boxed(),
+            leadership::send_heartbeats(self, raft).map(Ok).boxed(),
             run_proposer(self, raft).map(Ok).boxed(),
             self.serve_requests(raft, requests).map(Ok).boxed(),
             self.truncate_log_after_snapshots(raft).map(Ok).boxed(),

@@ -75,7 +75,7 @@ async fn two_nodes_wiped_at_once_halt_until_the_group_is_forced() {
     fixture.assert_halted(&[1, 2, 3]).await;
 
     fixture.cluster.crash_node(3).await;
-    fixture.cluster.restart_node(3).await.force_group(GROUP_ID).await.unwrap();
+    fixture.cluster.restart_node(3).await.force_group(GROUP_ID, None).await.unwrap();
     fixture.start_replica(3);
     let leader = fixture.wait_for_leader(&[3]).await;
     leader.add_learner(1).await.unwrap();
@@ -195,4 +195,23 @@ async fn entry_that_only_a_learner_holds_does_not_halt_the_group() {
     fixture.restart_node(3).await;
     fixture.wait_for_leader(&[1, 2, 3]).await.propose("b".into()).await.unwrap();
     fixture.wait_for_commands(&[1, 2, 3, 4], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_of_the_lost_majority_discard_their_state_when_they_return() {
+    let (mut fixture, _) = commit_without_node_3().await;
+    fixture.replicas[&1].create_snapshot().await.unwrap();
+    fixture.cluster.crash_node(3).await;
+    let host = fixture.cluster.restart_node(3).await;
+    host.force_group(GROUP_ID, Some("forced".into())).await.unwrap();
+    fixture.start_replica(3);
+    let leader = fixture.wait_for_leader(&[3]).await;
+    fixture.cluster.heal_network();
+    for node_id in [1, 2] {
+        leader.add_learner(node_id).await.unwrap();
+        fixture.cluster.get_host(node_id).wait_for_failure().await;
+        fixture.restart_node(node_id).await;
+    }
+    fixture.commit_on(3, "c").await;
+    fixture.wait_for_commands(&[1, 2, 3], &["a", "forced", "c"]).await;
 }

@@ -1,6 +1,7 @@
 //! openraft's calls to a peer, carried by the router.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -22,6 +23,9 @@ use crate::{GroupId, NodeId};
 
 /// The number of unanswered append requests per follower.
 const PIPELINE_DEPTH: usize = 8;
+
+/// How long a request that only advances the commit index waits for one with entries to replace it.
+const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(20);
 
 type CallResult<T> = Result<T, RPCError<Types>>;
 
@@ -70,6 +74,25 @@ impl PeerClient {
     }
 }
 
+/// Drops each request without entries that another request follows closely. The first request of a
+/// stream is a heartbeat or a probe, and is never delayed.
+fn coalesce_commit_notices(
+    input: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+) -> impl Stream<Item = AppendEntriesRequest<Types>> {
+    futures::stream::unfold((input.fuse(), true), |(mut input, is_first)| async move {
+        let mut request = input.next().await?;
+        if !is_first && request.entries.is_empty() && crate::sw("B") {
+            let deadline = tokio::time::Instant::now() + COMMIT_NOTICE_DELAY;
+            while request.entries.is_empty()
+                && let Ok(Some(next)) = tokio::time::timeout_at(deadline, input.next()).await
+            {
+                request = next;
+            }
+        }
+        Some((request, (input, false)))
+    })
+}
+
 impl RaftNetworkV2<Types> for PeerClient {
     type SnapshotData = SnapshotData;
 
@@ -90,7 +113,8 @@ impl RaftNetworkV2<Types> for PeerClient {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let client = &*self;
-        let results = input.map(move |request| client.send_append(request));
+        let results =
+            coalesce_commit_notices(input).map(move |request| client.send_append(request));
         Box::pin(std::future::ready(Ok(results.buffered(PIPELINE_DEPTH).boxed())))
     }
 
