@@ -47,9 +47,8 @@ impl HostConfig {
         let interval_ms = self.heartbeat_interval.as_millis() as u64;
         openraft::Config {
             // The host's timer triggers heartbeats, so this is only how long their replies count.
-            heartbeat_interval: if crate::sw("A") { interval_ms * 4 } else { interval_ms },
-            heartbeat_min_interval: (!crate::sw("A")).then_some(interval_ms / 2),
-            enable_tick: !crate::sw("A"),
+            heartbeat_interval: interval_ms * 4,
+            enable_tick: false,
             // A follower waits for the leader lease (the maximum) and then a value in this range.
             election_timeout_min: interval_ms * 9 / 2,
             election_timeout_max: interval_ms * 13 / 2,

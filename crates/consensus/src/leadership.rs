@@ -70,8 +70,7 @@ pub(crate) async fn publish_status(
             )
         };
         // The metrics change with every message, so they are watched only during a transition.
-        let is_in_transition =
-            has_new_vote || !status.is_recovered || status.leader.is_none() || !crate::sw("S");
+        let is_in_transition = has_new_vote || !status.is_recovered || status.leader.is_none();
         let is_awaiting_entries = !status.is_recovered || (is_leader && !status.is_serving);
         replica.status.send_if_modified(|published| {
             let is_modified = *published != status;
@@ -93,9 +92,7 @@ pub(crate) async fn publish_status(
 pub(crate) async fn send_heartbeats(replica: &Replica, raft: &Raft) {
     let metrics = raft.metrics();
     let interval = replica.host.config.heartbeat_interval;
-    if !crate::sw("A") {
-        return std::future::pending().await;
-    }
+
     loop {
         sleep_until(replica.host.get_next_tick(interval)).await;
         // Only a leader has these times. Replication that was just acknowledged is a heartbeat.

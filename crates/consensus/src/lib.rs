@@ -38,10 +38,3 @@ pub use network::Network;
 pub use proposer::Proposal;
 pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
 pub use types::{GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId};
-
-/// Selects the variants that journal/raft-cpu.md compares. The next commit removes it.
-pub(crate) fn sw(name: &str) -> bool {
-    static S: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("SW").unwrap_or("ABCS".into()));
-    S.contains(name)
-}

@@ -221,9 +221,8 @@ async fn wait_for_batch(replica: &Replica) {
         queue.command_queued.notified().await;
     }
     let is_busy = host.in_flight_entry_count.load(Ordering::Relaxed) > 0;
-    if is_busy && !queue.has_full_entry() && crate::sw("C") {
-        let period = if crate::sw("4") { PACING_PERIOD * 2 } else { PACING_PERIOD };
-        sleep_until(host.get_next_tick(period)).await;
+    if is_busy && !queue.has_full_entry() {
+        sleep_until(host.get_next_tick(PACING_PERIOD)).await;
     }
 }
 

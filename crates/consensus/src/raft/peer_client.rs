@@ -81,7 +81,7 @@ fn coalesce_commit_notices(
 ) -> impl Stream<Item = AppendEntriesRequest<Types>> {
     futures::stream::unfold((input.fuse(), true), |(mut input, is_first)| async move {
         let mut request = input.next().await?;
-        if !is_first && request.entries.is_empty() && crate::sw("B") {
+        if !is_first && request.entries.is_empty() {
             let deadline = tokio::time::Instant::now() + COMMIT_NOTICE_DELAY;
             while request.entries.is_empty()
                 && let Ok(Some(next)) = tokio::time::timeout_at(deadline, input.next()).await
