@@ -230,6 +230,11 @@ impl Host {
         Ok(Group::new(replica, state_machine))
     }
 
+    /// Returns whether the log of `group_id` on this node holds a snapshot.
+    pub fn has_stored_snapshot(&self, group_id: GroupId) -> bool {
+        self.0.context.wal.read_group(group_id, |log| log.state.snapshot.is_some())
+    }
+
     /// Lists the groups that have a log on this node.
     pub fn list_stored_groups(&self) -> Vec<GroupId> {
         self.0.context.wal.list_groups()

@@ -79,12 +79,19 @@ pub(crate) async fn publish_status(
         });
         let period = if is_leader || is_in_transition { interval } else { interval * 3 };
         tokio::select! {
-            biased;
-            () = sleep_until(replica.host.get_next_tick(period)) => has_new_vote = false,
-            Ok(()) = vote.changed() => has_new_vote = true,
-            Ok(()) = server_metrics.changed(), if is_in_transition => {}
-            Ok(()) = applied_index.changed(), if is_awaiting_entries => {}
+                    biased;
+                    () = sleep_until(replica.host.get_next_tick(period)) => has_new_vote = false,
+                    result = vote.changed() => match result {
+        Ok(()) => has_new_vote = true,
+        // A panic in Raft closes its channels and leaves the metrics as they were.
+        Err(_) => {
+        let cause = raft.is_initialized().await.err();
+        return Error::Refused(format!("group {} stopped: {cause:?}", replica.group_id));
         }
+        },
+                    Ok(()) = server_metrics.changed(), if is_in_transition => {}
+                    Ok(()) = applied_index.changed(), if is_awaiting_entries => {}
+                }
     }
 }
 

@@ -1,13 +1,14 @@
 //! The life cycle of a local replica: recovery, then Raft and the tasks around it.
 
 use std::collections::BTreeSet;
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::VoteRequest;
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
@@ -134,10 +135,12 @@ impl Replica {
     pub async fn run(self: Arc<Self>) {
         let mut is_stopped = self.is_stopped.subscribe();
         let failure = tokio::select! {
-            biased;
-            _ = is_stopped.wait_for(|is_stopped| *is_stopped) => None,
-            result = self.recover_and_serve() => result.err(),
-        };
+                    biased;
+                    _ = is_stopped.wait_for(|is_stopped| *is_stopped) => None,
+                    result = AssertUnwindSafe(self.recover_and_serve()).catch_unwind() => {
+        result.unwrap_or_else(|_| Err(Error::Refused(format!("group {} panicked", self.group_id)))).err()
+        }
+                };
         self.is_stopped.send_replace(true);
         self.proposals.close();
         self.status.send_modify(|status| {
@@ -232,6 +235,13 @@ impl Replica {
     }
 
     async fn handle_request(&self, raft: &Raft, request: Request) -> Option<Reply> {
+        if let Request::Append(AppendEntriesRequest { vote, .. })
+        | Request::InstallSnapshot(vote, _) = &request
+            && let Err(error) = recovery::check_era(&self.host.wal, self.group_id, *vote)
+        {
+            self.host.report_failure(&error.into());
+            return None;
+        }
         Some(match request {
             Request::Append(request) => {
                 Reply::from_append_result(raft.append_entries(request).await.ok()?)

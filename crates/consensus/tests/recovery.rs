@@ -209,7 +209,9 @@ async fn replicas_of_the_lost_majority_discard_their_state_when_they_return() {
     fixture.cluster.heal_network();
     for node_id in [1, 2] {
         leader.add_learner(node_id).await.unwrap();
-        fixture.cluster.get_host(node_id).wait_for_failure().await;
+        let host = fixture.cluster.get_host(node_id);
+        let failure = tokio::time::timeout(Duration::from_secs(60), host.wait_for_failure()).await;
+        assert!(failure.is_ok(), "node {node_id}: {:?}", fixture.replicas[&node_id].get_status());
         fixture.restart_node(node_id).await;
     }
     fixture.commit_on(3, "c").await;

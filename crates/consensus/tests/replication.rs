@@ -171,3 +171,12 @@ async fn removed_replica_can_join_again() {
     leader.change_voters([1, 2, 3].into()).await.unwrap();
     fixture.wait_for_commands(&[3], &["a"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn panic_in_the_state_machine_fails_the_host() {
+    let fixture = Fixture::start(3).await;
+    assert_eq!(fixture.replicas[&1].propose("panic".into()).await, Err(ProposeError::Unknown));
+    let host = fixture.cluster.get_host(1);
+    tokio::time::timeout(Duration::from_secs(5), host.wait_for_failure()).await.unwrap();
+    assert!(!fixture.replicas[&1].get_status().is_serving);
+}

@@ -10,7 +10,7 @@ use openraft::{LogState, RaftLogReader};
 
 use super::{Entry, LogId, Types, Vote};
 use crate::GroupId;
-use crate::recovery::get_era;
+use crate::recovery::check_era;
 use crate::wal::{Record, Wal};
 
 /// The size at which a replication message stops taking entries.
@@ -65,12 +65,7 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        // Applied commands cannot be undone, so only a new recovery can enter a later era.
-        if get_era(Some(*vote)) > get_era(self.read_vote().await?) {
-            return Err(io::Error::other(
-                "the group was forced on another node; restart this node",
-            ));
-        }
+        check_era(&self.wal, self.group_id, *vote)?;
         self.wal.write_record(self.group_id, Record::Vote(*vote));
         self.wal.flush().await
     }

@@ -33,6 +33,7 @@ impl StateMachine for CommandList {
     type LoadedSnapshot = Vec<Bytes>;
 
     fn apply(&self, command: Bytes, _: LogPosition) -> usize {
+        assert_ne!(command, "panic");
         let mut commands = self.commands.lock();
         commands.push(command);
         commands.len()
