@@ -25,4 +25,4 @@ mod topology;
 pub use config::{NodeConfig, Tuning};
 pub use lazypage_placement::NodeAddress;
 pub use routing::find_shard_id;
-pub use server::{bootstrap_node, run_node};
+pub use server::{bootstrap_node, force_node, run_node};

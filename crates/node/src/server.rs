@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Context as _;
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
-use lazypage_consensus::{FileDisk, Host, HostConfig};
+use lazypage_consensus::{FileDisk, GroupId, Host, HostConfig};
 use lazypage_layers::{CacheOptions, LayerStore};
-use lazypage_placement::{Directory, Placement, bootstrap_cluster};
-use lazypage_shard::{ShardConfig, WallClock};
+use lazypage_placement::{Directory, METADATA_GROUP_ID, Placement, bootstrap_cluster};
+use lazypage_shard::{ShardConfig, WallClock, encode_forced_recovery_command};
 use lazypage_store::{open_object_storage, serve_monitoring};
 use lazypage_transport::{
     keys::PeerIdentity,
@@ -70,6 +70,38 @@ pub async fn bootstrap_node(config: &NodeConfig) -> anyhow::Result<()> {
     bootstrap_cluster(&host, &directory, &config.nodes, config.shard_count).await?;
     host.shutdown().await;
     Ok(())
+}
+
+/// Makes this stopped node the only voter of each of `group_ids`, by default of every group that it
+/// holds, and returns them. Commits that its log lacks are lost, and the volumes get new ids.
+pub async fn force_node(
+    config: &NodeConfig,
+    mut group_ids: Vec<GroupId>,
+) -> anyhow::Result<Vec<GroupId>> {
+    let Consensus { host, .. } = Consensus::open(config).await?;
+    let stored_groups = host.list_stored_groups();
+    anyhow::ensure!(!stored_groups.is_empty(), "{} holds no replica", config.data_dir.display());
+    if group_ids.is_empty() {
+        group_ids.clone_from(&stored_groups);
+    }
+    for group_id in &group_ids {
+        anyhow::ensure!(
+            stored_groups.contains(group_id),
+            "this node holds no replica of group {group_id}"
+        );
+        // A replica without a checkpoint may be arbitrarily old, and would sweep newer layers away.
+        anyhow::ensure!(
+            *group_id == METADATA_GROUP_ID || host.has_stored_snapshot(*group_id),
+            "the replica of shard {group_id} has no checkpoint; rebuild the cluster from object storage"
+        );
+    }
+    for &group_id in &group_ids {
+        let command =
+            (group_id != METADATA_GROUP_ID).then(|| encode_forced_recovery_command(rand::random()));
+        host.force_group(group_id, command).await?;
+    }
+    host.shutdown().await;
+    Ok(group_ids)
 }
 
 /// Serves until `shutdown` completes, then hands over leadership and returns.

@@ -145,6 +145,12 @@ impl AppliedState {
     }
 }
 
+/// Turns a panic into an error that stops the group. openraft would keep leading without applying.
+fn catch_panic<T>(operation: impl FnOnce() -> T) -> io::Result<T> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(operation))
+        .map_err(|_| io::Error::other("the state machine panicked"))
+}
+
 #[derive(Clone)]
 pub(crate) struct MachineAdapter {
     pub applied: Arc<AppliedState>,
@@ -175,7 +181,7 @@ impl RaftStateMachine<Types> for MachineAdapter {
     {
         while let Some(item) = entries.next().await {
             let (entry, responder) = item?;
-            let responses = self.applied.apply_entry(entry);
+            let responses = catch_panic(|| self.applied.apply_entry(entry))?;
             if let Some(responder) = responder {
                 responder.send(Responses { values: Mutex::new(responses) });
             }
@@ -191,8 +197,7 @@ impl RaftStateMachine<Types> for MachineAdapter {
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
         let loaded = data.loaded.ok_or_else(|| io::Error::other("the snapshot is not loaded"))?;
-        self.applied.install_snapshot(data.snapshot, loaded);
-        Ok(())
+        catch_panic(|| self.applied.install_snapshot(data.snapshot, loaded))
     }
 
     async fn get_current_snapshot(
