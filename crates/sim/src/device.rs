@@ -83,9 +83,10 @@ impl Device {
         // The other devices keep the library's own transaction ids, so that both kinds are tested.
         let has_faults = environment.options.variations.device_fault_interval_s.is_some()
             && plan.index_in_group.is_multiple_of(2);
+        let mode = environment.options.get_group_mode(&group.name);
         let name = environment.plan.format_device_name(plan);
         Ok(Arc::new(Self {
-            token: environment.issue_token(&name, plan.database_index)?,
+            token: environment.issue_token(&name, plan.database_index, mode)?,
             calls: Arc::new(environment.create_call_state(create_stream("message faults"))),
             name,
             environment: environment.clone(),
@@ -93,11 +94,7 @@ impl Device {
             has_faults,
             link,
             inner: Mutex::new(Inner {
-                state: DeviceState::new(
-                    environment.options.mode,
-                    has_faults,
-                    create_stream("steps"),
-                ),
+                state: DeviceState::new(mode, has_faults, create_stream("steps")),
                 process: None,
                 faults: has_faults.then(|| DeviceFaults::new(create_stream("device faults"))),
                 link_counters_at_start: LinkCounters::default(),

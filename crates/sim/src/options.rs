@@ -70,6 +70,9 @@ pub struct Variations {
     /// Replaces the workload's drain_s.
     #[arg(long)]
     pub drain_s: Option<f64>,
+    /// This device group writes in script mode, whatever --mode says. May be repeated.
+    #[arg(long = "script-group", value_name = "NAME")]
+    pub script_groups: Vec<String>,
     /// Multiplies rate_per_s, and divides first_wake_s and wake_period_s.
     #[arg(long, value_name = "FACTOR")]
     pub load_multiplier: Option<f64>,
@@ -187,6 +190,12 @@ impl Variations {
 }
 
 impl RunOptions {
+    /// Returns the write mode of the device group `group_name`.
+    pub fn get_group_mode(&self, group_name: &str) -> Mode {
+        let is_script_group = self.variations.script_groups.iter().any(|name| name == group_name);
+        if is_script_group { Mode::Script } else { self.mode }
+    }
+
     /// Validates the options, and expands the workload with them.
     pub fn load_plan(&self) -> Result<Plan> {
         self.variations.validate_ranges()?;
@@ -194,6 +203,10 @@ impl RunOptions {
         ensure!(machine_index < machine_count, "--machine-index is not below --machine-count");
         ensure!(*machine_count == 1 || rendezvous.is_some(), "--machine-count needs --rendezvous");
         let mut workload = Workload::load_file(&self.workload)?;
+        for name in &self.variations.script_groups {
+            let is_defined = workload.devices.iter().any(|group| group.name == *name);
+            ensure!(is_defined, "--script-group {name:?} is not a device group");
+        }
         self.variations.apply_to_workload(&mut workload);
         Plan::new(workload, self.scale)
     }

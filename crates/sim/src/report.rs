@@ -231,6 +231,10 @@ impl Report {
             let end_s = (fault.at_s + fault.duration_s).min(duration_s);
             fault.max_commit_gap_ms = compute_max_gap_ms(&times_s, fault.at_s as f32, end_s as f32);
         }
+        let has_unresolved_script = |(name, group): (&String, &GroupReport)| {
+            group.counters.unresolved_write_count > 0
+                && options.get_group_mode(name) == Mode::Script
+        };
         let mut variations = options.variations.list_in_use();
         if measurements.earlier_run_count > 0 {
             variations.push(format!("earlier_run_count={}", measurements.earlier_run_count));
@@ -242,8 +246,7 @@ impl Report {
             seed: plan.workload.seed,
             duration_s,
             variations,
-            passed: load.violations.total_count == 0
-                && (unresolved_write_count == 0 || options.mode != Mode::Script),
+            passed: load.violations.total_count == 0 && !groups.iter().any(has_unresolved_script),
             violations: load.violations.messages.clone(),
             violation_count: load.violations.total_count,
             unresolved_write_count,

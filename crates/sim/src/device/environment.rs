@@ -97,10 +97,15 @@ impl Environment {
         self.plan.workload.links[&group.link].create_profile()
     }
 
-    /// Returns a token with the least access that the run's mode needs.
-    pub(super) fn issue_token(&self, device_name: &str, database_index: usize) -> Result<String> {
+    /// Returns a token with the least access that `mode` needs.
+    pub(super) fn issue_token(
+        &self,
+        device_name: &str,
+        database_index: usize,
+        mode: Mode,
+    ) -> Result<String> {
         let Some(issuer) = &self.issuer else { return Ok(self.config.token.clone()) };
-        let access = if self.options.mode == Mode::Strict { Access::Write } else { Access::Submit };
+        let access = if mode == Mode::Strict { Access::Write } else { Access::Submit };
         let volume = self.catalog.format_volume_name(&self.plan, database_index);
         issue_token(issuer, device_name, &[volume], access, TOKEN_LIFETIME)
     }

@@ -144,7 +144,7 @@ impl Process {
             ReplicaOptions { page_observer: history.create_page_observer(), ..Default::default() };
         let replica = client.open_replica_in(&volume, Arc::new(store.clone()), options)?;
         replica.set_offline(true);
-        let mode = match environment.options.mode {
+        let mode = match environment.options.get_group_mode(&device.get_group().name) {
             Mode::Strict => WriteMode::Strict,
             Mode::Checked => WriteMode::Checked,
             Mode::Script => WriteMode::Script,
