@@ -4,11 +4,11 @@
 //! only through applied commands, so its output is valid whenever it is applied. A long task runs
 //! beside the loop, which meanwhile merges the newer layers of that volume.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use lazypage_core::{Lsn, Result, VolumeId};
 use lazypage_layers::{
-    CompactionPolicy, CompactionTask, Retention, VolumeState, plan_compaction,
+    CompactionPolicy, CompactionTask, LayerError, Retention, VolumeState, plan_compaction,
     plan_compaction_during,
 };
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ const LONG_TASK_BYTES: u64 = 64 << 20;
 const MAX_LONG_TASK_COUNT: usize = 2;
 /// The rounds that a requested collection spends on objects that other volumes share.
 const MAX_FOLLOW_UP_ROUNDS: usize = 4;
+const FAILED_TASK_DELAY: Duration = Duration::from_secs(10 * 60);
 
 type Task = CompactionTask<VolumeId>;
 
@@ -39,6 +40,9 @@ pub(super) struct CompactionState {
     plan_lock: tokio::sync::Mutex<()>,
     /// The highest input LSN of each volume's long task.
     busy_lsns: Mutex<BTreeMap<VolumeId, Lsn>>,
+    /// The highest input LSN of each volume's task that found an input missing or corrupt, and
+    /// when to try again. Retrying at once would rewrite the intact inputs without end.
+    failed_tasks: Mutex<BTreeMap<VolumeId, (Lsn, Instant)>>,
 }
 
 /// Keeps the planner away from the inputs of a long task.
@@ -126,7 +130,11 @@ impl Shard {
         let busy_lsns = state.busy_lsns.lock().clone();
         let volumes: Vec<_> =
             self.lock_state().iter_volumes().map(|v| describe_volume(v)).collect();
-        let get_busy_lsn = |volume_id: &VolumeId| busy_lsns.get(volume_id).copied();
+        state.failed_tasks.lock().retain(|_, (_, retry_time)| *retry_time > Instant::now());
+        let failed_tasks = state.failed_tasks.lock().clone();
+        let get_busy_lsn = |volume_id: &VolumeId| {
+            busy_lsns.get(volume_id).copied().max(failed_tasks.get(volume_id).map(|task| task.0))
+        };
         let (mut short_tasks, mut has_started) = (Vec::new(), false);
         for task in plan_compaction_during(&volumes, policy, get_busy_lsn) {
             let is_long = task.get_input_bytes() > LONG_TASK_BYTES;
@@ -177,7 +185,17 @@ impl Shard {
 
     async fn run_tasks(&self, tasks: Vec<Task>) -> Result<()> {
         let names = self.reserve_names().await?;
-        let replacements = self.layer_store.run_compaction(tasks, &names).await?;
+        let mut unfinished: BTreeMap<_, _> =
+            tasks.iter().map(|task| (task.key, task.get_last_lsn())).collect();
+        let result = self.layer_store.run_compaction(tasks, &names).await;
+        if !matches!(result, Err(LayerError::Storage(_))) {
+            result.iter().flatten().for_each(|(volume_id, _)| _ = unfinished.remove(volume_id));
+            let retry_time = Instant::now() + FAILED_TASK_DELAY;
+            let failed =
+                unfinished.into_iter().map(|(volume_id, lsn)| (volume_id, (lsn, retry_time)));
+            self.background.compaction.failed_tasks.lock().extend(failed);
+        }
+        let replacements = result?;
         let outputs = replacements.iter().map(|(_, replacement)| replacement.get_output());
         let compacted_bytes = names.count_new_bytes(outputs.flat_map(|layer| layer.iter_extents()));
         let operations = (replacements.into_iter()).map(|(volume_id, replacement)| {

@@ -144,6 +144,7 @@ async fn clocks_that_jump_a_year_forward_expire_no_lease() {
     let mut model = VolumeModel::create_volume(&shard, 1).await;
     model.commit_pages(&shard, 4, 0..4).await;
     shard.take_lease(model.id, "tablet", 1, Vec::new()).await.unwrap();
+    model.commit_pages(&shard, 4, 0..4).await;
 
     wall_ms.fetch_add(YEAR.as_millis() as u64, Ordering::Relaxed);
     model.commit_pages(&shard, 4, 0..4).await;
@@ -231,6 +232,16 @@ async fn a_missing_object_fails_reads_on_every_replica() {
     assert_eq!(shard.open_head(model.id).unwrap().try_read_page(0).unwrap(), None);
     let follower = &cluster.replicas[&cluster.get_follower_id()];
     assert_error(model.verify_snapshot(follower, 1).await, Unavailable);
+
+    // Compaction reports the lost layer once, and goes on merging the layers after it.
+    let error_count = shard.get_statistics().background_error_count;
+    for _ in 0..30 {
+        model.commit_pages(&shard, 4, [0]).await;
+        sleep_seconds(4).await;
+    }
+    let statistics = shard.get_statistics();
+    assert_eq!(statistics.background_error_count, error_count + 1);
+    assert!(statistics.layer_count < 20, "{statistics:?}");
 }
 
 #[tokio::test(start_paused = true)]
