@@ -49,6 +49,7 @@ fn main() {
         .map(|symbol| format!("#define {symbol} {SYMBOL_PREFIX}{symbol}\n"))
         .collect();
     wrapper.push_str("#include \"sqlite3.c\"\n");
+    wrapper.push_str(include_str!("src/sqlite/quadratic_functions.c"));
     let wrapper_path = PathBuf::from(env::var("OUT_DIR").expect("OUT_DIR")).join("wrapper.c");
     fs::write(&wrapper_path, wrapper).expect("OUT_DIR must be writable");
 

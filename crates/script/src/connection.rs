@@ -52,6 +52,8 @@ unsafe impl<S: PageSource> Send for Connection<S> {}
 impl<S: PageSource + 'static> Connection<S> {
     /// Opens a connection. Reads no page.
     pub fn open(source: S, options: &ConnectionOptions) -> Result<Self> {
+        // Another user of the VFS on this thread, such as the extension, may have left an error.
+        with_environment(|environment| environment.error = None);
         let page_size = source.get_page_size().as_usize();
         let database = Database::new(Overlay::new(source)).without_page_size_announcement();
         let database = SharedDatabase(NonNull::from(Box::leak(Box::new(database))));

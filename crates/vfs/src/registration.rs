@@ -32,6 +32,11 @@ impl OpenRequest<'_> {
         self.name.to_string_lossy().into_owned()
     }
 
+    /// Returns the address that `sqlite3_db_filename` returns for this file while it is open.
+    pub fn get_name_address(&self) -> usize {
+        self.name.as_ptr().addr()
+    }
+
     /// Returns the URI parameter `key`.
     pub fn get_parameter(&self, key: &CStr) -> Option<String> {
         // SAFETY: `name` is the pointer that SQLite passed to `xOpen` for a main database.

@@ -1,0 +1,58 @@
+//! The functions of the SQLite library that loads the extension.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use lazypage_vfs::SqliteFunctions;
+
+pub type EntryPoint =
+    unsafe extern "C" fn(*mut c_void, *mut *mut c_char, *const *const c_void) -> c_int;
+pub type ScalarFunction = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_void);
+
+/// Declares [`Host`], with each function's index in `sqlite3_api_routines`. SQLite only appends to
+/// that table.
+macro_rules! declare_host {
+    ($($name:ident @ $index:literal: $signature:ty;)*) => {
+        /// Each field is the function `sqlite3_NAME`.
+        #[derive(Clone, Copy)]
+        pub struct Host {
+            $(pub $name: $signature,)*
+        }
+
+        impl Host {
+            /// # Safety
+            /// `routines` is the table that SQLite passes to an extension's entry point.
+            pub unsafe fn load(routines: *const *const c_void) -> Self {
+                // SAFETY: guaranteed by the caller.
+                unsafe { Self { $($name: *routines.add($index).cast::<$signature>(),)* } }
+            }
+        }
+    };
+}
+
+declare_host! {
+    auto_extension @ 192: unsafe extern "C" fn(EntryPoint) -> c_int;
+    context_db_handle @ 149: unsafe extern "C" fn(*mut c_void) -> *mut c_void;
+    create_function @ 45: unsafe extern "C" fn(
+        *mut c_void, *const c_char, c_int, c_int, *const c_void, ScalarFunction,
+        *const c_void, *const c_void
+    ) -> c_int;
+    db_filename @ 180: unsafe extern "C" fn(*mut c_void, *const c_char) -> *const c_char;
+    libversion_number @ 67: unsafe extern "C" fn() -> c_int;
+    malloc @ 68: unsafe extern "C" fn(c_int) -> *mut c_void;
+    mprintf @ 69: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char;
+    result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
+    result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
+    uri_parameter @ 189: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char;
+    user_data @ 101: unsafe extern "C" fn(*mut c_void) -> *const c_void;
+    value_bytes @ 103: unsafe extern "C" fn(*mut c_void) -> c_int;
+    value_text @ 109: unsafe extern "C" fn(*mut c_void) -> *const u8;
+    vfs_find @ 141: unsafe extern "C" fn(*const c_char) -> *mut c_void;
+    vfs_register @ 142: unsafe extern "C" fn(*mut c_void, c_int) -> c_int;
+}
+
+impl Host {
+    pub fn get_vfs_functions(&self) -> SqliteFunctions {
+        let Self { vfs_register, vfs_find, malloc, uri_parameter, .. } = *self;
+        SqliteFunctions { vfs_register, vfs_find, malloc, uri_parameter }
+    }
+}

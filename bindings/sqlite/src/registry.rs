@@ -1,0 +1,116 @@
+//! The replicas that this process has open.
+//!
+//! All connections to one directory share one [`Replica`], which the last of them closes. Another
+//! process gets `ReplicaLocked`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use lazypage_client::{Client, ClientConfig, Replica, SyncReport};
+use lazypage_core::{Result, bail, error};
+use lazypage_vfs::OpenRequest;
+use parking_lot::Mutex;
+
+/// By the address of SQLite's file name, which identifies an open database.
+static OPEN_FILES: Mutex<BTreeMap<usize, Arc<SharedReplica>>> = Mutex::new(BTreeMap::new());
+
+pub struct SharedReplica {
+    pub replica: Replica,
+    volume: String,
+    directory: PathBuf,
+    /// Held from the base check of a commit until its result is in the replica.
+    pub commit_lock: Mutex<()>,
+    /// Set when the snapshot has proved stale or expired, so that the next transaction syncs.
+    pub needs_sync: AtomicBool,
+}
+
+impl SharedReplica {
+    pub fn sync(&self) -> Result<SyncReport> {
+        self.needs_sync.store(false, Ordering::Relaxed);
+        self.replica.sync()
+    }
+}
+
+/// One open database's share of a replica.
+pub struct Registration {
+    name_address: usize,
+    /// Present until the registration is dropped.
+    shared: Option<Arc<SharedReplica>>,
+}
+
+impl Registration {
+    /// Opens the replica that `request` names, or shares it if it is open.
+    pub fn open(request: &OpenRequest<'_>) -> Result<Self> {
+        let volume = request.get_name();
+        let Some(directory) = request.get_parameter(c"replica").filter(|path| !path.is_empty())
+        else {
+            bail!(InvalidArgument, "the URI of {volume:?} needs the parameter `replica=DIRECTORY`");
+        };
+        let mut open_files = OPEN_FILES.lock();
+        let existing_directory = std::fs::canonicalize(&directory).ok();
+        let shared = match open_files
+            .values()
+            .find(|shared| Some(&shared.directory) == existing_directory.as_ref())
+        {
+            Some(shared) if shared.volume == volume => shared.clone(),
+            Some(shared) => bail!(
+                InvalidArgument,
+                "{directory} is a replica of {:?}, not {volume:?}",
+                shared.volume
+            ),
+            None => {
+                let replica = connect_client(request)?
+                    .open_replica(&volume, std::path::absolute(&directory)?)?;
+                let directory = std::fs::canonicalize(directory)?;
+                let (commit_lock, needs_sync) = Default::default();
+                Arc::new(SharedReplica { replica, volume, directory, commit_lock, needs_sync })
+            }
+        };
+        let name_address = request.get_name_address();
+        open_files.insert(name_address, shared.clone());
+        Ok(Self { name_address, shared: Some(shared) })
+    }
+
+    pub fn get_shared(&self) -> &SharedReplica {
+        self.shared.as_ref().expect("a registration has its replica")
+    }
+}
+
+impl Drop for Registration {
+    /// Closes the replica under the lock, so that a concurrent open does not find it still locked.
+    fn drop(&mut self) {
+        let mut open_files = OPEN_FILES.lock();
+        open_files.remove(&self.name_address);
+        self.shared = None;
+    }
+}
+
+/// Returns the replica behind the file name that `sqlite3_db_filename` returned.
+pub fn find_replica(name_address: usize) -> Result<Arc<SharedReplica>> {
+    let shared = OPEN_FILES.lock().get(&name_address).cloned();
+    shared
+        .ok_or_else(|| error!(InvalidArgument, "the main database is not opened with vfs=lazypage"))
+}
+
+fn connect_client(request: &OpenRequest<'_>) -> Result<Client> {
+    let config = match request.get_parameter(c"config") {
+        Some(path) => ClientConfig::load(path.as_ref())?,
+        None => ClientConfig::load_from_environment()?,
+    };
+    let client = Client::connect(&config)?;
+    let Some(timeout) = request.get_parameter(c"timeout") else { return Ok(client) };
+    let timeout = humantime::parse_duration(&timeout)
+        .map_err(|cause| error!(InvalidArgument, "invalid timeout {timeout:?}: {cause}"))?;
+    Ok(client.with_timeout(timeout))
+}
+
+/// Parses the value of `offline`.
+pub fn parse_boolean(text: &str) -> Result<bool> {
+    match text.to_ascii_lowercase().as_str() {
+        "1" | "true" | "yes" | "on" => Ok(true),
+        "0" | "false" | "no" | "off" => Ok(false),
+        _ => bail!(InvalidArgument, "{text:?} is not a boolean; use 1 or 0"),
+    }
+}

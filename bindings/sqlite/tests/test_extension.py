@@ -1,0 +1,215 @@
+"""The extension in Python's sqlite3 module, the sqlite3 shell and better-sqlite3."""
+
+import os
+import sqlite3
+import subprocess
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from support import EXTENSION, Volume, call_function, load_extension, query_value, run_lazypage
+
+SQLITE_BUSY_SNAPSHOT = 517
+INCREMENT = "UPDATE job SET counter = counter + 1 WHERE id = 1"
+READ_COUNTER = "SELECT counter FROM job WHERE id = 1"
+
+
+class VolumeTest(unittest.TestCase):
+    def setUp(self):
+        self.volume = Volume(self.id().rsplit(".", 1)[1])
+
+    def assert_content(self, *statements):
+        """Compares a new replica with plain SQLite after `statements`."""
+        for statement in statements:
+            self.volume.plain.execute(statement)
+        connection = self.volume.connect("verifier")
+        self.assertEqual(query_value(connection, "PRAGMA integrity_check"), "ok")
+        self.assertTrue(list(connection.iterdump()) == list(self.volume.plain.iterdump()))
+
+    def assert_fails(self, kind, connection, sql):
+        with self.assertRaises(sqlite3.Error) as failure:
+            connection.execute(sql).fetchall()
+        self.assertEqual(call_function(connection, "last_error")["error"], kind)
+        return failure.exception
+
+    def run_shell(self, replica, *commands):
+        setup = [f".load {EXTENSION}", f".open {self.volume.build_uri(replica)}"]
+        script = "\n".join([*setup, *commands])
+        return subprocess.run(["sqlite3"], input=script, text=True, capture_output=True)
+
+
+class PythonTest(VolumeTest):
+    def test_reads_lazily(self):
+        connection = self.volume.connect("tablet")
+        sql = "SELECT note FROM job WHERE id = 12345"
+        self.assertEqual(query_value(connection, sql), query_value(self.volume.plain, sql))
+        status = call_function(connection, "status")
+        self.assertLess(status["pages_fetched"], status["page_count"] / 20)
+
+    def test_prefetch_makes_a_query_readable_offline(self):
+        connection = self.volume.connect("tablet")
+        sql = "SELECT count(note) FROM job WHERE id % 2 AND id BETWEEN 5001 AND 6000"
+        call_function(connection, "prefetch", sql)
+        call_function(connection, "set_offline", 1)
+        self.assertEqual(query_value(connection, sql), 500)
+        self.assert_fails("NotResident", connection, "SELECT note FROM job WHERE id = 15000")
+
+    def test_stale_commit_is_busy_snapshot_and_a_retry_succeeds(self):
+        first, second = self.volume.connect("first"), self.volume.connect("second")
+        first.execute(INCREMENT)
+        error = self.assert_fails("StaleSnapshot", second, INCREMENT)
+        self.assertEqual(error.sqlite_errorcode, SQLITE_BUSY_SNAPSHOT)
+        second.execute(INCREMENT)
+        self.assertEqual(query_value(first, READ_COUNTER), 1)
+        self.assertEqual(call_function(first, "sync"), {"lsn": 3, "conflicts": []})
+        self.assertEqual(query_value(first, READ_COUNTER), 2)
+        self.assert_content(INCREMENT, INCREMENT)
+
+    def test_transaction_keeps_its_snapshot_across_a_sync(self):
+        connection = self.volume.connect("tablet")
+        connection.execute("BEGIN")
+        self.assertEqual(query_value(connection, READ_COUNTER), 0)
+        self.volume.run_sql("UPDATE job SET counter = 5 WHERE id = 9000")
+        call_function(connection, "sync")
+        self.assertEqual(query_value(connection, "SELECT sum(counter) FROM job"), 0)
+        connection.execute("COMMIT")
+        self.assertEqual(query_value(connection, "SELECT sum(counter) FROM job"), 5)
+
+    def test_commits_while_a_cursor_is_open(self):
+        connection = self.volume.connect("tablet")
+        connection.execute("PRAGMA cache_size = 5")
+        for (job_id,) in connection.execute("SELECT id FROM job WHERE id % 4000 = 0"):
+            connection.execute("UPDATE job SET counter = 1 WHERE id = ?", [job_id])
+        self.assert_content("UPDATE job SET counter = 1 WHERE id % 4000 = 0")
+
+    def test_offline_write_survives_reopening(self):
+        connection = self.volume.connect("tablet")
+        query_value(connection, READ_COUNTER)
+        call_function(connection, "set_offline", 1)
+        connection.execute(INCREMENT)
+        connection.execute(INCREMENT)
+        connection.close()
+        connection = self.volume.connect("tablet", "&offline=1")
+        self.assertEqual(query_value(connection, READ_COUNTER), 2)
+        self.assertEqual(call_function(connection, "status")["queued_write_count"], 2)
+        connection.close()
+        self.volume.connect("tablet")
+        self.assert_content(INCREMENT, INCREMENT)
+
+    def test_stale_offline_write_is_reported_and_kept(self):
+        connection = self.volume.connect("tablet")
+        query_value(connection, READ_COUNTER)
+        call_function(connection, "set_offline", 1)
+        connection.execute(INCREMENT)
+        self.volume.run_sql("DELETE FROM job WHERE id = 2")
+        call_function(connection, "set_offline", 0)
+        (conflict,) = call_function(connection, "sync")["conflicts"]
+        self.assertEqual((conflict["state"], conflict["error"]["error"]), ("refused", "StaleSnapshot"))
+        self.assertEqual(query_value(connection, READ_COUNTER), 0)
+        self.assert_content("DELETE FROM job WHERE id = 2")
+
+    def test_submits_scripts_with_a_read_token(self):
+        connection = self.volume.connect("tablet")
+        token = call_function(connection, "query", READ_COUNTER)["read_token"]
+        self.volume.run_sql(INCREMENT)
+        with self.assertRaisesRegex(sqlite3.Error, "Conflict"):
+            call_function(connection, "submit", INCREMENT, "script", token)
+        result = call_function(connection, "submit", f"{INCREMENT} RETURNING counter", "script")
+        self.assertEqual((result["status"], result["rows"]), ("committed", [[2]]))
+        self.assertEqual(query_value(connection, READ_COUNTER), 2)
+
+    def test_recreated_volume_is_an_error_and_then_a_reset(self):
+        connection = self.volume.connect("tablet")
+        connection.execute(INCREMENT)
+        run_lazypage("volume", "delete", self.volume.name)
+        run_lazypage("import", self.volume.directory / "plain.db", self.volume.name)
+        self.assert_fails("VolumeRecreated", connection, "SELECT lazypage_sync()")
+        call_function(connection, "sync")
+        self.assertEqual(query_value(connection, READ_COUNTER), 0)
+
+    def test_wal_and_exclusive_locking_pragmas_lose_no_commit(self):
+        connection = self.volume.connect("tablet")
+        self.assertEqual(query_value(connection, "PRAGMA locking_mode = EXCLUSIVE"), "normal")
+        self.assertEqual(query_value(connection, "PRAGMA journal_mode = WAL"), "delete")
+        statements = [INCREMENT, INCREMENT, "DELETE FROM job WHERE id > 50", "VACUUM"]
+        for statement in statements:
+            connection.execute(statement)
+        self.assert_content(*statements)
+
+    def test_new_volume_takes_its_page_size(self):
+        for page_size in [512, 65536]:
+            self.volume.name, replica = f"page_size_{page_size}", str(page_size)
+            run_lazypage("volume", "create", self.volume.name, "--page-size", page_size)
+            connection = self.volume.connect(replica)
+            connection.execute("CREATE TABLE item AS SELECT 7")
+            with self.assertRaisesRegex(sqlite3.Error, "export the volume"):
+                connection.execute("PRAGMA page_size = 8192")
+            result = self.volume.run_sql("SELECT * FROM item, pragma_page_size", f"other-{replica}")
+            self.assertEqual(result["rows"], [[7, page_size]])
+
+    def test_names_the_cause_of_a_failed_open(self):
+        for uri, kind in [
+            (f"file:{self.volume.name}?vfs=lazypage", "InvalidArgument"),
+            (f"file:absent?vfs=lazypage&replica={self.volume.directory}/absent", "VolumeNotFound"),
+        ]:
+            loader = load_extension()
+            with self.assertRaises(sqlite3.OperationalError):
+                sqlite3.connect(uri, uri=True)
+            self.assertEqual(call_function(loader, "last_error")["error"], kind)
+
+
+class SecondOpenerTest(VolumeTest):
+    def test_connections_of_one_process_share_a_replica(self):
+        def increment_counter(commit_count):
+            connection = self.volume.connect("tablet")
+            while commit_count > 0:
+                try:
+                    connection.execute(INCREMENT)
+                    commit_count -= 1
+                except sqlite3.OperationalError as error:
+                    self.assertEqual(error.sqlite_errorcode, SQLITE_BUSY_SNAPSHOT)
+
+        load_extension()
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(increment_counter, [10] * 4))
+        self.assert_content(*[INCREMENT] * 40)
+
+    def test_other_processes_get_a_lock_error_until_the_writer_is_killed(self):
+        program = f"""
+import sqlite3, support
+support.load_extension()
+connection = sqlite3.connect({self.volume.build_uri("tablet")!r}, uri=True, isolation_level=None)
+while True:
+    connection.execute("UPDATE job SET counter = counter + 1 WHERE id % 1000 = 1")
+    print(support.call_function(connection, "sync")["lsn"], flush=True)
+"""
+        with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE) as writer:
+            try:
+                self.assertEqual(int(writer.stdout.readline()), 2)
+                with self.assertRaisesRegex(sqlite3.OperationalError, "locked"):
+                    self.volume.connect("tablet")
+                self.assertEqual(call_function(load_extension(), "last_error")["error"], "ReplicaLocked")
+                self.assertIn("locked", self.run_shell("tablet").stderr)
+                self.assertEqual(self.volume.run_sql("SELECT 1", "tablet")["error"], "ReplicaLocked")
+            finally:
+                writer.kill()
+            acknowledged_lsn = max([2, *map(int, writer.stdout)])
+        lsn = call_function(self.volume.connect("tablet"), "status")["lsn"]
+        self.assertGreaterEqual(lsn, acknowledged_lsn)
+        self.assert_content(f"UPDATE job SET counter = {lsn - 1} WHERE id % 1000 = 1")
+
+
+class OtherHostTest(VolumeTest):
+    def test_shell(self):
+        commands = [f"{INCREMENT};", f"{READ_COUNTER};", "SELECT lazypage_sync() ->> 'lsn';"]
+        result = self.run_shell("tablet", *commands)
+        self.assertEqual((result.stdout, result.stderr), ("1\n2\n", ""))
+        self.assert_content(INCREMENT)
+
+    def test_better_sqlite3(self):
+        program = Path(__file__).with_name("better_sqlite3.js")
+        uris = [self.volume.build_uri(replica) for replica in ["first", "second"]]
+        environment = {**os.environ, "SQLITE_USE_URI": "1"}
+        subprocess.run(["node", program, EXTENSION, *uris], env=environment, check=True)
+        self.assert_content(INCREMENT, INCREMENT)
