@@ -25,7 +25,7 @@ fn get_array(value: &toml::Value) -> &[toml::Value] {
 }
 
 fn build_database(schema: &toml::Value) -> Result<Vec<u8>> {
-    let plain = rusqlite::Connection::open_in_memory()?;
+    let mut plain = rusqlite::Connection::open_in_memory()?;
     let flags = rusqlite::functions::FunctionFlags::SQLITE_UTF8;
     let draw_integer = |call: &mut rusqlite::functions::Context<'_>| {
         Ok(rand::random_range(call.get::<i64>(0)?..=call.get(1)?))

@@ -55,6 +55,8 @@ pub struct Accesses {
     pub calls_last_insert_rowid: bool,
     pub changes_schema: bool,
     pub requires_autocommit: bool,
+    /// Whether it is a pragma that the sandbox refuses.
+    pub is_local_pragma: bool,
 }
 
 #[derive(Default)]
@@ -124,6 +126,8 @@ fn check_sandbox_policy(action: &Action<'_>) -> Result<()> {
 impl Accesses {
     fn record_action(&mut self, action: &Action<'_>) {
         let Action { code, first, second, .. } = *action;
+        self.is_local_pragma |=
+            code == SQLITE_PRAGMA && !is_allowed_pragma(first, second.is_some());
         match code {
             SQLITE_READ => {
                 _ = self.read_columns.insert((first.into(), second.unwrap_or("").into()))

@@ -54,7 +54,7 @@ pub struct TableChanges {
     insert_count: i64,
     old_digest: u64,
     new_digests: Vec<u64>,
-    sample: Sample,
+    pub sample: Sample,
 }
 
 /// Receives the changes of one statement.

@@ -28,6 +28,13 @@ pub struct PreparedStatement {
     pub integer_literals: Vec<i64>,
 }
 
+impl PreparedStatement {
+    /// Returns whether a server can run the statement as part of a read token.
+    pub fn is_verifiable_query(&self) -> bool {
+        self.compiled.is_read_only && !self.column_tags.is_empty() && !self.accesses.is_local_pragma
+    }
+}
+
 pub struct Session {
     statements: HashMap<String, Rc<PreparedStatement>>,
     schema: Option<Rc<Schema>>,

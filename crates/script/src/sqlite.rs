@@ -28,11 +28,10 @@ pub use value::ValueRef;
 const VFS_NAME: &CStr = c"lazypage-script";
 
 /// SQLite's limits in the sandbox, where they are below its defaults.
-const SANDBOX_LIMITS: [(c_int, usize); 4] = [
+const SANDBOX_LIMITS: [(c_int, usize); 3] = [
     (constants::SQLITE_LIMIT_LENGTH, MAX_SCRIPT_BYTES),
     (constants::SQLITE_LIMIT_ATTACHED, 0),
-    // These two bound recursion, so that it fits a thread's default stack.
-    (constants::SQLITE_LIMIT_TRIGGER_DEPTH, 100),
+    // Bounds the matcher's recursion, so that it fits a thread's default stack.
     (constants::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 4096),
 ];
 
@@ -208,9 +207,11 @@ impl Handle {
         let message = unsafe { read_c_string(ffi::errmsg(self.raw)) }.unwrap_or_default();
         let is_sandboxed = self.callbacks.authorizer.borrow().is_sandboxed;
         Err(match code & 0xFF {
-            constants::SQLITE_NOMEM if is_sandboxed => {
-                error!(LimitExceeded, "the transaction exceeds max_memory_bytes").into()
-            }
+            constants::SQLITE_NOMEM if is_sandboxed => error!(
+                LimitExceeded,
+                "the transaction exceeds max_memory_bytes, or nests too deeply"
+            )
+            .into(),
             constants::SQLITE_TOOBIG => error!(LimitExceeded, "{message}").into(),
             constants::SQLITE_NOMEM | constants::SQLITE_IOERR => {
                 error!(Io, "SQLite: {message}").into()

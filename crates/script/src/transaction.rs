@@ -13,7 +13,7 @@ use libsqlite3_sys::SQLITE_CONSTRAINT;
 use crate::changes::TransactionWrites;
 use crate::session::Session;
 use crate::variables::Variables;
-use crate::verification::{Location, verify_read_token};
+use crate::verification::{Location, check_expectation_sizes, verify_read_token};
 use crate::{Execution, RunMode, RunOptions, Sandbox};
 
 mod guards;
@@ -60,7 +60,7 @@ pub struct Transaction {
     /// In the recording modes.
     recorded_script: Option<Script>,
     read_token: Option<ReadToken>,
-    read_token_sample_bytes: usize,
+    sample_bytes: usize,
 }
 
 impl Transaction {
@@ -71,6 +71,7 @@ impl Transaction {
         options: &RunOptions,
         sandbox: Option<Sandbox>,
     ) -> Result<Self> {
+        check_expectation_sizes(script)?;
         session.handle.reset_session(script.foreign_keys);
         session.run_command("BEGIN")?;
         if let Some(token) = &script.based_on {
@@ -108,7 +109,7 @@ impl Transaction {
             writes: TransactionWrites::default(),
             recorded_script,
             read_token: options.create_read_token.then(ReadToken::default),
-            read_token_sample_bytes: 0,
+            sample_bytes: 0,
         })
     }
 

@@ -1,20 +1,48 @@
 //! Compares an execution with what a device recorded, and describes the difference.
 
+use lazypage_core::limits::check_limit;
 use lazypage_core::script::{
     Conflict, ConflictKind, Expectation, ReadToken, ResultExpectation, RowidGuard, RowidRange,
-    Rows, Statement, Value,
+    Rows, Script, Statement, Value,
 };
 use lazypage_core::{Error, Result, bail};
 use lazypage_vfs::with_environment;
 
 use crate::changes::TableChanges;
 use crate::digest::ResultDigest;
-use crate::lexer::Verb;
 use crate::schema::quote_identifier;
 use crate::session::{PreparedStatement, Session};
 
 /// Characters of a statement that a conflict repeats.
 const MAX_CONFLICT_SQL_LENGTH: usize = 4096;
+
+/// SQLite's limit, so no recording exceeds it.
+const MAX_COLUMN_COUNT: usize = 2000;
+const MAX_PINNED_TABLE_COUNT: usize = 1024;
+
+/// Refuses lists whose processing the sandbox's CPU and memory limits would not cover.
+pub fn check_expectation_sizes(script: &Script) -> Result<()> {
+    check_limit(
+        "the number of tables with pinned rowids",
+        script.rowids.pinned.len(),
+        MAX_PINNED_TABLE_COUNT,
+    )?;
+    let queries = script.based_on.iter().flat_map(|token| &token.queries);
+    for statement in script.statements.iter().chain(queries.map(|query| &query.statement)) {
+        let results = statement.expect.iter().flat_map(|expectation| &expectation.result);
+        let results = results.chain(statement.rowid_guards.iter().map(|guard| &guard.expected));
+        let tables = statement.expect.iter().flat_map(|expectation| &expectation.tables);
+        let table_counts =
+            tables.map(|table| table.columns.len().max(table.reassignable_columns.len()));
+        let column_count = results.map(|result| result.columns.len()).chain(table_counts).max();
+        check_limit(
+            "the column count of an expectation",
+            column_count.unwrap_or(0),
+            MAX_COLUMN_COUNT,
+        )?;
+    }
+    Ok(())
+}
 
 /// The statement that a conflict names.
 #[derive(Clone, Copy)]
@@ -125,9 +153,7 @@ pub fn verify_read_token(session: &mut Session, token: &ReadToken) -> Result<()>
         let prepared = session.prepare_statement(&statement.sql)?;
         let expected =
             statement.expect.as_ref().and_then(|expectation| expectation.result.as_ref());
-        let is_query = matches!(prepared.verb, Verb::Other | Verb::Pragma)
-            && !prepared.compiled.columns.is_empty();
-        if !prepared.compiled.is_read_only || !is_query || expected.is_none() {
+        if !prepared.is_verifiable_query() || expected.is_none() {
             bail!(InvalidArgument, "entry {index} of the read token is not a recorded query");
         }
         with_environment(|environment| environment.time_ms = Some(query.time_ms));

@@ -31,7 +31,8 @@ pub struct Expectation {
 }
 
 impl Expectation {
-    pub(super) fn clear_samples(&mut self) {
+    /// Drops the sample rows. The digests stay.
+    pub fn clear_samples(&mut self) {
         self.result.iter_mut().for_each(|result| result.sample = None);
         self.tables.iter_mut().for_each(|table| table.sample = None);
     }

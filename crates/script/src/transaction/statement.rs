@@ -10,7 +10,8 @@ use super::guards::NamedRowids;
 use super::step::{Effects, RowSink, Step, run_step};
 use super::{RowUse, Transaction};
 use crate::changes::{ChangeTracker, RecordingInputs, TableChanges, TransactionWrites};
-use crate::lexer::Verb;
+use crate::digest::Sample;
+use crate::lexer::{Verb, may_write};
 use crate::rowids::Observer;
 use crate::session::Session;
 use crate::sqlite::ValueRef;
@@ -21,6 +22,8 @@ use crate::{RunMode, StatementOutput};
 
 /// Keeps a token short enough for a command-line argument.
 const MAX_READ_TOKEN_SAMPLE_BYTES: usize = 32 << 10;
+/// Later statements of a script are recorded without samples.
+const MAX_SCRIPT_SAMPLE_BYTES: usize = 1 << 20;
 
 /// What is determined before a statement runs, and used after it.
 #[derive(Default)]
@@ -75,7 +78,7 @@ impl Transaction {
             }
         }
         let is_token_query =
-            self.read_token.is_some() && !self.is_write && !step.prepared.column_tags.is_empty();
+            self.read_token.is_some() && !self.is_write && step.prepared.is_verifiable_query();
         notes.token_arguments = is_token_query.then(|| arguments.to_values());
         notes.recorded_arguments =
             (is_new_recording && !named.is_empty()).then(|| arguments.to_values());
@@ -152,7 +155,9 @@ impl Transaction {
     ) -> Result<Step<'a>> {
         let prepared = session.prepare_statement(&statement.sql)?;
         let is_control = matches!(prepared.verb, Verb::Begin | Verb::Commit | Verb::Rollback);
-        let is_write = !prepared.compiled.is_read_only && !is_control;
+        // SQLite does not count `PRAGMA journal_mode` as read-only, although it changes no page here.
+        let is_setting = prepared.verb == Verb::Pragma && !may_write(&statement.sql);
+        let is_write = !prepared.compiled.is_read_only && !is_control && !is_setting;
         if self.deny_writes && is_write {
             bail!(PermissionDenied, "the transaction is read-only, but a statement writes");
         }
@@ -175,8 +180,11 @@ impl Transaction {
         }
         self.is_write |= is_write;
         // Loaded for plain writes too, so that a prefetch touches the pages that recording needs.
+        // A schema change would invalidate it at once, and only DROP TABLE can change rows.
+        let changes_rows =
+            is_write && (!prepared.accesses.changes_schema || statement.expect.is_some());
         let schema =
-            (is_write || self.observes_rowids()).then(|| session.load_schema()).transpose()?;
+            (changes_rows || self.observes_rowids()).then(|| session.load_schema()).transpose()?;
         Ok(Step {
             statement,
             prepared,
@@ -345,13 +353,19 @@ impl Transaction {
         effects: &mut Effects<'_>,
     ) -> Option<Expectation> {
         let digest = effects.sink.digest.take()?;
-        self.read_token_sample_bytes += digest.sample.get_byte_count();
+        let table_samples = effects.tables.iter().map(|changes| &changes.sample);
+        self.sample_bytes +=
+            table_samples.chain([&digest.sample]).map(Sample::get_byte_count).sum::<usize>();
         let columns = &step.prepared.compiled.columns;
-        Some(Expectation {
+        let mut expectation = Expectation {
             result: (!columns.is_empty()).then(|| digest.into_expectation(columns)),
             tables: effects.tables.drain(..).map(TableChanges::into_expectation).collect(),
             error_code: effects.sql_failure.as_ref().map(|(code, _)| *code),
-        })
+        };
+        if self.sample_bytes > MAX_SCRIPT_SAMPLE_BYTES {
+            expectation.clear_samples();
+        }
+        Some(expectation)
     }
 
     fn add_token_query(
@@ -360,11 +374,8 @@ impl Transaction {
         parameters: Vec<Value>,
         mut expect: Option<Expectation>,
     ) {
-        if self.read_token_sample_bytes > MAX_READ_TOKEN_SAMPLE_BYTES {
-            expect
-                .iter_mut()
-                .flat_map(|expect| &mut expect.result)
-                .for_each(|result| result.sample = None);
+        if self.sample_bytes > MAX_READ_TOKEN_SAMPLE_BYTES {
+            expect.iter_mut().for_each(Expectation::clear_samples);
         }
         let Statement { sql, bind, .. } = step.statement;
         let statement = Statement { parameters, bind: bind.clone(), expect, ..Statement::new(sql) };

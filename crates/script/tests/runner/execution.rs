@@ -223,3 +223,11 @@ fn volume_of_other_bytes_is_an_sql_error() {
         (ErrorKind::SqlError, "file is not a database")
     );
 }
+
+#[test]
+fn connection_settings_are_neither_writes_nor_part_of_a_read_token() {
+    let mut device = Volume::create(ITEMS).create_device();
+    let (rows, token) =
+        device.read_rows("PRAGMA cache_size; PRAGMA user_version; PRAGMA journal_mode");
+    assert_eq!((rows.as_str(), token.queries.len()), ("'delete'", 1));
+}

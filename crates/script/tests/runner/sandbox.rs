@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazypage_core::ErrorKind;
 use lazypage_core::script::{ReadToken, Script, Statement, TokenQuery};
-use lazypage_script::{RunOptions, Sandbox, is_terminal_error};
+use lazypage_script::{RunMode, RunOptions, Sandbox, is_terminal_error};
 
 use crate::support::{Volume, create_script};
 
@@ -143,4 +143,63 @@ fn read_token_cannot_write() {
     let error =
         server.submit_script(&Script { based_on: Some(token), ..Script::default() }).unwrap_err();
     assert_eq!(error.kind, ErrorKind::InvalidArgument);
+}
+
+#[test]
+fn deeply_nested_sql_is_refused_within_half_of_a_default_stack() {
+    std::thread::Builder::new()
+        .stack_size(1 << 20)
+        .spawn(run_deeply_nested_sql)
+        .unwrap()
+        .join()
+        .unwrap();
+}
+
+fn run_deeply_nested_sql() {
+    let repeat = |count: usize, format_part: &dyn Fn(usize) -> String| {
+        (1..count).map(format_part).collect::<String>()
+    };
+    let cases = [
+        format!(
+            "WITH t0 AS (SELECT 1){} SELECT * FROM t19999",
+            repeat(20_000, &|i| format!(", t{i} AS (SELECT * FROM t{})", i - 1))
+        ),
+        format!("SELECT * FROM {}item{}", "(SELECT * FROM ".repeat(20_000), ")".repeat(20_000)),
+        format!("SELECT {}1{}", "(SELECT ".repeat(20_000), ")".repeat(20_000)),
+        format!("SELECT 1{}", " + 1".repeat(100_000)),
+        format!("SELECT * FROM document('{}a{}')", "(".repeat(100_000), ")".repeat(100_000)),
+        format!("SELECT json('{}')", "[".repeat(100_000)),
+        format!(
+            "CREATE TABLE t0 (a); {} INSERT INTO t1499 VALUES (1)",
+            repeat(1500, &|i| {
+                format!(
+                    "CREATE TABLE t{i} (a); CREATE TRIGGER r{i} AFTER INSERT ON t{i} BEGIN INSERT INTO t{} VALUES (1); END;",
+                    i - 1
+                )
+            })
+        ),
+    ];
+    let mut server = Volume::create_server(SCHEMA);
+    let sandbox = Some(Sandbox { max_cpu_time: Duration::from_secs(600), ..Sandbox::default() });
+    for sql in cases {
+        let error = server
+            .run_script(&create_script(&sql), &RunOptions { sandbox, ..RunOptions::default() })
+            .map(drop)
+            .unwrap_err();
+        assert!(is_terminal_error(&error), "{error}");
+        assert_eq!(server.query("SELECT count(*) FROM item"), "1");
+    }
+}
+
+#[test]
+fn oversized_expectation_is_refused() {
+    let mut server = Volume::create_server(SCHEMA);
+    let mut device = server.create_device();
+    device.queue_write("UPDATE item SET value = 2", RunMode::RecordChecked);
+    let columns = &mut device.outbox[0].statements[0].expect.as_mut().unwrap().tables[0].columns;
+    *columns = columns.repeat(100_000);
+    assert_eq!(
+        device.upload_outbox(&mut server).remove(0).unwrap_err().kind,
+        ErrorKind::LimitExceeded
+    );
 }
