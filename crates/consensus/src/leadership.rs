@@ -14,6 +14,10 @@ use crate::{Error, GroupStatus, Membership, NodeId};
 
 /// The number of entries by which the target of a transfer may lag. Writes pause while it catches up.
 const MAX_TRANSFER_LAG: u64 = 16;
+/// The number of heartbeat rounds without an answer from a quorum after which a leader is muted.
+const ROUNDS_BEFORE_MUTING: u32 = 7;
+/// Longer than the followers' election timeout.
+const MUTED_ROUNDS: u32 = 15;
 
 fn build_status(
     applied: Option<LogId>,
@@ -96,16 +100,29 @@ pub(crate) async fn publish_status(
 }
 
 /// While this replica leads, sends heartbeats at the same instants as the host's other groups.
+///
+/// A leader that can send but not receive would keep its followers from electing another, so it
+/// mutes itself for a while. Counting rounds instead of time exempts a process that was paused.
 pub(crate) async fn send_heartbeats(replica: &Replica, raft: &Raft) {
     let metrics = raft.metrics();
     let interval = replica.host.config.heartbeat_interval;
-
+    let (mut previous_ack, mut unanswered_rounds) = (None, 0);
     loop {
         sleep_until(replica.host.get_next_tick(interval)).await;
-        // Only a leader has these times. Replication that was just acknowledged is a heartbeat.
-        let is_due = metrics.borrow_watched().heartbeat.iter().flatten().any(|(node_id, time)| {
-            *node_id != replica.host.node_id && time.is_none_or(|it| it.elapsed() >= interval / 2)
-        });
+        let is_due = {
+            let metrics = metrics.borrow_watched();
+            let is_unanswered =
+                metrics.state == ServerState::Leader && metrics.last_quorum_acked == previous_ack;
+            unanswered_rounds = if is_unanswered { unanswered_rounds + 1 } else { 0 };
+            unanswered_rounds %= ROUNDS_BEFORE_MUTING + MUTED_ROUNDS;
+            previous_ack = metrics.last_quorum_acked;
+            // Only a leader has these times. Replication that was just acknowledged is a heartbeat.
+            metrics.heartbeat.iter().flatten().any(|(node_id, time)| {
+                *node_id != replica.host.node_id
+                    && time.is_none_or(|it| it.elapsed() >= interval / 2)
+            })
+        };
+        replica.is_muted.store(unanswered_rounds >= ROUNDS_BEFORE_MUTING, Ordering::Relaxed);
         if is_due {
             let _ = raft.trigger().heartbeat().await;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use futures::stream::FuturesUnordered;
@@ -48,6 +48,8 @@ pub(crate) struct Replica {
     /// Allows one snapshot to be loaded at a time.
     snapshot_loads: Semaphore,
     pub is_stopped: watch::Sender<bool>,
+    /// While set, the replica sends no append request.
+    pub is_muted: Arc<AtomicBool>,
 }
 
 impl Replica {
@@ -68,6 +70,7 @@ impl Replica {
             running: OnceLock::new(),
             snapshot_loads: Semaphore::new(1),
             is_stopped: watch::Sender::new(false),
+            is_muted: Arc::default(),
         }
     }
 
@@ -161,7 +164,11 @@ impl Replica {
         let raft = Raft::new(
             host.node_id,
             Arc::new(host.config.build_raft_config()),
-            PeerClientFactory { router: host.router.clone(), group_id },
+            PeerClientFactory {
+                router: host.router.clone(),
+                group_id,
+                is_muted: self.is_muted.clone(),
+            },
             LogStore { wal: host.wal.clone(), group_id },
             MachineAdapter { applied: self.applied.clone(), wal: host.wal.clone() },
         )
@@ -270,15 +277,18 @@ impl Replica {
 
     async fn install_snapshot(&self, raft: &Raft, vote: Vote, snapshot: Snapshot) -> Option<Reply> {
         let _permit = self.snapshot_loads.try_acquire().ok()?;
-        let loaded = self.applied.load_snapshot(&snapshot).await;
-        let loaded = loaded
-            .inspect_err(|error| tracing::warn!(self.group_id, %error, "cannot load the snapshot"))
-            .ok()?;
+        let mut loaded = None;
+        // Raft ignores a snapshot that is already applied, as after a lost reply.
+        if self.applied.get_log_id() < Some(snapshot.log_id) {
+            let warn =
+                |error: &_| tracing::warn!(self.group_id, %error, "cannot load the snapshot");
+            loaded = Some(self.applied.load_snapshot(&snapshot).await.inspect_err(warn).ok()?);
+        }
         // The snapshot is stored before Raft purges the log that it replaces.
         self.host.wal.write_record(self.group_id, Record::Snapshot(Box::new(snapshot.clone())));
         self.host.wal.flush().await.ok()?;
         let meta = snapshot.build_meta();
-        let snapshot = SnapshotData { snapshot, loaded: Some(loaded) };
+        let snapshot = SnapshotData { snapshot, loaded };
         let response = raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot });
         Some(Reply::InstallSnapshot(response.await.ok()?))
     }

@@ -180,3 +180,13 @@ async fn panic_in_the_state_machine_fails_the_host() {
     tokio::time::timeout(Duration::from_secs(5), host.wait_for_failure()).await.unwrap();
     assert!(!fixture.replicas[&1].get_status().is_serving);
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_can_send_but_not_receive_is_replaced() {
+    let fixture = Fixture::start(3).await;
+    for sender in [2, 3] {
+        fixture.cluster.get_network().block_link(sender, 1);
+    }
+    assert!(fixture.replicas[&1].propose("a".into()).await.is_err());
+    fixture.wait_for_leader(&[2, 3]).await.propose("b".into()).await.unwrap();
+}

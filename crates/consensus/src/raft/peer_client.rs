@@ -1,9 +1,10 @@
 //! openraft's calls to a peer, carried by the router.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -32,19 +33,26 @@ type CallResult<T> = Result<T, RPCError<Types>>;
 pub(crate) struct PeerClientFactory {
     pub router: Arc<Router>,
     pub group_id: GroupId,
+    pub is_muted: Arc<AtomicBool>,
 }
 
 impl RaftNetworkFactory<Types> for PeerClientFactory {
     type Network = PeerClient;
 
     async fn new_client(&mut self, target: NodeId, _: &EmptyNode) -> PeerClient {
-        PeerClient { router: self.router.clone(), group_id: self.group_id, target }
+        PeerClient {
+            router: self.router.clone(),
+            group_id: self.group_id,
+            is_muted: self.is_muted.clone(),
+            target,
+        }
     }
 }
 
 pub(crate) struct PeerClient {
     router: Arc<Router>,
     group_id: GroupId,
+    is_muted: Arc<AtomicBool>,
     target: NodeId,
 }
 
@@ -62,8 +70,12 @@ impl PeerClient {
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = CallResult<AppendResult<Types>>> {
-        let reply = self.send_request(Request::Append(request));
-        async move { reply.await.into_append_result().ok_or_else(|| self.build_error().into()) }
+        let is_muted = self.is_muted.load(Ordering::Relaxed);
+        let reply =
+            OptionFuture::from((!is_muted).then(|| self.send_request(Request::Append(request))));
+        async move {
+            reply.await.and_then(Reply::into_append_result).ok_or_else(|| self.build_error().into())
+        }
     }
 
     async fn send_vote(&self, request: Request) -> CallResult<VoteResponse<Types>> {

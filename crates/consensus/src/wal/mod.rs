@@ -153,7 +153,11 @@ impl Wal {
         };
         state.start_segment(&group_ids);
         for mut frame in std::mem::take(&mut state.queue) {
-            write_frame(&*disk, &mut frame).await?;
+            if let Err(error) = write_frame(&*disk, &mut frame).await {
+                // Otherwise each failed start would leave a full disk fuller.
+                let _ = disk.delete_segment(frame.segment).await;
+                return Err(error);
+            }
         }
         if replay.is_corrupt {
             tracing::error!(node_id, "the write-ahead log is corrupt; refetching it from peers");
