@@ -132,16 +132,21 @@ impl ReplicaState {
             let entries = &self.ledger.entries;
             let entry = &entries[position];
             let mut causes = failed_positions.iter().map(|&position| &entries[position]);
-            let cause = causes.find(|cause| {
-                let is_certain =
-                    !entry.is_sent || matches!(cause.state, EntryState::Refused { .. });
-                entry.is_queued() && entry.requires_id(cause.get_id()) && is_certain
-            });
+            let cause = causes.find(|cause| entry.is_queued() && entry.requires_id(cause.get_id()));
             if let Some(cause) = cause.filter(|_| is_eligible(entry)) {
-                let is_recorded = entry.is_sent
-                    && matches!(cause.state, EntryState::Refused { is_recorded: true, .. });
-                let (id, error) = (entry.get_id(), describe_blocked(cause.get_id()));
-                self.set_failed_state(id, EntryState::Refused { error, is_recorded });
+                let cause_id = cause.get_id();
+                let state = match cause.state {
+                    EntryState::Refused { is_recorded, .. } => EntryState::Refused {
+                        error: describe_blocked(cause_id),
+                        is_recorded: is_recorded && entry.is_sent,
+                    },
+                    // Another copy of this replica may have sent both.
+                    _ => EntryState::Unknown(error!(
+                        Blocked,
+                        "this write depends on write {cause_id}, whose outcome is unknown"
+                    )),
+                };
+                self.set_failed_state(entry.get_id(), state);
             }
             if self.ledger.entries[position].get_error().is_some() {
                 failed_positions.push(position);

@@ -178,18 +178,16 @@ fn recreated_volume_is_reported_and_none_of_its_pages_is_reused() {
     assert_eq!(volume.read_verified(&format_visits_query(1)), 0.into());
 }
 
-#[test]
-fn expired_snapshot_is_reported_and_the_next_sync_keeps_pages_and_outbox() {
+/// Creates a volume at LSN 2, on a cluster that retains only leased and named snapshots.
+fn create_volume_without_retention() -> Volume {
     let tuning = Tuning { retention: Duration::ZERO, ..Tuning::default() };
     let cluster = start_cluster(ClusterOptions { tuning, ..ClusterOptions::for_tests() });
     let volume = Volume::create_on(cluster, JOBS_SQL);
     volume.commit_sql(&format_increment(3));
-    let device = volume.create_device();
-    let sql = "SELECT count(detail) FROM job WHERE owner = 1";
-    device.read_value(sql);
-    device.queue_sql(&format_increment(1), WriteMode::Checked);
-    device.queue_sql(&format_increment(1500), WriteMode::Checked);
-    volume.commit_sql(&format_increment(2000));
+    volume
+}
+
+fn expire_old_snapshots(volume: &Volume) {
     for lease in volume.admin.list_leases(&volume.name).unwrap() {
         volume.admin.revoke_lease(&volume.name, lease.lease_id).unwrap();
     }
@@ -197,6 +195,31 @@ fn expired_snapshot_is_reported_and_the_next_sync_keeps_pages_and_outbox() {
         volume.admin.delete_snapshot(&volume.name, &snapshot.name).unwrap();
     }
     volume.admin.collect_garbage(&volume.name).unwrap();
+}
+
+#[test]
+fn restored_backup_with_an_expired_snapshot_learns_that_its_write_was_committed() {
+    let volume = create_volume_without_retention();
+    let device = volume.create_device();
+    let id = device.queue_sql(&format_increment(1), WriteMode::Checked);
+    let restored = volume.copy_device(&device);
+    device.sync().unwrap();
+    expire_old_snapshots(&volume);
+    let report = restored.sync().unwrap();
+    assert_eq!((report.committed[0].0, report.refused), (id, vec![]));
+    assert_eq!(restored.read_value(&format_visits_query(1)), 1.into());
+}
+
+#[test]
+fn expired_snapshot_is_reported_and_the_next_sync_keeps_pages_and_outbox() {
+    let volume = create_volume_without_retention();
+    let device = volume.create_device();
+    let sql = "SELECT count(detail) FROM job WHERE owner = 1";
+    device.read_value(sql);
+    device.queue_sql(&format_increment(1), WriteMode::Checked);
+    device.queue_sql(&format_increment(1500), WriteMode::Checked);
+    volume.commit_sql(&format_increment(2000));
+    expire_old_snapshots(&volume);
     let script = parse_script(&format_visits_query(1100), &[]);
     let error = device.query_script(&script, ReadOptions { confirmed_only: true }).unwrap_err();
     assert_eq!(error.kind, ErrorKind::SnapshotExpired);

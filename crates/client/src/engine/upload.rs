@@ -4,11 +4,11 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Lsn, Result, TransactionId, bail,
+    Error, ErrorKind, Lsn, Outcome, Result, TransactionId, bail,
     script::Script,
     wire::{Frame, Operation},
 };
-use lazypage_replica::{Batch, EntryState, PageWrite, UploadStep};
+use lazypage_replica::{Batch, EntryState, OutboxEntry, PageWrite, UploadStep};
 
 use super::{Engine, Retry, Shared, SyncWish, describe_offline, exchange::is_rejection};
 
@@ -144,37 +144,52 @@ impl Engine {
     ) -> Result<()> {
         let bodies = scripts.iter().map(|(_, script)| Script::clone(script)).collect();
         let mut stream = self.start_call(Operation::Record { lsn, scripts: bodies }, false)?;
-        for (id, _) in scripts {
-            let recording = match self.receive_frame(&mut stream, retry) {
-                Ok(Some(Frame::Recorded(recording))) => recording,
-                Ok(_) => bail!(Internal, "the reply lacks the recording of a script"),
-                Err(error) if error.kind == ErrorKind::SnapshotExpired => Err(error),
-                Err(error) => return Err(error),
-            };
-            let is_expired =
-                recording.as_ref().is_err_and(|e| e.kind == ErrorKind::SnapshotExpired);
-            let ids: Vec<_> = match is_expired {
-                true => scripts.iter().filter_map(|(id, _)| *id).collect(),
-                false => id.iter().copied().collect(),
-            };
-            self.update(|shared| {
-                shared.progress_count += 1;
-                shared.cached_view = None;
-                for id in ids {
-                    match recording.clone() {
-                        _ if !shared.state.find_entry(id).is_some_and(|e| e.needs_recording()) => {}
-                        Ok(script) => shared.state.amend_script(id, *script),
-                        Err(error) => {
-                            let state = EntryState::Refused { error, is_recorded: false };
-                            shared.state.fail_entry(id, state);
-                        }
+        let mut failures = Vec::new();
+        for (position, (id, _)) in scripts.iter().enumerate() {
+            match (self.receive_frame(&mut stream, retry), *id) {
+                (Ok(Some(Frame::Recorded(_))), None) => {}
+                (Ok(Some(Frame::Recorded(Ok(script)))), Some(id)) => self.update(|shared| {
+                    shared.progress_count += 1;
+                    shared.cached_view = None;
+                    if shared.state.find_entry(id).is_some_and(OutboxEntry::needs_recording) {
+                        shared.state.amend_script(id, *script);
                     }
+                }),
+                (Ok(Some(Frame::Recorded(Err(error)))), Some(id)) => failures.push((id, error)),
+                (Ok(_), _) => bail!(Internal, "the reply lacks the recording of a script"),
+                (Err(error), _) if error.kind == ErrorKind::SnapshotExpired => {
+                    let ids = scripts[position..].iter().filter_map(|(id, _)| *id);
+                    failures.extend(ids.map(|id| (id, error.clone())));
+                    break;
                 }
-            });
-            if is_expired {
-                break;
+                (Err(error), _) => return Err(error),
             }
         }
+        failures.into_iter().try_for_each(|(id, error)| self.fail_unrecorded_entry(id, error))
+    }
+
+    /// Refuses `id` with `error`, unless another copy of this replica has already had it decided.
+    fn fail_unrecorded_entry(&self, id: TransactionId, error: Error) -> Result<()> {
+        let reference = self.lock().state.find_entry(id).map(|entry| entry.reference);
+        let Some(reference) = reference else { return Ok(()) };
+        let outcome = match self.collect_reply(&Operation::FindOutcome(reference), false) {
+            Ok(mut frames) => match frames.pop() {
+                Some(Frame::Outcome { outcome, .. }) => Some(outcome),
+                _ => None,
+            },
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => Some(Outcome::Refused(error)),
+            Err(error) => return Err(error),
+        };
+        self.update(|shared| {
+            shared.progress_count += 1;
+            match outcome {
+                _ if !shared.is_waiting_to_be_sent(id) => {}
+                Some(outcome) => shared.state.apply_outcome(id, outcome),
+                None => {
+                    shared.state.fail_entry(id, EntryState::Refused { error, is_recorded: false })
+                }
+            }
+        });
         Ok(())
     }
 
