@@ -1,0 +1,15 @@
+//! Adversarial workloads whose right answers are fully known, under the history checker.
+//!
+//! The simulator runs realistic applications. These workloads reach what those rarely do:
+//! truncation, staged commits, tiny caches, long reads under garbage collection, and
+//! read-modify-write cycles on a few rows in all three write modes at once.
+#![warn(missing_docs)]
+
+mod administrator;
+mod counters;
+mod device;
+mod faults;
+mod pages;
+mod run;
+
+pub use run::{Options, Report, run_stress};

@@ -1,0 +1,199 @@
+//! One run: setup, load with faults, drain and check.
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context as _, Result, anyhow};
+use clap::Parser;
+use lazypage_client::{Client, ClientConfig};
+use lazypage_core::{PageSize, transport::Transport};
+use lazypage_history::{Auditor, Recorder, check_history};
+use lazypage_transport::NativeTransport;
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
+use serde::Serialize;
+
+use crate::{
+    administrator::run_administrator,
+    counters::Counters,
+    device::{Device, Workload},
+    faults::{inject_faults, start_cluster},
+    pages::Pages,
+};
+
+/// How long the setup, the drain and the check wait for the cluster.
+pub(crate) const SETTLING_TIMEOUT: Duration = Duration::from_secs(120);
+const AUDIT_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_LISTED_VIOLATION_COUNT: usize = 50;
+
+/// Checks the promises of lazypage under adversarial load.
+#[derive(Clone, Debug, Parser)]
+#[command(name = "lazypage-stress", version)]
+pub struct Options {
+    /// The client configuration of a running cluster, with an admin token. Without it, the run
+    /// starts a cluster of its own with a short retention, and injects process faults.
+    #[arg(long, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Keeps the history and the run's own cluster in this new directory.
+    #[arg(long = "work-dir", value_name = "DIR")]
+    pub work_directory: Option<PathBuf>,
+    /// The duration of the load.
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// The mean time between two faults in the run's own cluster.
+    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    pub fault_interval: Duration,
+    /// The number of volumes of each workload.
+    #[arg(long, default_value_t = 3)]
+    pub volume_count: usize,
+    /// The number of devices on each volume.
+    #[arg(long, default_value_t = 4)]
+    pub device_count: usize,
+    /// Fixes the random choices, but not thread timing.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// The result of a run.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// Whether neither the applications nor the history checker found a violation.
+    pub passed: bool,
+    /// The first wrong answers and unexpected errors that the applications saw.
+    pub violations: Vec<String>,
+    /// Operations, outcomes and faults, by name.
+    pub counts: BTreeMap<String, u64>,
+    /// The findings of the history checker.
+    pub history: lazypage_history::Report,
+}
+
+/// What all threads of a run share.
+pub(crate) struct Context {
+    pub recorder: Recorder,
+    config: ClientConfig,
+    seed: u64,
+    violations: Mutex<Vec<String>>,
+    counts: Mutex<BTreeMap<String, u64>>,
+}
+
+impl Context {
+    /// Returns a recorded client with a connection of its own.
+    pub fn create_client(&self) -> Result<Client> {
+        Ok(Client::new(self.create_transport()?, &self.config.token).with_timeout(SETTLING_TIMEOUT))
+    }
+
+    fn create_transport(&self) -> Result<Arc<dyn Transport>> {
+        Ok(self.recorder.wrap_transport(Arc::new(NativeTransport::new(&self.config)?)))
+    }
+
+    pub fn create_random(&self, stream_index: usize) -> StdRng {
+        StdRng::seed_from_u64(self.seed << 32 | stream_index as u64)
+    }
+
+    pub fn add_violation(&self, message: String) {
+        self.increment_count("violations");
+        let mut violations = self.violations.lock();
+        if violations.len() < MAX_LISTED_VIOLATION_COUNT {
+            violations.push(message);
+        }
+    }
+
+    pub fn increment_count(&self, name: impl Into<String>) {
+        *self.counts.lock().entry(name.into()).or_default() += 1;
+    }
+}
+
+struct Volume {
+    name: String,
+    workload: Box<dyn Workload>,
+}
+
+/// Runs both workloads. An error means that they could not be run; violations are in the report.
+pub fn run_stress(options: &Options) -> Result<Report> {
+    let temporary_directory = tempfile::tempdir()?;
+    let directory = options.work_directory.as_deref().unwrap_or(temporary_directory.path());
+    let history_directory = directory.join("history");
+    let (cluster, config) = match &options.config {
+        Some(path) => (None, ClientConfig::load(path)?),
+        None => {
+            let cluster = start_cluster(&directory.join("cluster"))?;
+            let config = ClientConfig::load(&cluster.layout().client_config_file())?;
+            (Some(cluster), config)
+        }
+    };
+    let context = Context {
+        recorder: Recorder::open(Some(&history_directory))?,
+        config,
+        seed: options.seed,
+        violations: Mutex::default(),
+        counts: Mutex::default(),
+    };
+    let volumes = create_volumes(&context, options.volume_count)?;
+    let names = volumes.iter().map(|volume| volume.name.clone());
+    let mut auditor = Auditor::new(context.create_transport()?, &context.config.token, names);
+    let end = Instant::now() + options.duration;
+    std::thread::scope(|scope| {
+        let (context, mut threads) = (&context, Vec::new());
+        for Volume { name, workload } in &volumes {
+            for _ in 0..options.device_count {
+                let device = Device::open_device(context, name, threads.len(), &**workload)?;
+                threads.push(scope.spawn(move || device.run_steps(end)));
+            }
+            let (random, may_restore) =
+                (context.create_random(threads.len()), workload.permits_restore());
+            threads.push(
+                scope.spawn(move || run_administrator(context, name, may_restore, random, end)),
+            );
+        }
+        if let Some(cluster) = &cluster {
+            let interval = options.fault_interval;
+            let random = context.create_random(threads.len());
+            threads
+                .push(scope.spawn(move || inject_faults(context, cluster, interval, random, end)));
+        }
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            auditor.audit_new_commits();
+            std::thread::sleep(AUDIT_INTERVAL);
+        }
+        for thread in threads {
+            let result = thread.join().unwrap_or_else(|_| Err(anyhow!("a thread panicked")));
+            result.unwrap_or_else(|error| context.add_violation(format!("{error:#}")));
+        }
+        anyhow::Ok(())
+    })?;
+    auditor.finish_audit().unwrap_or_else(|error| context.add_violation(format!("audit: {error}")));
+    for Volume { name, workload } in &volumes {
+        let result = workload.check_volume(&context, name);
+        result.unwrap_or_else(|error| context.add_violation(format!("{name}: {error:#}")));
+    }
+    context.recorder.flush()?;
+    let history = check_history(&history_directory)?;
+    let (violations, counts) = (context.violations.into_inner(), context.counts.into_inner());
+    Ok(Report {
+        passed: violations.is_empty() && history.violation_count == 0,
+        violations,
+        counts,
+        history,
+    })
+}
+
+fn create_volumes(context: &Context, volume_count: usize) -> Result<Vec<Volume>> {
+    let (client, run_id) = (context.create_client()?, rand::random::<u32>());
+    let mut volumes = Vec::new();
+    for index in 0..volume_count {
+        let workloads: [(_, Box<dyn Workload>); 2] =
+            [("pages", Box::new(Pages)), ("counters", Box::new(Counters::default()))];
+        for (kind, workload) in workloads {
+            let name = format!("stress-{run_id:08x}-{kind}-{index}");
+            let page_size = PageSize::new([4096, 512][index % 2])?;
+            client.get_admin().create_volume(&name, page_size)?;
+            workload.prepare_volume(context, &name).with_context(|| format!("volume {name}"))?;
+            volumes.push(Volume { name, workload });
+        }
+    }
+    Ok(volumes)
+}
