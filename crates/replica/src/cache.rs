@@ -13,7 +13,7 @@ use lazypage_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::index::{Entry, Index, PageVersion};
+use self::index::{Entry, Index, PageVersion, Validity};
 use crate::{
     journal::Journal,
     store::{DeviceFile, DeviceStore},
@@ -160,13 +160,12 @@ impl PageCache {
         }
         let entries = pages.iter().zip(slots).map(|(page, slot)| {
             let key = (page.index, page.version);
-            let previous = self.state.index.get_entry(key);
+            let verified_lsn = self.state.index.get_verified_lsn(key).unwrap_or(0).max(lsn);
             let entry = Entry {
-                verified_lsn: previous.map_or(lsn, |entry| entry.verified_lsn.max(lsn)),
+                validity: Validity::Until(verified_lsn),
                 slot,
                 checksum: compute_checksum(&page.content),
                 last_use: self.state.index.advance_use_count(),
-                is_superseded: false,
             };
             (key, entry)
         });
@@ -225,14 +224,17 @@ impl PageCache {
 
     /// Returns the start of the summary that would verify every resident page at `lsn`.
     pub fn find_oldest_unverified(&self, lsn: Lsn) -> Option<Lsn> {
-        let verified_lsns = self.state.index.iterate_extendable().map(|(_, lsn)| lsn);
-        verified_lsns.min().filter(|&oldest| oldest < lsn)
+        self.state.index.find_oldest_extendable().filter(|&oldest| oldest < lsn)
     }
 
-    /// Returns up to `limit` pages that are verified at `min_lsn` or later, and not superseded.
-    pub(crate) fn list_extendable(&self, min_lsn: Lsn, limit: usize) -> PageSet {
-        let entries = self.state.index.iterate_extendable().filter(|&(_, lsn)| lsn >= min_lsn);
-        entries.map(|(index, _)| index).take(limit).collect()
+    /// Returns up to `limit` resident pages that are not known to have changed.
+    pub(crate) fn list_extendable(&self, limit: usize) -> PageSet {
+        self.state.index.iterate_extendable().take(limit).collect()
+    }
+
+    /// Returns up to `limit` pages that have arrived for a snapshot after `lsn`.
+    pub(crate) fn list_pages_after(&self, lsn: Option<Lsn>, limit: usize) -> PageSet {
+        self.state.index.iterate_pages_after(lsn).take(limit).collect()
     }
 
     pub(crate) fn remove_page(&mut self, index: PageIndex, lsn: Lsn) {

@@ -59,14 +59,13 @@ impl ReplicaState {
     ) -> (SyncRequest, SyncAttempt) {
         let from = self.get_snapshot();
         let mut declared = self.list_pages_to_declare();
-        let first_newer_lsn = self.get_lsn().map_or(0, |lsn| lsn + 1);
         // Pages of earlier attempts that were cut off.
-        *declared |= &*self.cache.list_extendable(first_newer_lsn, (MAX_HELD_PAGES / 2) as usize);
+        *declared |= &*self.cache.list_pages_after(self.get_lsn(), (MAX_HELD_PAGES / 2) as usize);
         let held = self.cache.describe_held(&declared, u64::MAX);
         let held_count: u64 = held.iter().map(|group| group.pages.len()).sum();
         let has_undeclared = self
             .cache
-            .list_extendable(0, held_count as usize + 1)
+            .list_extendable(held_count as usize + 1)
             .iter()
             .any(|index| !declared.contains(index));
 

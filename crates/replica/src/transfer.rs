@@ -81,7 +81,7 @@ impl ReplicaState {
         pages.extend(working_set.get_pinned_pages().iter().take((MAX_HELD_PAGES / 4) as usize));
         let page_limit = pages.len() as usize + MAX_EXTRA_PAGE_COUNT;
         if self.cache.get_page_count() <= 2 * page_limit {
-            let resident = self.cache.list_extendable(0, page_limit + 1);
+            let resident = self.cache.list_extendable(page_limit + 1);
             if resident.len() as usize <= page_limit {
                 *pages |= &*resident;
             }

@@ -1,9 +1,11 @@
 //! The in-memory index of the page cache: which page version is in which slot, and for which
 //! snapshots it is known to be the visible one.
 //!
-//! Invariant: an entry is the page's content in every snapshot from `version` to `verified_lsn`.
+//! Invariant: an entry is the page's content in every snapshot from its version to its verified
+//! LSN. Entries that follow the replica share one verified LSN, so applying a summary costs time
+//! for the changed pages, not for the resident ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{Lsn, PageIndex, PageSet, wire::HeldPages};
 use serde::{Deserialize, Serialize};
@@ -11,22 +13,38 @@ use serde::{Deserialize, Serialize};
 /// A page index and the LSN that wrote it.
 pub(super) type PageVersion = (PageIndex, Lsn);
 
+/// The newest snapshot in which an entry is known to be the page's content.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Validity {
+    Until(Lsn),
+    /// Until `Index::shared_lsn`.
+    Shared,
+    /// A newer version exists, so no summary can extend this one. It remains a delta base.
+    Superseded(Lsn),
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
-    pub verified_lsn: Lsn,
+    pub validity: Validity,
     pub slot: u32,
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u64,
     /// A logical time, for eviction.
     pub last_use: u64,
-    /// A newer version exists, so no summary can extend this one. It remains a delta base.
-    pub is_superseded: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Index {
     entries: BTreeMap<PageVersion, Entry>,
     use_count: u64,
+    shared_lsn: Lsn,
+    #[serde(skip)]
+    shared_count: usize,
+    /// The entries with `Validity::Until`, and an upper bound of their LSNs.
+    #[serde(skip)]
+    unshared_keys: BTreeSet<PageVersion>,
+    #[serde(skip)]
+    max_unshared_lsn: Lsn,
     /// The owner of each slot of the page file.
     #[serde(skip)]
     slot_owners: Vec<Option<PageVersion>>,
@@ -60,11 +78,54 @@ impl Index {
         let last_use = self.advance_use_count();
         let (key, entry) = self.find_newest(index, lsn)?;
         entry.last_use = last_use;
-        (entry.verified_lsn >= lsn).then_some((key, *entry))
+        let entry = *entry;
+        (self.resolve_lsn(entry.validity) >= lsn).then_some((key, entry))
     }
 
-    pub fn get_entry(&self, key: PageVersion) -> Option<Entry> {
-        self.entries.get(&key).copied()
+    fn resolve_lsn(&self, validity: Validity) -> Lsn {
+        match validity {
+            Validity::Until(lsn) | Validity::Superseded(lsn) => lsn,
+            Validity::Shared => self.shared_lsn,
+        }
+    }
+
+    pub fn get_verified_lsn(&self, key: PageVersion) -> Option<Lsn> {
+        self.entries.get(&key).map(|entry| self.resolve_lsn(entry.validity))
+    }
+
+    /// Moves `key` between the derived collections, for a change of its validity.
+    fn account_validity(&mut self, key: PageVersion, old: Option<Validity>, new: Option<Validity>) {
+        match old {
+            Some(Validity::Until(_)) => _ = self.unshared_keys.remove(&key),
+            Some(Validity::Shared) => self.shared_count -= 1,
+            _ => {}
+        }
+        match new {
+            Some(Validity::Until(lsn)) => {
+                self.unshared_keys.insert(key);
+                self.max_unshared_lsn = self.max_unshared_lsn.max(lsn);
+            }
+            Some(Validity::Shared) => self.shared_count += 1,
+            _ => {}
+        }
+    }
+
+    fn set_validity(&mut self, key: PageVersion, validity: Validity) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            let old = std::mem::replace(&mut entry.validity, validity);
+            self.account_validity(key, Some(old), Some(validity));
+        }
+    }
+
+    /// Extends `key` to `lsn`, unless its page `is_changed` since the entry was verified.
+    fn extend_entry(&mut self, key: PageVersion, is_changed: bool, lsn: Lsn) {
+        match self.get_verified_lsn(key).filter(|&verified_lsn| verified_lsn < lsn) {
+            Some(verified_lsn) if is_changed => {
+                self.set_validity(key, Validity::Superseded(verified_lsn));
+            }
+            Some(_) => self.set_validity(key, Validity::Until(lsn)),
+            None => {}
+        }
     }
 
     pub fn advance_use_count(&mut self) -> u64 {
@@ -94,12 +155,14 @@ impl Index {
         self.free_slots.remove(entry.slot);
         self.slot_owners[slot] = Some(key);
         self.entries.insert(key, entry);
+        self.account_validity(key, None, Some(entry.validity));
     }
 
     pub fn remove(&mut self, key: PageVersion) {
         if let Some(entry) = self.entries.remove(&key) {
             self.slot_owners[entry.slot as usize] = None;
             self.free_slots.insert(entry.slot);
+            self.account_validity(key, Some(entry.validity), None);
         }
     }
 
@@ -117,7 +180,8 @@ impl Index {
         for index in pages.iter() {
             if let Some((_, entry)) = self.find_newest(index, lsn) {
                 entry.last_use = last_use;
-                groups.entry(entry.verified_lsn.min(lsn)).or_default().insert(index);
+                let validity = entry.validity;
+                groups.entry(self.resolve_lsn(validity).min(lsn)).or_default().insert(index);
             }
         }
         groups.into_iter().map(|(lsn, pages)| HeldPages { lsn, pages }).collect()
@@ -127,11 +191,8 @@ impl Index {
     pub fn apply_revalidation(&mut self, held: &[HeldPages], changed: &PageSet, lsn: Lsn) {
         for group in held {
             for index in group.pages.iter() {
-                match self.find_newest(index, group.lsn) {
-                    Some((_, entry)) if entry.verified_lsn >= group.lsn => {
-                        entry.extend_unless(changed.contains(index), lsn);
-                    }
-                    _ => {}
+                if let Some((key, _)) = self.find_visible(index, group.lsn) {
+                    self.extend_entry(key, changed.contains(index), lsn);
                 }
             }
         }
@@ -139,17 +200,50 @@ impl Index {
 
     /// Extends every entry that is verified at or after `since`, and not `changed`, to `until`.
     pub fn apply_summary(&mut self, since: Lsn, until: Lsn, changed: &PageSet) {
-        for (&(index, _), entry) in &mut self.entries {
-            if entry.verified_lsn >= since {
-                entry.extend_unless(changed.contains(index), until);
+        if self.shared_count == 0 {
+            self.shared_lsn = until;
+        } else if (since..until).contains(&self.shared_lsn) {
+            for index in changed.iter() {
+                if let Some((key, entry)) = self.find_newest(index, self.shared_lsn)
+                    && entry.validity == Validity::Shared
+                {
+                    self.extend_entry(key, true, until);
+                }
+            }
+            self.shared_lsn = until;
+        }
+        let is_covered = |&(_, lsn): &(PageVersion, Lsn)| (since..until).contains(&lsn);
+        for (key, verified_lsn) in self.iterate_unshared().filter(is_covered).collect::<Vec<_>>() {
+            // A page of an interrupted sync stays apart, so that the next attempt declares it.
+            if verified_lsn == since && self.shared_lsn == until && !changed.contains(key.0) {
+                self.set_validity(key, Validity::Shared);
+            } else {
+                self.extend_entry(key, changed.contains(key.0), until);
             }
         }
     }
 
-    /// Returns the page and verified LSN of each entry that a summary could extend.
-    pub fn iterate_extendable(&self) -> impl Iterator<Item = (PageIndex, Lsn)> {
-        let entries = self.entries.iter().filter(|(_, entry)| !entry.is_superseded);
-        entries.map(|(&(index, _), entry)| (index, entry.verified_lsn))
+    fn iterate_unshared(&self) -> impl Iterator<Item = (PageVersion, Lsn)> {
+        self.unshared_keys.iter().filter_map(|&key| Some((key, self.get_verified_lsn(key)?)))
+    }
+
+    /// Returns the pages that were fetched or revalidated for a snapshot after `lsn`.
+    pub fn iterate_pages_after(&self, lsn: Option<Lsn>) -> impl Iterator<Item = PageIndex> {
+        let has_any = Some(self.max_unshared_lsn) > lsn;
+        let entries = self.iterate_unshared().take_while(move |_| has_any);
+        entries.filter(move |&(_, verified_lsn)| Some(verified_lsn) > lsn).map(|(key, _)| key.0)
+    }
+
+    /// Returns the lowest verified LSN of the entries that a summary could extend.
+    pub fn find_oldest_extendable(&self) -> Option<Lsn> {
+        let shared_lsn = (self.shared_count > 0).then_some(self.shared_lsn);
+        self.iterate_unshared().map(|(_, lsn)| lsn).chain(shared_lsn).min()
+    }
+
+    /// Returns the pages of the entries that a summary could extend.
+    pub fn iterate_extendable(&self) -> impl Iterator<Item = PageIndex> {
+        let is_extendable = |entry: &Entry| !matches!(entry.validity, Validity::Superseded(_));
+        self.entries.iter().filter(move |(_, entry)| is_extendable(entry)).map(|(key, _)| key.0)
     }
 
     /// Removes the versions that are hidden, at `floor_lsn` and later, by a newer resident one.
@@ -175,16 +269,5 @@ impl Index {
             candidates.truncate(count);
         }
         candidates.into_iter().for_each(|(_, _, key)| self.remove(key));
-    }
-}
-
-impl Entry {
-    fn extend_unless(&mut self, is_changed: bool, lsn: Lsn) {
-        if self.verified_lsn < lsn {
-            self.is_superseded = is_changed;
-            if !is_changed {
-                self.verified_lsn = lsn;
-            }
-        }
     }
 }

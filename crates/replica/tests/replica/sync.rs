@@ -5,6 +5,7 @@ use lazypage_core::{
     wire::{FetchedPage, Frame, HeldPages},
 };
 use lazypage_replica::{MemoryStore, ReadAhead, ReplicaState};
+use proptest::prelude::*;
 
 use crate::support::*;
 
@@ -140,4 +141,52 @@ fn read_ahead_grows_only_for_sequential_misses() {
     let mut read_ahead = ReadAhead::default();
     let ranges = [10, 5000, 11, 900, 21, 53].map(|index| read_ahead.choose_range(index, 100));
     assert_eq!(ranges, [10..11, 5000..5001, 11..19, 900..901, 21..53, 53..153]);
+}
+
+#[test]
+fn interrupted_sync_with_a_summary_declares_only_the_pages_that_arrived() {
+    let mut state = open_state(&MemoryStore::default());
+    run_sync(&mut state, 1, &Vec::from_iter(0..1500));
+    for lsn in [2, 3] {
+        state.get_cache().apply_summary(1, lsn, PageSet::from_iter([8]));
+        drop(receive_sync(&mut state, lsn, if lsn == 2 { &[9999] } else { &[] }));
+    }
+    let expected = HeldPages { lsn: 3, pages: PageSet::from_iter([9999]) };
+    assert_eq!(state.start_sync(9, 0, &[]).0.prefetch.held, [expected]);
+}
+
+proptest! {
+    /// Fetches, summaries, syncs and restarts in any order, against a model of the history.
+    #[test]
+    fn cache_never_returns_another_version(
+        commits in prop::collection::vec(prop::collection::btree_set(0..6u32, 0..3), 12),
+        steps in prop::collection::vec((0..5u8, 0..6u32, 1..=12u64, 1..=12u64), 1..60),
+    ) {
+        let find_version = |index: u32, lsn: u64| {
+            (1..=lsn).rev().find(|&lsn| commits[lsn as usize - 1].contains(&index)).unwrap_or(0)
+        };
+        let summarize = |since, until| (0..6).filter(|&i| find_version(i, until) > since).collect();
+        let store = MemoryStore::default();
+        let open = || ReplicaState::open(&store, "volume", 8 * PAGE_BYTES as u64).unwrap();
+        let mut state = open();
+        run_sync(&mut state, 0, &[]);
+        for (kind, index, since, lsn) in steps {
+            let (prefetch, mut transfer) = state.start_page_fetch(create_snapshot(lsn), [index]);
+            let frame = match (kind, prefetch.held.first()) {
+                (0, Some(held)) => Frame::Revalidated { changed: summarize(held.lsn, lsn) },
+                (0 | 1, _) => create_pages_frame([index], find_version(index, lsn)),
+                _ => Frame::Truncated,
+            };
+            state.apply_transfer_frame(&mut transfer, frame).unwrap();
+            match kind {
+                2 | 3 => state.get_cache().apply_summary(since, lsn, summarize(since, lsn)),
+                4 => state = open(),
+                _ => {}
+            }
+            for (index, lsn) in (0..6).flat_map(|index| (0..=12).map(move |lsn| (index, lsn))) {
+                let expected = create_content(index, find_version(index, lsn));
+                prop_assert!(read_page(&mut state, index, lsn).is_none_or(|page| page == expected));
+            }
+        }
+    }
 }
