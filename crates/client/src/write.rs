@@ -265,6 +265,13 @@ impl PendingWrite {
         Ok(result)
     }
 
+    /// Like [`Self::wait`], for a caller that runs the write again if it is refused. It may be one
+    /// that an earlier process left in the outbox.
+    pub(crate) fn wait_before_retry(&mut self) -> Result<WriteResult> {
+        self.is_removed_on_refusal = true;
+        self.wait()
+    }
+
     /// Waits if the replica is online, and otherwise leaves the write queued.
     pub(crate) fn wait_if_online(&self, is_online: bool) -> Result<WriteResult> {
         if is_online || self.is_decided() { self.wait() } else { Ok(self.get_local_result()) }

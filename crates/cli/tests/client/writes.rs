@@ -86,6 +86,19 @@ fn retry_of_a_checked_write_keeps_its_id_and_may_change_no_row() {
 }
 
 #[test]
+fn retry_takes_over_a_write_that_an_earlier_process_left_in_the_outbox() {
+    for mode in [WriteMode::Strict, WriteMode::Checked] {
+        let volume = Volume::create(JOBS_SQL);
+        let device = volume.create_device().download_all();
+        let transaction_id = Some(device.queue_sql(&format_increment(1), mode));
+        volume.commit_sql(&format_increment(1));
+        let options = WriteOptions { transaction_id, retry: true, ..create_options(mode) };
+        assert_eq!(device.execute(&format_increment(1), &[], &options).unwrap().lsn, 3);
+        assert_eq!(device.list_outbox(), []);
+    }
+}
+
+#[test]
 fn pipelined_writes_take_effect_in_order() {
     for mode in MODES {
         let volume = Volume::create(JOBS_SQL);

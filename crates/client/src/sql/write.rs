@@ -136,14 +136,14 @@ impl Replica {
         attempt.ticket = Some(self.engine.create_retry_ticket());
         let mut attempt_count = 1;
         loop {
-            let pending = match self.run_attempt(script, &attempt) {
+            let mut pending = match self.run_attempt(script, &attempt) {
                 Err(error) if error.kind == ErrorKind::SnapshotExpired => {
                     self.sync()?;
                     continue;
                 }
                 result => result.inspect_err(|_| self.engine.retire_ticket(attempt_count > 1))?,
             };
-            match pending.wait() {
+            match pending.wait_before_retry() {
                 Err(error) if error.kind == ErrorKind::StaleSnapshot => {
                     attempt_count += 1;
                     self.engine.wait_for_grant(&pending.watcher)?;
@@ -167,7 +167,7 @@ impl Replica {
         loop {
             // The next checked write needs a snapshot that includes this one.
             self.engine.lock().has_read_since_sync = true;
-            match self.start_write(script, &attempt)?.wait() {
+            match self.start_write(script, &attempt)?.wait_before_retry() {
                 // The id was supplied by the application, and has lost before.
                 Err(error) if is_expectation_failure(&error) => {
                     attempt.reference.id = derive_retry_id(attempt.reference.id);
