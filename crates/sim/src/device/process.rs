@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazypage_client::{
-    Client, Error, Outcome, PendingWrite, Platform, ReadOptions, Replica, ReplicaOptions, Result,
-    SnapshotInfo, Statement, SystemPlatform, TransactionId, Value, WriteMode, WriteOptions,
-    WriteResult, WriteStatus,
+    Client, Error, ErrorKind, Outcome, PendingWrite, Platform, ReadOptions, Replica,
+    ReplicaOptions, Result, SnapshotInfo, Statement, SystemPlatform, TransactionId, Value,
+    WriteMode, WriteOptions, WriteResult, WriteStatus,
 };
 use lazypage_history::{ReplicaRecorder, read_clock};
 use lazypage_link::Link;
@@ -286,10 +286,13 @@ impl Process {
         options: WriteOptions,
     ) -> Result<Reply> {
         let options = WriteOptions { retry: true, ..options };
+        // `wait_for_write` looks up what became of such a write.
+        let is_undecided =
+            |error: &Error| error.kind.is_transient() || error.kind == ErrorKind::Blocked;
         self.replica
             .execute_script(&transaction.script, &options)
             .map(|it| self.convert_result(it))
-            .or_else(|error| match error.transaction_id.filter(|_| error.kind.is_transient()) {
+            .or_else(|error| match error.transaction_id.filter(|_| is_undecided(&error)) {
                 Some(transaction_id) => Ok(Reply::Submitted { transaction_id, handle: None }),
                 None => Err(error),
             })

@@ -106,6 +106,7 @@ pub struct DeviceState {
     needs_reset: bool,
     is_starting: bool,
     is_waiting: bool,
+    last_error: Option<String>,
 }
 
 impl DeviceState {
@@ -125,6 +126,7 @@ impl DeviceState {
             needs_reset: false,
             is_starting: false,
             is_waiting: false,
+            last_error: None,
         }
     }
 
@@ -328,6 +330,9 @@ impl DeviceState {
             Call::Wait { .. } => self.is_waiting = false,
             _ => self.is_starting = false,
         }
+        if let Reply::Failed(error) | Reply::Refused(error) = &reply {
+            self.last_error = Some(error.to_string());
+        }
         let step_index = match (call, &reply) {
             (Call::Run { step_index, .. } | Call::Wait { step_index, .. }, _) => *step_index,
             (Call::Sync { .. }, Reply::Failed(error)) => {
@@ -457,9 +462,14 @@ impl DeviceState {
             record.has_unissued_write = steps.iter().any(|step| is_write_only(step));
         }
         if !self.is_settled() {
-            let message =
-                "a call has not returned, or a write has no outcome, long after the drain";
-            self.summary.violations.push(message.into());
+            let Self { is_starting, is_waiting, last_error, .. } = self;
+            let first = self.operations.front().map(|it| {
+                (&it.transaction.name, it.submission.as_ref().map(|it| it.transaction_id))
+            });
+            self.summary.violations.push(format!(
+                "no progress long after the drain: is_starting = {is_starting}, is_waiting = \
+                 {is_waiting}, first operation {first:?}, last error {last_error:?}"
+            ));
         }
         std::mem::take(&mut self.summary)
     }
