@@ -69,7 +69,8 @@ short-lived and long-lived layers, which should close part of the gap.
 | The same with only the head retained | 1.31 | 1.32 |
 
 The base is never rewritten. In the last row the stored bytes did not fall when the leases expired,
-because the estimated garbage is below the limit; a forced plan frees it.
+because the estimated garbage is below the limit; a forced plan frees it. `shard-garbage-collection.md`
+describes the rule that was added for this.
 
 ## Checks
 

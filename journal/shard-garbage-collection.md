@@ -59,4 +59,31 @@ with no retention, a flush and a checkpoint every 100 ms, forced collections, po
 store that delays and fails 2% of its requests. Every page, version and summary is compared with a model; at the
 end all volumes are deleted and no object may remain. 600 seeds of 400 steps passed.
 
-MUTATIONS
+Temporary mutations, each run against the shard's tests:
+
+| Mutation | Caught by |
+| --- | --- |
+| Compaction ignores one lease | 7 tests, among them the random one; on real processes, the slow scan |
+| The sweep ignores the watermark | The random test only |
+| The sweep ignores generations | Both rebuild tests |
+| The sweep ignores staged chunks | 2 staging tests |
+| No base check | The base check's own test |
+| A flush drops one outcome record | 2 tests |
+| The tail ignores truncations | The truncation test and the random one |
+| The wall clock decides expiries | 8 tests, but at first *not* the clock jump test |
+
+The clock jump test had passed by accident: its leased snapshot was superseded after the jump, and so was
+still retained as a recent one. It now supersedes the snapshot first, and catches the mutation.
+
+## Space that did not return
+
+The first run of the history benchmark, at scale 0.03, stored 257.9 MB with 300 leases and 257.8 MB with none.
+The history was 7% of the volume, below the 22% at which the planner rewrites it. Three changes followed:
+
+- Once a volume has no recent snapshot left, the garbage rule is also applied to the layers after its largest
+  one. That rewrites at most the history, never the base.
+- The garbage estimate assumes that a layer's snapshots hold equal shares. With 20 leases of which one held half
+  of the bytes, its release freed nothing. One plan a day now assumes the worst case. Doing so in every plan would
+  rewrite a volume whenever one of its devices syncs.
+- A task whose input is lost was retried every second, and rewrote the intact inputs each time. It now waits 10
+  minutes, while the newer layers of its volume go on merging.

@@ -26,3 +26,13 @@ New ids are derived from the old id and the generation, so a repeated rebuild ad
 Everything after the last checkpoint: at most 30 s of a normal shard, and 16 MiB of log of a busy one. Flush
 objects after the checkpoint could recover part of that, but they name no volume, and the gain is under 20 s in a
 disaster that already loses acknowledged commits. Not done.
+
+## Forcing a shard on after a lost majority
+
+A forced replica may lack acknowledged commits, so its first command gives every volume a new id, as a rebuild
+does. The danger is its sweep: a replica that lagged does not know the newer layers, and would delete them.
+
+The first guard written refused to sweep if a referenced object was missing. It was removed, because it covered
+the wrong case. Sweeps delete old checkpoints before layers, so a replica that can load its checkpoint has all of
+its layers. The harmful replica is one with *no* checkpoint: it refers to nothing, so nothing is missing, and it
+would delete everything. Forcing such a replica has to be refused instead.
