@@ -1,18 +1,65 @@
 //! Runs SQLite and bulk compression off the async worker threads.
+//!
+//! These jobs wait for page reads and for the log, which use the main runtime's blocking threads.
+//! So they have threads of their own: in a shared pool, enough of them would deadlock the node.
+//! Sequencers have a separate pool again, so that a flood of reads cannot delay commits.
+
+use std::sync::LazyLock;
 
 use lazypage_core::{Error, Result, error};
-use tokio::task::JoinError;
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::Semaphore,
+    task::{JoinError, JoinHandle},
+};
+
+/// The threads of each pool. Most of them wait for object storage when a cache is cold.
+const MAX_THREADS: usize = 512;
+
+static READ_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("lazypage-read"));
+static SEQUENCER_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("lazypage-write"));
+
+/// Jobs wait here and not in the pool's queue, so a cancelled request leaves nothing behind.
+static READ_PERMITS: Semaphore = Semaphore::const_new(MAX_THREADS);
+
+fn create_pool(thread_name: &str) -> Runtime {
+    (Builder::new_current_thread().thread_name(thread_name).max_blocking_threads(MAX_THREADS))
+        .build()
+        .expect("a runtime without drivers opens no resource")
+}
+
+/// Runs `work` in `pool`, in the context of the caller's runtime.
+fn spawn_in<T: Send + 'static>(
+    pool: &Runtime,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    let handle = Handle::current();
+    pool.spawn_blocking(move || {
+        let _context = handle.enter();
+        work()
+    })
+}
 
 /// Runs `work` on a thread that may block.
 pub async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(convert_join_error)?
+    let permit = READ_PERMITS.acquire().await;
+    let job = spawn_in(&READ_POOL, move || {
+        let _permit = permit;
+        work()
+    });
+    job.await.map_err(convert_join_error)?
 }
 
-/// Waits for `future` on a thread of [`run_blocking`].
+/// Starts the worker of a volume's sequencer. Each volume has at most one.
+pub fn spawn_sequencer_worker(work: impl FnOnce() + Send + 'static) {
+    spawn_in(&SEQUENCER_POOL, work);
+}
+
+/// Waits for `future` on a thread of this module.
 pub fn block_on<T>(future: impl Future<Output = T>) -> T {
-    tokio::runtime::Handle::current().block_on(future)
+    Handle::current().block_on(future)
 }
 
 /// Reports a task that panicked, or that was cancelled by shutdown.
@@ -21,4 +68,17 @@ pub fn convert_join_error(error: JoinError) -> Error {
         return error!(Unavailable, "the node is shutting down");
     }
     error!(Internal, "a task failed: {error}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn jobs_do_not_take_the_threads_that_they_wait_for() {
+        let runtime = Builder::new_multi_thread().max_blocking_threads(1).build().unwrap();
+        let job = || run_blocking(|| Ok(block_on(tokio::task::spawn_blocking(|| 1)).unwrap()));
+        let jobs = futures::future::try_join_all((0..2 * MAX_THREADS).map(|_| job()));
+        assert_eq!(runtime.block_on(jobs).unwrap().iter().sum::<usize>(), 2 * MAX_THREADS);
+    }
 }

@@ -157,6 +157,7 @@ impl PageWrite {
             page_count: Some(self.page_count),
             pages: self.inline_pages.clone().unwrap_or_default(),
             chunk_count: self.get_chunk_count(),
+            content: self.inline_pages.is_none().then_some(self.content_digest),
         }
     }
 

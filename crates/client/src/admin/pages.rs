@@ -176,7 +176,7 @@ impl Admin {
             digest: Digest::hash_bytes(&content.0.to_le_bytes()),
             after: None,
             requires: Vec::new(),
-            body: WriteBody::Pages(commit),
+            body: WriteBody::Pages(PageCommit { content: Some(content), ..commit }),
         };
         let exchange = Exchange { writes: vec![write], ..Default::default() };
         self.send_commit(volume, reference.id, Operation::Exchange(exchange), is_bulk)

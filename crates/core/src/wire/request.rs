@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterOperation, VolumeAdminOperation};
 use crate::{
-    CompressedPage, Digest, LeaseId, Lsn, PageContent, PageIndex, PageSet, SnapshotHash,
-    SnapshotId, TransactionId, VolumeId, script::Script,
+    CompressedPage, ContentDigest, Digest, LeaseId, Lsn, PageContent, PageIndex, PageSet,
+    SnapshotHash, SnapshotId, TransactionId, VolumeId, script::Script,
 };
 
 /// A request and its authorization.
@@ -138,6 +138,9 @@ pub struct PageCommit {
     pub pages: Vec<(PageIndex, PageContent)>,
     /// The commit also has the staged chunks `0..chunk_count`.
     pub chunk_count: u32,
+    /// The digest of all pages, required with chunks: a late duplicate from another attempt may
+    /// have replaced one. A mismatch leaves the write undecided, so the caller stages again.
+    pub content: Option<ContentDigest>,
 }
 
 /// Part of a large commit. Chunks and inline pages cover disjoint pages.

@@ -41,6 +41,9 @@ pub async fn prepare_pages(
         }
         change.content.add_digest(staged.get_content_digest());
         change.staged = Some(staged);
+        if commit.content != Some(change.content) {
+            bail!(Unavailable, "the staged chunks of {transaction_id} are not the commit's pages");
+        }
     }
     Ok(PreparedPages { base_lsn, base_hash, change, uncompressed })
 }

@@ -152,7 +152,7 @@ impl Sequencer {
         {
             drop(state);
             let sequencer = self.clone();
-            tokio::task::spawn_blocking(move || sequencer.run_worker(engine, job));
+            crate::blocking::spawn_sequencer_worker(move || sequencer.run_worker(engine, job));
         }
         result
     }
