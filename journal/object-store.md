@@ -1,0 +1,59 @@
+# The object storage stand-in
+
+## Problem
+Nodes need durable object storage that runs anywhere: three copies, an acknowledgement at two fsyncs, verified ranged
+reads, repair without an operator, and stores that come and go under load. It must stay small, and must not depend on the
+nodes' Raft groups, whose checkpoints it holds.
+
+## Decisions
+Only the chosen options were built; the others were rejected by reasoning.
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| Who replicates | A primary forwards; the client writes all three | The client. One hop, and a paused store is on nobody's path. It costs the node three times the bytes |
+| Membership | A Raft group; an epoch in every configuration file; gossip | Gossip of last-writer-wins entries. No safety property needs agreement: the rendezvous order of two stores is the same in every view, and a reader searches all members |
+| Repair | Each store lists all peers and pulls; each holder checks its placements and pushes | Push. A round costs a store two checks per own object, whatever the store count; pulling costs it a listing of the whole cluster |
+| Tombstones | By name and durable; by name with timestamps; by put id, in memory | By put id. A tombstone by name can delete a later put of that name, and timestamps make that depend on clocks. Losing a tombstone only brings back garbage, which the shard's sweep lists and deletes again, so deletes need no fsync |
+| Checksums | Per object; per 4 KiB block | Both. A ranged read verifies only its blocks (0.2% of space). The writer's whole-object hash covers the path to the disk, and identifies equal content |
+
+Two rules of the first design were changed:
+- **"Repair never deletes."** Taken literally, an added store never relieves the others, and every write that went around a
+  dead store leaves a fourth copy for ever. A store now drops a *surplus* copy, but only after three stores that rank before
+  it have read and verified theirs. The three highest-ranked holders can never satisfy that, whatever their views.
+- **"Not found and listings need every placement."** One destroyed machine would stop garbage collection until an operator
+  came. One store is now excused after `dead_timeout`: an acknowledged object has a second copy. The answer is wrong only
+  if that second disk is lost as well, and then the object is unreadable either way.
+
+## Mistakes found by reading the code again
+- A queued put ignored its caller's cancellation, so that the third copy would always land. With a stuck disk the peer
+  connection reached its byte limit, reconnected with a new budget, and the queue grew without bound. Queued requests now
+  end with their call, and repair supplies the copy.
+- A put that meets other content under its name must not try further stores: with more than three, two that lack the name
+  would acknowledge a second content.
+
+## Measurements
+`cargo run --release -p lazypage-store --example store_throughput -- DIR`: three stores and the client in one process on an
+idle 8-core VM, one disk, TLS and fsync, reads from the page cache. Range of three runs. "Paused" blocks every thread of
+one store, with its sockets open.
+
+| Operation | Healthy | One store paused |
+| --- | --- | --- |
+| Put 8 MiB, 4 at once | 297-336 MB/s | 245-246 MB/s |
+| Put 64 KiB, 1 at once: p50; p99 | 3.8-4.4 ms; 6.1-6.9 ms | 3.7-5.0 ms; 6.6-8.3 ms |
+| Get 4 KiB, 1 at once: p50; p99 | 0.35-0.44 ms; 0.60-0.82 ms | 0.41-0.46 ms; 0.76-0.83 ms |
+| Get 4 KiB, 64 at once | 48,000-66,000/s | 43,000-49,000/s |
+| Get 1 MiB, 8 at once | 2,300-2,800 MB/s | 2,000-2,300 MB/s |
+
+The one disk takes all three copies, about 900 MB/s. With a store paused, a put waits for the slower of two instead of the
+second fastest of three, and two stores serve the reads of three. The reads in that phase begin about 3 s after the pause,
+when gossip has already noticed it; before that, a read that asks the paused store first waits 20 ms for its hedge.
+
+## S3
+The conformance suite passes against SeaweedFS 4.18. It first failed there with timeouts on the second put: a new master
+stalls writes for over 10 s while it creates volumes. That is start-up of the test's server, which the set-up now waits out.
+
+## Not done
+- A copy is repaired from one intact source. Three copies that are each corrupt in a different block stay readable by
+  range, but are not merged.
+- Start-up reads the header of every file. This was not measured with millions of objects.
+- Objects are held in memory whole while they are written or repaired, hence the limit of 250 MiB.
