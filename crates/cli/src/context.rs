@@ -1,10 +1,10 @@
 //! The flags that every command accepts, and the connections that they describe.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use lazypage_client::{Client, Replica, admin::Admin};
+use lazypage_client::{Client, FileStore, Replica, ReplicaOptions, admin::Admin};
 use lazypage_cluster::{AdminSettings, read_toml_file};
 use lazypage_core::error;
 use lazypage_store::StoreAddress;
@@ -80,10 +80,19 @@ pub struct ReplicaArguments {
     /// The device's directory for this volume, with its pages and its outbox
     #[arg(long, value_name = "DIR")]
     replica: PathBuf,
+    /// The size of the replica's page cache, besides pinned queries
+    #[arg(long, value_name = "BYTES", default_value_t = ReplicaOptions::default().cache_bytes)]
+    cache_bytes: u64,
 }
 
 impl ReplicaArguments {
     pub fn open_replica(&self, global: &GlobalArguments) -> Result<Replica> {
-        Ok(global.connect_client()?.open_replica(&self.volume, &self.replica)?)
+        let client = global.connect_client()?;
+        let options = ReplicaOptions { cache_bytes: self.cache_bytes, ..ReplicaOptions::default() };
+        Ok(client.open_replica_in(
+            &self.volume,
+            Arc::new(FileStore::open(&self.replica)?),
+            options,
+        )?)
     }
 }

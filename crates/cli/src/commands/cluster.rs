@@ -8,20 +8,17 @@ use std::{
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use lazypage_cluster::{LocalCluster, Role, write_admin_config};
-use lazypage_shard::RebuildReport;
 use lazypage_transport::keys::generate_keys;
 use serde_json::json;
 
 use super::{
     local_cluster::{self, UpArguments, open_cluster},
+    recovery::{ForceArguments, force_node, rebuild_cluster},
     server::load_deployment,
     status::report_status,
     topology::{self, TargetState},
 };
-use crate::{
-    context::GlobalArguments,
-    output::{Report, format_time},
-};
+use crate::{context::GlobalArguments, output::Report};
 
 /// The process list is needed most when the cluster does not answer.
 const LOCAL_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -87,6 +84,13 @@ pub enum ClusterCommand {
     Activate(Member),
     /// Drain a node or store, running or dead, and remove it for good
     Remove(Member),
+    /// After a lost majority, continue from one surviving node. Run it on that node's machine
+    Force {
+        #[command(flatten)]
+        arguments: ForceArguments,
+        #[command(flatten)]
+        target: ClusterTarget,
+    },
     /// After all nodes have lost their data, recover the volumes from object storage
     Rebuild(ClusterTarget),
 }
@@ -108,6 +112,9 @@ pub fn run_cluster_command(global: &GlobalArguments, command: ClusterCommand) ->
         ClusterCommand::Drain(member) => change_member(global, &member, TargetState::Drained),
         ClusterCommand::Activate(member) => change_member(global, &member, TargetState::Active),
         ClusterCommand::Remove(member) => change_member(global, &member, TargetState::Removed),
+        ClusterCommand::Force { arguments, target } => {
+            force_node(global, target.data_dir.as_deref(), &arguments)
+        }
         ClusterCommand::Rebuild(ClusterTarget { data_dir: None }) => rebuild_cluster(global),
         ClusterCommand::Rebuild(ClusterTarget { data_dir: Some(directory) }) => {
             let cluster = open_cluster(&directory)?;
@@ -116,34 +123,6 @@ pub fn run_cluster_command(global: &GlobalArguments, command: ClusterCommand) ->
             rebuild_cluster(&select_local_config(global, &cluster))
         }
     }
-}
-
-fn rebuild_cluster(global: &GlobalArguments) -> Result<Report> {
-    let (mut volumes, mut dropped_lease_count, mut dropped_upload_count) = (Vec::new(), 0, 0);
-    for shard_report in global.connect_admin()?.rebuild_cluster()? {
-        let report: RebuildReport = serde_json::from_str(&shard_report)?;
-        dropped_lease_count += report.dropped_lease_count;
-        dropped_upload_count += report.dropped_upload_count;
-        volumes.extend(report.volumes.iter().map(|volume| {
-            json!({
-                "name": volume.name,
-                "lsn": volume.lsn,
-                "id": volume.id.to_string(),
-                "previous_id": volume.previous_id.to_string(),
-                "checkpoint_time_ms": report.checkpoint_time_ms,
-                "checkpoint_time": report.checkpoint_time_ms.map(format_time),
-            })
-        }));
-    }
-    let text = format!(
-        "recovered {} volume(s). Lost: commits after each LSN, volumes created since their shard's \
-         checkpoint, {dropped_lease_count} lease(s) and {dropped_upload_count} unfinished upload(s).",
-        volumes.len()
-    );
-    let json = json!({ "dropped_lease_count": dropped_lease_count, "dropped_upload_count": dropped_upload_count });
-    let mut report = Report::from_list("volumes", volumes, &["name", "lsn", "checkpoint_time"]);
-    report.append_report(Report::new(json, text));
-    Ok(report)
 }
 
 fn select_local_config(global: &GlobalArguments, cluster: &LocalCluster) -> GlobalArguments {

@@ -74,11 +74,17 @@ pub fn load_deployment(path: &Path) -> Result<Deployment> {
     Ok(Deployment::read_file(path)?.with_base_directory(&path.with_file_name("")))
 }
 
-pub fn run_node_command(config_path: &Path) -> Result<Report> {
+/// Reads a node's file, and resolves its paths.
+pub fn load_node_config(config_path: &Path) -> Result<NodeConfig> {
     let mut config: NodeConfig = read_toml_file(config_path)?;
     let directory = config_path.with_file_name("");
     config.data_dir = directory.join(&config.data_dir);
     config.key_dir = directory.join(&config.key_dir);
+    Ok(config)
+}
+
+pub fn run_node_command(config_path: &Path) -> Result<Report> {
+    let config = load_node_config(config_path)?;
     run_server(async { lazypage_node::run_node(config, listen_for_shutdown()?).await })
 }
 

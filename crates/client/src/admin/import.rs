@@ -23,7 +23,9 @@ use super::{
     transfer::TransferPlan,
 };
 
-const PREFERRED_CHUNK_BYTES: usize = 8 << 20;
+/// Small chunks bound the client's memory, and few chunks bound the servers' manifest.
+const MIN_CHUNK_BYTES: u64 = 4 << 20;
+const PREFERRED_CHUNK_COUNT: u64 = 1024;
 /// Small enough to stay in the CPU cache between the read and the compression.
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -142,8 +144,9 @@ fn plan_chunks(page_size: PageSize, page_count: u32) -> Result<TransferPlan> {
     let total_bytes = u64::from(page_count) * page_size.as_usize() as u64;
     let max_total_bytes = MAX_CHUNK_BYTES as u64 * u64::from(MAX_CHUNK_COUNT);
     check_limit("the database size in bytes", total_bytes, max_total_bytes)?;
-    let preferred_page_count = (PREFERRED_CHUNK_BYTES / page_size.as_usize()) as u32;
-    let pages_per_range = preferred_page_count.max(page_count.div_ceil(MAX_CHUNK_COUNT));
+    let chunk_bytes =
+        (total_bytes / PREFERRED_CHUNK_COUNT).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES as u64);
+    let pages_per_range = (chunk_bytes / page_size.as_usize() as u64) as u32;
     Ok(TransferPlan { page_size, page_count, pages_per_range })
 }
 

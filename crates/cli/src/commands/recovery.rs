@@ -1,0 +1,95 @@
+//! `cluster force` and `cluster rebuild`: the two recoveries that can lose acknowledged commits.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use lazypage_cluster::Role;
+use lazypage_placement::METADATA_GROUP_ID;
+use lazypage_shard::RebuildReport;
+use serde_json::json;
+
+use super::{
+    local_cluster::open_cluster,
+    server::{load_deployment, load_node_config},
+};
+use crate::{
+    context::GlobalArguments,
+    output::{Report, UsageError, format_time},
+};
+
+#[derive(Args)]
+pub struct ForceArguments {
+    /// The surviving node, which must be stopped
+    name: String,
+    /// A shard to force; may be repeated [default: every group that the node holds]
+    #[arg(long = "shard", value_name = "SHARD")]
+    shards: Vec<u32>,
+    /// Force the metadata group
+    #[arg(long)]
+    metadata: bool,
+    /// Confirm that commits which this node lacks are lost, even acknowledged ones
+    #[arg(long, required = true)]
+    accept_data_loss: bool,
+}
+
+pub fn force_node(
+    global: &GlobalArguments,
+    local_directory: Option<&Path>,
+    arguments: &ForceArguments,
+) -> Result<Report> {
+    let name = &arguments.name;
+    let config = if let Some(directory) = local_directory {
+        let cluster = open_cluster(directory)?;
+        ensure!(cluster.get_process(name)?.pid.is_none(), "{name} is running; stop it first");
+        load_node_config(&cluster.layout().config_file(name))?
+    } else {
+        let deployment = load_deployment(&global.get_server_config_path()?)?;
+        let machine = deployment
+            .list_machines(Role::Node)
+            .find(|it| it.get_process_name(Role::Node) == *name);
+        deployment.build_node_config(
+            machine.ok_or_else(|| UsageError(format!("no node is named {name:?}")))?,
+        )
+    };
+    let mut group_ids = arguments.shards.clone();
+    group_ids.extend(arguments.metadata.then_some(METADATA_GROUP_ID));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut shards = runtime.block_on(lazypage_node::force_node(&config, group_ids))?;
+    let has_metadata = shards.contains(&METADATA_GROUP_ID);
+    shards.retain(|&group_id| group_id != METADATA_GROUP_ID);
+    let text = format!(
+        "{name} is now the only voter of {} shard(s){}; start it. Their volumes get new ids.",
+        shards.len(),
+        if has_metadata { " and the metadata group" } else { "" }
+    );
+    Ok(Report::new(json!({ "shards": shards, "metadata": has_metadata }), text))
+}
+
+pub fn rebuild_cluster(global: &GlobalArguments) -> Result<Report> {
+    let (mut volumes, mut dropped_lease_count, mut dropped_upload_count) = (Vec::new(), 0, 0);
+    for shard_report in global.connect_admin()?.rebuild_cluster()? {
+        let report: RebuildReport = serde_json::from_str(&shard_report)?;
+        dropped_lease_count += report.dropped_lease_count;
+        dropped_upload_count += report.dropped_upload_count;
+        volumes.extend(report.volumes.iter().map(|volume| {
+            json!({
+                "name": volume.name,
+                "lsn": volume.lsn,
+                "id": volume.id.to_string(),
+                "previous_id": volume.previous_id.to_string(),
+                "checkpoint_time_ms": report.checkpoint_time_ms,
+                "checkpoint_time": report.checkpoint_time_ms.map(format_time),
+            })
+        }));
+    }
+    let text = format!(
+        "recovered {} volume(s). Lost: commits after each LSN, volumes created since their shard's \
+         checkpoint, {dropped_lease_count} lease(s) and {dropped_upload_count} unfinished upload(s).",
+        volumes.len()
+    );
+    let json = json!({ "dropped_lease_count": dropped_lease_count, "dropped_upload_count": dropped_upload_count });
+    let mut report = Report::from_list("volumes", volumes, &["name", "lsn", "checkpoint_time"]);
+    report.append_report(Report::new(json, text));
+    Ok(report)
+}
