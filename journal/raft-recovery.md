@@ -27,6 +27,9 @@ recovering one included, and then unblocks it. No force is needed and nothing is
   had this cause): a learner held entry 18, the voters 8, 15 and 17, and the old leader had lost its disk. All waited for 18.
   With only voters counted, the leader must be a voter, so a leader may not remove itself; it transfers leadership first.
 - **A learner needs only a majority.** With all voters required, no node could ever replace a dead one.
+- **The newest membership's voters are not always enough** (found by reasoning; no seed reached it). Until a majority holds
+  the entry that drops a voter, that voter can be elected with a vote that the recovering node has forgotten. Always asking the
+  previous voters would block every restart after a dead node's replacement, so they are asked only while that is possible.
 - **Nodes that have answered are asked again.** The first version kept the first answer, and so never noticed that the
   group had been forced on without the voter that it waited for.
 - **Reports carry the newest snapshot.** A snapshot of committed state is valid whether or not its announcement commits, so a
@@ -38,11 +41,8 @@ majority kept applied commands that the forced log lacks. Its first append even 
 vote was saved, so the check sits in front of Raft. That test also showed that a panic in openraft's core or in `apply` left
 a replica that still reported itself healthy. Both now stop the node.
 
-## Known gaps
-- Two bad disks at once, at least one an older copy, cannot be detected.
-- Only the voters of the newest membership are asked. While that membership is uncommitted, a voter that it drops could
-  still hold a vote that a rolled-back node has forgotten. Asking the previous voters too would block every restart after a
-  dead node's replacement, since commitment is not stored. No seed has reached this case.
+## Known gap
+Two bad disks at once, at least one an older copy, cannot be detected.
 
 ## Timers
 A follower waits for openraft's leader lease (650 ms) and then 450 to 650 ms. A leader that can send but not receive would

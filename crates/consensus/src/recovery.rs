@@ -55,12 +55,17 @@ pub(crate) struct Report {
     vote: Option<Vote>,
     bound: Option<LogBound>,
     snapshot: Option<Snapshot>,
+    /// The voters before the membership in `bound`, unless a snapshot covers the change.
+    previous_voters: BTreeSet<NodeId>,
 }
 
 impl Report {
     fn from_log(log: &GroupLog) -> Self {
         let HardState { is_trusted, vote, snapshot, .. } = log.state.clone();
-        Self { is_trusted, vote, bound: log.get_upper_bound(), snapshot }
+        let bound = log.get_upper_bound();
+        let previous_voters =
+            bound.as_ref().map(|it| log.list_previous_voters(&it.membership)).unwrap_or_default();
+        Self { is_trusted, vote, bound, snapshot, previous_voters }
     }
 }
 
@@ -91,6 +96,24 @@ impl Reports {
         self.iter_bounds().map(|bound| &bound.membership).max_by_key(|stored| *stored.log_id())
     }
 
+    /// Returns the voters whose answers a voter needs. A voter that the newest membership drops can
+    /// still be elected under the previous one, as long as a majority may lack the newest.
+    fn list_required_voters(&self) -> BTreeSet<NodeId> {
+        let Some(newest) = self.get_newest_membership() else { return BTreeSet::new() };
+        let has_newest = |report: &Report| {
+            report.bound.as_ref().is_some_and(|it| it.membership.log_id() == newest.log_id())
+        };
+        let mut voters: BTreeSet<_> = newest.voter_ids().collect();
+        let lacking = voters.iter().filter(|voter| {
+            **voter == self.node_id || !self.by_node.get(voter).is_some_and(has_newest)
+        });
+        if voters.len() > 1 && 2 * lacking.count() > voters.len() {
+            let reports = self.by_node.values().filter(|report| has_newest(report));
+            voters.extend(reports.flat_map(|report| &report.previous_voters));
+        }
+        voters
+    }
+
     /// Keeps a node's first trusted report, unless the membership has changed since.
     fn insert_report(&mut self, node_id: NodeId, report: Report) {
         let get_membership_id = |report: &Report| *report.bound.as_ref()?.membership.log_id();
@@ -112,8 +135,7 @@ impl Reports {
     /// Returns the nodes to ask. Those that have answered are asked again, because the membership
     /// may change to one without the voter that this recovery waits for.
     fn list_peers(&self, seed_nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let voters = self.get_newest_membership().into_iter().flat_map(|stored| stored.voter_ids());
-        let nodes = voters.chain(seed_nodes.iter().copied());
+        let nodes = self.list_required_voters().into_iter().chain(seed_nodes.iter().copied());
         nodes.filter(|node_id| *node_id != self.node_id).collect()
     }
 
@@ -127,7 +149,9 @@ impl Reports {
                 2 * voters.iter().filter(|voter| self.is_vouching(voter)).count() > voters.len()
             });
         }
-        voters.iter().all(|voter| *voter == self.node_id || self.is_vouching(voter))
+        self.list_required_voters()
+            .iter()
+            .all(|voter| *voter == self.node_id || self.is_vouching(voter))
             && voters.iter().any(|voter| self.is_vouching(voter))
     }
 
@@ -223,4 +247,34 @@ pub(crate) async fn recover_group(
     let records = host.wal.read_group(group_id, |log| reports.build_records(log));
     host.wal.write_records(group_id, records, None);
     host.wal.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::{RaftMembership, build_log_id};
+
+    /// Returns the report of a node during the change from voters 1, 2, 3 to voters 1, 2, 4.
+    fn build_report(has_final_membership: bool) -> Report {
+        let (index, configurations, previous_voters) = match has_final_membership {
+            true => (6, vec![[1, 2, 4].into()], [1, 2, 3, 4].into()),
+            false => (5, vec![[1, 2, 3].into(), [1, 2, 4].into()], [1, 2, 3].into()),
+        };
+        let log_id = build_log_id(1, index);
+        let membership = RaftMembership::new_with_defaults(configurations, []);
+        let bound =
+            LogBound { log_id, membership: StoredMembership::new(Some(log_id), membership) };
+        Report { is_trusted: true, bound: Some(bound), previous_voters, ..Default::default() }
+    }
+
+    #[test]
+    fn dropped_voter_is_required_until_it_cannot_be_elected() {
+        let by_node = [(1, Report::default()), (2, build_report(true)), (4, build_report(false))];
+        for (node_id, has_final_membership) in [(3, false), (4, true)] {
+            let mut reports = Reports { node_id: 1, by_node: by_node.clone().into() };
+            assert!(!reports.is_complete());
+            reports.insert_report(node_id, build_report(has_final_membership));
+            assert!(reports.is_complete());
+        }
+    }
 }

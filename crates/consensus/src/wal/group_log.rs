@@ -2,12 +2,13 @@
 //!
 //! The same function applies a record when it is written and when it is replayed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
+use crate::NodeId;
 use crate::raft::{Entry, LogId, Payload, Snapshot, StoredMembership, Vote, estimate_entry_bytes};
 
 /// What a replica may once have acknowledged and does not hold now.
@@ -114,15 +115,27 @@ impl GroupLog {
         self.entries.back().map(|(_, entry)| entry.log_id).or(self.state.purged)
     }
 
+    /// Iterates over the memberships in the log and then the snapshot's, newest first.
+    fn iter_memberships(&self) -> impl Iterator<Item = StoredMembership> {
+        let logged = self.entries.iter().rev().filter_map(|(_, entry)| match &entry.payload {
+            EntryPayload::Membership(membership) => {
+                Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
+            }
+            _ => None,
+        });
+        logged.chain(self.state.snapshot.iter().map(|snapshot| snapshot.membership.clone()))
+    }
+
+    /// Returns the voters of the membership that precedes `membership` in this log.
+    pub fn list_previous_voters(&self, membership: &StoredMembership) -> BTreeSet<NodeId> {
+        let mut older = self.iter_memberships().skip_while(|it| it.log_id() != membership.log_id());
+        let previous = older.find(|it| it.log_id() < membership.log_id());
+        previous.iter().flat_map(|it| it.voter_ids()).collect()
+    }
+
     /// Returns the last log id that this replica may ever have acknowledged, and its membership.
     pub fn get_upper_bound(&self) -> Option<LogBound> {
-        let own_membership =
-            self.entries.iter().rev().find_map(|(_, entry)| match &entry.payload {
-                EntryPayload::Membership(membership) => {
-                    Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
-                }
-                _ => None,
-            });
+        let own_membership = self.iter_memberships().next();
         let HardState { snapshot, bound, .. } = &self.state;
         let membership = own_membership
             .into_iter()
