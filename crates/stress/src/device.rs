@@ -1,7 +1,7 @@
 //! A device that runs the steps of a workload, and is restarted, restored and cloned in between.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -53,6 +53,8 @@ pub struct Device<'a> {
     pending_writes: Vec<PendingWrite>,
     /// A restored replica's lease may have been released, until its next sync.
     has_lease: bool,
+    /// The writes that were queued without a lease. Their snapshot may expire before they are sent.
+    unleased_ids: HashSet<TransactionId>,
 }
 
 /// Opens a replica whose page reads are recorded.
@@ -98,6 +100,7 @@ impl<'a> Device<'a> {
             backup: None,
             pending_writes: Vec::new(),
             has_lease: true,
+            unleased_ids: HashSet::new(),
             context,
             name,
             workload,
@@ -146,6 +149,10 @@ impl<'a> Device<'a> {
 
     /// Goes online and syncs.
     pub fn sync_replica(&mut self) -> Result<()> {
+        if !self.has_lease {
+            self.unleased_ids
+                .extend(self.pending_writes.iter().filter_map(PendingWrite::get_transaction_id));
+        }
         self.replica.set_offline(false);
         let start = read_clock();
         self.history.record_sync(start, &self.replica.sync()?.snapshot);
@@ -197,7 +204,10 @@ impl<'a> Device<'a> {
         self.history.record_refused(id);
         self.workload.note_outcome(id, false);
         // `SnapshotNotFound` refuses a strict write that was built on two stale ones.
-        if !matches!(error.kind, StaleSnapshot | Conflict | Blocked | SnapshotNotFound) {
+        let is_expected =
+            matches!(error.kind, StaleSnapshot | Conflict | Blocked | SnapshotNotFound)
+                || (error.kind == SnapshotExpired && self.unleased_ids.contains(&id));
+        if !is_expected {
             self.handle_error(error);
         }
         if self.replica.watch_write(id).is_some() {
