@@ -20,6 +20,7 @@ use crate::run::{Context, SETTLING_TIMEOUT};
 pub const LOAD_TIMEOUT: Duration = Duration::from_millis(1500);
 const FAILURE_DELAY: Duration = Duration::from_millis(20);
 const MAX_PENDING_WRITE_COUNT: usize = 24;
+const MAX_BACKUP_COUNT: usize = 8;
 const CACHE_BYTE_CHOICES: [u64; 3] = [32 << 10, 256 << 10, 64 << 20];
 
 /// What the devices of one volume do, and what must hold afterwards.
@@ -48,7 +49,8 @@ pub struct Device<'a> {
     client: Client,
     history: ReplicaRecorder,
     store: MemoryStore,
-    backup: Option<BTreeMap<String, Vec<u8>>>,
+    /// Some are old enough for their writes to be flushed and their snapshots to have expired.
+    backups: Vec<BTreeMap<String, Vec<u8>>>,
     /// The writes whose outcome the application has not seen.
     pending_writes: Vec<PendingWrite>,
     /// A restored replica's lease may have been released, until its next sync.
@@ -97,7 +99,7 @@ impl<'a> Device<'a> {
             replica: open_replica(context, &client, volume, store.clone(), CACHE_BYTE_CHOICES[0])?,
             random: context.create_random(index),
             history: context.recorder.create_replica_recorder(volume, &name),
-            backup: None,
+            backups: Vec::new(),
             pending_writes: Vec::new(),
             has_lease: true,
             unleased_ids: HashSet::new(),
@@ -137,12 +139,15 @@ impl<'a> Device<'a> {
             }
             26..28 => self.restart_replica(self.store.copy_files()),
             28..30 => {
-                self.backup = Some(self.store.copy_files());
+                if self.backups.len() == MAX_BACKUP_COUNT {
+                    self.backups.swap_remove(self.random.random_range(0..MAX_BACKUP_COUNT));
+                }
+                self.backups.push(self.store.copy_files());
                 Ok(())
             }
             30 => self.restore_backup(),
-            31 => self.sync_clone(),
-            32 if !self.replica.get_status().is_offline => self.replica.revalidate_cache(),
+            31..35 => self.sync_clone(),
+            35 if !self.replica.get_status().is_offline => self.replica.revalidate_cache(),
             _ => self.workload.run_step(self),
         }
     }
@@ -241,17 +246,20 @@ impl<'a> Device<'a> {
     }
 
     fn restore_backup(&mut self) -> Result<()> {
-        let Some(backup) = self.backup.take() else { return Ok(()) };
+        let Some(backup) = self.backups.choose(&mut self.random).cloned() else { return Ok(()) };
         self.context.increment_count("device_restores");
         self.history.record_restore();
         self.has_lease = false;
         self.restart_replica(backup)
     }
 
-    /// Syncs a copy of the device, which sends its queued writes a second time.
+    /// Syncs a copy of the device or of a backup, which sends its queued writes a second time.
     fn sync_clone(&mut self) -> Result<()> {
         self.context.increment_count("device_clones");
-        let store = MemoryStore::from_files(self.store.copy_files());
+        let backup =
+            self.backups.choose(&mut self.random).filter(|_| self.random.random_bool(0.75));
+        let store =
+            MemoryStore::from_files(backup.cloned().unwrap_or_else(|| self.store.copy_files()));
         let clone =
             open_replica(self.context, &self.client, self.volume, store, CACHE_BYTE_CHOICES[2])?;
         clone.sync().map(drop)

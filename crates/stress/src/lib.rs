@@ -11,5 +11,6 @@ mod device;
 mod faults;
 mod pages;
 mod run;
+mod sleepers;
 
 pub use run::{Options, Report, run_stress};

@@ -23,6 +23,7 @@ use crate::{
     device::{Device, Workload},
     faults::{inject_faults, start_cluster},
     pages::Pages,
+    sleepers::run_sleepers,
 };
 
 /// How long the setup, the drain and the check wait for the cluster.
@@ -148,6 +149,8 @@ pub fn run_stress(options: &Options) -> Result<Report> {
             threads.push(
                 scope.spawn(move || run_administrator(context, name, may_restore, random, end)),
             );
+            let random = context.create_random(threads.len());
+            threads.push(scope.spawn(move || run_sleepers(context, name, random, end)));
         }
         if let Some(cluster) = &cluster {
             let interval = options.fault_interval;
