@@ -142,7 +142,8 @@ pub fn query_rows(
     Ok(rows.collect::<rusqlite::Result<_>>()?)
 }
 
-fn convert_to_sqlite(value: &Value) -> SqliteValue {
+/// Returns `value` for binding.
+pub fn convert_to_sqlite(value: &Value) -> SqliteValue {
     match value.clone() {
         Value::Null => SqliteValue::Null,
         Value::Integer(integer) => SqliteValue::Integer(integer),

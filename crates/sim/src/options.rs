@@ -73,6 +73,11 @@ pub struct Variations {
     /// This device group writes in script mode, whatever --mode says. May be repeated.
     #[arg(long = "script-group", value_name = "NAME")]
     pub script_groups: Vec<String>,
+    /// A stale strict write waits a random time, up to a bound that doubles until this limit, in
+    /// place of a reservation. It is slower and unfair, and only for comparison
+    /// (journal/hot-volume.md).
+    #[arg(long, value_name = "MS")]
+    pub max_backoff_ms: Option<u32>,
     /// Multiplies rate_per_s, and divides first_wake_s and wake_period_s.
     #[arg(long, value_name = "FACTOR")]
     pub load_multiplier: Option<f64>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lazypage_client::{
     Client, Error, ErrorKind, Outcome, PendingWrite, Platform, ReadOptions, Replica,
-    ReplicaOptions, Result, SnapshotInfo, Statement, SystemPlatform, TransactionId, Value,
+    ReplicaOptions, Result, Script, SnapshotInfo, Statement, SystemPlatform, TransactionId, Value,
     WriteMode, WriteOptions, WriteResult, WriteStatus,
 };
 use lazypage_history::{ReplicaRecorder, read_clock};
@@ -17,6 +17,8 @@ use crate::faults::messages::DeviceTransport;
 use crate::options::Mode;
 use crate::transaction::DrawnTransaction;
 use crate::workload::TransactionKind;
+
+const FIRST_BACKOFF_MS: u32 = 100;
 
 /// How a transaction is started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,6 +108,7 @@ pub struct Process {
     pub store: SimulatedStore,
     transport: Arc<DeviceTransport>,
     pub mode: WriteMode,
+    max_backoff_ms: Option<u32>,
     pub history: ReplicaRecorder,
 }
 
@@ -149,7 +152,8 @@ impl Process {
             Mode::Checked => WriteMode::Checked,
             Mode::Script => WriteMode::Script,
         };
-        let process = Self { client, replica, store, transport, mode, history };
+        let max_backoff_ms = environment.options.variations.max_backoff_ms;
+        let process = Self { max_backoff_ms, client, replica, store, transport, mode, history };
         process.record_snapshot();
         Ok(process)
     }
@@ -255,7 +259,7 @@ impl Process {
         let options = WriteOptions {
             mode: Some(self.mode),
             transaction_id,
-            // A refused script is never run again, so it cannot be overtaken.
+            // A skipped script must not block the later ones.
             requires_earlier_writes: self.mode == WriteMode::Checked,
             ..WriteOptions::default()
         };
@@ -285,17 +289,38 @@ impl Process {
         transaction: &DrawnTransaction,
         options: WriteOptions,
     ) -> Result<Reply> {
-        let options = WriteOptions { retry: true, ..options };
+        let script = &transaction.script;
+        let result = match self.max_backoff_ms.filter(|_| self.mode == WriteMode::Strict) {
+            Some(max_backoff_ms) => self.execute_with_backoff(script, &options, max_backoff_ms),
+            None => self.replica.execute_script(script, &WriteOptions { retry: true, ..options }),
+        };
         // `wait_for_write` looks up what became of such a write.
         let is_undecided =
             |error: &Error| error.kind.is_transient() || error.kind == ErrorKind::Blocked;
-        self.replica
-            .execute_script(&transaction.script, &options)
-            .map(|it| self.convert_result(it))
-            .or_else(|error| match error.transaction_id.filter(|_| is_undecided(&error)) {
+        result.map(|it| self.convert_result(it)).or_else(|error| {
+            match error.transaction_id.filter(|_| is_undecided(&error)) {
                 Some(transaction_id) => Ok(Reply::Submitted { transaction_id, handle: None }),
                 None => Err(error),
-            })
+            }
+        })
+    }
+
+    fn execute_with_backoff(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+        max_backoff_ms: u32,
+    ) -> Result<WriteResult> {
+        let mut bound_ms = FIRST_BACKOFF_MS.min(max_backoff_ms);
+        loop {
+            match self.replica.execute_script(script, options) {
+                Err(error) if error.kind == ErrorKind::StaleSnapshot => {}
+                result => return result,
+            }
+            std::thread::sleep(Duration::from_millis(rand::random_range(0..=bound_ms).into()));
+            bound_ms = bound_ms.saturating_mul(2).min(max_backoff_ms);
+            self.sync_replica()?;
+        }
     }
 
     fn wait_for_write(

@@ -405,7 +405,10 @@ impl DeviceState {
         let operation = &mut self.operations[position];
         let refused_id = operation.submission.take().map(|submission| submission.transaction_id);
         operation.is_uncertain = false;
-        let is_conflict = error.kind == ErrorKind::Conflict && self.mode != Mode::Script;
+        // A script conflicts on its own guards, or on a rowid that a read has shown meanwhile.
+        let is_guard = operation.transaction.classify_conflict(error) != EmptyResult::Irrelevant;
+        let is_conflict =
+            error.kind == ErrorKind::Conflict && !(self.mode == Mode::Script && is_guard);
         if is_conflict || error.kind == ErrorKind::Blocked {
             // The cluster has recorded this refusal, and would repeat it for the same id.
             let next_id = refused_id.map(|id| Digest::hash_bytes(&id.0).0).map(TransactionId);
