@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     watchers: HashMap<TransactionId, Weak<Watcher>>,
     in_flight: HashSet<TransactionId>,
     staged_id: Option<TransactionId>,
+    /// Nothing has changed since a thread found nothing to send.
+    is_upload_idle: bool,
     /// A thread is recording or staging for the head of the outbox.
     is_preparing: bool,
     /// A thread holds the [`WriterGuard`].
@@ -110,6 +112,7 @@ impl Engine {
             watchers: HashMap::new(),
             in_flight: HashSet::new(),
             staged_id: None,
+            is_upload_idle: false,
             is_preparing: false,
             is_writing: false,
             upload_failure: None,
@@ -150,6 +153,7 @@ impl Engine {
     pub fn update<T>(&self, change: impl FnOnce(&mut Shared) -> T) -> T {
         let mut shared = self.lock();
         let result = change(&mut shared);
+        shared.is_upload_idle = false;
         shared.deliver_outcomes();
         self.signal.notify_waiters();
         result

@@ -136,14 +136,13 @@ impl Engine {
         submission: Submission,
     ) -> Result<PendingWrite> {
         let (id, is_strict) = (entry.get_id(), entry.pages.is_some());
-        // Marking it now saves the second fsync before the request.
-        entry.is_sent = submission.is_online && !entry.needs_recording();
         let (watcher, lsn) = self.update(|shared| {
-            if submission.requires_earlier_writes {
-                let queued = shared.state.get_entries().iter().filter(|entry| entry.is_queued());
-                entry.requires.extend(queued.map(|entry| entry.reference));
-            }
-            shared.state.enqueue_entry(entry, &submission.seen_ids)?;
+            // Marking it now saves the second fsync before the request. Its dependencies on
+            // earlier writes must be known by then.
+            let is_first = shared.state.iterate_live_entries().next().is_none();
+            entry.is_sent = submission.is_online && (is_first || !entry.needs_recording());
+            let requires_all = submission.requires_earlier_writes;
+            shared.state.enqueue_entry(entry, &submission.seen_ids, requires_all)?;
             let send_count = Some(AtomicU32::new(0));
             let watcher = Watcher { ticket: submission.ticket, send_count, ..Watcher::default() };
             Ok::<_, lazypage_core::Error>((shared.watch_write(id, watcher), shared.state.get_lsn()))

@@ -41,11 +41,18 @@ impl ReplicaState {
     }
 
     /// Adds to `entry.requires` the entries before it that it depends on.
-    pub(crate) fn add_dependencies(&self, entry: &mut OutboxEntry, candidates: &[TransactionId]) {
+    pub(crate) fn add_dependencies(
+        &self,
+        entry: &mut OutboxEntry,
+        candidates: &[TransactionId],
+        requires_all: bool,
+    ) {
         let id = entry.get_id();
         for earlier in self.ledger.entries.iter().take_while(|earlier| earlier.get_id() != id) {
             let is_candidate = earlier.is_queued() || candidates.contains(&earlier.get_id());
-            if is_candidate && !entry.requires_id(earlier.get_id()) && entry.depends_on(earlier) {
+            let is_required = (requires_all && earlier.is_queued())
+                || (is_candidate && entry.depends_on(earlier));
+            if is_required && !entry.requires_id(earlier.get_id()) {
                 // Requirements are transitive, so a chain of edits names one predecessor each.
                 entry.requires.retain(|required| !earlier.requires_id(required.id));
                 entry.requires.push(earlier.reference);
@@ -53,12 +60,18 @@ impl ReplicaState {
         }
     }
 
-    /// Stores `entry` durably. `seen` are the entries that were visible when it was built.
-    pub fn enqueue_entry(&mut self, mut entry: OutboxEntry, seen: &[TransactionId]) -> Result<()> {
+    /// Stores `entry` durably. `seen` are the entries that were visible when it was built. With
+    /// `requires_all`, it depends on every queued entry.
+    pub fn enqueue_entry(
+        &mut self,
+        mut entry: OutboxEntry,
+        seen: &[TransactionId],
+        requires_all: bool,
+    ) -> Result<()> {
         if self.find_entry(entry.get_id()).is_some() {
             bail!(TransactionIdReused, "the outbox already has a write {}", entry.get_id());
         }
-        self.add_dependencies(&mut entry, seen);
+        self.add_dependencies(&mut entry, seen, requires_all);
         entry.byte_count = postcard::experimental::serialized_size(&entry).unwrap_or(usize::MAX);
         let entries = self.get_entries();
         let outbox_bytes: usize = entries.iter().map(|entry| entry.byte_count).sum();
@@ -82,7 +95,7 @@ impl ReplicaState {
         let Some(entry) = self.find_entry(id) else { return };
         let mut entry = OutboxEntry { script: Some(Arc::new(script)), ..entry.clone() };
         if !std::mem::replace(&mut entry.is_recorded, true) && !entry.is_sent {
-            self.add_dependencies(&mut entry, &[]);
+            self.add_dependencies(&mut entry, &[], false);
         }
         self.ledger.note_change(Change::EntryStored(Box::new(entry)));
     }
@@ -154,12 +167,10 @@ impl ReplicaState {
         }
     }
 
-    /// Before `id` is removed, blocks the entries that the server would keep waiting for it.
+    /// Before `id` is removed, blocks its dependents even if they are in flight: the server may
+    /// never have seen `id`, and would keep them waiting for it.
     fn block_before_removal(&mut self, id: TransactionId) {
-        let state = self.find_entry(id).map(|entry| &entry.state);
-        if !matches!(state, Some(EntryState::Refused { is_recorded: true, .. })) {
-            self.block_dependents(|entry| entry.requires_id(id));
-        }
+        self.block_dependents(|entry| entry.requires_id(id));
     }
 
     fn set_failed_state(&mut self, id: TransactionId, mut state: EntryState) {
@@ -185,6 +196,7 @@ impl ReplicaState {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
         let mut retries = vec![(id, entry.build_retry(is_forced)?)];
+        self.block_before_removal(id);
         for entry in self.get_entries().iter().filter(|_| !is_forced) {
             let is_blocked = entry.get_error().is_some_and(|e| e.kind == ErrorKind::Blocked);
             if is_blocked && retries.iter().any(|(id, _)| entry.requires_id(*id)) {

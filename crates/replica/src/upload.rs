@@ -38,6 +38,8 @@ pub struct Batch {
     pub ids: Vec<TransactionId>,
     /// Whether no unsent entry follows.
     pub is_last: bool,
+    /// The snapshot from which the server derives the expectations of the first entry.
+    pub record_lsn: Option<Lsn>,
     after: Option<WriteRef>,
 }
 
@@ -56,7 +58,10 @@ impl ReplicaState {
         };
         let (earlier, unsent) = queued.split_at(start);
         let first = unsent[0];
-        if unsent.iter().any(|entry| entry.needs_recording()) {
+        // With nothing before it, an entry is recorded by the exchange that carries it.
+        let is_oldest = self.iterate_live_entries().next().is_some_and(|e| std::ptr::eq(e, first));
+        let record_lsn = self.get_lsn().filter(|_| is_oldest && first.needs_recording());
+        if unsent.iter().skip(record_lsn.iter().len()).any(|entry| entry.needs_recording()) {
             // One exchange records them all, while the entries before them are still in the outbox
             // whatever their outcome will be.
             return self.plan_recording();
@@ -85,7 +90,12 @@ impl ReplicaState {
         });
         let ids: Vec<TransactionId> = batch.map(|entry| entry.get_id()).collect();
         let is_last = unsent[ids.len()..].iter().all(|entry| is_in_flight(entry));
-        UploadStep::Send(Batch { ids, is_last, after: earlier.last().map(|entry| entry.reference) })
+        UploadStep::Send(Batch {
+            ids,
+            is_last,
+            record_lsn,
+            after: earlier.last().map(|entry| entry.reference),
+        })
     }
 
     fn plan_recording(&self) -> UploadStep {

@@ -99,6 +99,21 @@ fn retry_takes_over_a_write_that_an_earlier_process_left_in_the_outbox() {
 }
 
 #[test]
+fn checked_write_without_resident_pages_takes_one_exchange_and_still_conflicts() {
+    let volume = Volume::create(JOBS_SQL);
+    let (winner, loser) = (volume.create_device(), volume.create_device());
+    let options = create_options(WriteMode::Checked);
+    winner.link.take_operations();
+    winner.execute(&format_increment(1), &[], &options).unwrap();
+    assert!(matches!(winner.link.take_operations()[..], [Operation::Exchange(_)]));
+    let conflict = loser.execute(&format_increment(1), &[], &options).unwrap_err().conflict;
+    assert!(!conflict.unwrap().expected.rows.is_empty());
+    let error = volume.create_device().execute("DELETE FROM nope", &[], &options).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::SqlError);
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 1.into());
+}
+
+#[test]
 fn pipelined_writes_take_effect_in_order() {
     for mode in MODES {
         let volume = Volume::create(JOBS_SQL);

@@ -152,6 +152,7 @@ impl Shared {
             reserve: ticket.and_then(|ticket| ticket.reserve),
             sync: request,
             released_leases: released_leases.clone(),
+            record_lsn: batch.record_lsn,
         };
         let may_wait_for_grant = exchange.reserve.is_some();
         let volume = self.state.get_volume_ref();
@@ -202,6 +203,7 @@ impl Shared {
             call.stream.is_some() || call.sync.is_some()
         });
         self.exchanges = exchanges;
+        self.is_upload_idle &= !is_changed;
         self.deliver_outcomes();
         is_changed
     }
@@ -241,6 +243,14 @@ impl Shared {
             Some(Frame::Undecided { id, error }) => {
                 if self.remove_in_flight(call, id) {
                     self.apply_undecided(id, error);
+                }
+            }
+            Some(Frame::Recorded(recording)) => {
+                let entry = call.undecided_ids.first().and_then(|&id| self.state.find_entry(id));
+                if let (Some(entry), Ok(script)) =
+                    (entry.filter(|e| e.needs_recording()), recording)
+                {
+                    self.state.amend_script(entry.get_id(), *script);
                 }
             }
             Some(Frame::Granted { duration_ms }) => {

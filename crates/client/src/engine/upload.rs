@@ -29,6 +29,9 @@ impl Shared {
         engine: &Engine,
         wish: &mut Option<SyncWish>,
     ) -> Result<Option<UploadStep>> {
+        if self.is_upload_idle && wish.is_none() {
+            return Ok(None);
+        }
         self.state.block_dependents(|entry| !self.in_flight.contains(&entry.get_id()));
         if self.deliver_outcomes() {
             engine.signal.notify_waiters();
@@ -40,7 +43,10 @@ impl Shared {
                     (batch, wish)
                 }
                 UploadStep::Done if wish.is_some() => (Batch::default(), wish.take()),
-                UploadStep::Done | UploadStep::Wait => break,
+                UploadStep::Done | UploadStep::Wait => {
+                    self.is_upload_idle = true;
+                    break;
+                }
                 step => return Ok(Some(step)),
             };
             self.start_exchange(&engine.client, &batch, wish)?;

@@ -10,7 +10,7 @@ use lazypage_script::RunOptions;
 
 use super::{
     parse_script,
-    replay::RowidCheck,
+    replay::{RowidCheck, SentRowids},
     session::{Session, normalize_script},
 };
 use crate::{Replica, Statistics, ViewInfo, view::View};
@@ -53,15 +53,15 @@ impl Replica {
     pub fn query_script(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
         let start = self.engine.get_statistics();
         let script = Arc::new(self.engine.stamp_script(script));
-        let (mut hidden_ids, mut may_sync) = (Vec::new(), true);
+        let (mut hidden_ids, mut sent_rowids) = (Vec::new(), SentRowids::Sync);
         loop {
             let mut session = self.open_read_session(Some(&script), options, &hidden_ids)?;
             let run_options = RunOptions { keep_earlier_rows: true, ..create_read_options() };
             let execution = session.run_script(&script, run_options)?;
-            match session.pin_rowids(&execution.observed_rowids, may_sync)? {
+            match session.pin_rowids(&execution.observed_rowids, sent_rowids)? {
                 RowidCheck::NeedsSync => {
-                    may_sync = false;
-                    self.engine.try_sync_briefly();
+                    let is_synced = self.engine.try_sync_briefly();
+                    sent_rowids = if is_synced { SentRowids::Hide } else { SentRowids::Pin };
                 }
                 RowidCheck::MustHide(ids) => hidden_ids.extend(ids),
                 RowidCheck::Passed => {

@@ -25,6 +25,15 @@ pub(super) enum RowidCheck {
     MustHide(Vec<TransactionId>),
 }
 
+/// What to do when a result shows a rowid of a write that has been sent and has no outcome.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SentRowids {
+    Sync,
+    /// After a sync: the write began later than the read, which need not see it.
+    Hide,
+    Pin,
+}
+
 impl Session {
     /// Opens a session on the snapshot with every live entry that is not in `hidden_ids`.
     pub fn open_with_writes(
@@ -123,13 +132,19 @@ impl Session {
     }
 
     /// Durably pins the `observed` rowids of the view's writes, unless there is a better remedy.
-    pub fn pin_rowids(&mut self, observed: &[RowidRange], may_sync: bool) -> Result<RowidCheck> {
+    pub fn pin_rowids(
+        &mut self,
+        observed: &[RowidRange],
+        mut sent: SentRowids,
+    ) -> Result<RowidCheck> {
         if observed.is_empty() {
             return Ok(RowidCheck::Passed);
         }
         let reader = self.get_reader();
         let mut shared = reader.engine.lock();
-        let may_sync = may_sync && !shared.is_offline;
+        if shared.is_offline {
+            sent = SentRowids::Pin;
+        }
         let (mut hidden_ids, mut pinned) = (Vec::new(), Vec::new());
         for (id, script) in &mut reader.view.included {
             let Some(script) = script else { continue };
@@ -142,8 +157,13 @@ impl Session {
                 Some((entry, _)) if entry.pages.is_some() && entry.get_commit().is_some() => {}
                 Some((_, EntryState::Committed { rowids, .. }))
                     if new_script.rowids.pinned.iter().all(|range| rowids.contains(range)) => {}
-                Some((entry, _)) if may_sync && entry.is_sent && entry.pages.is_none() => {
-                    return Ok(RowidCheck::NeedsSync);
+                Some((entry, _))
+                    if sent != SentRowids::Pin && entry.is_sent && entry.pages.is_none() =>
+                {
+                    if sent == SentRowids::Sync {
+                        return Ok(RowidCheck::NeedsSync);
+                    }
+                    hidden_ids.push(*id);
                 }
                 Some((_, EntryState::Queued)) => pinned.push((*id, script, new_script)),
                 // It was refused, or a sync has included it, since the view was built.

@@ -10,7 +10,11 @@ use lazypage_replica::WriteMode;
 use lazypage_script::{RunMode, RunOptions, may_write};
 
 use super::{
-    ReadOptions, read::create_read_options, replay::RowidCheck, session::Session, write::Attempt,
+    ReadOptions,
+    read::create_read_options,
+    replay::{RowidCheck, SentRowids},
+    session::Session,
+    write::Attempt,
 };
 use crate::{PendingWrite, Replica, ViewInfo, WriteOptions, WriteResult, engine::WriterGuard};
 
@@ -58,7 +62,10 @@ impl OpenTransaction {
         self.session.get_reader().set_query(Arc::new(query));
         let output = self.session.get_connection().execute_statement(statement, named)?;
         self.script.statements.push(statement.clone());
-        if !matches!(self.session.pin_rowids(&output.observed_rowids, false)?, RowidCheck::Passed) {
+        if !matches!(
+            self.session.pin_rowids(&output.observed_rowids, SentRowids::Pin)?,
+            RowidCheck::Passed
+        ) {
             self.session.get_connection().rollback_transaction();
             bail!(StaleSnapshot, "the rows show rowids that have changed: sync and begin again");
         }

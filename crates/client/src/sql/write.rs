@@ -12,7 +12,7 @@ use lazypage_script::{Execution, RunMode, RunOptions, is_terminal_error, may_wri
 
 use super::{
     ReadOptions, parse_script,
-    replay::RowidCheck,
+    replay::{RowidCheck, SentRowids},
     session::{Session, copy_changes},
 };
 use crate::{
@@ -254,8 +254,18 @@ impl Replica {
         if session.get_reader().view.needs_pages && attempt.mode != WriteMode::Strict {
             return Ok(None);
         }
-        let execution = session.run_script(script, attempt.get_run_options())?;
-        Ok(Some((session, execution)))
+        // The server can record a checked write in the exchange that commits it, if the snapshot
+        // is all that it builds on. That saves the round trip of a miss.
+        let reader = session.get_reader();
+        reader.may_fetch &=
+            attempt.mode != WriteMode::Checked || !reader.view.considered_ids.is_empty();
+        match session.run_script(script, attempt.get_run_options()) {
+            Err(error) if error.kind == ErrorKind::NotResident && may_fetch => {
+                session.learn_script(script, true);
+                Err(error)
+            }
+            result => Ok(Some((session, result?))),
+        }
     }
 
     /// Returns whether a new write may name a rowid that is still provisional.
@@ -330,7 +340,7 @@ impl Replica {
         // The rows of a write that is sent at once come from the server.
         let are_rows_shown = !is_write || !attempt.is_online;
         if are_rows_shown
-            && !matches!(session.pin_rowids(&observed_rowids, false)?, RowidCheck::Passed)
+            && !matches!(session.pin_rowids(&observed_rowids, SentRowids::Pin)?, RowidCheck::Passed)
         {
             rows.rows.clear();
         }

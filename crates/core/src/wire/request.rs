@@ -81,6 +81,9 @@ pub struct Exchange {
     pub sync: Option<SyncRequest>,
     /// Leases that the device no longer needs.
     pub released_leases: Vec<LeaseId>,
+    /// The first write is a `checked` script whose expectations are derived from this snapshot, as
+    /// by `Record`. If it is refused, a `Recorded` precedes its outcome.
+    pub record_lsn: Option<Lsn>,
 }
 
 /// Queues `Exchange::ticket` for a reservation, which delays all other writers of the volume.

@@ -4,7 +4,8 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use lazypage_core::{
-    Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
+    Access, ErrorKind, LeaseId, Lsn, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
+    script::Script,
     wire::{Exchange, Frame, Reserve, SyncRequest, Write, WriteBody},
 };
 use lazypage_shard::SnapshotView;
@@ -14,7 +15,8 @@ use super::{
     write::{Decision, Intent, Writer},
 };
 use crate::{
-    prefetch::send_prefetch,
+    blocking::run_blocking,
+    prefetch::{record_scripts, send_prefetch},
     sequencer::{ReservationRequest, TicketUse},
 };
 
@@ -23,6 +25,7 @@ const MAX_RESERVATION: Duration = Duration::from_secs(3);
 /// The longest reservation of an administrator, who can also renew it.
 const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
 
+type Recording = Result<Box<Script>>;
 type Decisions = Vec<(TransactionId, Result<Decision>)>;
 
 /// Serves `exchange`.
@@ -31,13 +34,18 @@ pub async fn run_exchange(
     volume_id: VolumeId,
     exchange: Exchange,
 ) -> Result<()> {
-    let Exchange { writes, ticket, reserve, sync, mut released_leases } = exchange;
+    let Exchange { writes, ticket, reserve, sync, mut released_leases, record_lsn } = exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
     let mut decisions = Vec::new();
     if !writes.is_empty() || reservation.is_some() {
         let writer = Writer::open(context, volume_id)?;
-        decisions = decide_writes(context, &writer, writes, ticket).await;
+        let recording = record_first_write(context, volume_id, &writes, record_lsn).await?;
+        decisions = decide_writes(context, &writer, writes, recording.as_ref(), ticket).await;
+        // The device needs the expectations only to explain a refusal, and to retry.
+        if let Some(recording) = recording.filter(|_| decisions.iter().take(1).any(is_contended)) {
+            context.sink.send_frame(&Frame::Recorded(recording)).await?;
+        }
         if let Some((ticket, reserve)) = reservation {
             let is_needed = !reserve.only_if_refused || decisions.iter().any(is_contended);
             if is_needed {
@@ -71,11 +79,42 @@ fn start_release(
     (!lease_ids.is_empty()).then(|| context.shard.release_leases(volume_id, lease_ids)).into()
 }
 
+/// Derives the expectations of the first write from the snapshot `lsn`. The inner error is final.
+async fn record_first_write(
+    context: &Context<'_>,
+    volume_id: VolumeId,
+    writes: &[Write],
+    lsn: Option<Lsn>,
+) -> Result<Option<Recording>> {
+    let (Some(lsn), Some(WriteBody::Script(script))) = (lsn, writes.first().map(|it| &it.body))
+    else {
+        return Ok(None);
+    };
+    let scripts = [Script::clone(script)];
+    let record = async {
+        let view = context.shard.open_snapshot(volume_id, lsn).await?;
+        run_blocking(move || {
+            let mut recording = None;
+            record_scripts(view, &scripts, |result| {
+                recording = Some(result);
+                Ok(())
+            })?;
+            Ok(recording)
+        })
+        .await
+    };
+    match record.await {
+        Err(error) if error.kind == ErrorKind::SnapshotExpired => Ok(Some(Err(error))),
+        result => result,
+    }
+}
+
 /// Decides `writes` in order, without waiting for the log between them.
 async fn decide_writes(
     context: &Context<'_>,
     writer: &Writer<'_>,
     writes: Vec<Write>,
+    mut recording: Option<&Recording>,
     ticket: Option<u64>,
 ) -> Decisions {
     let mut decisions: Decisions = Vec::with_capacity(writes.len());
@@ -91,7 +130,7 @@ async fn decide_writes(
                     if error.kind.is_transient() { error.kind } else { ErrorKind::Unavailable };
                 Err(lazypage_core::Error { kind, ..error.clone() })
             }
-            _ => decide_write(writer, write, ticket, &successes).await,
+            _ => decide_write(writer, write, recording.take(), ticket, &successes).await,
         };
         if context.sink.is_cancelled() {
             break;
@@ -107,12 +146,15 @@ async fn decide_writes(
 async fn decide_write(
     writer: &Writer<'_>,
     write: Write,
+    recording: Option<&Recording>,
     ticket: Option<TicketUse>,
     successes: &HashMap<TransactionId, bool>,
 ) -> Result<Decision> {
-    let mut intent = match write.body {
-        WriteBody::Pages(commit) => Intent::Pages { commit, follows_refusal: false },
-        WriteBody::Script(script) => Intent::Script(Arc::from(script)),
+    let mut intent = match (write.body, recording) {
+        (WriteBody::Pages(commit), _) => Intent::Pages { commit, follows_refusal: false },
+        (WriteBody::Script(script), None) => Intent::Script(Arc::from(script)),
+        (WriteBody::Script(_), Some(Ok(recorded))) => Intent::Script(Arc::new(recorded.to_wire())),
+        (WriteBody::Script(_), Some(Err(error))) => Intent::Refused(error.clone()),
     };
     let mut has_refusal = successes.values().any(|is_success| !is_success);
     let after = write.after.into_iter().map(|reference| (reference, false));

@@ -52,6 +52,8 @@ pub enum Intent {
     },
     /// A write that it requires was refused.
     Blocked(WriteRef),
+    /// Its expectations could not be recorded.
+    Refused(lazypage_core::Error),
 }
 
 /// What decides how a script is run.
@@ -184,6 +186,7 @@ impl<'a> Writer<'a> {
             Intent::Script(script) => {
                 return self.prepare_script(head, script, attempt).map(Some);
             }
+            Intent::Refused(error) => return Ok(Some(Action::Refuse(error.clone()))),
             Intent::Blocked(required) => {
                 return Err(error!(Blocked, "the required write {} did not succeed", required.id));
             }
@@ -209,7 +212,9 @@ impl<'a> Writer<'a> {
                 change.await.and_then(|change| PreparedPages::from_change(base, change))
             }
             Intent::Pages { commit, .. } => prepare_pages(shard, base, reference.id, commit).await,
-            Intent::Script(_) | Intent::Blocked(_) => unreachable!("these have returned above"),
+            Intent::Script(_) | Intent::Blocked(_) | Intent::Refused(_) => {
+                unreachable!("these have returned above")
+            }
         };
         // A duplicate of this write may have committed, which expires its base and its chunks.
         if prepared.is_err() && shard.get_head(self.volume_id)?.snapshot != base {

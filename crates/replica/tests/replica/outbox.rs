@@ -12,7 +12,7 @@ fn create_state(store: &MemoryStore) -> ReplicaState {
     let mut state = open_state(store);
     run_sync(&mut state, 1, &[]);
     for (number, row_hash) in [(1, 10), (2, 20), (3, 10)] {
-        state.enqueue_entry(create_entry(number, row_hash), &[]).unwrap();
+        state.enqueue_entry(create_entry(number, row_hash), &[], false).unwrap();
     }
     state
 }
@@ -84,4 +84,25 @@ fn reset_keeps_every_undecided_entry_and_no_page() {
     assert!(state.reset_if_due().unwrap());
     assert_eq!(list_error_kinds(&state), [Some(ErrorKind::VolumeRecreated); 3]);
     assert_eq!((state.get_snapshot(), state.get_cache().get_page_count()), (None, 0));
+}
+
+#[test]
+fn entry_in_flight_does_not_wait_for_one_that_was_blocked_and_removed() {
+    let mut state = create_state(&MemoryStore::default());
+    state.enqueue_entry(create_entry(4, 10), &[], false).unwrap();
+    let UploadStep::Send(batch) = state.plan_upload(&HashSet::new(), None) else { panic!() };
+    state.build_writes(&batch).unwrap();
+    refuse_entry(&mut state, create_id(1));
+    state.block_dependents(|entry| entry.get_id() == create_id(3));
+    state.discard_entry(create_id(3)).unwrap();
+    assert_eq!(list_error_kinds(&state)[1..], [None, Some(ErrorKind::Blocked)]);
+}
+
+#[test]
+fn chain_of_ordered_entries_names_one_requirement_each() {
+    let mut state = open_state(&MemoryStore::default());
+    for number in 1..=5 {
+        state.enqueue_entry(create_entry(number, number.into()), &[], true).unwrap();
+    }
+    assert_eq!(state.get_entries()[4].requires, [state.get_entries()[3].reference]);
 }

@@ -92,7 +92,7 @@ fn run_history(store: &dyn DeviceStore, count: u8, mut on_step: impl FnMut(u8)) 
         let mut entry = create_entry(number, number.into());
         // Large enough for several checkpoints.
         Arc::make_mut(entry.script.as_mut().unwrap()).statements[0].sql = "x".repeat(3000);
-        state.enqueue_entry(entry, &[]).unwrap();
+        state.enqueue_entry(entry, &[], false).unwrap();
         run_sync(&mut state, number.into(), &[0, number.into()]);
         on_step(number);
     }
@@ -129,7 +129,7 @@ proptest! {
         if lsn > 0 {
             prop_assert_eq!(read_page(&mut state, 0, lsn), Some(create_content(0, lsn)));
         }
-        state.enqueue_entry(create_entry(200, 0), &[]).unwrap();
+        state.enqueue_entry(create_entry(200, 0), &[], false).unwrap();
         prop_assert_eq!(list_ids(&open_state(&survivor)), list_ids(&state));
     }
 
@@ -182,9 +182,12 @@ fn full_disk_refuses_new_writes_and_keeps_outcomes_in_memory() {
     let store = MemoryStore::default();
     let mut state = open_state(&store);
     run_sync(&mut state, 1, &[0]);
-    state.enqueue_entry(create_entry(1, 1), &[]).unwrap();
+    state.enqueue_entry(create_entry(1, 1), &[], false).unwrap();
     store.set_full(true);
-    assert_eq!(state.enqueue_entry(create_entry(2, 2), &[]).unwrap_err().kind, ErrorKind::Io);
+    assert_eq!(
+        state.enqueue_entry(create_entry(2, 2), &[], false).unwrap_err().kind,
+        ErrorKind::Io
+    );
     state.apply_outcome(create_id(1), Outcome::Unchanged { lsn: 1, rows: Default::default() });
     let attempt = receive_sync(&mut state, 2, &[0]);
     assert_eq!(state.finish_sync(attempt).unwrap_err().kind, ErrorKind::Io);

@@ -90,9 +90,9 @@ fn move_waits_for_writes_that_the_snapshot_may_include() {
     run_sync(&mut state, 1, &[]);
     let mut sent = create_entry(1, 1);
     sent.is_sent = true;
-    state.enqueue_entry(sent, &[]).unwrap();
+    state.enqueue_entry(sent, &[], false).unwrap();
     let attempt = receive_sync(&mut state, 2, &[]);
-    state.enqueue_entry(create_entry(2, 2), &[]).unwrap();
+    state.enqueue_entry(create_entry(2, 2), &[], false).unwrap();
     assert!(!state.can_finish_sync(&attempt));
 
     let outcome = Outcome::Committed { snapshot: create_snapshot(2).id, rows: Default::default() };
