@@ -5,19 +5,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
 use lazypage_core::transport::{CallOptions, FrameStream};
-use lazypage_core::wire::{Envelope, Frame, FrameDecoder, Request, encode_envelope};
+use lazypage_core::wire::{Envelope, Frame, FrameDecoder, Request};
 use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::{ReplyEvent, ReplyEvents};
+use super::connection::{EncodedRequest, ReplyEvent, ReplyEvents};
 use super::pool::{ConnectionPool, SharedConnection, Target};
 
 /// Frames that are decoded ahead of the caller.
@@ -34,13 +33,13 @@ const END_OF_STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) fn start_call(
     pool: Arc<ConnectionPool>,
-    envelope: Envelope,
+    mut envelope: Envelope,
     options: CallOptions,
 ) -> FrameStream {
     let (mut frame_sender, frames) = mpsc::channel(FRAME_QUEUE_LENGTH);
     let (mut result_sender, result) = oneshot::channel();
     let mut generation = pool.generation.subscribe();
-    let request = encode_envelope(&envelope);
+    let request = EncodedRequest::encode(&mut envelope, options.is_bulk);
     let volume = match envelope.request {
         Request::Volume { volume, .. } => Some(volume.name),
         Request::Cluster(_) => None,
@@ -69,7 +68,7 @@ pub(super) fn start_call(
 struct Call {
     pool: Arc<ConnectionPool>,
     volume: Option<String>,
-    request: Bytes,
+    request: EncodedRequest,
     options: CallOptions,
     /// An attempt signals that another should start.
     stall_signal: Notify,
@@ -115,7 +114,7 @@ impl Call {
     fn new(
         pool: Arc<ConnectionPool>,
         volume: Option<String>,
-        request: Bytes,
+        request: EncodedRequest,
         options: CallOptions,
     ) -> Self {
         let state = CallState {
@@ -192,7 +191,7 @@ impl Call {
         }
     }
 
-    /// Returns the first attempt that yields a frame other than `Unavailable`, with that frame.
+    /// Returns the first attempt that yields a frame other than a transient error, with that frame.
     async fn find_answer(&self) -> Result<(Attempt, Frame)> {
         let start_time = Instant::now();
         let mut attempts = FuturesUnordered::new();
@@ -211,6 +210,11 @@ impl Call {
                             }
                             continue;
                         }
+                    }
+                    // A refused hedge must not cancel an attempt that a node has admitted.
+                    Err(Error { kind: ErrorKind::Overloaded, .. }) if !attempts.is_empty() => {
+                        acquisition = None;
+                        continue;
                     }
                     result => return result,
                 },
@@ -264,8 +268,7 @@ impl Call {
         target: Target,
         connection: SharedConnection,
     ) -> Result<(Attempt, Frame)> {
-        let events =
-            connection.start_request(self.request.clone(), self.options.is_bulk).fuse().boxed();
+        let events = connection.start_request(&self.request).fuse().boxed();
         let decoder = FrameDecoder::default();
         let mut attempt = Attempt {
             target,
@@ -276,9 +279,12 @@ impl Call {
             has_partial_frame: false,
         };
         let error = match self.read_frame(&mut attempt, !self.options.is_bulk).await {
-            Ok(Frame::Error(error)) if error.kind == ErrorKind::Unavailable => error,
+            Ok(Frame::Error(error)) if error.kind.is_transient() => error,
             Err(error) => error,
             Ok(frame) => {
+                if !matches!(frame, Frame::Error(_)) {
+                    attempt.connection.confirm_request(&self.request);
+                }
                 let mut state = self.state.lock();
                 state.last_error = None;
                 self.pool.record_answer(target, &state.attempted_targets);

@@ -7,10 +7,34 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
+use lazypage_core::wire::{Envelope, encode_envelope};
 use lazypage_core::{Result, error};
 use rustls::RootCertStore;
 
 use crate::tls::build_crypto_provider;
+
+/// Longer requests gain too little from omitting their token to be encoded twice.
+const MAX_SHORTENED_REQUEST_BYTES: usize = 16 << 10;
+
+/// An envelope, ready to be sent on any connection.
+pub(super) struct EncodedRequest {
+    pub complete: Bytes,
+    /// For a short request: its token, and its encoding with an empty one.
+    pub shortened: Option<(String, Bytes)>,
+    pub is_bulk: bool,
+}
+
+impl EncodedRequest {
+    pub fn encode(envelope: &mut Envelope, is_bulk: bool) -> Result<Self> {
+        let complete = encode_envelope(envelope)?;
+        let shortened = if complete.len() <= MAX_SHORTENED_REQUEST_BYTES {
+            Some((std::mem::take(&mut envelope.token), encode_envelope(envelope)?))
+        } else {
+            None
+        };
+        Ok(Self { complete, shortened, is_bulk })
+    }
+}
 
 pub(super) enum ReplyEvent {
     /// The server has received the whole request.
@@ -23,8 +47,10 @@ pub(super) type ReplyEvents = BoxStream<'static, Result<ReplyEvent>>;
 
 /// An established connection to one node. Dropping it closes it.
 pub(super) trait Connection: Send + Sync {
-    fn start_request(&self, request: Bytes, is_bulk: bool) -> ReplyEvents;
+    fn start_request(&self, request: &EncodedRequest) -> ReplyEvents;
     fn get_rtt(&self) -> Duration;
+    /// Reports that the node has accepted `request`, and so holds its token if it was asked to.
+    fn confirm_request(&self, _request: &EncodedRequest) {}
     /// Grows while the server acknowledges an upload.
     fn get_received_bytes(&self) -> u64;
     fn is_closed(&self) -> bool;

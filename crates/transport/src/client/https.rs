@@ -23,7 +23,7 @@ use tokio_rustls::TlsConnector;
 
 use super::ByteCounters;
 use super::connection::{
-    Connection, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
+    Connection, EncodedRequest, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
     build_version_error, convert_network_error,
 };
 use crate::tls::{DEVICE_SERVER_NAME, parse_server_name};
@@ -88,8 +88,8 @@ struct HttpsConnection {
 }
 
 impl Connection for HttpsConnection {
-    fn start_request(&self, request: Bytes, _is_bulk: bool) -> ReplyEvents {
-        let mut sender = self.sender.clone();
+    fn start_request(&self, request: &EncodedRequest) -> ReplyEvents {
+        let (mut sender, request) = (self.sender.clone(), request.complete.clone());
         let send_request = async move {
             let uri = format!("https://{DEVICE_SERVER_NAME}{}", crate::get_https_path());
             let request = hyper::Request::post(uri).body(Full::new(request));

@@ -1,4 +1,4 @@
-//! Client connections over QUIC. A request is one stream: a class byte and the envelope up, and
+//! Client connections over QUIC. A request is one stream: a byte of flags and the envelope up, and
 //! frames down.
 
 use std::io;
@@ -9,18 +9,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use lazypage_core::{Error, Result};
+use parking_lot::Mutex;
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ConnectionError, TransportErrorCode};
 use rustls::{AlertDescription, RootCertStore};
 
 use super::connection::{
-    Connection, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
+    Connection, EncodedRequest, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
     build_version_error, convert_network_error,
 };
 use super::{ByteCounters, TransportOptions};
 use crate::quic::{
-    CLASS_BULK, CLASS_INTERACTIVE, QuicConnection, QuicEndpoint, QuicStream, Side, StreamInput,
-    bind_udp_socket, get_alpn,
+    FLAG_BULK, FLAG_KEEP_TOKEN, FLAG_TOKEN_OMITTED, QuicConnection, QuicEndpoint, QuicStream, Side,
+    StreamInput, bind_udp_socket, get_alpn,
 };
 
 pub(super) async fn connect_quic(
@@ -45,8 +46,11 @@ pub(super) async fn connect_quic(
         QuicEndpoint::new(protocol, socket, options.tuning.clone(), counters)
             .start_connection(config, address)
     };
-    let connection = ClientConnection(start_connection().map_err(convert_network_error)?);
-    connection.0.wait_for_handshake().await.map_err(convert_handshake_error)?;
+    let connection = ClientConnection {
+        quic: start_connection().map_err(convert_network_error)?,
+        kept_token: Mutex::default(),
+    };
+    connection.quic.wait_for_handshake().await.map_err(convert_handshake_error)?;
     Ok(Box::new(connection))
 }
 
@@ -67,20 +71,41 @@ fn convert_handshake_error(error: ConnectionError) -> Error {
     }
 }
 
-struct ClientConnection(Arc<QuicConnection>);
+struct ClientConnection {
+    quic: Arc<QuicConnection>,
+    /// The only token that the server is ever asked to keep, and whether it is known to hold it.
+    kept_token: Mutex<Option<(String, bool)>>,
+}
+
+impl ClientConnection {
+    /// Returns the token flags and the bytes to send. A token is a third of a typical request.
+    fn select_encoding(&self, request: &EncodedRequest) -> (u8, Bytes) {
+        let Some((token, shortened)) = &request.shortened else {
+            return (0, request.complete.clone());
+        };
+        match self.kept_token.lock().get_or_insert_with(|| (token.clone(), false)) {
+            (kept_token, true) if kept_token == token => (FLAG_TOKEN_OMITTED, shortened.clone()),
+            (kept_token, false) if kept_token == token => {
+                (FLAG_KEEP_TOKEN, request.complete.clone())
+            }
+            _ => (0, request.complete.clone()),
+        }
+    }
+}
 
 impl Connection for ClientConnection {
-    fn start_request(&self, request: Bytes, is_bulk: bool) -> ReplyEvents {
-        let connection = self.0.clone();
+    fn start_request(&self, request: &EncodedRequest) -> ReplyEvents {
+        let is_bulk = request.is_bulk;
+        let (token_flags, request) = self.select_encoding(request);
+        let connection = self.quic.clone();
         let send_request = async move {
             let mut stream = QuicStream::open(connection).await?;
             if is_bulk {
                 stream.lower_priority();
             }
-            let class =
-                Bytes::from_static(if is_bulk { &[CLASS_BULK] } else { &[CLASS_INTERACTIVE] });
+            let flags = Bytes::from(vec![token_flags | if is_bulk { FLAG_BULK } else { 0 }]);
             // If the server stops the upload, its reply says why. Other failures recur in the read.
-            let _ = stream.write_chunks(&mut [class, request], true).await;
+            let _ = stream.write_chunks(&mut [flags, request], true).await;
             stream.reset_on_drop();
             io::Result::Ok(stream::try_unfold(stream, |mut stream| async {
                 Ok(match stream.read_input().await? {
@@ -93,21 +118,29 @@ impl Connection for ClientConnection {
         send_request.try_flatten_stream().map_err(convert_network_error).boxed()
     }
 
+    fn confirm_request(&self, request: &EncodedRequest) {
+        if let (Some((token, _)), Some((kept_token, is_confirmed))) =
+            (&request.shortened, &mut *self.kept_token.lock())
+        {
+            *is_confirmed |= kept_token == token;
+        }
+    }
+
     fn get_rtt(&self) -> Duration {
-        self.0.get_rtt()
+        self.quic.get_rtt()
     }
 
     fn get_received_bytes(&self) -> u64 {
-        self.0.get_received_bytes()
+        self.quic.get_received_bytes()
     }
 
     fn is_closed(&self) -> bool {
-        self.0.is_closed()
+        self.quic.is_closed()
     }
 }
 
 impl Drop for ClientConnection {
     fn drop(&mut self) {
-        self.0.close();
+        self.quic.close();
     }
 }

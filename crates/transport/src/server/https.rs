@@ -6,7 +6,6 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +23,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use super::request::{RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error};
+use super::session::Session;
 use super::{FrameSink, RequestContext};
 use crate::listener::accept_connections;
 
@@ -63,12 +63,12 @@ async fn serve_connection(
     let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-    let is_unused = AtomicBool::new(true);
+    let session = Arc::<Session>::default();
     let http_service = hyper::service::service_fn(move |request: Request<Incoming>| {
-        let is_first_request = request.method() == Method::POST && is_unused.swap(false, Relaxed);
+        let is_first_request = !session.is_served();
         let context = RequestContext { remote_address, is_first_request, rtt: None };
-        let service = service.clone();
-        async move { Ok::<_, Infallible>(route_request(request, context, service).await) }
+        let (service, session) = (service.clone(), session.clone());
+        async move { Ok::<_, Infallible>(route_request(request, context, session, service).await) }
     });
     let result = if is_http2 {
         http2::Builder::new(TokioExecutor::new())
@@ -91,6 +91,7 @@ async fn serve_connection(
 async fn route_request(
     request: Request<Incoming>,
     context: RequestContext,
+    session: Arc<Session>,
     service: Arc<RequestService>,
 ) -> Response<ResponseBody> {
     let path = crate::get_https_path();
@@ -112,7 +113,9 @@ async fn route_request(
     }
     let upload = read_request(request.into_body(), &service).await;
     let (sink, mut frames) = FrameSink::create_channel();
-    tokio::spawn(async move { service.run_request(upload, context, sink).await });
+    tokio::spawn(
+        async move { service.run_request(upload, context, sink.with_session(session)).await },
+    );
     let chunks = stream::poll_fn(move |context| frames.poll_recv(context));
     build_response(
         StatusCode::OK,

@@ -6,6 +6,7 @@
 mod https;
 mod quic;
 mod request;
+mod session;
 
 use std::io;
 use std::net::SocketAddr;

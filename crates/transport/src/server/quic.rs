@@ -16,11 +16,12 @@ use tokio::time::timeout;
 use super::request::{
     FRAME_QUEUE_LENGTH, RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error,
 };
+use super::session::Session;
 use super::{DeviceServerConfig, FrameSink, RequestContext};
 use crate::QuicTuning;
 use crate::quic::{
-    Admission, CLASS_BULK, CLASS_INTERACTIVE, QuicConnection, QuicEndpoint, QuicStream, Side,
-    StreamInput, get_alpn,
+    Admission, FLAG_BULK, FLAG_KEEP_TOKEN, FLAG_TOKEN_OMITTED, QuicConnection, QuicEndpoint,
+    QuicStream, Side, StreamInput, get_alpn,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -116,24 +117,26 @@ async fn serve_connection(
         connection.close();
     }
     drop(handshake_permit);
-    let mut is_first_request = true;
+    let session = Arc::<Session>::default();
     while let Ok(stream) = QuicStream::accept(connection.clone()).await {
         let context = RequestContext {
             remote_address: connection.get_remote_address(),
-            is_first_request: std::mem::take(&mut is_first_request),
+            is_first_request: !session.is_served(),
             rtt: Some(connection.get_rtt()),
         };
-        tokio::spawn(serve_stream(stream, context, service.clone()));
+        tokio::spawn(serve_stream(stream, context, session.clone(), service.clone()));
     }
 }
 
 async fn serve_stream(
     mut stream: QuicStream,
     context: RequestContext,
+    session: Arc<Session>,
     service: Arc<RequestService>,
 ) {
     let upload = read_request(&mut stream, &service).await;
     let (sink, frames) = FrameSink::create_channel();
+    let sink = sink.with_session(session);
     // One task, handler first: frames that are ready together share packets. The stream is dropped
     // only after the handler, so the limit on streams also limits the handlers of a connection.
     let _ = tokio::join!(biased; service.run_request(upload, context, sink), write_reply(&mut stream, frames));
@@ -141,7 +144,7 @@ async fn serve_stream(
 
 async fn read_request(stream: &mut QuicStream, service: &RequestService) -> Result<RequestBuffer> {
     let mut buffer = RequestBuffer::default();
-    let mut has_class = false;
+    let mut has_flags = false;
     loop {
         let input =
             timeout(UPLOAD_TIMEOUT, stream.read_input()).await.map_err(build_upload_error)?;
@@ -150,16 +153,22 @@ async fn read_request(stream: &mut QuicStream, service: &RequestService) -> Resu
             StreamInput::Acknowledged => continue,
             StreamInput::End => return Ok(buffer),
         };
-        let body = match data.split_first().filter(|_| !has_class) {
+        let body = match data.split_first().filter(|_| !has_flags) {
             None => &data[..],
-            Some((&CLASS_INTERACTIVE, body)) => body,
-            Some((&CLASS_BULK, body)) => {
-                stream.lower_priority();
+            Some((&flags, _))
+                if flags & !(FLAG_BULK | FLAG_KEEP_TOKEN | FLAG_TOKEN_OMITTED) != 0 =>
+            {
+                bail!(InvalidArgument, "the request has the unknown flags {flags:#x}")
+            }
+            Some((&flags, body)) => {
+                if flags & FLAG_BULK != 0 {
+                    stream.lower_priority();
+                }
+                buffer.flags = flags;
                 body
             }
-            Some((class, _)) => bail!(InvalidArgument, "the request has the unknown class {class}"),
         };
-        has_class = true;
+        has_flags = true;
         service.append_bytes(&mut buffer, body)?;
     }
 }

@@ -13,6 +13,8 @@ use lazypage_core::wire::{Frame, encode_frame};
 use lazypage_core::{Error, Result, error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::session::Session;
+
 /// Frames that a handler may be ahead of the connection's send buffer.
 pub(super) const FRAME_QUEUE_LENGTH: usize = 8;
 /// An upload that makes no progress for this long is abandoned.
@@ -26,7 +28,7 @@ const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub struct RequestContext {
     /// The address of the client, or of its proxy.
     pub remote_address: SocketAddr,
-    /// Whether no earlier request used this connection, as at the start of a wake.
+    /// Whether no earlier request on this connection was served, as at the start of a wake.
     pub is_first_request: bool,
     /// The smoothed round-trip time. Not known over HTTPS.
     pub rtt: Option<Duration>,
@@ -45,13 +47,20 @@ pub trait RequestHandler: Send + Sync + 'static {
 
 /// Takes the frames of one reply, and waits while the client is slower than the handler.
 #[derive(Clone, Debug)]
-pub struct FrameSink(mpsc::Sender<Bytes>);
+pub struct FrameSink {
+    sender: mpsc::Sender<Bytes>,
+    session: Option<Arc<Session>>,
+}
 
 impl FrameSink {
     /// Returns a sink and the receiver of its encoded frames. Dropping the receiver cancels.
     pub fn create_channel() -> (Self, mpsc::Receiver<Bytes>) {
         let (sender, receiver) = mpsc::channel(FRAME_QUEUE_LENGTH);
-        (Self(sender), receiver)
+        (Self { sender, session: None }, receiver)
+    }
+
+    pub(super) fn with_session(self, session: Arc<Session>) -> Self {
+        Self { session: Some(session), ..self }
     }
 
     /// Encodes and sends `frame`. Fails with `Unavailable` if the call is cancelled.
@@ -61,17 +70,23 @@ impl FrameSink {
 
     /// Sends one or more whole frames, as `encode_frame` returned them.
     pub async fn send_encoded(&self, frames: Bytes) -> Result<()> {
-        self.0.send(frames).await.map_err(|_| error!(Unavailable, "the client cancelled the call"))
+        if let Some(session) = &self.session {
+            session.observe_frames(&frames);
+        }
+        self.sender
+            .send(frames)
+            .await
+            .map_err(|_| error!(Unavailable, "the client cancelled the call"))
     }
 
     /// Whether the client has cancelled the call or disconnected.
     pub fn is_cancelled(&self) -> bool {
-        self.0.is_closed()
+        self.sender.is_closed()
     }
 
     /// Completes when the client cancels the call or disconnects.
     pub async fn wait_for_cancellation(&self) {
-        self.0.closed().await;
+        self.sender.closed().await;
     }
 }
 
@@ -86,6 +101,8 @@ pub(super) struct RequestService {
 #[derive(Default)]
 pub(super) struct RequestBuffer {
     bytes: Vec<u8>,
+    /// The first byte of a QUIC stream.
+    pub flags: u8,
     permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -123,15 +140,17 @@ impl RequestService {
         context: RequestContext,
         sink: FrameSink,
     ) {
-        let result = match upload {
-            Ok(RequestBuffer { bytes, permit: _permit }) => {
-                let handle_request =
-                    self.handler.handle_request(bytes.into(), context, sink.clone());
-                let result = AssertUnwindSafe(handle_request).catch_unwind().await;
-                result.map_err(|_| error!(Internal, "the request handler panicked"))
-            }
-            Err(error) => Err(error),
+        let result = async {
+            let RequestBuffer { bytes, flags, permit: _permit } = upload?;
+            let request = match &sink.session {
+                Some(session) => session.exchange_token(flags, bytes.into())?,
+                None => bytes.into(),
+            };
+            let handle_request = self.handler.handle_request(request, context, sink.clone());
+            let result = AssertUnwindSafe(handle_request).catch_unwind().await;
+            result.map_err(|_| error!(Internal, "the request handler panicked"))
         };
+        let result = result.await;
         if let Err(error) = result {
             let _ = sink.send_frame(&Frame::Error(error)).await;
         }

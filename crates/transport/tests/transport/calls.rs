@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use lazypage_core::transport::{CallOptions, Transport};
+use lazypage_core::wire::Envelope;
 use lazypage_core::{ErrorKind, error};
 use lazypage_link::{Link, LinkProfile};
 use lazypage_transport::{ClientConfig, NativeTransport, Protocol};
@@ -168,4 +169,40 @@ fn transport_works_without_a_runtime_on_the_calling_thread() {
     let transport = NativeTransport::new(&cluster.build_config(Protocol::Auto)).unwrap();
     futures::executor::block_on(transport.sleep(Duration::from_millis(1)));
     assert_eq!(futures::executor::block_on(run_exchange(&transport, 10, 1 << 20)), Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn handler_gets_each_request_token_although_a_repeated_one_is_not_sent() {
+    let (cluster, transport) = start_single_node(Protocol::Quic).await;
+    let tokens =
+        [(); 2].map(|()| (0..6000).map(|_| rand::random_range('!'..'~')).collect::<String>());
+    let send_token = async |token: &String| {
+        let envelope = Envelope { token: token.clone(), ..build_envelope(1, 1) };
+        verify_reply(transport.start_call(envelope, BULK), 1).await.unwrap();
+        assert!(cluster.handlers[0].latest_request.lock().0 == *token);
+    };
+    for index in [0, 1, 0, 1, 1] {
+        send_token(&tokens[index]).await;
+    }
+    let initial_bytes = transport.get_counters().bytes_up;
+    for _ in 0..100 {
+        send_token(&tokens[0]).await;
+    }
+    assert!(transport.get_counters().bytes_up - initial_bytes < 100 * 2000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_is_the_first_until_one_has_been_served() {
+    for protocol in PROTOCOLS {
+        let (cluster, transport) = start_single_node(protocol).await;
+        let handler = &cluster.handlers[0];
+        let refusal = Behavior::Fail(error!(Overloaded, "refused"));
+        for (behavior, expected) in
+            [(refusal, true), (Behavior::Answer, true), (Behavior::Answer, false)]
+        {
+            *handler.behavior.lock() = behavior;
+            let _ = run_exchange(&transport, 1, 1).await;
+            assert_eq!(handler.latest_request.lock().1, expected);
+        }
+    }
 }

@@ -56,13 +56,15 @@ pub struct ScriptedHandler {
     pub started_count: AtomicUsize,
     pub finished_count: AtomicUsize,
     pub sent_bytes: AtomicUsize,
+    /// The token and `is_first_request` of the latest request.
+    pub latest_request: Mutex<(String, bool)>,
 }
 
 #[async_trait]
 impl RequestHandler for ScriptedHandler {
-    async fn handle_request(&self, request: Bytes, _: RequestContext, sink: FrameSink) {
+    async fn handle_request(&self, request: Bytes, context: RequestContext, sink: FrameSink) {
         self.started_count.fetch_add(1, SeqCst);
-        if let Err(error) = self.send_reply(request, &sink).await {
+        if let Err(error) = self.send_reply(request, context, &sink).await {
             let _ = sink.send_frame(&Frame::Error(error)).await;
         }
         self.finished_count.fetch_add(1, SeqCst);
@@ -70,10 +72,15 @@ impl RequestHandler for ScriptedHandler {
 }
 
 impl ScriptedHandler {
-    async fn send_reply(&self, request: Bytes, sink: &FrameSink) -> Result<()> {
-        let Request::Volume { operation: Operation::Stage(chunk), .. } =
-            decode_envelope(&request)?.request
-        else {
+    async fn send_reply(
+        &self,
+        request: Bytes,
+        context: RequestContext,
+        sink: &FrameSink,
+    ) -> Result<()> {
+        let Envelope { token, request } = decode_envelope(&request)?;
+        *self.latest_request.lock() = (token, context.is_first_request);
+        let Request::Volume { operation: Operation::Stage(chunk), .. } = request else {
             panic!("the request is not from build_envelope")
         };
         assert!(RANDOM_BYTES.starts_with(&chunk.pages[0].1.0), "the upload has changed");
