@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use lazypage_core::{PageIndex, PageSet, Result, bail, limits::check_limit};
+use lazypage_core::{PageIndex, PageSet, Result, bail, limits::check_limit, script::Script};
 use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
@@ -161,6 +161,18 @@ impl PageTransaction {
 
     /// Like [`Self::read_page`], into a buffer of exactly one page.
     pub fn read_page_into(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
+        self.read_page_for_query(index, page, || None)
+    }
+
+    /// Like [`Self::read_page_into`], for a SQLite of the caller's own. If the page is not
+    /// resident, `describe_query` may return the script that is reading it, and the server sends
+    /// all of that script's pages at once.
+    pub fn read_page_for_query(
+        &mut self,
+        index: PageIndex,
+        page: &mut [u8],
+        describe_query: impl FnOnce() -> Option<Script>,
+    ) -> Result<()> {
         let (page_count, page_bytes) = (self.get_page_count(), self.get_page_size());
         if index >= page_count {
             bail!(PageOutOfRange, "page {index} is not below the page count {page_count}");
@@ -169,7 +181,7 @@ impl PageTransaction {
             bail!(InvalidArgument, "the buffer has {} bytes, expected {page_bytes}", page.len());
         }
         if !self.changes.read_page(index, page)? {
-            self.reader.read_page(index, page)?;
+            self.reader.read_page_for_query(index, page, describe_query)?;
         }
         Ok(())
     }

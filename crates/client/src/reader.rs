@@ -90,6 +90,8 @@ pub(crate) struct PageReader {
     /// Whether each page is protected from eviction as it is read.
     pub is_pinning: bool,
     query: Option<Query>,
+    /// The last result of a `describe_query`, so that its prefetch does not start again.
+    described_script: Option<Arc<Script>>,
     fetches: VecDeque<Fetch>,
     read_ahead: ReadAhead,
     /// The last frame, by index. It serves a miss even if the cache is full or tiny.
@@ -106,6 +108,7 @@ impl PageReader {
             may_fetch,
             is_pinning: false,
             query: None,
+            described_script: None,
             fetches,
             read_ahead,
             last_pages,
@@ -113,7 +116,6 @@ impl PageReader {
     }
 
     /// Declares the script that causes the following reads.
-    #[cfg(feature = "sql")]
     pub fn set_query(&mut self, script: Arc<Script>) {
         let byte_limit = INITIAL_QUERY_BYTE_LIMIT;
         self.query = Some(Query { script, byte_limit, delay_miss_count: 0 });
@@ -122,6 +124,16 @@ impl PageReader {
 
     /// Reads a page of the view into `page`.
     pub fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
+        self.read_page_for_query(index, page, || None)
+    }
+
+    /// Like [`Self::read_page`]. On a miss, `describe_query` may declare the running script.
+    pub fn read_page_for_query(
+        &mut self,
+        index: PageIndex,
+        page: &mut [u8],
+        describe_query: impl FnOnce() -> Option<Script>,
+    ) -> Result<()> {
         if self.view.overlay.read_page(index, page)? {
             return Ok(());
         }
@@ -129,6 +141,12 @@ impl PageReader {
             self.engine.lock().state.get_cache().get_working_set().pin_page(index);
         }
         if !self.read_resident(index, page)? {
+            if let Some(script) = describe_query().map(Arc::new)
+                && self.described_script.as_ref() != Some(&script)
+            {
+                self.described_script = Some(script.clone());
+                self.set_query(script);
+            }
             self.fetch_page(index, page)?;
         }
         self.touched.insert(index);
@@ -224,7 +242,7 @@ impl PageReader {
     fn start_fetch_for(&mut self, index: PageIndex) -> Result<Option<Fetch>> {
         let Some(query) = self.query.as_ref().filter(|query| query.delay_miss_count == 0) else {
             let fetch = self.start_range_fetch(index)?;
-            let is_scattered = fetch.iter().flat_map(|fetch| &fetch.range).all(|r| r.len() <= 8);
+            let is_scattered = fetch.iter().flat_map(|fetch| &fetch.range).all(|r| r.len() == 1);
             if let Some(query) = &mut self.query {
                 query.delay_miss_count = if is_scattered {
                     query.delay_miss_count - 1
@@ -255,6 +273,7 @@ impl PageReader {
         let snapshot = self.view.snapshot;
         let page_limit =
             self.get_byte_limit().min(MAX_WINDOW_BYTES) / snapshot.page_size.as_usize();
+        self.read_ahead.note_pages_read(index, &self.touched);
         let range = self.read_ahead.choose_range(index, page_limit as u32);
         let request = self.engine.lock().state.start_page_fetch(snapshot, range.clone());
         let is_bulk = range.len() >= MIN_PIPELINED_PAGE_COUNT;

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use lazypage_core::PageIndex;
+use lazypage_core::{PageIndex, PageSet};
 
 const INITIAL_WINDOW_PAGE_COUNT: u32 = 8;
 const WINDOW_GROWTH_FACTOR: u32 = 4;
@@ -12,6 +12,9 @@ const WINDOW_GROWTH_FACTOR: u32 = 4;
 const MAX_GAP_PAGE_COUNT: u32 = 16;
 /// A scan of a table interleaves with lookups in a few others.
 const MAX_RUN_COUNT: usize = 4;
+
+/// A miss after this many pages, of which half have been read, continues a scan.
+const SCAN_PAGE_COUNT: u32 = 128;
 
 /// The recent runs of one transaction.
 #[derive(Debug, Default)]
@@ -21,6 +24,15 @@ pub struct ReadAhead {
 }
 
 impl ReadAhead {
+    /// Starts a run if a miss at `index` continues a scan whose pages came by other means.
+    pub fn note_pages_read(&mut self, index: PageIndex, read_pages: &PageSet) {
+        let window = index.saturating_sub(SCAN_PAGE_COUNT)..index;
+        let is_scan = read_pages.range_cardinality(window.clone()) >= (SCAN_PAGE_COUNT / 2).into();
+        if is_scan && self.windows.is_empty() {
+            self.windows.push(window);
+        }
+    }
+
     /// Returns the range to fetch for a miss at `index`, of at most `page_limit` pages.
     pub fn choose_range(&mut self, index: PageIndex, page_limit: u32) -> Range<PageIndex> {
         let position = self.windows.iter().position(|window| {

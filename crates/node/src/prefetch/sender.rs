@@ -10,6 +10,8 @@ use lazypage_transport::server::FrameSink;
 /// Early frames are small, so that a wake cut off on a slow link keeps most of what it received.
 const MIN_FRAME_BYTES: usize = 8 << 10;
 const MAX_FRAME_BYTES: usize = 256 << 10;
+/// The uncompressed size of a frame, which the device holds in memory.
+const MAX_FRAME_PAGE_BYTES: usize = 1 << 20;
 
 /// Sends the pages of one reply.
 pub struct PageSender<'a> {
@@ -48,7 +50,10 @@ impl PageSender<'_> {
             let frame_bytes = (self.sent_bytes / 8).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
             let end = self.sent_bytes + frame_bytes.min(self.get_remaining_bytes());
             let mut frame = Vec::new();
-            while let Some(page) = pages.next_if(|_| self.sent_bytes < end) {
+            let page_limit = MAX_FRAME_PAGE_BYTES / self.info.page_size.as_usize();
+            while let Some(page) =
+                pages.next_if(|_| self.sent_bytes < end && frame.len() < page_limit)
+            {
                 self.sent_bytes += page.content.get_byte_count().max(1);
                 frame.push(page);
             }

@@ -22,6 +22,10 @@ const MAX_REQUEST_TIME: Duration = Duration::from_secs(5);
 /// Compressed bytes that one request keeps in memory.
 const MAX_TRACE_BYTES: usize = 16 << 20;
 
+/// A page counts as at least this fraction of its size, so that a byte limit also bounds the work
+/// for pages that are nearly empty.
+const MAX_COUNTED_COMPRESSION_RATIO: usize = 4;
+
 /// Describes a snapshot to the VFS.
 pub fn describe_snapshot(info: &SnapshotInfo) -> SourceSnapshot {
     SourceSnapshot { page_count: info.page_count, version: u128::from_le_bytes(info.id.hash.0) }
@@ -110,7 +114,8 @@ impl PageSource for TracingSource {
                 self.trace.is_truncated = true;
                 bail!(NotResident, "the prefetch reached its byte limit at page {index}");
             }
-            self.remaining_bytes = self.remaining_bytes.saturating_sub(found.page.0.len().max(1));
+            let byte_count = found.page.0.len().max(page.len() / MAX_COUNTED_COMPRESSION_RATIO);
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
             self.trace.pages.push((index, found));
         }
         Ok(())
