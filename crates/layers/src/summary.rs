@@ -14,8 +14,10 @@ use crate::format::index::{IndexBlock, IndexBlockEntry};
 use crate::format::root::Root;
 use crate::{Layer, LayerStore, Manifest, Result};
 
-/// Index blocks that are loaded together.
-const SCAN_BATCH_BLOCKS: usize = 1024;
+/// Consecutive index blocks that are loaded, and condensed into [`GroupChanges`], together.
+const GROUP_BLOCK_COUNT: usize = 256;
+/// A group is condensed if a range concerns more than this fraction of its blocks.
+const DENSE_GROUP_DIVISOR: usize = 8;
 
 impl LayerStore {
     /// Returns the pages whose version at `to_lsn` is newer than `from_lsn`, which may have expired.
@@ -66,15 +68,22 @@ impl LayerStore {
         if root.index_blocks.iter().all(is_inside) {
             return Ok(root.pages.0.clone());
         }
-        let entries: Vec<_> = (root.index_blocks.iter())
-            .filter(|entry| entry.max_lsn_offset >= low && entry.min_lsn_offset <= high)
-            .collect();
         let (mut newest_pages, mut older_pages) = <(BitmapBuilder, BitmapBuilder)>::default();
-        for batch in entries.chunks(SCAN_BATCH_BLOCKS) {
-            let extents = batch.iter().map(|entry| layer.resolve_blob(entry.blob));
-            let extents = extents.collect::<Result<Vec<_>>>()?;
-            let blocks: Vec<Arc<IndexBlock>> = self.load_metadata(&extents).await?;
-            for (entry, block) in batch.iter().zip(blocks) {
+        for group in root.index_blocks.chunks(GROUP_BLOCK_COUNT) {
+            let entries: Vec<_> = (group.iter())
+                .filter(|entry| entry.max_lsn_offset >= low && entry.min_lsn_offset <= high)
+                .collect();
+            let base_offset = group.iter().map(|entry| entry.min_lsn_offset).min().unwrap_or(0);
+            if entries.len() * DENSE_GROUP_DIVISOR > group.len()
+                && low > base_offset
+                && group.iter().all(|entry| entry.max_lsn_offset <= high)
+            {
+                let changes = self.load_group_changes(layer, group, base_offset).await?;
+                newest_pages.add_pages(&changes.pages, &changes.newest, low, high);
+                continue;
+            }
+            let blocks = self.load_index_blocks(layer, &entries).await?;
+            for (entry, block) in entries.iter().zip(blocks) {
                 newest_pages.add_pages(&block.pages, &block.newest, low, high);
                 // An older version matters only if the first of its chain is above the range.
                 if entry.max_lsn_offset > high {
@@ -84,6 +93,53 @@ impl LayerStore {
         }
         Ok(newest_pages.finish_bitmap() | older_pages.finish_bitmap())
     }
+
+    async fn load_index_blocks(
+        &self,
+        layer: &Layer,
+        entries: &[&IndexBlockEntry],
+    ) -> Result<Vec<Arc<IndexBlock>>> {
+        let extents = entries.iter().map(|entry| layer.resolve_blob(entry.blob));
+        self.load_metadata(&extents.collect::<Result<Vec<_>>>()?).await
+    }
+
+    /// Returns the pages of `group` that are newer than `base_offset`, its lowest LSN offset.
+    async fn load_group_changes(
+        &self,
+        layer: &Layer,
+        group: &[IndexBlockEntry],
+        base_offset: u64,
+    ) -> Result<Arc<GroupChanges>> {
+        // The second byte of an index block is the key of nothing else.
+        let first_block = layer.resolve_blob(group[0].blob)?;
+        let key = (first_block.object, first_block.offset + 1);
+        if let Some(changes) = self.decoded.get_value(key) {
+            return Ok(changes);
+        }
+        let entries: Vec<_> =
+            group.iter().filter(|entry| entry.max_lsn_offset > base_offset).collect();
+        let mut changes = GroupChanges::default();
+        for block in self.load_index_blocks(layer, &entries).await? {
+            for (&page, &newest) in block.pages.iter().zip(&block.newest) {
+                if newest > base_offset && changes.pages.last() != Some(&page) {
+                    changes.pages.push(page);
+                    changes.newest.push(newest);
+                }
+            }
+        }
+        let memory_bytes = changes.pages.capacity() * (size_of::<u32>() + size_of::<u64>());
+        let changes = Arc::new(changes);
+        self.decoded.insert_value(key, changes.clone(), memory_bytes);
+        Ok(changes)
+    }
+}
+
+/// The newest LSN offset of each page in a group of index blocks, without the pages that still have
+/// the group's oldest version. After an import is merged with its changes, those are nearly all.
+#[derive(Default)]
+struct GroupChanges {
+    pages: Vec<u32>,
+    newest: Vec<u64>,
 }
 
 /// Builds a bitmap from ascending pages through one dense 65,536-bit container, without a branch

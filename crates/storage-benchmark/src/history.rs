@@ -171,19 +171,21 @@ async fn measure_summaries(head: &SnapshotView, model: &Model) -> Result<()> {
         for _ in 0..=21 {
             let start = Instant::now();
             let summary = head.summarize_changes(since).await?;
+            let summary_duration = start.elapsed();
             let encoded = summary.encode();
-            durations.push(start.elapsed());
+            durations.push((start.elapsed(), summary_duration));
             ensure!(summary == expected && PageSet::decode(&encoded)? == expected);
         }
-        let first = durations.remove(0);
+        let first = durations.remove(0).0;
         durations.sort();
         println!(
             "  summary ({since}, {lsn}]: {} pages, {} bytes; with encoding: first {first:.2?}, \
-             then median {:.2?}, max {:.2?}",
+             then median {:.2?}, max {:.2?}; without: {:.2?}",
             expected.len(),
             expected.encode().len(),
-            durations[10],
-            durations[20],
+            durations[10].0,
+            durations[20].0,
+            durations[10].1,
         );
     }
     Ok(())
