@@ -343,8 +343,11 @@ impl Process {
             result => result,
         };
         result.map(|it| self.convert_result(it)).or_else(|error| {
-            if self.replica.watch_write(id).is_some() {
-                self.replica.discard_write(id)?;
+            let is_in_outbox = self.replica.watch_write(id).is_some();
+            match is_in_outbox.then(|| self.replica.discard_write(id)) {
+                // A discard that a crash interrupts may be durable, so the refusal is kept.
+                Some(Err(discard_error)) if !self.has_crashed() => return Err(discard_error),
+                _ => {}
             }
             Ok(Reply::Refused(error))
         })
