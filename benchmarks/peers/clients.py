@@ -61,13 +61,6 @@ class GraftClient:
         import sqlite_graft
 
         is_new = not os.listdir(directory)
-        os.environ.update(
-            AWS_ENDPOINT=settings["endpoint"],
-            AWS_ENDPOINT_URL=settings["endpoint"],
-            GRAFT_DATA_DIR=directory,
-            GRAFT_REMOTE__TYPE="s3_compatible",
-            GRAFT_REMOTE__BUCKET=settings["bucket"],
-        )
         self.apsw = load_extension(sqlite_graft.loadable_path())
         self.connection = self.apsw.Connection("field", vfs="graft")
         self.query("PRAGMA journal_mode = MEMORY")
@@ -139,22 +132,11 @@ class TursoClient:
 
 
 class LitestreamClient:
-    """The VFS keeps no pages between runs, unless the variant is `full` (hydration)."""
+    """The VFS keeps no pages between runs."""
 
     def __init__(self, directory, variant, settings):
         import litestream_vfs
 
-        query = urllib.parse.urlencode({"endpoint": settings["endpoint"], "region": "us-east-1"})
-        os.environ.update(
-            LITESTREAM_REPLICA_URL=f"s3://{settings['bucket']}/field?{query}",
-            LITESTREAM_WRITE_ENABLED="true",
-            # `commit` uploads at once instead.
-            LITESTREAM_SYNC_INTERVAL="1h",
-            LITESTREAM_BUFFER_PATH=f"{directory}/buffer",
-            LITESTREAM_HYDRATION_ENABLED=str(variant == "full").lower(),
-            LITESTREAM_HYDRATION_PATH=f"{directory}/hydrated.db",
-            LITESTREAM_LOG_FILE=f"{directory}/log",
-        )
         self.apsw = load_extension(litestream_vfs.loadable_path())
         self.connection = self.apsw.Connection("field", vfs="litestream")
 
@@ -177,6 +159,28 @@ class LitestreamClient:
 
     def close(self):
         self.connection.close(force=True)
+
+
+def build_environment(system, directory, settings):
+    """Returns the variables that configure an extension. Go reads them when the process starts."""
+    if system == "graft":
+        return {
+            "AWS_ENDPOINT": settings["endpoint"],
+            "AWS_ENDPOINT_URL": settings["endpoint"],
+            "GRAFT_DATA_DIR": directory,
+            "GRAFT_REMOTE__TYPE": "s3_compatible",
+            "GRAFT_REMOTE__BUCKET": settings["bucket"],
+        }
+    if system == "litestream":
+        query = urllib.parse.urlencode({"endpoint": settings["endpoint"], "region": "us-east-1"})
+        return {
+            "LITESTREAM_REPLICA_URL": f"s3://{settings['bucket']}/field?{query}",
+            "LITESTREAM_WRITE_ENABLED": "true",
+            # `commit` uploads at once instead.
+            "LITESTREAM_SYNC_INTERVAL": "1h",
+            "LITESTREAM_BUFFER_PATH": f"{directory}/buffer",
+        }
+    return {}
 
 
 CLIENTS = {

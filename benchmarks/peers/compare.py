@@ -55,6 +55,7 @@ def measure_wakes(options, service, variant):
         for technician_id in technicians:
             arguments = build_arguments(technician_id)
             device = f"technician{technician_id}"
+            service.compact_history()
             run = service.run_device(device, variant, "run_wake", arguments, options.timeout)
             if "rows" in run:
                 with contextlib.closing(sqlite3.connect(options.source_path)) as source:
@@ -128,7 +129,9 @@ def print_tables(results):
     wakes = [result for result in results if result["case"] != "hot"]
     for result in sorted(wakes, key=lambda result: (len(result["case"]), result["case"])):
         times = [run.get("ack_s", math.inf) for run in result["runs"]]
-        sizes = [run["bytes_down"] for run in result["runs"] if "ack_s" in run and "bytes_down" in run]
+        sizes = [
+            run["bytes_down"] for run in result["runs"] if "ack_s" in run and "bytes_down" in run
+        ]
         print(
             f"| {result['case']} | {result['system']} | {result['variant']} "
             f"| {statistics.median(times):.2f} s, {max(times):.2f} s "
@@ -164,16 +167,19 @@ def parse_options():
 def main():
     options = parse_options()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    if len(json.loads(subprocess.check_output(["ip", "-json", "link", "show", "up"]))) > 0:
+    if subprocess.check_output(["ip", "-oneline", "link", "show", "up"]).strip():
         sys.exit("compare.py needs an empty network namespace; start it with `run`")
     commands = f"link set lo up\naddress add {SERVER_ADDRESS}/32 dev lo\n"
     subprocess.run(["ip", "-batch", "-"], input=commands.encode(), check=True)
-    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
-        del os.environ[name]
+    for name in list(os.environ):
+        if name.startswith(("AWS_", "LAZYPAGE_")) or name.lower().endswith("_proxy"):
+            del os.environ[name]
     os.environ.update(S3_ENVIRONMENT)
 
     with contextlib.ExitStack() as stack:
-        directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work_dir)))
+        directory = pathlib.Path(
+            stack.enter_context(tempfile.TemporaryDirectory(dir=options.work_dir))
+        )
         options.source_path, hot_path = directory / "wake.db", directory / "hot.db"
         database.create_database(options.source_path, options.row_count)
         database.create_database(hot_path, HOT_ROW_COUNT)
@@ -181,7 +187,9 @@ def main():
         jobs = []
         for system in options.systems:
             if "wake" in options.cases:
-                jobs += [(measure_wakes, system, it, options.source_path) for it in VARIANTS[system]]
+                jobs += [
+                    (measure_wakes, system, it, options.source_path) for it in VARIANTS[system]
+                ]
             if "hot" in options.cases:
                 jobs.append((measure_hot_database, system, WRITER_VARIANTS[system], hot_path))
 
@@ -194,8 +202,12 @@ def main():
         # The link dominates every measurement, so the systems can run at the same time.
         with ThreadPoolExecutor(len(jobs)) as pool:
             futures = [pool.submit(run_job, index) for index in range(len(jobs))]
-    print_tables([result for future in futures if not future.exception() for result in future.result()])
-    failures = [f"{job[1:3]}: {it.exception()!r}" for job, it in zip(jobs, futures) if it.exception()]
+    print_tables(
+        [result for future in futures if not future.exception() for result in future.result()]
+    )
+    failures = [
+        f"{job[1:3]}: {it.exception()!r}" for job, it in zip(jobs, futures) if it.exception()
+    ]
     sys.exit("\n".join(failures) or None)
 
 

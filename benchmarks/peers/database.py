@@ -30,7 +30,12 @@ def build_update(job_id, event_number):
         ("UPDATE job SET status = 'on_site', version = version + 1 WHERE id = ?", (job_id,)),
         (
             "INSERT INTO job_event VALUES (?, ?, 1, 'status', 1799000000000, ?, ?)",
-            (FIRST_EVENT_ID + event_number, job_id, str(uuid.uuid4()), "arrived and checked the unit"),
+            (
+                FIRST_EVENT_ID + event_number,
+                job_id,
+                str(uuid.uuid4()),
+                "arrived and checked the unit",
+            ),
         ),
     ]
 

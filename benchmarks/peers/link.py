@@ -53,7 +53,7 @@ def create_interface(name, local_address, peer_address):
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN | IFF_NO_PI))
     commands = (
-        f"link set {name} addrgenmode none\nlink set {name} up\nlink set lo up\n"
+        f"link set dev {name} addrgenmode none\nlink set dev {name} up\nlink set lo up\n"
         f"address add {local_address} peer {peer_address} dev {name}\n"
     )
     subprocess.run(["ip", "-batch", "-"], input=commands.encode(), check=True)
@@ -66,7 +66,7 @@ def main():
     server_end = create_interface(f"device{device_index}", SERVER_ADDRESS, device_address)
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "cannot create a network namespace")
-    device_end = create_interface("link", device_address, SERVER_ADDRESS)
+    device_end = create_interface("uplink", device_address, SERVER_ADDRESS)
     down, up = Direction(device_end, DOWN_BITS_PER_S), Direction(server_end, UP_BITS_PER_S)
     directions = {server_end: down, device_end: up}
 

@@ -11,10 +11,12 @@ import socket
 import sqlite3
 import subprocess
 import sys
+import tempfile
 import time
 
 import boto3
 
+from clients import build_environment
 from link import SERVER_ADDRESS
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).parent
@@ -31,6 +33,7 @@ SETUP_TIMEOUT_S = 1800
 
 base_ports = itertools.count(10_000, 100)
 device_indexes = itertools.count()
+bucket_indexes = itertools.count()
 
 
 @contextlib.contextmanager
@@ -64,7 +67,7 @@ def start_s3(stack, directory):
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     flags = (
         f"-dir=. -ip={SERVER_ADDRESS} -master.telemetry=false -master.volumeSizeLimitMB=1024 "
-        f"-volume.max=64 -s3 -s3.port={S3_PORT} -s3.port.iceberg=0 -s3.iam=false -s3.config=s3.json"
+        f"-volume.max=400 -s3 -s3.port={S3_PORT} -s3.port.iceberg=0 -s3.iam=false -s3.config=s3.json"
     )
     start_server(stack, directory, ["weed", "server", *flags.split()], S3_PORT)
 
@@ -97,22 +100,42 @@ class Service:
         self.settings["log"] = result["log"]
 
     def start_turso(self, stack, path):
-        with contextlib.closing(sqlite3.connect(path)) as connection:
-            connection.execute("PRAGMA journal_mode = WAL")
+        # The server sends only the pages that are in its write-ahead log.
+        with (
+            contextlib.closing(sqlite3.connect(path)) as source,
+            contextlib.closing(sqlite3.connect(self.directory / "copy.db")) as copy,
+        ):
+            copy.executescript("PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 0")
+            source.backup(copy)
+            for suffix in ("", "-wal"):
+                shutil.copy(
+                    f"{self.directory}/copy.db{suffix}", f"{self.directory}/server.db{suffix}"
+                )
         port = next(base_ports)
-        command = ["tursodb", path, "--sync-server", f"{SERVER_ADDRESS}:{port}"]
+        command = ["tursodb", "server.db", "--sync-server", f"{SERVER_ADDRESS}:{port}"]
         start_server(stack, self.directory, command, port)
         self.settings = {"endpoint": f"http://{SERVER_ADDRESS}:{port}"}
 
     def start_litestream(self, _stack, path):
         self.create_bucket()
-        url = f"s3://{self.settings['bucket']}/field?endpoint={S3_ENDPOINT}&region=us-east-1"
-        self.run_command("litestream", "replicate", "-once", "-force-snapshot", path, url)
+        self.run_command(
+            "litestream", "replicate", "-once", "-force-snapshot", path, self.get_url()
+        )
+
+    def compact_history(self):
+        """Gives Litestream its best case, one snapshot file. Its VFS does not compact by itself."""
+        if self.system == "litestream":
+            with tempfile.TemporaryDirectory(dir=self.directory) as directory:
+                self.run_command("litestream", "restore", "-o", f"{directory}/db", self.get_url())
+                self.start_litestream(None, f"{directory}/db")
+
+    def get_url(self):
+        return f"s3://{self.settings['bucket']}/field?endpoint={S3_ENDPOINT}&region=us-east-1"
 
     def create_bucket(self):
-        self.settings = {"endpoint": S3_ENDPOINT, "bucket": self.directory.name}
+        self.settings = {"endpoint": S3_ENDPOINT, "bucket": f"bucket{next(bucket_indexes)}"}
         s3 = boto3.session.Session().client("s3", endpoint_url=S3_ENDPOINT)
-        s3.create_bucket(Bucket=self.directory.name)
+        s3.create_bucket(Bucket=self.settings["bucket"])
 
     def run_command(self, *command):
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
@@ -121,7 +144,9 @@ class Service:
 
     def run_setup(self, device, variant, action, **arguments):
         """Runs a step that is not measured, without the link. It must succeed."""
-        result = self.run_device(device, variant, action, arguments, SETUP_TIMEOUT_S, has_link=False)
+        result = self.run_device(
+            device, variant, action, arguments, SETUP_TIMEOUT_S, has_link=False
+        )
         if "error" in result:
             raise RuntimeError(f"{self.system} {variant} {action}: {result['error']}")
         return result
@@ -144,7 +169,11 @@ class Service:
             link_command = [sys.executable, SOURCE_DIRECTORY / "link.py", str(next(device_indexes))]
             command = link_command + command
         output_path = self.directory / f"{device}.log"
-        with open(output_path, "w") as log, run_process(command, stdout=log, stderr=log) as process:
+        environment = os.environ | build_environment(self.system, task["directory"], self.settings)
+        with (
+            open(output_path, "w") as log,
+            run_process(command, env=environment, stdout=log, stderr=log) as process,
+        ):
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(timeout_s)
             exit_code = process.returncode

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazypage_client::{Error, ReadToken, Rows, Script, Value, WriteOptions, json, parse_script};
+use lazypage_client::{Error, Rows, Script, Value, WriteOptions, json, parse_script};
 use lazypage_core::error;
 use pyo3::{
     IntoPyObjectExt,
@@ -12,6 +12,8 @@ use pyo3::{
         PyByteArray, PyBytes, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple,
     },
 };
+
+use crate::results::ReadToken;
 
 /// Runs `call` without the interpreter lock.
 pub fn run_blocking<T: Send>(
@@ -176,6 +178,7 @@ pub fn build_script(
 pub enum ReadTokens {
     One(String),
     Several(Vec<String>),
+    Unencoded(Vec<Py<ReadToken>>),
 }
 
 pub fn build_write_options(
@@ -190,12 +193,17 @@ pub fn build_write_options(
             ..WriteOptions::default()
         };
         let tokens = match based_on {
-            Some(ReadTokens::One(token)) => vec![token],
-            Some(ReadTokens::Several(tokens)) => tokens,
+            Some(ReadTokens::One(text)) => vec![text.parse()?],
+            Some(ReadTokens::Several(texts)) => {
+                texts.iter().map(|text| text.parse()).collect::<Result<_, _>>()?
+            }
+            Some(ReadTokens::Unencoded(tokens)) => {
+                tokens.iter().map(|token| token.get().0.clone()).collect()
+            }
             None => Vec::new(),
         };
         for token in tokens {
-            options.based_on.get_or_insert_default().merge(token.parse::<ReadToken>()?);
+            options.based_on.get_or_insert_default().merge(token);
         }
         Ok(options)
     };

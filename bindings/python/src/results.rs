@@ -5,11 +5,15 @@ use pyo3::{prelude::*, types::PyList};
 
 use crate::convert::{build_exception, convert_json, convert_rows};
 
+/// A read token that has not been encoded as text, which costs a tenth of a resident query.
+#[pyclass(frozen, module = "lazypage")]
+pub struct ReadToken(pub lazypage_client::ReadToken);
+
 #[pyclass(frozen, get_all, module = "lazypage")]
 pub struct QueryResult {
     columns: Vec<String>,
     rows: Py<PyList>,
-    read_token: String,
+    _token: Py<ReadToken>,
     lsn: u64,
     included_write_count: usize,
     missing_write_count: usize,
@@ -18,12 +22,20 @@ pub struct QueryResult {
     round_trips: u64,
 }
 
+#[pymethods]
+impl QueryResult {
+    #[getter]
+    fn read_token(&self) -> String {
+        self._token.get().0.to_string()
+    }
+}
+
 impl QueryResult {
     pub fn convert(py: Python<'_>, result: lazypage_client::QueryResult) -> PyResult<Self> {
         Ok(Self {
             rows: convert_rows(py, &result.rows)?,
             columns: result.rows.columns,
-            read_token: result.read_token.to_string(),
+            _token: Py::new(py, ReadToken(result.read_token))?,
             lsn: result.view.snapshot.id.lsn,
             included_write_count: result.view.included_write_count,
             missing_write_count: result.view.missing_write_count,

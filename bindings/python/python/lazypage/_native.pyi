@@ -8,6 +8,7 @@ __all__ = [
     "Client",
     "OutboxWrite",
     "QueryResult",
+    "ReadToken",
     "Replica",
     "ReplicaStatus",
     "Statement",
@@ -81,7 +82,7 @@ class Replica:
         parameters: _Parameters = None,
         *,
         mode: _Mode | None = None,
-        based_on: str | Sequence[str] | None = None,
+        based_on: str | Sequence[str] | Sequence[ReadToken] | None = None,
         transaction_id: str | None = None,
         retry: bool = False,
     ) -> WriteResult:
@@ -90,7 +91,7 @@ class Replica:
         self,
         *,
         mode: _Mode | None = None,
-        based_on: str | Sequence[str] | None = None,
+        based_on: str | Sequence[str] | Sequence[ReadToken] | None = None,
         transaction_id: str | None = None,
     ) -> Transaction:
         """Begins an interactive transaction. Other writes of this replica wait for its end."""
@@ -127,7 +128,11 @@ class Subscription:
         """Syncs to the next snapshot, or returns None after `timeout` seconds."""
 
 @final
+class ReadToken: ...
+
+@final
 class QueryResult:
+    _token: ReadToken
     columns: list[str]
     rows: list[_Row]
     read_token: str

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from os import PathLike
 from typing import Any, Literal, Self, TypeAlias
 
-from ._native import Client, Replica, Statement, SyncReport, Transaction, WriteResult
+from ._native import Client, ReadToken, Replica, Statement, SyncReport, Transaction, WriteResult
 from ._native import classify_statements as _classify_statements
 from .errors import NotSupportedError, ProgrammingError
 
@@ -79,7 +79,7 @@ class Connection:
         self.mode = mode
         self._owns_replica = False
         self._is_closed = False
-        self._read_tokens: dict[tuple[str, str], str] = {}
+        self._read_tokens: dict[tuple[str, str], ReadToken] = {}
         self._transaction: Transaction | None = None
         self._is_strict = False
         self._script: list[Statement] = []
@@ -154,7 +154,7 @@ class Connection:
         if self._is_closed:
             raise ProgrammingError("the connection is closed")
 
-    def _list_reads(self) -> list[str]:
+    def _list_reads(self) -> list[ReadToken]:
         if len(self._read_tokens) > _MAX_READ_COUNT:
             raise ProgrammingError(
                 f"more than {_MAX_READ_COUNT} distinct queries precede this write; "
@@ -170,7 +170,7 @@ class Connection:
         result = self.replica.query(sql, parameters)
         # Reading again replaces the earlier result, as redrawing a screen does.
         if len(self._read_tokens) <= _MAX_READ_COUNT:
-            self._read_tokens[sql, repr(parameters)] = result.read_token
+            self._read_tokens[sql, repr(parameters)] = result._token
         return result.columns, result.rows
 
     def _run_write(self, sql: str, parameters: Parameters) -> tuple[list[str], list[Row], int]:
