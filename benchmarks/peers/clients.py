@@ -96,7 +96,7 @@ class GraftClient:
 
 
 class TursoClient:
-    """The variant is `full`, or the segment size of a partial copy in KiB, with `+prefetch` or not."""
+    """The variant is `full`, or the segment size of a partial copy, optionally `+prefetch`."""
 
     def __init__(self, directory, variant, settings):
         import turso.sync

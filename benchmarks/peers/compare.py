@@ -206,7 +206,9 @@ def main():
         [result for future in futures if not future.exception() for result in future.result()]
     )
     failures = [
-        f"{job[1:3]}: {it.exception()!r}" for job, it in zip(jobs, futures) if it.exception()
+        f"{job[1:3]}: {it.exception()!r}"
+        for job, it in zip(jobs, futures, strict=True)
+        if it.exception()
     ]
     sys.exit("\n".join(failures) or None)
 

@@ -25,7 +25,7 @@ USE_PART = ("UPDATE part SET stock_quantity = stock_quantity - 1 WHERE id = ?", 
 
 
 def build_update(job_id, event_number):
-    """Changes a job and logs it. The event's id is explicit, so that no two devices pick the same."""
+    """Changes a job and logs it. The event id is explicit, so no two devices pick the same."""
     return [
         ("UPDATE job SET status = 'on_site', version = version + 1 WHERE id = ?", (job_id,)),
         (

@@ -67,7 +67,8 @@ def start_s3(stack, directory):
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     flags = (
         f"-dir=. -ip={SERVER_ADDRESS} -master.telemetry=false -master.volumeSizeLimitMB=1024 "
-        f"-volume.max=400 -s3 -s3.port={S3_PORT} -s3.port.iceberg=0 -s3.iam=false -s3.config=s3.json"
+        f"-volume.max=400 -s3 -s3.port={S3_PORT} -s3.port.iceberg=0 -s3.iam=false "
+        "-s3.config=s3.json"
     )
     start_server(stack, directory, ["weed", "server", *flags.split()], S3_PORT)
 
