@@ -11,7 +11,8 @@ use anyhow::{Result, bail};
 
 const FIRST_PORT: u16 = 10_240;
 const PORTS_PER_BLOCK: u16 = 32;
-const BLOCK_COUNT: u16 = 700;
+/// The blocks end at 16,384, where the ephemeral range of some systems starts.
+const BLOCK_COUNT: u16 = 192;
 
 /// Hands out ports, and holds their blocks until it is dropped.
 #[derive(Default)]
