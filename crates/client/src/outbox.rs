@@ -81,23 +81,32 @@ impl Replica {
 
     /// Returns the outcome of the write `id`, or of its latest retry, asking the server if needed.
     /// `None` means that it has none so far.
-    pub fn find_outcome(&self, mut id: TransactionId) -> Result<Option<Outcome>> {
+    pub fn find_outcome(&self, id: TransactionId) -> Result<Option<Outcome>> {
+        Ok(self.find_latest_attempt(id)?.map(|(_, outcome)| outcome))
+    }
+
+    /// Like [`Self::find_outcome`], with the id under which the outcome was found.
+    pub(crate) fn find_latest_attempt(
+        &self,
+        mut id: TransactionId,
+    ) -> Result<Option<(TransactionId, Outcome)>> {
         let mut latest = None;
         loop {
             let shared = self.engine.lock_current();
             if let Some(EntryState::Refused { error, .. }) =
                 shared.state.find_entry(id).map(|e| &e.state)
             {
-                return Ok(Some(Outcome::Refused(error.clone())));
+                return Ok(Some((id, Outcome::Refused(error.clone()))));
             }
             let is_in_outbox = shared.state.find_entry(id).is_some();
             drop(shared);
-            let operation = Operation::FindOutcome(WriteRef { id, created_lsn: None });
+            let operation =
+                Operation::FindOutcome(WriteRef { id, created_lsn: None, is_supplied: true });
             match self.engine.collect_reply(&operation, false)?.pop() {
                 Some(Frame::Outcome { outcome: refusal @ Outcome::Refused(_), .. }) => {
-                    (latest, id) = (Some(refusal), derive_retry_id(id));
+                    (latest, id) = (Some((id, refusal)), derive_retry_id(id));
                 }
-                Some(Frame::Outcome { outcome, .. }) => return Ok(Some(outcome)),
+                Some(Frame::Outcome { outcome, .. }) => return Ok(Some((id, outcome))),
                 _ => return Ok(latest.filter(|_| !is_in_outbox)),
             }
         }

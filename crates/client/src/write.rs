@@ -108,12 +108,11 @@ pub(crate) struct Submission {
 
 impl Engine {
     pub(crate) fn create_reference(&self, options: &WriteOptions) -> WriteRef {
-        match options.transaction_id {
-            Some(id) => WriteRef { id, created_lsn: None },
-            None => {
-                let id = TransactionId(self.client.platform.generate_random_bytes());
-                WriteRef { id, created_lsn: self.lock().state.get_lsn() }
-            }
+        let generate_id = || TransactionId(self.client.platform.generate_random_bytes());
+        WriteRef {
+            id: options.transaction_id.unwrap_or_else(generate_id),
+            created_lsn: self.lock().state.get_lsn(),
+            is_supplied: options.transaction_id.is_some(),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, Result, SnapshotId, TransactionId, bail, error,
+    Digest, Error, ErrorKind, Lsn, Result, SnapshotId, TransactionId, bail, error,
     script::{RowidRange, Script},
     wire::WriteRef,
 };
@@ -146,8 +146,8 @@ impl OutboxEntry {
         true
     }
 
-    /// Returns the entry that retries this one.
-    pub(crate) fn build_retry(&self, is_forced: bool) -> Result<Self> {
+    /// Returns the entry that retries this one, on a replica at `lsn`.
+    pub(crate) fn build_retry(&self, is_forced: bool, lsn: Option<Lsn>) -> Result<Self> {
         let mut retry = Self { state: EntryState::Queued, ..self.clone() };
         let is_too_old = self.get_error().is_some_and(|e| e.kind == ErrorKind::OutcomeUnknown);
         if matches!(self.state, EntryState::Refused { is_recorded: true, .. })
@@ -156,12 +156,15 @@ impl OutboxEntry {
             retry.reference.id = derive_retry_id(self.get_id());
             retry.is_sent = false;
         }
+        if self.reference.created_lsn.is_none() || (is_too_old && is_forced) {
+            // A copy of this replica may have retried it at another LSN.
+            retry.reference = WriteRef { created_lsn: lsn, is_supplied: true, ..retry.reference };
+        }
         if is_forced {
             let Some(script) = &mut retry.script else {
                 bail!(InvalidArgument, "write {} is raw pages and has no SQL", self.get_id());
             };
             Arc::make_mut(script).clear_expectations();
-            retry.reference.created_lsn = retry.reference.created_lsn.filter(|_| !is_too_old);
             (retry.mode, retry.pages, retry.is_recorded) = (WriteMode::Script, None, false);
         } else if self.mode == WriteMode::Strict && self.is_recorded {
             (retry.mode, retry.pages) = (WriteMode::Checked, None);

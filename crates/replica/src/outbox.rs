@@ -71,6 +71,8 @@ impl ReplicaState {
         if self.find_entry(entry.get_id()).is_some() {
             bail!(TransactionIdReused, "the outbox already has a write {}", entry.get_id());
         }
+        // The id may have been chosen before the first sync.
+        entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
         self.add_dependencies(&mut entry, seen, requires_all);
         entry.byte_count = postcard::experimental::serialized_size(&entry).unwrap_or(usize::MAX);
         let entries = self.get_entries();
@@ -195,12 +197,17 @@ impl ReplicaState {
         if entry.get_error().is_none() {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
-        let mut retries = vec![(id, entry.build_retry(is_forced)?)];
+        let mut retries = vec![(id, entry.build_retry(is_forced, self.get_lsn())?)];
         self.block_before_removal(id);
         for entry in self.get_entries().iter().filter(|_| !is_forced) {
             let is_blocked = entry.get_error().is_some_and(|e| e.kind == ErrorKind::Blocked);
             if is_blocked && retries.iter().any(|(id, _)| entry.requires_id(*id)) {
-                retries.extend(entry.build_retry(false).ok().map(|retry| (entry.get_id(), retry)));
+                retries.extend(
+                    entry
+                        .build_retry(false, self.get_lsn())
+                        .ok()
+                        .map(|retry| (entry.get_id(), retry)),
+                );
             }
         }
         let renamed: Vec<_> = retries.iter().map(|(id, retry)| (*id, retry.reference)).collect();

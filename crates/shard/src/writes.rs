@@ -98,7 +98,7 @@ impl Shard {
         volume_id: VolumeId,
         reference: WriteRef,
     ) -> Result<OutcomeLookup> {
-        let WriteRef { id, created_lsn } = reference;
+        let WriteRef { id, created_lsn, is_supplied } = reference;
         let (lookup, record_floor) = self
             .read_volume(volume_id, |volume| {
                 let mut record = volume.tail.find_record(id).cloned();
@@ -107,7 +107,7 @@ impl Shard {
                 let record_floor = volume.retention.get_record_floor();
                 Ok(async move {
                     if record.is_none() {
-                        let from_lsn = created_lsn.unwrap_or(0);
+                        let from_lsn = created_lsn.filter(|_| !is_supplied).unwrap_or(0);
                         record = self.layer_store.find_outcome(&manifest, id, from_lsn).await?;
                     }
                     Ok((OutcomeLookup { record, outcome_count }, record_floor))

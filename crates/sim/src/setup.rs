@@ -160,7 +160,11 @@ impl DatabaseContext<'_> {
     /// Returns the outcome of each transaction. `lsn` is a snapshot before all of them.
     fn send_batch(&self, batch: &[DrawnTransaction], lsn: Lsn) -> Result<Vec<Outcome>> {
         let create_write = |transaction: &DrawnTransaction| Write {
-            reference: WriteRef { id: TransactionId(rand::random()), created_lsn: Some(lsn) },
+            reference: WriteRef {
+                id: TransactionId(rand::random()),
+                created_lsn: Some(lsn),
+                is_supplied: false,
+            },
             digest: transaction.script.compute_digest(),
             after: None,
             requires: Vec::new(),

@@ -190,7 +190,8 @@ impl Client {
     pub async fn check_outcomes(&self, shard: &Shard) -> Result<()> {
         let transactions = self.volume.model.lock().list_transactions();
         for (id, snapshot, is_committed) in transactions {
-            let reference = WriteRef { id, created_lsn: Some(snapshot.lsn - 1) };
+            let reference =
+                WriteRef { id, created_lsn: Some(snapshot.lsn - 1), is_supplied: false };
             let record = shard.find_outcome(self.volume.id, reference).await?.record;
             let expected = is_committed.then_some(snapshot.lsn);
             assert_eq!(record.map(|record| record.lsn), expected, "P2: the outcome of {id}");

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use lazypage_client::{
-    Client, ErrorKind, MemoryStore, ReadOptions, WriteMode, WriteOptions, WriteState, parse_script,
+    Client, ErrorKind, MemoryStore, ReadOptions, TransactionId, WriteMode, WriteOptions,
+    WriteState, parse_script,
 };
 use lazypage_cluster::{ClusterOptions, Tuning};
 use lazypage_core::wire::Operation;
@@ -195,6 +196,25 @@ fn expire_old_snapshots(volume: &Volume) {
         volume.admin.delete_snapshot(&volume.name, &snapshot.name).unwrap();
     }
     volume.admin.collect_garbage(&volume.name).unwrap();
+}
+
+/// The servers need the LSN to answer `OutcomeUnknown` once the outcome record has expired.
+#[test]
+fn supplied_id_is_sent_with_its_lsn_and_found_in_older_layers() {
+    let volume = Volume::create(JOBS_SQL);
+    let transaction_id = Some(TransactionId([1; 16]));
+    let options = WriteOptions { transaction_id, ..create_options(WriteMode::Script) };
+    for expected_lsn in [1, 3] {
+        let device = volume.open_device(MemoryStore::default(), |client| client);
+        assert_eq!(device.execute(&format_increment(1), &[], &options).unwrap().lsn, 2);
+        let Some(Operation::Exchange(exchange)) = device.link.take_operations().pop() else {
+            panic!("the last request carries the write");
+        };
+        assert_eq!(exchange.writes[0].reference.created_lsn, Some(expected_lsn));
+        volume.admin.collect_garbage(&volume.name).unwrap();
+        volume.commit_sql(&format_increment(2));
+    }
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 1.into());
 }
 
 #[test]

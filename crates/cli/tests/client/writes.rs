@@ -178,8 +178,10 @@ fn supplied_id_makes_a_write_idempotent() {
             assert_eq!(volume.create_device().execute(sql, &[], &options).unwrap().lsn, 2);
         }
         let device = volume.create_device();
-        let error = device.execute(&format_increment(1), &[], &options).unwrap_err();
-        assert_eq!(error.kind, ErrorKind::TransactionIdReused, "{mode:?}");
+        for sql in [&format_increment(1), "INSERT INTO note VALUES (1, 2, 'fails locally')"] {
+            let error = device.execute(sql, &[], &options).unwrap_err();
+            assert_eq!(error.kind, ErrorKind::TransactionIdReused, "{mode:?}");
+        }
         assert_eq!(device.list_outbox(), []);
         assert!(matches!(device.find_outcome(id).unwrap(), Some(Outcome::Committed { .. })));
         assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 1.into());

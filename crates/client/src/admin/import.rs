@@ -125,7 +125,8 @@ impl Import<'_> {
             chunk_count: plan.get_range_count(),
             ..Default::default()
         };
-        let reference = WriteRef { id: self.transaction_id, created_lsn: Some(0) };
+        let reference =
+            WriteRef { id: self.transaction_id, created_lsn: Some(0), is_supplied: false };
         let result = self.admin.send_page_commit(&self.volume, reference, content, commit);
         // After any other error the commit may yet be applied.
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::VolumeExists) {

@@ -46,10 +46,12 @@ impl Admin {
             compressed_pages.push((index, CompressedPage::compress(page)));
         }
         let reference = match transaction_id {
-            Some(id) => WriteRef { id, created_lsn: None },
-            None => {
-                WriteRef { id: TransactionId(generate_id_bytes()), created_lsn: Some(base_lsn) }
-            }
+            Some(id) => WriteRef { id, created_lsn: None, is_supplied: true },
+            None => WriteRef {
+                id: TransactionId(generate_id_bytes()),
+                created_lsn: Some(base_lsn),
+                is_supplied: false,
+            },
         };
         let add_transaction_id =
             |error: lazypage_core::Error| error.with_transaction_id(reference.id);

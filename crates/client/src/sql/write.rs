@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
     script::{ConflictKind, Script, Value},
-    wire::WriteRef,
+    wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_replica::{OutboxEntry, WriteMode, derive_retry_id};
 use lazypage_script::{Execution, RunMode, RunOptions, is_terminal_error, may_write};
@@ -190,6 +190,10 @@ impl Replica {
         if let Some(pending) = engine.find_repeated_write(attempt.reference.id, digest)? {
             return Ok(pending);
         }
+        if attempt.is_online && attempt.mode == WriteMode::Script {
+            // Without an LSN, a resend after its outcome record has expired would apply again.
+            engine.ensure_snapshot(&[])?;
+        }
         let mut script = self.prepare_script(script, attempt.options);
         if attempt.allows_no_change {
             let based_on = script.based_on.take();
@@ -213,7 +217,7 @@ impl Replica {
                 if matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {}
             (Some(error), WriteMode::Checked)
                 if error.kind == ErrorKind::NotResident && has_snapshot => {}
-            (Some(error), _) => return self.find_earlier_success(attempt, error),
+            (Some(error), _) => return self.find_earlier_success(attempt, digest, error),
         }
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         let mut script = Arc::unwrap_or_clone(script);
@@ -292,16 +296,37 @@ impl Replica {
     }
 
     /// A repetition of a committed write can fail on the device, for example on a unique key.
-    fn find_earlier_success(&self, attempt: &Attempt, error: Error) -> Result<PendingWrite> {
+    fn find_earlier_success(
+        &self,
+        attempt: &Attempt,
+        digest: Digest,
+        error: Error,
+    ) -> Result<PendingWrite> {
         let id = attempt.options.transaction_id;
         let Some(id) = id.filter(|_| attempt.is_online && is_terminal_error(&error)) else {
             return Err(error);
         };
-        let (status, lsn, rows) = match self.find_outcome(id)? {
-            Some(Outcome::Committed { snapshot, rows }) => {
+        let Some((recorded_id, Outcome::Committed { .. } | Outcome::Unchanged { .. })) =
+            self.find_latest_attempt(id)?
+        else {
+            return Err(error);
+        };
+        // Only a write makes the server compare digests. It answers this one from its record.
+        let reference = WriteRef { id: recorded_id, ..attempt.reference };
+        let body = WriteBody::Script(Box::default());
+        let writes = vec![Write { reference, digest, after: None, requires: Vec::new(), body }];
+        let operation = Operation::Exchange(Exchange { writes, ..Exchange::default() });
+        let (status, lsn, rows) = match self.engine.collect_reply(&operation, false)?.pop() {
+            Some(Frame::Outcome { outcome: Outcome::Committed { snapshot, rows }, .. }) => {
                 (WriteStatus::Committed(snapshot), snapshot.lsn, rows)
             }
-            Some(Outcome::Unchanged { lsn, rows }) => (WriteStatus::Unchanged, lsn, rows),
+            Some(Frame::Outcome { outcome: Outcome::Unchanged { lsn, rows }, .. }) => {
+                (WriteStatus::Unchanged, lsn, rows)
+            }
+            Some(
+                Frame::Outcome { outcome: Outcome::Refused(error), .. }
+                | Frame::Undecided { error, .. },
+            ) => return Err(error.with_transaction_id(id)),
             _ => return Err(error),
         };
         let queued = WriteResult::create_queued(id, Some(lsn), attempt.start_statistics);

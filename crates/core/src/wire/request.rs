@@ -102,9 +102,11 @@ pub struct Reserve {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteRef {
     pub id: TransactionId,
-    /// The replica's LSN when the id was generated; below the record floor, the answer is
-    /// `OutcomeUnknown`. `None`, for an id that the application supplied, searches all records.
+    /// The replica's LSN when the write was queued. If it is below the record floor and no record
+    /// is found, the answer is `OutcomeUnknown`. `None` skips that check and searches all records.
     pub created_lsn: Option<Lsn>,
+    /// The id may have been used before `created_lsn`, so all records are searched.
+    pub is_supplied: bool,
 }
 
 /// One transaction.

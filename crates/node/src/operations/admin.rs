@@ -40,7 +40,7 @@ pub async fn run_admin_operation(
             let digest = Digest::hash_bytes(format!("restore {to_lsn} on {base_lsn}").as_bytes());
             let (writer, intent) =
                 (Writer::open(context, volume_id)?, Intent::Restore { to_lsn, base_lsn });
-            let reference = WriteRef { id, created_lsn: None };
+            let reference = WriteRef { id, created_lsn: None, is_supplied: true };
             let decision = writer.decide_write(reference, digest, &intent, None).await;
             return send_outcomes(context, vec![(id, decision)]).await;
         }

@@ -71,7 +71,7 @@ pub fn create_id(number: u8) -> TransactionId {
 
 /// Creates a recorded `checked` entry that writes the row `row_hash`.
 pub fn create_entry(number: u8, row_hash: u64) -> OutboxEntry {
-    let reference = WriteRef { id: create_id(number), created_lsn: Some(1) };
+    let reference = WriteRef { id: create_id(number), created_lsn: Some(1), is_supplied: false };
     let mut script = Script { statements: vec![Statement::new("UPDATE t")], ..Script::default() };
     script.write_set.row_hashes.push(row_hash);
     let entry = OutboxEntry::new(reference, Digest([number; 16]), WriteMode::Checked);

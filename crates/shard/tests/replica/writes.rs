@@ -89,8 +89,9 @@ async fn outcome_records_outlive_their_snapshots_until_the_floor() {
     let shard = cluster.wait_for_leader().await;
     let mut model = VolumeModel::create_volume(&shard, 1).await;
     let committed = model.commit_pages(&shard, 1, [0]).await;
-    let unchanged = WriteRef { id: TransactionId([7; 16]), created_lsn: Some(1) };
-    let absent = WriteRef { id: TransactionId([8; 16]), created_lsn: Some(1) };
+    let unchanged =
+        WriteRef { id: TransactionId([7; 16]), created_lsn: Some(1), is_supplied: false };
+    let absent = WriteRef { id: TransactionId([8; 16]), created_lsn: Some(1), is_supplied: false };
     shard.propose_write(model.build_proposal(&shard, unchanged.id, None)).unwrap().await.unwrap();
     model.outcome_count += 1;
     model.commit_pages(&shard, 1, [0]).await;

@@ -119,7 +119,7 @@ impl VolumeModel {
         let id = TransactionId(u128::from(allocate_seed()).to_le_bytes());
         let seeds = indexes.into_iter().map(|index| (index, allocate_seed())).collect();
         ModelWrite {
-            reference: WriteRef { id, created_lsn: Some(self.get_lsn()) },
+            reference: WriteRef { id, created_lsn: Some(self.get_lsn()), is_supplied: false },
             page_count,
             seeds,
         }
