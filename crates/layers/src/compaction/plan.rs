@@ -17,7 +17,8 @@ use crate::{Layer, Manifest, ObjectId};
 #[derive(Debug, Clone)]
 pub struct CompactionPolicy {
     /// Merges each volume into one layer, and frees every object that is partly unreferenced. A
-    /// volume that already is one layer without garbage is left alone.
+    /// volume that already is one layer without garbage is left alone, and so is a base of 64 MiB
+    /// or more with at most 5% garbage.
     pub force: bool,
     /// Counts all history of a layer as garbage if any of its snapshots has expired. The usual
     /// estimate is too low when one expired snapshot among many held most of the bytes.
@@ -188,15 +189,16 @@ fn select_garbage_merge(
         estimate_inner_garbage(layer, retention).max(worst_case as f64)
     };
     let inner: Vec<_> = layers.iter().map(estimate_garbage).collect();
-    if policy.force {
-        let is_compact = layers.len() <= 1
-            && !layers.iter().any(has_expired)
-            && inner.iter().all(|&garbage| garbage == 0.0);
-        return (!is_compact).then_some(0..layers.len());
-    }
     let superseded: Vec<_> = (0..layers.len())
         .map(|index| estimate_superseded_garbage(&layers[index], &layers[..index], retention))
         .collect();
+    if policy.force {
+        let start = count_spared_layers(layers, &inner, superseded.iter().sum());
+        let is_compact = layers.len() - start <= 1
+            && !layers[start..].iter().any(has_expired)
+            && inner[start..].iter().all(|&garbage| garbage == 0.0);
+        return (!is_compact).then_some(start..layers.len());
+    }
     let garbage: f64 = inner.iter().chain(&superseded).sum();
     let byte_count: u64 = layers.iter().map(Layer::get_byte_count).sum();
     let limit = (byte_count as f64 * policy.max_garbage_ratio).max(policy.min_garbage_bytes as f64);
@@ -216,6 +218,19 @@ fn select_garbage_merge(
         }
     }
     Some(best_range)
+}
+
+/// Returns how many leading layers a forced merge leaves alone. Rewriting a large base needs as much
+/// free space again, which a few percent of garbage do not justify.
+fn count_spared_layers(layers: &[Layer], inner_garbage: &[f64], superseded_garbage: f64) -> usize {
+    const MIN_SPARED_BYTES: u64 = 64 << 20;
+    const MAX_SPARED_GARBAGE_RATIO: f64 = 0.05;
+    let base = layers.iter().map(Layer::get_byte_count).enumerate().max_by_key(|(_, size)| *size);
+    let Some((index, byte_count)) = base else { return 0 };
+    let garbage = inner_garbage[..=index].iter().sum::<f64>() + superseded_garbage;
+    let is_spared =
+        byte_count >= MIN_SPARED_BYTES && garbage <= byte_count as f64 * MAX_SPARED_GARBAGE_RATIO;
+    if is_spared { index + 1 } else { 0 }
 }
 
 /// Applies the garbage rule to the layers after the largest one, once no snapshot is retained for
