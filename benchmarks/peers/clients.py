@@ -132,13 +132,18 @@ class TursoClient:
 
 
 class LitestreamClient:
-    """The VFS keeps no pages between runs."""
+    """The VFS keeps no pages between runs. The variant `primary` is the replicated file itself."""
 
     def __init__(self, directory, variant, settings):
+        import apsw
         import litestream_vfs
 
         self.apsw = load_extension(litestream_vfs.loadable_path())
-        self.connection = self.apsw.Connection("field", vfs="litestream")
+        if variant == "primary":
+            self.connection = apsw.Connection(settings["primary"])
+            self.query("PRAGMA synchronous = OFF")
+        else:
+            self.connection = apsw.Connection("field", vfs="litestream")
 
     def query(self, sql, parameters=()):
         return self.connection.execute(sql, parameters).fetchall()

@@ -28,7 +28,8 @@ VARIANTS = {
     "turso": ["4k", "4k+prefetch", "128k", "full"],
     "litestream": ["partial"],
 }
-WRITER_VARIANTS = {"lazypage": "script", "graft": "full", "turso": "full", "litestream": "partial"}
+HOT_VARIANTS = {"lazypage": "script", "graft": "full", "turso": "full", "litestream": "partial"}
+HISTORY_VARIANTS = HOT_VARIANTS | {"litestream": "primary"}
 HOT_ROW_COUNT = 8000
 HOT_STARTUP_S, HOT_WARM_UP_S = 20, 10
 
@@ -76,7 +77,7 @@ def measure_wakes(options, service, variant):
     for behind_count, technicians in [(100, near), (options.far_behind, far)]:
         service.run_setup(
             "history",
-            WRITER_VARIANTS[service.system],
+            HISTORY_VARIANTS[service.system],
             "write_history",
             row_count=options.row_count,
             event_number=next(event_numbers),
@@ -191,26 +192,24 @@ def main():
                     (measure_wakes, system, it, options.source_path) for it in VARIANTS[system]
                 ]
             if "hot" in options.cases:
-                jobs.append((measure_hot_database, system, WRITER_VARIANTS[system], hot_path))
+                jobs.append((measure_hot_database, system, HOT_VARIANTS[system], hot_path))
 
         def run_job(index):
             measure, system, variant, path = jobs[index]
-            with contextlib.ExitStack() as service_stack:
-                service = Service(service_stack, system, directory / f"{system}-{index}", path)
-                return measure(options, service, variant)
+            try:
+                with contextlib.ExitStack() as service_stack:
+                    service = Service(service_stack, system, directory / f"{system}-{index}", path)
+                    return measure(options, service, variant)
+            except Exception as error:
+                print(f"{system} {variant} failed: {error}", file=sys.stderr, flush=True)
+                return None
 
         # The link dominates every measurement, so the systems can run at the same time.
         with ThreadPoolExecutor(len(jobs)) as pool:
-            futures = [pool.submit(run_job, index) for index in range(len(jobs))]
-    print_tables(
-        [result for future in futures if not future.exception() for result in future.result()]
-    )
-    failures = [
-        f"{job[1:3]}: {it.exception()!r}"
-        for job, it in zip(jobs, futures, strict=True)
-        if it.exception()
-    ]
-    sys.exit("\n".join(failures) or None)
+            job_results = list(pool.map(run_job, range(len(jobs))))
+    print_tables([result for results in job_results for result in results or []])
+    if None in job_results:
+        sys.exit("the tables lack the systems that failed")
 
 
 if __name__ == "__main__":

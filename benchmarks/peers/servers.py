@@ -118,25 +118,25 @@ class Service:
         self.settings = {"endpoint": f"http://{SERVER_ADDRESS}:{port}"}
 
     def start_litestream(self, _stack, path):
+        """Publishes the primary's file as one snapshot, in a new bucket."""
         self.create_bucket()
-        self.run_command(
-            "litestream", "replicate", "-once", "-force-snapshot", path, self.get_url()
-        )
+        self.settings["primary"] = str(path)
+        url = f"s3://{self.settings['bucket']}/field?endpoint={S3_ENDPOINT}&region=us-east-1"
+        with tempfile.TemporaryDirectory(dir=self.directory) as directory:
+            copy = shutil.copy(path, directory)
+            self.run_command("litestream", "replicate", "-once", "-force-snapshot", copy, url)
 
     def compact_history(self):
-        """Gives Litestream its best case, one snapshot file. Its VFS does not compact by itself."""
+        """Gives Litestream its best case: a history that is compacted into one file."""
         if self.system == "litestream":
-            with tempfile.TemporaryDirectory(dir=self.directory) as directory:
-                self.run_command("litestream", "restore", "-o", f"{directory}/db", self.get_url())
-                self.start_litestream(None, f"{directory}/db")
-
-    def get_url(self):
-        return f"s3://{self.settings['bucket']}/field?endpoint={S3_ENDPOINT}&region=us-east-1"
+            self.start_litestream(None, self.settings["primary"])
 
     def create_bucket(self):
         self.settings = {"endpoint": S3_ENDPOINT, "bucket": f"bucket{next(bucket_indexes)}"}
         s3 = boto3.session.Session().client("s3", endpoint_url=S3_ENDPOINT)
-        s3.create_bucket(Bucket=self.settings["bucket"])
+        # A request that is repeated while the server starts may find its own bucket.
+        with contextlib.suppress(s3.exceptions.BucketAlreadyExists):
+            s3.create_bucket(Bucket=self.settings["bucket"])
 
     def run_command(self, *command):
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)

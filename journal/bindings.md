@@ -1,0 +1,41 @@
+# Python and phone bindings
+
+## DB-API without silent overwrites
+
+The usual lost update in Python is a `SELECT`, a computation, and an `UPDATE`. Three ways to map that to a replica:
+
+| Option | Result |
+| --- | --- |
+| As `sqlite3` does: reads outside any transaction, which begins at the first write | A sync between the read and the write overwrites another device's change silently. Rejected |
+| A write transaction from the first statement | Safe, but a connection that only reads holds the replica's writer lock and never sees a sync. Rejected |
+| **Reads take no lock and keep their read tokens; the first write is based on all of them** | Safe across syncs, and reads keep the one-round-trip prefetch. Chosen |
+
+The cost is that a write re-runs the transaction's earlier reads, and that an old, unrelated read can cause a conflict.
+Tokens are keyed by SQL and parameters, so reading again replaces the earlier result, and their number is bounded.
+
+`lastrowid` is read at once only in `strict` mode. In `checked` mode, reading it makes the rowid an expectation, and
+every concurrent append to the table would conflict; so there it is read only when the application asks.
+
+## Overhead of a resident query
+
+Network-bound operations cost the same in every language. A resident query of 8 rows shows the binding itself.
+
+| Step | Python, DB-API | Rust |
+| --- | --- | --- |
+| First version (idle 32-core machine, median) | 26 µs | 12.3 µs |
+
+The guess was that the cursor class, written in Python, was the cost. It was 2.4 µs. A profile showed 20% in glibc's
+`malloc` and `free`, and 5% in Base64 for read tokens that DB-API never shows. Tokens now stay unencoded until asked for
+(2.0 µs when they are), and the extension uses mimalloc. The two were not timed separately.
+
+Kotlin's overhead was about 23 µs a call. UniFFI calls Rust through JNA, several times per method (a buffer per argument,
+the call, and freeing the result), and serializes the rows. Handwritten JNI would remove most of it, at the price of a
+second binding beside Swift's. A screen runs a handful of queries, so it was not built.
+
+Python uses PyO3, not UniFFI's generated `ctypes` code, for the same reason and for precise type stubs.
+
+## Phones without their SDKs
+
+No standard library for Android or iOS is available for this compiler, so `-Zbuild-std` builds one. Build scripts compile
+SQLite, zstd and AWS-LC even for `cargo check`; with `true` as the C compiler they succeed, and all Rust code is checked
+for both targets. Nothing is linked, and the manual says so.
