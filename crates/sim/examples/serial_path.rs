@@ -18,6 +18,7 @@ use lazypage_sim::random::create_stream;
 use lazypage_sim::transaction::TransactionSource;
 use lazypage_sim::workload::Workload;
 use rand::Rng;
+use rusqlite::config::DbConfig;
 use rusqlite::types::Value as SqliteValue;
 
 const TRANSACTION_COUNT: usize = 100_000;
@@ -116,6 +117,8 @@ fn main() -> Result<()> {
 
     let mut plain = rusqlite::Connection::open_in_memory()?;
     plain.restore("main", &database_file, None::<fn(rusqlite::backup::Progress)>)?;
+    // Otherwise SQLite prepares a statement again whenever its parameters change.
+    plain.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     plain.set_prepared_statement_cache_capacity(256);
     measure_rate("plain SQLite", &scripts, |script| execute_plainly(&plain, script))?;
     drop(plain);
