@@ -78,6 +78,8 @@ pub(crate) struct Shared {
     is_unreachable: bool,
     /// Kept until a write uses it, so that a call that timed out does not lose its position.
     ticket_number: Option<u64>,
+    /// The last strict retry could not have committed without a reservation.
+    is_contended: bool,
     granted_duration: Duration,
 }
 
@@ -119,6 +121,7 @@ impl Engine {
             progress_count: 0,
             is_unreachable: false,
             ticket_number: None,
+            is_contended: false,
             granted_duration: Duration::ZERO,
         };
         Ok(Self {

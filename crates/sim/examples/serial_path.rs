@@ -115,10 +115,12 @@ fn main() -> Result<()> {
     };
     let scripts: Vec<Script> = (0..TRANSACTION_COUNT).map(draw_script).collect::<Result<_>>()?;
 
-    let mut plain = rusqlite::Connection::open_in_memory()?;
+    // A commit to `:memory:` scans the whole page cache, which this VFS avoids.
+    let mut plain = rusqlite::Connection::open("file:/plain?vfs=memdb")?;
     plain.restore("main", &database_file, None::<fn(rusqlite::backup::Progress)>)?;
     // Otherwise SQLite prepares a statement again whenever its parameters change.
     plain.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
+    plain.execute_batch("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cache_size = -16384")?;
     plain.set_prepared_statement_cache_capacity(256);
     measure_rate("plain SQLite", &scripts, |script| execute_plainly(&plain, script))?;
     drop(plain);

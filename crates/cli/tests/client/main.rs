@@ -6,5 +6,6 @@ mod manual;
 mod outbox;
 mod pages;
 mod reads;
+mod reservations;
 mod support;
 mod writes;

@@ -9,6 +9,7 @@ use std::{
 
 use lazypage_core::{
     Result,
+    script::Script,
     wire::{Exchange, Operation, Reserve},
 };
 
@@ -32,8 +33,24 @@ impl Engine {
         Ticket { number: self.get_ticket_number(), reserve: Some(reserve) }
     }
 
+    /// If the last strict retry needed a reservation, syncs under one and prefetches `script`, so
+    /// that no upload is wasted on a stale base. Returns whether it did.
+    pub fn reserve_if_contended(&self, script: Script) -> Result<bool> {
+        let shared = self.lock_current();
+        let (is_contended, lsn) = (shared.is_contended, shared.state.get_lsn());
+        drop(shared);
+        if is_contended {
+            let reserve = Some(Reserve { duration_ms: RETRY_DURATION_MS, only_if_refused: false });
+            let ticket = Ticket { number: self.get_ticket_number(), reserve };
+            let (snapshot, _) = self.sync(&[script], Some(&ticket), &mut Retry::new(self))?;
+            self.lock().is_contended = Some(snapshot.id.lsn) != lsn;
+        }
+        Ok(is_contended)
+    }
+
     /// Waits for the sync, and any grant, that follows the refusal seen by `watcher`.
     pub fn wait_for_grant(&self, watcher: &Watcher) -> Result<()> {
+        self.lock().is_contended = true;
         let mut retry = Retry::new(self);
         let handle = watcher.sync.lock().clone();
         if let Some(handle) = handle

@@ -13,7 +13,7 @@ use lazypage_script::{Execution, RunMode, RunOptions, is_terminal_error, may_wri
 use super::{
     ReadOptions, parse_script,
     replay::{RowidCheck, SentRowids},
-    session::{Session, copy_changes},
+    session::{Session, copy_changes, normalize_script},
 };
 use crate::{
     PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
@@ -133,6 +133,7 @@ impl Replica {
         mut attempt: Attempt,
     ) -> Result<WriteResult> {
         let _writer = self.engine.acquire_writer()?;
+        let is_reserved = self.engine.reserve_if_contended(normalize_script(script))?;
         attempt.ticket = Some(self.engine.create_retry_ticket());
         let mut attempt_count = 1;
         loop {
@@ -141,7 +142,8 @@ impl Replica {
                     self.sync()?;
                     continue;
                 }
-                result => result.inspect_err(|_| self.engine.retire_ticket(attempt_count > 1))?,
+                result => result
+                    .inspect_err(|_| self.engine.retire_ticket(is_reserved || attempt_count > 1))?,
             };
             match pending.wait_before_retry() {
                 Err(error) if error.kind == ErrorKind::StaleSnapshot => {
@@ -150,7 +152,8 @@ impl Replica {
                 }
                 Err(error) if error.kind.is_transient() => return Err(error),
                 result => {
-                    self.engine.retire_ticket(false);
+                    let is_unsent = result.as_ref().is_ok_and(|it| it.status == WriteStatus::Read);
+                    self.engine.retire_ticket(is_reserved && is_unsent);
                     return result.map(|result| WriteResult { attempt_count, ..result });
                 }
             }
