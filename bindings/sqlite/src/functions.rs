@@ -4,13 +4,14 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use lazypage_client::{Script, WriteMode, WriteOptions, WriteStatus, json, parse_script};
+use lazypage_client::{Script, WriteOptions, json, parse_script};
 use lazypage_core::{Result, bail, error};
 use lazypage_vfs::with_environment;
 use serde_json::{Value as Json, json};
 
 use crate::HOST;
-use crate::registry::{find_replica, parse_boolean};
+use crate::host::Host;
+use crate::registry::{find_replica, parse_boolean, set_connection};
 
 const SQLITE_UTF8: c_int = 1;
 /// Keeps a volume's triggers and views from calling the functions.
@@ -58,13 +59,7 @@ static FUNCTIONS: [Function; 7] = [
 
 fn sync_replica(call: &Call) -> Result<Json> {
     let report = find_replica(call.name_address)?.sync()?;
-    let conflicts = report.refused.iter().map(|write| {
-        json!({
-            "transaction_id": write.transaction_id.to_string(),
-            "state": write.state.as_str(),
-            "error": write.error.as_ref().map(json::convert_error),
-        })
-    });
+    let conflicts = report.refused.iter().map(json::convert_outbox_write);
     Ok(json!({ "lsn": report.snapshot.id.lsn, "conflicts": conflicts.collect::<Json>() }))
 }
 
@@ -85,12 +80,7 @@ fn describe_status(call: &Call) -> Result<Json> {
 }
 
 fn submit_script(call: &Call) -> Result<Json> {
-    let mode = match call.get_argument(1) {
-        None | Some("checked") => WriteMode::Checked,
-        Some("script") => WriteMode::Script,
-        Some("strict") => WriteMode::Strict,
-        Some(other) => bail!(InvalidArgument, "mode {other:?} is not checked, script or strict"),
-    };
+    let mode = json::parse_write_mode(call.get_argument(1).unwrap_or("checked"))?;
     let based_on = call.get_argument(2).map(str::parse).transpose()?;
     let options = WriteOptions { based_on, ..WriteOptions::default() }.with_mode(mode);
     let shared = find_replica(call.name_address)?;
@@ -99,12 +89,7 @@ fn submit_script(call: &Call) -> Result<Json> {
     let mut json = json::convert_rows(&result.rows);
     json["lsn"] = result.lsn.into();
     json["transaction_id"] = result.transaction_id.map(|id| id.to_string()).into();
-    json["status"] = match result.status {
-        WriteStatus::Read => "read",
-        WriteStatus::Queued => "queued",
-        WriteStatus::Committed(_) | WriteStatus::Unchanged => "committed",
-    }
-    .into();
+    json["status"] = json::format_write_status(result.status).into();
     Ok(json)
 }
 
@@ -131,14 +116,16 @@ fn describe_last_error(_call: &Call) -> Result<Json> {
     Ok(with_environment(|environment| environment.error.as_ref().map(json::convert_error)).into())
 }
 
-/// Adds the functions to `db`. SQLite calls this for each new connection.
-pub unsafe extern "C" fn create_functions(
+/// Adds the functions to `db`, and associates it with its volume. SQLite calls this for each new connection.
+pub unsafe extern "C" fn initialize_connection(
     db: *mut c_void,
     _error_message: *mut *mut c_char,
     _routines: *const *const c_void,
 ) -> c_int {
     let (flags, null) = (SQLITE_UTF8 | SQLITE_DIRECTONLY, std::ptr::null());
-    let create_function = HOST.wait().create_function;
+    let Host { create_function, db_filename, .. } = *HOST.wait();
+    // SAFETY: `db` is open.
+    set_connection(unsafe { db_filename(db, c"main".as_ptr()) }.addr(), db);
     for function in &FUNCTIONS {
         let (name, data) = (function.name.as_ptr(), std::ptr::from_ref(function).cast());
         for count in function.argument_counts.clone() {

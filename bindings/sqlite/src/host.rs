@@ -37,11 +37,15 @@ declare_host! {
         *const c_void, *const c_void
     ) -> c_int;
     db_filename @ 180: unsafe extern "C" fn(*mut c_void, *const c_char) -> *const c_char;
+    expanded_sql @ 215: unsafe extern "C" fn(*mut c_void) -> *mut c_char;
+    free @ 58: unsafe extern "C" fn(*mut c_void);
     libversion_number @ 67: unsafe extern "C" fn() -> c_int;
     malloc @ 68: unsafe extern "C" fn(c_int) -> *mut c_void;
     mprintf @ 69: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char;
+    next_stmt @ 152: unsafe extern "C" fn(*mut c_void, *mut c_void) -> *mut c_void;
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
+    stmt_busy @ 184: unsafe extern "C" fn(*mut c_void) -> c_int;
     uri_parameter @ 189: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char;
     user_data @ 101: unsafe extern "C" fn(*mut c_void) -> *const c_void;
     value_bytes @ 103: unsafe extern "C" fn(*mut c_void) -> c_int;

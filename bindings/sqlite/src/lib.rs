@@ -5,6 +5,7 @@
 mod functions;
 mod host;
 mod registry;
+mod running_query;
 mod source;
 
 use std::ffi::{CString, c_char, c_int, c_void};
@@ -40,7 +41,7 @@ pub unsafe extern "C" fn sqlite3_extension_init(
             return SQLITE_ERROR;
         }
         // After an error SQLite would unload the library, although the VFS is registered.
-        functions::create_functions(db, error_message, routines);
+        functions::initialize_connection(db, error_message, routines);
     }
     SQLITE_OK_LOAD_PERMANENTLY
 }
@@ -62,7 +63,7 @@ unsafe fn register_extension(host: Host) -> Result<()> {
             lazypage_vfs::register_vfs(host.get_vfs_functions(), c"lazypage", source::open_database)
         };
         REGISTRATION.get_or_init(register_vfs).clone()?;
-        (host.auto_extension)(functions::create_functions);
+        (host.auto_extension)(functions::initialize_connection);
     }
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! process gets `ReplicaLocked`.
 
 use std::collections::BTreeMap;
+use std::ffi::c_void;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,8 +14,11 @@ use lazypage_core::{Result, bail, error};
 use lazypage_vfs::OpenRequest;
 use parking_lot::Mutex;
 
+use crate::running_query::ConnectionSlot;
+
 /// By the address of SQLite's file name, which identifies an open database.
-static OPEN_FILES: Mutex<BTreeMap<usize, Arc<SharedReplica>>> = Mutex::new(BTreeMap::new());
+static OPEN_FILES: Mutex<BTreeMap<usize, (Arc<SharedReplica>, ConnectionSlot)>> =
+    Mutex::new(BTreeMap::new());
 
 pub struct SharedReplica {
     pub replica: Replica,
@@ -36,6 +40,7 @@ impl SharedReplica {
 /// One open database's share of a replica.
 pub struct Registration {
     name_address: usize,
+    pub connection: ConnectionSlot,
     /// Present until the registration is dropped.
     shared: Option<Arc<SharedReplica>>,
 }
@@ -52,6 +57,7 @@ impl Registration {
         let existing_directory = std::fs::canonicalize(&directory).ok();
         let shared = match open_files
             .values()
+            .map(|(shared, _)| shared)
             .find(|shared| Some(&shared.directory) == existing_directory.as_ref())
         {
             Some(shared) if shared.volume == volume => shared.clone(),
@@ -69,8 +75,9 @@ impl Registration {
             }
         };
         let name_address = request.get_name_address();
-        open_files.insert(name_address, shared.clone());
-        Ok(Self { name_address, shared: Some(shared) })
+        let connection = ConnectionSlot::default();
+        open_files.insert(name_address, (shared.clone(), connection.clone()));
+        Ok(Self { name_address, connection, shared: Some(shared) })
     }
 
     pub fn get_shared(&self) -> &SharedReplica {
@@ -89,9 +96,16 @@ impl Drop for Registration {
 
 /// Returns the replica behind the file name that `sqlite3_db_filename` returned.
 pub fn find_replica(name_address: usize) -> Result<Arc<SharedReplica>> {
-    let shared = OPEN_FILES.lock().get(&name_address).cloned();
+    let shared = OPEN_FILES.lock().get(&name_address).map(|(shared, _)| shared.clone());
     shared
         .ok_or_else(|| error!(InvalidArgument, "the main database is not opened with vfs=lazypage"))
+}
+
+/// Records that the file at `name_address`, if it is a volume, is the main database of `db`.
+pub fn set_connection(name_address: usize, db: *mut c_void) {
+    if let Some((_, connection)) = OPEN_FILES.lock().get(&name_address) {
+        connection.store(db, Ordering::Relaxed);
+    }
 }
 
 fn connect_client(request: &OpenRequest<'_>) -> Result<Client> {

@@ -6,7 +6,7 @@
 
 use std::sync::atomic::Ordering;
 
-use lazypage_client::{PageTransaction, WriteOptions, WriteStatus};
+use lazypage_client::{PageTransaction, WriteOptions, WriteStatus, parse_script};
 use lazypage_core::{Error, ErrorKind, PageIndex, PageSize, Result, bail, error};
 use lazypage_vfs::{
     ContentVersion, Database, DatabaseHandle, DirtyPages, OpenRequest, PageSource, SourceSnapshot,
@@ -14,6 +14,7 @@ use lazypage_vfs::{
 };
 
 use crate::registry::{Registration, parse_boolean};
+use crate::running_query::QueryFinder;
 
 struct ReplicaSource {
     /// Set while SQLite holds a lock.
@@ -21,6 +22,7 @@ struct ReplicaSource {
     /// A commit that `reader` does not include.
     committed_pages: Option<DirtyPages>,
     page_size: PageSize,
+    query_finder: QueryFinder,
     registration: Registration,
 }
 
@@ -38,7 +40,14 @@ pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
         shared.sync()?;
     }
     let page_size = shared.replica.begin_pages()?.get_view().snapshot.page_size;
-    let source = ReplicaSource { reader: None, committed_pages: None, page_size, registration };
+    let query_finder = QueryFinder::new(registration.connection.clone());
+    let source = ReplicaSource {
+        reader: None,
+        committed_pages: None,
+        page_size,
+        query_finder,
+        registration,
+    };
     let database: Box<Database<dyn PageSource>> = Box::new(Database::new(source));
     Ok(Box::new(database))
 }
@@ -144,11 +153,18 @@ impl PageSource for ReplicaSource {
                 return Ok(());
             }
         }
-        self.get_reader()?.read_page_into(index, page).inspect_err(|error| self.handle_error(error))
+        let Some(reader) = &mut self.reader else { return self.get_reader().map(drop) };
+        // SAFETY: only the VFS calls this method.
+        let describe_query =
+            || unsafe { self.query_finder.find_new_query() }.map(|sql| parse_script(sql, &[]));
+        reader
+            .read_page_for_query(index, page, describe_query)
+            .inspect_err(|error| self.handle_error(error))
     }
 
     fn end_read(&mut self) {
         (self.reader, self.committed_pages) = (None, None);
+        self.query_finder.forget_queries();
     }
 
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {

@@ -47,6 +47,18 @@ class PythonTest(VolumeTest):
         status = call_function(connection, "status")
         self.assertLess(status["pages_fetched"], status["page_count"] / 20)
 
+    def test_query_fetches_its_scattered_pages_in_one_round_trip(self):
+        connection = self.volume.connect("tablet")
+        query_value(connection, READ_COUNTER)
+        sql = "SELECT count(note) FROM job WHERE id IN (SELECT value * ? FROM json_each(?))"
+        round_trip_count = call_function(connection, "status")["round_trips"]
+        self.assertEqual(query_value(connection, sql, 900, str(list(range(1, 21)))), 20)
+        # A slow reply can be hedged.
+        self.assertLess(call_function(connection, "status")["round_trips"], round_trip_count + 5)
+        connection.create_function("local_only", 1, abs)
+        sql = sql.replace("value *", "local_only(value) *")
+        self.assertEqual(query_value(connection, sql, 777, str(list(range(1, 21)))), 20)
+
     def test_prefetch_makes_a_query_readable_offline(self):
         connection = self.volume.connect("tablet")
         sql = "SELECT count(note) FROM job WHERE id % 2 AND id BETWEEN 5001 AND 6000"
@@ -105,7 +117,7 @@ class PythonTest(VolumeTest):
         self.volume.run_sql("DELETE FROM job WHERE id = 2")
         call_function(connection, "set_offline", 0)
         (conflict,) = call_function(connection, "sync")["conflicts"]
-        self.assertEqual((conflict["state"], conflict["error"]["error"]), ("refused", "StaleSnapshot"))
+        self.assertEqual((conflict["state"], conflict["error"]), ("refused", "StaleSnapshot"))
         self.assertEqual(query_value(connection, READ_COUNTER), 0)
         self.assert_content("DELETE FROM job WHERE id = 2")
 

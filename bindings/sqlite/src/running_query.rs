@@ -1,0 +1,74 @@
+//! Finds the statement that is reading a missing page, so that the server can run it and send all
+//! its pages at once. This uses none of the hooks that the application may want for itself.
+//!
+//! The text is only a hint. If the server runs something else, or fails on a function that only
+//! the application has, the pages are fetched by index.
+
+use std::ffi::{CStr, c_void};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicPtr, Ordering};
+
+use crate::HOST;
+
+/// A longer statement, such as one with a blob parameter, costs more to upload than it saves.
+const MAX_SQL_BYTES: usize = 8 << 10;
+const MAX_REMEMBERED_QUERY_COUNT: usize = 16;
+
+/// The `sqlite3` whose main database a file is. Null for an attached database.
+pub type ConnectionSlot = Arc<AtomicPtr<c_void>>;
+
+/// Reports each running statement of one connection once.
+pub struct QueryFinder {
+    connection: ConnectionSlot,
+    reported_queries: Vec<String>,
+}
+
+impl QueryFinder {
+    pub fn new(connection: ConnectionSlot) -> Self {
+        Self { connection, reported_queries: Vec::new() }
+    }
+
+    pub fn forget_queries(&mut self) {
+        self.reported_queries.clear();
+    }
+
+    /// Returns a running statement that is not yet reported, with its parameters as literals.
+    ///
+    /// # Safety
+    /// Called from a file method of the connection's main database.
+    pub unsafe fn find_new_query(&mut self) -> Option<&str> {
+        let (host, db) = (HOST.wait(), self.connection.load(Ordering::Relaxed));
+        if db.is_null() {
+            return None;
+        }
+        let mut statement = std::ptr::null_mut();
+        let sql = loop {
+            // SAFETY: this thread is inside a call on `db`, so no other can finalize a statement.
+            let sql = unsafe {
+                statement = (host.next_stmt)(db, statement);
+                if statement.is_null() {
+                    return None;
+                }
+                if (host.stmt_busy)(statement) == 0 {
+                    continue;
+                }
+                let text = (host.expanded_sql)(statement);
+                let sql =
+                    (!text.is_null()).then(|| CStr::from_ptr(text).to_string_lossy().into_owned());
+                (host.free)(text.cast());
+                sql
+            };
+            match sql {
+                Some(sql)
+                    if sql.len() <= MAX_SQL_BYTES && !self.reported_queries.contains(&sql) =>
+                {
+                    break sql;
+                }
+                _ => {}
+            }
+        };
+        self.reported_queries.truncate(MAX_REMEMBERED_QUERY_COUNT - 1);
+        self.reported_queries.insert(0, sql);
+        Some(&self.reported_queries[0])
+    }
+}
