@@ -1,0 +1,114 @@
+// One tab's worker, and its calls to whichever worker owns the replica. `worker.js` describes the protocol.
+
+import { LazypageError, decodeJson } from "./encoding.js";
+
+export class OwnerChannel {
+  #tabId = crypto.randomUUID();
+  #listeners = new AbortController();
+  /** Unanswered calls in the order of issue, by id. */
+  #calls = new Map();
+  #nextCallId = 0;
+  #epoch;
+  #worker;
+  #failure;
+  #broadcasts;
+  #replies;
+
+  /** `state` has `token` and `isOffline`. `onChange` receives the owner's status. */
+  constructor({ name, settings, state, callTimeoutMs, onChange }) {
+    Object.assign(this, { name, settings, state, callTimeoutMs, onChange });
+    this.#broadcasts = new BroadcastChannel(`lazypage:${name}`);
+    this.#broadcasts.onmessage = ({ data }) => this.#handleBroadcast(data);
+    this.#replies = new BroadcastChannel(`lazypage-tab:${this.#tabId}`);
+    this.#replies.onmessage = ({ data }) => this.#settleCall(data);
+    // A frozen page's worker is frozen too, and would keep the lock and the files.
+    const options = { signal: this.#listeners.signal };
+    globalThis.document?.addEventListener("freeze", () => this.#stopWorker(), options);
+    globalThis.document?.addEventListener("resume", () => this.#startWorker(), options);
+    addEventListener("pagehide", () => this.#stopWorker(), options);
+    addEventListener("pageshow", () => this.#startWorker(), options);
+    this.#startWorker();
+  }
+
+  /** Sends `message` until an owner answers it, and resolves to the decoded result. */
+  sendCall(message) {
+    if (this.#failure) return Promise.reject(new LazypageError(this.#failure));
+    const callId = this.#nextCallId++;
+    return new Promise((resolve, reject) => {
+      const error = JSON.stringify({ error: "Unavailable", message: `no tab answered within ${this.callTimeoutMs} ms` });
+      const timer = setTimeout(() => this.#settleCall({ callId, error }), this.callTimeoutMs);
+      this.#calls.set(callId, { message, resolve, reject, timer });
+      this.#postCall(callId);
+    });
+  }
+
+  /** Changes the token or the offline switch, for all tabs. */
+  updateState(state) {
+    Object.assign(this.state, state);
+    if (!this.#failure) this.#broadcasts.postMessage({ type: "state", state });
+  }
+
+  /** Lets the worker close its files, and rejects the calls that are still unanswered. */
+  async close() {
+    const worker = this.#worker;
+    if (worker) {
+      await new Promise((resolve) => {
+        worker.onmessage = worker.onerror = ({ data }) => data?.type === "ping" || resolve();
+        worker.postMessage({ type: "close" });
+      });
+    }
+    this.#fail({ error: "Unavailable", message: "the replica is closed in this tab" });
+  }
+
+  #startWorker() {
+    if (this.#worker) return;
+    this.#worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    this.#worker.onerror = (event) => {
+      if (!event.message) this.#fail({ error: "Io", message: "cannot load the worker script" });
+    };
+    this.#worker.onmessage = ({ data }) => {
+      if (data.type === "ping") return data.port.postMessage(null);
+      this.#stopWorker();
+      if (data.type === "failed") this.#fail(decodeJson(data.error));
+      else this.#startWorker();
+    };
+    this.#worker.postMessage({ name: this.name, settings: this.settings, state: this.state });
+  }
+
+  #stopWorker() {
+    this.#worker?.terminate();
+    this.#worker = undefined;
+  }
+
+  #fail(failure) {
+    this.#failure ??= failure;
+    this.#stopWorker();
+    this.#listeners.abort();
+    this.#broadcasts.close();
+    this.#replies.close();
+    for (const callId of this.#calls.keys()) this.#settleCall({ callId, error: JSON.stringify(failure) });
+  }
+
+  #handleBroadcast(data) {
+    if (data.type === "state") Object.assign(this.state, data.state);
+    if (data.type === "change") this.onChange(decodeJson(data.status));
+    if (data.type === "owner" && data.epoch !== this.#epoch) {
+      this.#epoch = data.epoch;
+      for (const callId of this.#calls.keys()) this.#postCall(callId);
+    }
+  }
+
+  #postCall(callId) {
+    const address = { type: "call", epoch: this.#epoch, tabId: this.#tabId, callId };
+    if (this.#epoch) this.#broadcasts.postMessage({ ...address, ...this.#calls.get(callId).message });
+  }
+
+  #settleCall({ callId, result, error }) {
+    const call = this.#calls.get(callId);
+    if (!call) return;
+    this.#calls.delete(callId);
+    clearTimeout(call.timer);
+    if (error) call.reject(new LazypageError(decodeJson(error)));
+    else call.resolve(decodeJson(result));
+  }
+}

@@ -1,0 +1,50 @@
+// Converts between JavaScript values and the JSON text of the WebAssembly module, and defines errors.
+
+/** A failure. `kind` is one of the error kinds of the Rust client, or `StorageNotPersistent`. */
+export class LazypageError extends Error {
+  name = "LazypageError";
+
+  constructor({ error, message, ...details }) {
+    super(`${error}: ${message}`);
+    Object.assign(this, { kind: error }, details);
+  }
+}
+
+const HEX_BYTES = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
+
+export function encodeJson(root) {
+  return JSON.stringify(root, function encodeValue(key, value) {
+    const original = this[key];
+    if (original instanceof Uint8Array) return { hex: Array.from(original, (byte) => HEX_BYTES[byte]).join("") };
+    if (typeof value === "bigint") return { $bigint: String(value) };
+    if (value === Infinity || value === -Infinity) return { real: value > 0 ? "inf" : "-inf" };
+    // JSON would silently turn these into NULL or a string.
+    if (Number.isNaN(value) || original instanceof Date || (value === undefined && Array.isArray(this))) {
+      throw new LazypageError({ error: "InvalidArgument", message: `parameter ${key} is ${original}, not an SQL value` });
+    }
+    return value;
+  });
+}
+
+function decodeHex(digits) {
+  return Uint8Array.from({ length: digits.length / 2 }, (_, index) => parseInt(digits.slice(2 * index, 2 * index + 2), 16));
+}
+
+function decodeValue(value, key) {
+  if (value === null || typeof value !== "object") return value;
+  if (Array.isArray(value)) return value.map(decodeValue);
+  // The keys of `parameters` are the application's.
+  const isParameterMap = key === "parameters";
+  if (!isParameterMap && "hex" in value) return decodeHex(value.hex);
+  if (!isParameterMap && "real" in value) return value.real === "inf" ? Infinity : -Infinity;
+  if (!isParameterMap && "$bigint" in value) return BigInt(value.$bigint);
+  const convertKey = (name) =>
+    isParameterMap || key === "script" ? name : name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  const entries = Object.entries(value);
+  return Object.fromEntries(entries.map(([name, field]) => [convertKey(name), decodeValue(field, isParameterMap ? null : name)]));
+}
+
+/** Parses `text`, and converts field names to camel case. A script keeps the form that `execute` takes. */
+export function decodeJson(text) {
+  return decodeValue(JSON.parse(text));
+}

@@ -1,0 +1,162 @@
+/** An SQLite value. An integer beyond 2^53 is a `bigint`. A whole `number` is bound as an integer. */
+export type Value = null | number | bigint | string | Uint8Array;
+/** By position, or by name without the prefix. */
+export type Parameters = readonly (Value | boolean)[] | Readonly<Record<string, Value | boolean>>;
+export type WriteMode = "strict" | "checked" | "script";
+
+export interface Statement {
+  sql: string;
+  parameters?: readonly Value[];
+  /** Names for the leading columns of the first row, which later statements use as parameters. */
+  bind?: readonly string[];
+  /** Allows an empty `bind`, or an UPDATE or DELETE of no row. */
+  optional?: boolean;
+}
+
+/** Statements that run as one transaction, in the JSON form of the command line. */
+export interface Script {
+  statements: readonly (string | Statement)[];
+  parameters?: Readonly<Record<string, Value>>;
+  foreign_keys?: boolean;
+  user_version?: number | null;
+}
+
+export interface Rows {
+  columns: string[];
+  rows: Value[][];
+}
+
+export interface Statistics {
+  pagesFetched: number;
+  bytesDown: number;
+  roundTrips: number;
+}
+
+export interface QueryResult extends Rows, Statistics {
+  /** Pass it as `basedOn` of an edit of these rows. It can be stored. */
+  readToken: string;
+  lsn: number;
+  /** Queued writes that the rows reflect. */
+  includedWriteCount: number;
+  /** Queued writes that they do not, for example for lack of pages. */
+  missingWriteCount: number;
+}
+
+export interface WriteOptions {
+  /** By default `strict`, or `checked` while offline. */
+  mode?: WriteMode;
+  /** The write gets `Conflict` if the results behind these tokens have changed. */
+  basedOn?: string | readonly string[];
+  /** Runs a stale or conflicting write again until it commits. `basedOn` still applies. */
+  retry?: boolean;
+  /** A UUID. A repetition returns the first outcome. */
+  transactionId?: string;
+}
+
+export interface WriteResult extends Rows, Statistics {
+  status: "read" | "committed" | "queued";
+  lsn: number;
+  transactionId: string;
+}
+
+export interface Conflict {
+  kind: string;
+  statementIndex: number;
+  sql: string;
+  table: string | null;
+  expected: Rows;
+  found: Rows;
+}
+
+export type ErrorKind =
+  | "StaleSnapshot" | "SnapshotExpired" | "VolumeRecreated" | "Conflict" | "Unavailable" | "Overloaded"
+  | "NotResident" | "PermissionDenied" | "TokenExpired" | "OutcomeUnknown" | "SqlError" | "VolumeNotFound"
+  | "TransactionIdReused" | "Blocked" | "SchemaOutdated" | "LimitExceeded" | "InvalidArgument"
+  | "UnsupportedVersion" | "Corrupt" | "Io" | "Internal" | "StorageNotPersistent";
+
+export class LazypageError extends Error {
+  kind: ErrorKind;
+  /** After `Unavailable` the write may be queued: repeat it only with this id. */
+  transactionId?: string;
+  conflict?: Conflict;
+}
+
+export interface OutboxWrite {
+  transactionId: string;
+  state: "queued" | "refused" | "blocked" | "unknown";
+  mode: WriteMode;
+  statements: string[];
+  script: Script | null;
+  error: ErrorKind | null;
+  message?: string;
+  conflict?: Conflict;
+}
+
+export interface SyncResult extends Statistics {
+  lsn: number;
+  committed: { transactionId: string; lsn: number }[];
+  /** Every write in the outbox that is not `queued`. */
+  conflicts: OutboxWrite[];
+  failedPins: { name: string; message: string }[];
+  /** Rowids that a read showed while their write was in flight, and that the server then changed. */
+  reassignedRowids: { transactionId: string; table: string; first: number | bigint; last: number | bigint }[];
+  wasReset: boolean;
+}
+
+/** The statistics count from when the current owner opened the replica. */
+export interface Status extends Statistics {
+  lsn: number | null;
+  pageCount: number | null;
+  residentPageCount: number;
+  queuedWriteCount: number;
+  refusedWriteCount: number;
+  isOffline: boolean;
+}
+
+export interface OpenOptions {
+  volume: string;
+  /** `host:port` of nodes, or base URLs of proxies in front of them. */
+  endpoints: readonly string[];
+  token: string;
+  /** Tabs of one origin with the same `volume` and `name` share a replica. Use one name per user. */
+  name?: string;
+  /** Called when the token has expired. The call is then repeated. */
+  refreshToken?: () => string | Promise<string>;
+  /** Queues offline writes even if the browser has not granted persistent storage, and may delete them. */
+  allowEvictableOutbox?: boolean;
+  offline?: boolean;
+  /** The size of the page cache in OPFS. The default is 256 MiB. */
+  cacheBytes?: number;
+  /** The timeout of network calls. The default is 30,000. */
+  timeoutMs?: number;
+  /** The longest wait for any call. The default is four times `timeoutMs`. */
+  callTimeoutMs?: number;
+}
+
+export interface Replica extends EventTarget {
+  /** Uploads the outbox and moves to the latest snapshot, with the pages of `prefetch`. */
+  sync(options?: { prefetch?: readonly { sql: string | Script; parameters?: Parameters }[] }): Promise<SyncResult>;
+  /** Reads the snapshot plus the queued writes. Missing pages cost one round trip. */
+  query(sql: string | Script, parameters?: Parameters, options?: { confirmedOnly?: boolean }): Promise<QueryResult>;
+  /** Runs the statements as one transaction, and commits it, or queues it while offline. */
+  execute(sql: string | Script, parameters?: Parameters, options?: WriteOptions): Promise<WriteResult>;
+  /** Keeps the pages of `sql` current and available offline. */
+  pinQuery(name: string, sql: string | Script, parameters?: Parameters): Promise<void>;
+  unpinQuery(name: string): Promise<void>;
+  listOutbox(): Promise<OutboxWrite[]>;
+  /** Queues a refused write again, and returns its new id. `force` drops its checks, and so overwrites. */
+  retryWrite(transactionId: string, options?: { force?: boolean }): Promise<string>;
+  discardWrite(transactionId: string): Promise<void>;
+  getStatus(): Promise<Status>;
+  /** Applies to all tabs. The replica is also offline while `navigator.onLine` is false. */
+  setOffline(isOffline: boolean): Promise<void>;
+  setToken(token: string): void;
+  /** Closes this tab's handle. Another tab takes over if this one owned the replica. */
+  close(): Promise<void>;
+  /** Fires in every tab when the status has changed. */
+  addEventListener(type: "change", listener: (event: CustomEvent<Status>) => void): void;
+  addEventListener(type: string, listener: EventListenerOrEventListenerObject | null): void;
+}
+
+/** Opens or creates a replica in OPFS, without using the network. Asks for persistent storage. */
+export function openReplica(options: OpenOptions): Promise<Replica>;

@@ -1,0 +1,140 @@
+// The public API. `index.d.ts` documents it.
+
+import { OwnerChannel } from "./channel.js";
+import { LazypageError, encodeJson } from "./encoding.js";
+
+export { LazypageError };
+
+const OPEN_OPTIONS = [
+  "volume", "endpoints", "token", "name", "refreshToken", "allowEvictableOutbox", "offline",
+  "cacheBytes", "timeoutMs", "callTimeoutMs",
+];
+
+/** A misspelled `basedOn` would silently drop its check. */
+function checkOptions(options, knownNames) {
+  const unknownName = Object.keys(options).find((name) => !knownNames.includes(name));
+  if (unknownName) {
+    const message = `unknown option ${unknownName}; expected one of ${knownNames.join(", ")}`;
+    throw new LazypageError({ error: "InvalidArgument", message });
+  }
+}
+
+export async function openReplica(options) {
+  checkOptions(options, OPEN_OPTIONS);
+  if (!navigator.locks || !navigator.storage?.getDirectory) {
+    throw new LazypageError({ error: "Io", message: "Web Locks or OPFS are unavailable; is the page a secure context?" });
+  }
+  const replica = new Replica(options, await navigator.storage.persisted());
+  try {
+    await replica.getStatus();
+  } catch (error) {
+    await replica.close();
+    throw error;
+  }
+  return replica;
+}
+
+class Replica extends EventTarget {
+  #channel;
+  #refreshToken;
+  /** Whether an offline write may be queued. */
+  #mayQueue;
+
+  constructor({ volume, name = volume, endpoints, token, offline = false, timeoutMs = 30_000, ...options }, isPersistent) {
+    super();
+    this.#refreshToken = options.refreshToken;
+    this.#mayQueue = isPersistent || (options.allowEvictableOutbox ?? false);
+    // Not awaited, because a browser may ask the user.
+    navigator.storage.persist?.().then((isGranted) => (this.#mayQueue ||= isGranted), () => {});
+    this.#channel = new OwnerChannel({
+      // The volume is part of the name, so that no tab's call can reach another volume.
+      name: JSON.stringify([volume, name]),
+      settings: { volume, endpoints, timeoutMs, cacheBytes: options.cacheBytes },
+      state: { token, isOffline: offline },
+      callTimeoutMs: options.callTimeoutMs ?? 4 * timeoutMs,
+      onChange: (status) => this.dispatchEvent(new CustomEvent("change", { detail: status })),
+    });
+    // The newest tab has the newest token.
+    this.#channel.updateState(offline ? { token, isOffline: true } : { token });
+  }
+
+  async #call(call, flags = {}) {
+    const message = { call: encodeJson(call), ...flags };
+    try {
+      return await this.#channel.sendCall(message);
+    } catch (error) {
+      if (error.kind !== "TokenExpired" || !this.#refreshToken) throw error;
+      this.setToken(await this.#refreshToken());
+      return await this.#channel.sendCall(message);
+    }
+  }
+
+  async sync(options = {}) {
+    checkOptions(options, ["prefetch"]);
+    return this.#call({ method: "sync", prefetch: options.prefetch ?? [] });
+  }
+
+  async query(sql, parameters = [], options = {}) {
+    checkOptions(options, ["confirmedOnly"]);
+    const source = createSource(sql, parameters);
+    return this.#call({ method: "query", source, confirmedOnly: options.confirmedOnly ?? false });
+  }
+
+  async execute(sql, parameters = [], options = {}) {
+    checkOptions(options, ["mode", "basedOn", "retry", "transactionId"]);
+    // The id makes it safe to send the call again, to the next owner.
+    const { mode, basedOn = [], retry = false, transactionId = crypto.randomUUID() } = options;
+    const call = { method: "execute", source: createSource(sql, parameters), mode, basedOn: [basedOn].flat(), retry, transactionId };
+    try {
+      return await this.#call(call, { isWrite: true, mayQueue: this.#mayQueue });
+    } catch (error) {
+      error.transactionId ??= transactionId;
+      throw error;
+    }
+  }
+
+  async pinQuery(name, sql, parameters = []) {
+    await this.#call({ method: "pinQuery", name, source: createSource(sql, parameters) });
+  }
+
+  async unpinQuery(name) {
+    await this.#call({ method: "unpinQuery", name });
+  }
+
+  listOutbox() {
+    return this.#call({ method: "listOutbox" });
+  }
+
+  async retryWrite(transactionId, options = {}) {
+    checkOptions(options, ["force"]);
+    return this.#call({ method: "retryWrite", transactionId, force: options.force ?? false });
+  }
+
+  async discardWrite(transactionId) {
+    await this.#call({ method: "discardWrite", transactionId });
+  }
+
+  getStatus() {
+    return this.#call({ method: "getStatus" });
+  }
+
+  async setOffline(isOffline) {
+    this.#channel.updateState({ isOffline: Boolean(isOffline) });
+    await this.getStatus();
+  }
+
+  setToken(token) {
+    this.#channel.updateState({ token });
+  }
+
+  close() {
+    return this.#channel.close();
+  }
+}
+
+function createSource(sql, parameters) {
+  if (typeof parameters !== "object" || parameters === null) {
+    throw new LazypageError({ error: "InvalidArgument", message: "parameters must be an array or an object" });
+  }
+  return { sql, parameters };
+}
