@@ -15,14 +15,13 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::{
     LocalCluster, Role, health,
-    process::{ProcessIdentity, spawn_server},
+    process::{KILL_TIMEOUT, ProcessIdentity, spawn_server},
 };
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a server may take to hand over its leaderships before it is killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
-const KILL_TIMEOUT: Duration = Duration::from_secs(120);
 const LOG_TAIL_LINE_COUNT: usize = 15;
 /// The name in the pid file of a launcher that stays in the foreground.
 const SUPERVISOR_NAME: &str = "supervisor";

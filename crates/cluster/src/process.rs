@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 
+pub(crate) const KILL_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A process that was alive when this value was made.
@@ -28,11 +29,16 @@ impl ProcessIdentity {
         read_start_time(pid).map(|start_time| Self { pid, start_time })
     }
 
-    /// Returns the process that `pid_file` names, if it is still running.
+    /// Returns the process that `pid_file` names, if it is still running. One that has been killed
+    /// is waited for, so that a restart straight after `kill -9` neither finds it nor its ports.
     pub fn read_pid_file(pid_file: &Path) -> Option<Self> {
         let text = fs::read_to_string(pid_file).ok()?;
         let (pid, start_time) = text.split_once('\n')?;
-        Self::from_pid(pid.parse().ok()?).filter(|process| process.start_time == start_time)
+        let process = Self::from_pid(pid.parse().ok()?).filter(|it| it.start_time == start_time)?;
+        if is_exiting(process.pid) {
+            process.wait_for_exit(Instant::now() + KILL_TIMEOUT);
+        }
+        process.is_running().then_some(process)
     }
 
     pub fn write_pid_file(&self, pid_file: &Path) -> Result<()> {
@@ -129,6 +135,14 @@ fn request_kill_on_parent_death(_parent_pid: u32) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether SIGKILL is pending, which it is until the process is gone. Always false without `/proc`.
+fn is_exiting(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let mask = mask.and_then(|digits| u64::from_str_radix(digits.trim(), 16).ok());
+    mask.is_some_and(|mask| mask & 1 << (libc::SIGKILL - 1) != 0)
+}
+
 #[cfg(target_os = "linux")]
 fn read_start_time(pid: u32) -> Option<String> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
@@ -177,7 +191,8 @@ mod tests {
         process.write_pid_file(&pid_file).unwrap();
         assert_eq!(ProcessIdentity::read_pid_file(&pid_file).as_ref(), Some(&process));
         process.send_signal(libc::SIGKILL).unwrap();
-        assert!(process.wait_for_exit(Instant::now() + Duration::from_secs(60)));
+        #[cfg(not(target_os = "linux"))]
+        assert!(process.wait_for_exit(Instant::now() + KILL_TIMEOUT));
         assert_eq!(ProcessIdentity::read_pid_file(&pid_file), None);
     }
 }

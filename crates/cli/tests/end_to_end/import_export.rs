@@ -6,6 +6,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
+use lazypage_client::admin::Progress;
 use lazypage_core::ErrorKind;
 use rusqlite::Connection;
 use serde_json::json;
@@ -152,6 +153,29 @@ fn an_interrupted_import_is_invisible_and_can_be_repeated() {
         "{results:?}"
     );
     cluster.cli.assert_content_equals("v", &Connection::open(path).unwrap());
+}
+
+#[test]
+fn a_transfer_survives_the_loss_of_its_leader_and_a_store() {
+    let cluster = TestCluster::start_with(|options| options.shard_count = 1);
+    let (path, copy_path) = (cluster.cli.get_path("large.db"), cluster.cli.get_path("copy.db"));
+    Connection::open(&path).unwrap().execute_batch(&build_jobs_sql(200_000)).unwrap();
+    let admin = cluster.connect_admin().unwrap();
+    admin.create_volume("same-shard", Default::default()).unwrap();
+    let kill_after_first_range = || {
+        let mut leader = Some(admin.get_volume_info("same-shard").unwrap().leader);
+        let cluster = &cluster;
+        move |progress: Progress| {
+            if let Some(leader) = leader.take_if(|_| progress.completed_bytes > 0) {
+                cluster.kill_process(&leader).unwrap();
+                cluster.kill_process("store1").unwrap();
+            }
+        }
+    };
+    admin.import_file(&path, "v", kill_after_first_range()).unwrap();
+    cluster.start_all().unwrap();
+    admin.export_file("v", None, &copy_path, kill_after_first_range()).unwrap();
+    assert!(fs::read(copy_path).unwrap() == fs::read(path).unwrap());
 }
 
 #[test]
