@@ -96,7 +96,7 @@ class GraftClient:
 
 
 class TursoClient:
-    """The variant is `full`, or the segment size of a partial copy, optionally `+prefetch`."""
+    """The variant is `full`, or the segment size of a partial copy in KiB."""
 
     def __init__(self, directory, variant, settings):
         import turso.sync
@@ -104,11 +104,12 @@ class TursoClient:
         is_new = not os.listdir(directory)
         options = None
         if variant != "full":
-            segment_size = int(variant.split("k")[0]) * 1024
+            segment_size = int(variant.removesuffix("k")) * 1024
             options = turso.sync.PartialSyncOpts(
                 turso.sync.PartialSyncPrefixBootstrap(segment_size),
                 segment_size=segment_size,
-                prefetch=variant.endswith("+prefetch"),
+                # Prefetching makes a cold wake three times slower (journal/peers.md).
+                prefetch=False,
             )
         self.connection = turso.sync.connect(
             f"{directory}/field.db",

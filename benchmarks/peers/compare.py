@@ -25,7 +25,7 @@ from servers import S3_ENVIRONMENT, Service, start_s3
 VARIANTS = {
     "lazypage": ["script", "strict"],
     "graft": ["partial"],
-    "turso": ["4k", "4k+prefetch", "128k", "full"],
+    "turso": ["4k", "128k", "full"],
     "litestream": ["partial"],
 }
 HOT_VARIANTS = {"lazypage": "script", "graft": "full", "turso": "full", "litestream": "partial"}
