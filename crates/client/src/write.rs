@@ -135,11 +135,9 @@ impl Engine {
         submission: Submission,
     ) -> Result<PendingWrite> {
         let (id, is_strict) = (entry.get_id(), entry.pages.is_some());
+        // Marking it now saves the second fsync before the request.
+        entry.is_sent = submission.is_online;
         let (watcher, lsn) = self.update(|shared| {
-            // Marking it now saves the second fsync before the request. Its dependencies on
-            // earlier writes must be known by then.
-            let is_first = shared.state.iterate_live_entries().next().is_none();
-            entry.is_sent = submission.is_online && (is_first || !entry.needs_recording());
             let requires_all = submission.requires_earlier_writes;
             shared.state.enqueue_entry(entry, &submission.seen_ids, requires_all)?;
             let send_count = Some(AtomicU32::new(0));

@@ -41,12 +41,6 @@ impl SyncAttempt {
     pub fn get_snapshot(&self) -> Option<SnapshotInfo> {
         self.transfer.snapshot
     }
-
-    /// Returns whether pages of pinned queries were left out, and another attempt would get more.
-    pub fn needs_continuation(&self) -> bool {
-        let has_pins = self.scripts.iter().any(|(name, _)| name.is_some());
-        has_pins && self.transfer.is_truncated && !self.transfer.received.is_empty()
-    }
 }
 
 impl ReplicaState {
@@ -146,6 +140,16 @@ impl ReplicaState {
         let undecided = self.get_entries().iter().filter(|e| e.is_queued() && e.is_sent);
         attempt.undecided_ids = undecided.map(OutboxEntry::get_id).collect();
         Ok(())
+    }
+
+    /// Returns whether the reply lacks pages of pinned queries that another attempt would get,
+    /// because it was truncated or a query has been pinned since.
+    pub fn needs_continuation(&self, attempt: &SyncAttempt) -> bool {
+        let SyncAttempt { scripts, transfer, .. } = attempt;
+        let is_requested = |pin: &Script| scripts.iter().any(|(_, script)| script == pin);
+        let pins = &self.ledger.pins;
+        !pins.values().all(is_requested)
+            || (!pins.is_empty() && transfer.is_truncated && !transfer.received.is_empty())
     }
 
     /// Returns whether the outbox permits the move of `attempt`.

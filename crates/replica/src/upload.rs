@@ -15,6 +15,10 @@ const MAX_BATCH_BYTES: usize = 64 << 10;
 /// More would only share the uplink with the batches that must finish first.
 const MAX_IN_FLIGHT_BYTES: usize = 256 << 10;
 
+/// The earlier writes that are uploaded again so that a write can be recorded in its own exchange.
+const MAX_PRELUDE_COUNT: usize = 8;
+const MAX_PRELUDE_BYTES: usize = 32 << 10;
+
 /// The next step towards an empty outbox.
 #[derive(Debug)]
 pub enum UploadStep {
@@ -40,6 +44,8 @@ pub struct Batch {
     pub is_last: bool,
     /// The snapshot from which the server derives the expectations of the first entry.
     pub record_lsn: Option<Lsn>,
+    /// The live entries before it.
+    pub record_prelude: Vec<Arc<Script>>,
     after: Option<WriteRef>,
 }
 
@@ -58,9 +64,9 @@ impl ReplicaState {
         };
         let (earlier, unsent) = queued.split_at(start);
         let first = unsent[0];
-        // With nothing before it, an entry is recorded by the exchange that carries it.
-        let is_oldest = self.iterate_live_entries().next().is_some_and(|e| std::ptr::eq(e, first));
-        let record_lsn = self.get_lsn().filter(|_| is_oldest && first.needs_recording());
+        // After a short prelude, an entry is recorded by the exchange that carries it.
+        let prelude = first.needs_recording().then(|| self.collect_prelude(Some(first.get_id())));
+        let record_lsn = self.get_lsn().filter(|_| matches!(prelude, Some(Some(_))));
         if unsent.iter().skip(record_lsn.iter().len()).any(|entry| entry.needs_recording()) {
             // One exchange records them all, while the entries before them are still in the outbox
             // whatever their outcome will be.
@@ -94,8 +100,19 @@ impl ReplicaState {
             ids,
             is_last,
             record_lsn,
+            record_prelude: prelude.flatten().unwrap_or_default(),
             after: earlier.last().map(|entry| entry.reference),
         })
+    }
+
+    /// Returns the scripts of the live entries before `id`, or of all, unless they are too many to
+    /// upload again.
+    pub fn collect_prelude(&self, id: Option<TransactionId>) -> Option<Vec<Arc<Script>>> {
+        let earlier = self.iterate_live_entries().take_while(|entry| Some(entry.get_id()) != id);
+        let earlier: Vec<&OutboxEntry> = earlier.take(MAX_PRELUDE_COUNT + 1).collect();
+        let byte_count: usize = earlier.iter().map(|entry| entry.byte_count).sum();
+        let is_short = earlier.len() <= MAX_PRELUDE_COUNT && byte_count <= MAX_PRELUDE_BYTES;
+        is_short.then(|| earlier.iter().map(|entry| entry.script.clone()).collect())?
     }
 
     fn plan_recording(&self) -> UploadStep {

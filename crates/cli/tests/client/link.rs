@@ -5,7 +5,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::BoxFuture, stream};
+use futures::{
+    StreamExt,
+    future::{BoxFuture, ready},
+    stream,
+};
 use lazypage_core::{
     error,
     transport::{CallOptions, FrameStream, TrafficCounters, Transport},
@@ -70,7 +74,11 @@ impl Transport for Link {
                 let frames = frames.skip(usize::from(count == 0));
                 frames.chain(stream::iter([Err(error!(Io, "the link was cut"))])).boxed()
             }
-            Fault::StallAfter(count) => frames.take(count).chain(stream::pending()).boxed(),
+            Fault::StallAfter(count) => {
+                // The rest is read and dropped, since dropping the stream would cancel the call.
+                let frames = frames.enumerate().filter(move |(index, _)| ready(*index < count));
+                frames.map(|(_, frame)| frame).chain(stream::pending()).boxed()
+            }
             Fault::None | Fault::BlackHole => frames,
         }
     }

@@ -114,6 +114,32 @@ fn checked_write_without_resident_pages_takes_one_exchange_and_still_conflicts()
 }
 
 #[test]
+fn pipelined_checked_writes_fetch_nothing_and_see_each_other() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device();
+    volume.commit_sql(&format!("{}; INSERT INTO note VALUES (NULL, 2, 'x')", format_increment(2)));
+    device.link.take_operations();
+    let submit = |job_id| {
+        let sql = format!("{}; INSERT INTO note VALUES (NULL, 1, 'y')", format_increment(job_id));
+        device.submit_script(&parse_script(&sql, &[]), &create_options(WriteMode::Checked)).unwrap()
+    };
+    // No reply is applied before the last write is sent, so all are built on the first snapshot.
+    device.link.set_fault(Fault::StallAfter(0));
+    let writes = [1, 2, 1, 1].map(submit);
+    let operations = device.link.take_operations();
+    assert!(operations.iter().all(|operation| matches!(operation, Operation::Exchange(_))));
+    while volume.admin.get_volume_info(&volume.name).unwrap().head.id.lsn < 5 {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    device.link.set_fault(Fault::None);
+    device.set_offline(true);
+    device.set_offline(false);
+    assert_eq!(writes.map(|write| write.wait().is_ok()), [true, false, true, true]);
+    let visits = volume.read_verified("SELECT group_concat(visits) FROM job WHERE id <= 2");
+    assert_eq!(visits, "3,1".into());
+}
+
+#[test]
 fn pipelined_writes_take_effect_in_order() {
     for mode in MODES {
         let volume = Volume::create(JOBS_SQL);

@@ -153,6 +153,7 @@ impl Shared {
             sync: request,
             released_leases: released_leases.clone(),
             record_lsn: batch.record_lsn,
+            record_prelude: batch.record_prelude.iter().map(|script| script.to_wire()).collect(),
         };
         let may_wait_for_grant = exchange.reserve.is_some();
         let volume = self.state.get_volume_ref();
@@ -212,7 +213,7 @@ impl Shared {
         &mut self,
         mut attempt: SyncAttempt,
     ) -> Result<(SnapshotInfo, Vec<(String, Error)>)> {
-        if attempt.needs_continuation() {
+        if self.state.needs_continuation(&attempt) {
             return Err(error!(
                 Unavailable,
                 "the pages of the pinned queries need another exchange"

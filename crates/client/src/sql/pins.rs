@@ -42,6 +42,7 @@ impl Replica {
     /// mode needs no pages, so syncs do not refresh them.
     pub fn rehearse_write(&self, script: &Script, mode: WriteMode) -> Result<()> {
         self.ensure_snapshot_for(Some(script))?;
+        self.engine.refresh_after_writes();
         let script = Arc::new(self.engine.stamp_script(script));
         let mut session = Session::open_with_writes(&self.engine, true, &[])?;
         let execution = session.run_script(&script, RunOptions::default())?;

@@ -107,7 +107,8 @@ impl Replica {
         }
         let _writer = self.engine.acquire_writer()?;
         let attempt = Attempt::new(self, options, true);
-        let session = self.open_write_session(None, &attempt, attempt.is_online)?;
+        self.prepare_snapshot(None, &attempt, attempt.is_online)?;
+        let session = Session::open_with_writes(&self.engine, attempt.is_online, &[])?;
         let script = self.prepare_script(&Script::default(), options);
         // Only a recording has each statement's own named parameters, which a retry needs.
         let run_options = RunOptions { mode: RunMode::RecordChecked, ..attempt.get_run_options() };

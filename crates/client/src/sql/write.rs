@@ -257,22 +257,22 @@ impl Replica {
         if attempt.mode == WriteMode::Script && attempt.is_online && !self.has_pinned_rowids() {
             return Ok(None);
         }
-        let mut session = self.open_write_session(Some(script), attempt, may_fetch)?;
-        if session.get_reader().view.needs_pages && attempt.mode != WriteMode::Strict {
-            return Ok(None);
+        self.prepare_snapshot(Some(script), attempt, may_fetch)?;
+        // The server can record a checked write in the exchange that commits it, which saves the
+        // round trip of a miss.
+        let is_recordable = attempt.mode == WriteMode::Checked
+            && self.engine.lock().state.collect_prelude(None).is_some();
+        let mut session =
+            Session::open_with_writes(&self.engine, may_fetch && !is_recordable, &[])?;
+        let lacks_write =
+            session.get_reader().view.needs_pages && attempt.mode != WriteMode::Strict;
+        let result = (!lacks_write).then(|| session.run_script(script, attempt.get_run_options()));
+        let is_miss =
+            |result: &Result<_>| result.as_ref().is_err_and(|e| e.kind == ErrorKind::NotResident);
+        if attempt.mode == WriteMode::Checked && result.as_ref().is_none_or(is_miss) {
+            session.learn_script(script, true);
         }
-        // The server can record a checked write in the exchange that commits it, if the snapshot
-        // is all that it builds on. That saves the round trip of a miss.
-        let reader = session.get_reader();
-        reader.may_fetch &=
-            attempt.mode != WriteMode::Checked || !reader.view.considered_ids.is_empty();
-        match session.run_script(script, attempt.get_run_options()) {
-            Err(error) if error.kind == ErrorKind::NotResident && may_fetch => {
-                session.learn_script(script, true);
-                Err(error)
-            }
-            result => Ok(Some((session, result?))),
-        }
+        Ok(result.transpose()?.map(|execution| (session, execution)))
     }
 
     /// Returns whether a new write may name a rowid that is still provisional.
@@ -282,12 +282,13 @@ impl Replica {
         queued.filter_map(|entry| entry.script.as_ref()).any(|s| !s.rowids.pinned.is_empty())
     }
 
-    pub(super) fn open_write_session(
+    /// Brings the replica to the snapshot that the write should be built on.
+    pub(super) fn prepare_snapshot(
         &self,
         script: Option<&Script>,
         attempt: &Attempt,
         may_fetch: bool,
-    ) -> Result<Session> {
+    ) -> Result<()> {
         if may_fetch {
             self.ensure_snapshot_for(script)?;
             match attempt.mode {
@@ -295,7 +296,7 @@ impl Replica {
                 _ => self.engine.wait_for_arriving_sync(),
             }
         }
-        Session::open_with_writes(&self.engine, may_fetch, &[])
+        Ok(())
     }
 
     /// A repetition of a committed write can fail on the device, for example on a unique key.

@@ -84,6 +84,8 @@ pub struct Exchange {
     /// The first write is a `checked` script whose expectations are derived from this snapshot, as
     /// by `Record`. If it is refused, a `Recorded` precedes its outcome.
     pub record_lsn: Option<Lsn>,
+    /// The device's earlier writes that `record_lsn` lacks, which the recording sees.
+    pub record_prelude: Vec<Script>,
 }
 
 /// Queues `Exchange::ticket` for a reservation, which delays all other writers of the volume.

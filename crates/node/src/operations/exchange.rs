@@ -34,13 +34,15 @@ pub async fn run_exchange(
     volume_id: VolumeId,
     exchange: Exchange,
 ) -> Result<()> {
-    let Exchange { writes, ticket, reserve, sync, mut released_leases, record_lsn } = exchange;
+    let Exchange { writes, ticket, reserve, sync, mut released_leases, record_lsn, record_prelude } =
+        exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
     let mut decisions = Vec::new();
     if !writes.is_empty() || reservation.is_some() {
         let writer = Writer::open(context, volume_id)?;
-        let recording = record_first_write(context, volume_id, &writes, record_lsn).await?;
+        let recording =
+            record_first_write(context, volume_id, &writes, record_lsn, record_prelude).await?;
         decisions = decide_writes(context, &writer, writes, recording.as_ref(), ticket).await;
         // The device needs the expectations only to explain a refusal, and to retry.
         if let Some(recording) = recording.filter(|_| decisions.iter().take(1).any(is_contended)) {
@@ -79,18 +81,20 @@ fn start_release(
     (!lease_ids.is_empty()).then(|| context.shard.release_leases(volume_id, lease_ids)).into()
 }
 
-/// Derives the expectations of the first write from the snapshot `lsn`. The inner error is final.
+/// Derives the expectations of the first write from the snapshot `lsn` with `scripts` applied.
+/// The inner error is final.
 async fn record_first_write(
     context: &Context<'_>,
     volume_id: VolumeId,
     writes: &[Write],
     lsn: Option<Lsn>,
+    mut scripts: Vec<Script>,
 ) -> Result<Option<Recording>> {
     let (Some(lsn), Some(WriteBody::Script(script))) = (lsn, writes.first().map(|it| &it.body))
     else {
         return Ok(None);
     };
-    let scripts = [Script::clone(script)];
+    scripts.push(Script::clone(script));
     let record = async {
         let view = context.shard.open_snapshot(volume_id, lsn).await?;
         run_blocking(move || {

@@ -103,6 +103,16 @@ fn move_waits_for_writes_that_the_snapshot_may_include() {
 }
 
 #[test]
+fn sync_that_began_before_a_pin_does_not_move_the_replica() {
+    let mut state = open_state(&MemoryStore::default());
+    let attempt = receive_sync(&mut state, 1, &[]);
+    state.set_pin("jobs", Some(Default::default())).unwrap();
+    assert!(state.needs_continuation(&attempt));
+    let attempt = receive_sync(&mut state, 2, &[]);
+    assert!(!state.needs_continuation(&attempt));
+}
+
+#[test]
 fn delta_is_applied_only_to_its_own_base() {
     let mut state = open_state(&MemoryStore::default());
     run_sync(&mut state, 1, &[0, 1]);
