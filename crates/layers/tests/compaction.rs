@@ -162,3 +162,19 @@ async fn a_corrupt_page_is_not_relocated() {
     let result = fixture.store.run_compaction(tasks, &fixture.namer).await;
     assert!(matches!(result, Err(LayerError::Corrupt(_))));
 }
+
+#[tokio::test]
+async fn a_forced_compaction_spares_a_large_base_until_it_has_enough_garbage() {
+    let page_count = ((65 << 20) / PAGE_BYTES) as u32;
+    let force = CompactionPolicy { force: true, ..Default::default() };
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    fixture.flush_volumes(vec![write_pages(1, page_count, 0..page_count)]).await;
+    let base = fixture.volumes[0].manifest.get_layers()[0].clone();
+    for (lsn, divisor, expected_layer_count) in [(2, 100, 2), (3, 100, 2), (4, 10, 1)] {
+        fixture.flush_volumes(vec![write_pages(lsn, page_count, 0..page_count / divisor)]).await;
+        fixture.volumes[0].retention = Retention::new(lsn, [], 0);
+        fixture.compact_volumes(&force).await;
+        let layers = fixture.volumes[0].manifest.get_layers();
+        assert_eq!((layers.len(), layers[0] == base), (expected_layer_count, lsn < 4));
+    }
+}

@@ -39,6 +39,11 @@ impl<K> CompactionTask<K> {
         self.collect_input_extents().iter().map(|extent| extent.length).sum()
     }
 
+    /// Returns whether the task merges layers. Otherwise it only relocates extents.
+    pub fn is_merge(&self) -> bool {
+        matches!(self.action, TaskAction::Merge { .. })
+    }
+
     /// Returns the highest LSN of the task's input layers.
     pub fn get_last_lsn(&self) -> Lsn {
         self.get_input_layers().last().map_or(0, Layer::get_last_lsn)

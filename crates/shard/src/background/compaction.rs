@@ -157,7 +157,7 @@ impl Shard {
         self.run_tasks(short_tasks).await.and(Ok(true))
     }
 
-    /// Merges a volume into one layer without garbage, then frees the objects that it shared.
+    /// Merges the layers of a volume if that drops any garbage.
     pub(super) async fn compact_volume(&self, volume_id: VolumeId) -> Result<()> {
         let state = &self.background.compaction;
         let policy = CompactionPolicy { force: true, ..self.config.compaction.clone() };
@@ -165,7 +165,8 @@ impl Shard {
             let plan_guard = state.plan_lock.lock().await;
             if !state.busy_lsns.lock().contains_key(&volume_id) {
                 let volume = describe_volume(self.lock_state().get_volume(volume_id)?);
-                let task = plan_compaction(&[volume], &policy).pop();
+                // Planned alone, the volume seems to be the only user of the objects that it shares.
+                let task = plan_compaction(&[volume], &policy).pop().filter(Task::is_merge);
                 break task.map(|task| (BusyVolume::mark_inputs(self, &task), task));
             }
             drop(plan_guard);
@@ -174,13 +175,17 @@ impl Shard {
         if let Some((busy_volume, task)) = planned {
             busy_volume.run_task(task).await?;
         }
+        Ok(())
+    }
+
+    /// Runs the short tasks of a few plans, which free the objects that merges have left sparse.
+    pub(super) async fn compact_shared_objects(&self) {
         for _ in 0..MAX_FOLLOW_UP_ROUNDS {
             // Another volume's failure is the loop's to report.
             if !self.run_plan(&self.config.compaction, None).await.unwrap_or(false) {
                 break;
             }
         }
-        Ok(())
     }
 
     async fn run_tasks(&self, tasks: Vec<Task>) -> Result<()> {

@@ -8,6 +8,7 @@ mod checkpoints;
 mod compaction;
 mod flush;
 mod schedule;
+mod shared_step;
 mod sweep;
 
 use std::{
@@ -21,6 +22,7 @@ use std::{
 pub(crate) use flush::convert_tail;
 use lazypage_core::{Result, VolumeId};
 use parking_lot::Mutex;
+use shared_step::SharedStep;
 pub(crate) use sweep::list_layer_objects;
 use tokio::{
     sync::{Notify, watch},
@@ -49,6 +51,9 @@ pub(crate) struct Background {
     pub flush_signal: Notify,
     flush_lock: tokio::sync::Mutex<()>,
     checkpoint_lock: tokio::sync::Mutex<()>,
+    /// The parts of a requested collection before and after the volume's own compaction.
+    requested_flush: SharedStep,
+    requested_sweep: SharedStep,
     compaction: compaction::CompactionState,
     /// The newest checkpoint that this replica stored and knows to be committed.
     committed_checkpoint: watch::Sender<Option<Arc<CheckpointSummary>>>,
@@ -68,12 +73,20 @@ impl Shard {
     }
 
     /// Logs expiries, flushes, compacts the volume, writes a checkpoint and deletes garbage.
+    ///
+    /// Concurrent calls share every step but their volume's compaction.
     pub async fn collect_garbage_now(&self, volume_id: VolumeId) -> Result<()> {
-        self.propose_in_term(self.get_serving_term()?, Operation::Tick).await?;
-        self.get_head(volume_id)?;
-        self.flush_tails(u64::MAX).await?;
+        let flush = async {
+            self.propose_in_term(self.get_serving_term()?, Operation::Tick).await?;
+            self.flush_tails(u64::MAX).await
+        };
+        self.background.requested_flush.run_step(flush).await?;
         self.compact_volume(volume_id).await?;
-        self.sweep_objects(&*self.write_checkpoint().await?).await
+        let sweep = async {
+            self.compact_shared_objects().await;
+            self.sweep_objects(&*self.write_checkpoint().await?).await
+        };
+        self.background.requested_sweep.run_step(sweep).await
     }
 
     /// Runs the loops during each term in which this replica serves as leader.

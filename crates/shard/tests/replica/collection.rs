@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::try_join_all;
 use lazypage_core::ErrorKind::*;
 use lazypage_layers::ObjectId;
 use lazypage_shard::{ShardConfig, WallClock};
@@ -128,6 +129,25 @@ async fn the_worst_case_plan_frees_one_large_lease_among_many_small_ones() {
     sleep_seconds(100).await;
     assert!(shard.get_statistics().stored_bytes < VOLUME_BYTES * 5 / 4);
     model.verify_snapshot(&shard, 2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_collections_share_checkpoints_and_rewrite_nothing_without_garbage() {
+    let cluster = TestShard::start(ShardConfig::default()).await;
+    let (shard, mut volume_ids) = (cluster.wait_for_leader().await, Vec::new());
+    for number in 1..=50 {
+        let mut model = VolumeModel::create_volume(&shard, number).await;
+        let import = model.prepare_write(20, 0..20);
+        model.propose_write(&shard, &import, Some(20)).await.unwrap();
+        model.apply_write(&import);
+        model.commit_pages(&shard, 20, [0]).await;
+        volume_ids.push(model.id);
+    }
+    let before = shard.get_statistics();
+    try_join_all(volume_ids.iter().map(|&id| shard.collect_garbage_now(id))).await.unwrap();
+    let after = shard.get_statistics();
+    assert!((1..=3).contains(&(after.checkpoint_count - before.checkpoint_count)), "{after:?}");
+    assert_eq!((after.unflushed_bytes, after.compacted_bytes), (0, 0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,56 @@
+# The shard's log, flushes and checkpoints
+
+Figures are in full, with their commands, in `results-storage.md`.
+
+## Checkpoints of a large shard
+
+The state must be captured between two commands, and may hold 60,000 volumes and 400,000 leases.
+
+- **Serialize under the lock.** Not built: at 30 MB it would stop commits for about 100 ms (estimated).
+- **Incremental checkpoints**, one object for the changed volumes. Not built: a sweep would need the whole
+  chain, and at 24 shards or more a real shard's checkpoint is under 1 MB.
+- **Copy on write by volume** (chosen). The capture clones one pointer for each volume, and a volume is copied
+  at its next change. Encoding runs off the apply path and yields between volumes.
+
+The cost of writing everything is bounded by two rules: the log may reach four times the checkpoint's size, and
+timed checkpoints are limited to 128 KiB/s. With all 60,000 volumes in one shard, that is one every 4 minutes. At
+peak load checkpoints are 90 of the 5,480 bytes written for each commit.
+
+A flush comes first, so a checkpoint holds few pages. Otherwise it would store the tail, 4 MiB on average, a second
+time for every 16 MiB of log.
+
+## Expiry without timers
+
+An idle volume must cost no CPU. Each volume has one entry in a sorted set of deadlines, which every command
+checks in constant time. The 15-minute floor is a queue of at most 17 (deadline, LSN) steps whatever the commit
+rate, and lease deadlines are rounded to 1/256 of their duration, so that one scan of a volume's leases expires a
+batch. An hourly snapshot is made by the first commit of the hour, not by a timer.
+
+## Deltas in the log
+
+A job update is 6 KB of compressed pages in the log, and each replica writes and fsyncs it. Applying an entry may
+not read object storage, so a delta's base must be in the tail.
+
+`lazypage-storage-benchmark deltas` replays two minutes of one shard's peak traffic, and encodes each page against
+the tail's version if there is one:
+
+DELTAS
+
+Deltas would cut the log of the whole cluster from 18 to 9 MB/s at 3,000 commits/s, since 87% of commits go to
+volumes whose pages have mostly been flushed by their next write. They would add CPU on the serial apply path of all
+three replicas, because a replica must compress the result again in order to serve it. At peak the nodes run out of
+CPU first, and 18 MB/s is far below what a disk or a network carries. So log entries hold whole pages, and the design
+was measured but not built. It would pay where replicas are in different regions and traffic is billed.
+
+Keeping the deltas undecoded in the tail would move that cost to reads of the head, which are the most frequent.
+The saving in *stored* bytes does not depend on this: a flush makes delta chains (`layer-deltas.md`).
+
+## Summaries after a forced merge
+
+`lazypage gc` merges the import and its history into one layer. On the 20 GB volume, a summary then took 31 to 33 ms
+instead of 6 to 13 ms (busy machine), against a target of 10 ms. It had been measured only with the import in a layer
+of its own. In the merged layer nearly every index block has a changed page, so the scan read 4.9 million entries to
+find 100,000.
+
+The reader now condenses each group of 256 index blocks into the entries that are newer than the group's oldest
+version, and caches that. The stored format is unchanged. SUMMARY
