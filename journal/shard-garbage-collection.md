@@ -75,6 +75,14 @@ Temporary mutations, each run against the shard's tests:
 The clock jump test had passed by accident: its leased snapshot was superseded after the jump, and so was
 still retained as a recent one. It now supersedes the snapshot first, and catches the mutation.
 
+## The cost of a requested collection
+
+At first each `gc` call rewrote its whole volume, and wrote its own flush and checkpoint. On three 4-core VMs, the
+6,000 calls in the setup of `morning.toml` took over 3 minutes and nearly filled the disks, although no snapshot had
+expired. Checkpoints also succeeded each other faster than a lagging follower could load one. Now a volume without
+garbage is not rewritten, nor is a large base with little, and concurrent calls share one checkpoint: in a test, 50
+calls write at most 3. The setup was not timed again for these changes one by one.
+
 ## Space that did not return
 
 The first run of the history benchmark, at scale 0.03, stored 257.9 MB with 300 leases and 257.8 MB with none.

@@ -39,9 +39,10 @@ impl<K> CompactionTask<K> {
         self.collect_input_extents().iter().map(|extent| extent.length).sum()
     }
 
-    /// Returns whether the task merges layers. Otherwise it only relocates extents.
-    pub fn is_merge(&self) -> bool {
-        matches!(self.action, TaskAction::Merge { .. })
+    /// Returns whether the task may drop a version or a record. A relocation never does.
+    pub fn may_drop_garbage(&self) -> bool {
+        matches!(&self.action, TaskAction::Merge { layers, retention }
+            if plan::estimate_garbage(layers, retention) > 0.0)
     }
 
     /// Returns the highest LSN of the task's input layers.

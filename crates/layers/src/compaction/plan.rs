@@ -165,8 +165,8 @@ fn estimate_superseded_garbage(
     page_bytes as f64 / page_count.max(1) as f64 * overwritten_count as f64 * expired_share
 }
 
-fn estimate_volume_garbage<K>(volume: &VolumeState<K>) -> f64 {
-    let (layers, retention) = (volume.manifest.get_layers(), &volume.retention);
+/// Estimates the bytes that a merge of `layers` would drop. It is 0 only if there are none.
+pub(super) fn estimate_garbage(layers: &[Layer], retention: &Retention) -> f64 {
     let estimate_layer_garbage = |(index, layer)| {
         estimate_inner_garbage(layer, retention)
             + estimate_superseded_garbage(layer, &layers[..index], retention)
@@ -183,12 +183,12 @@ fn select_garbage_merge(
     let has_expired = |layer: &Layer| {
         retention.count_retained(layer.first_lsn..layer.last_lsn) < layer.statistics.retained_count
     };
-    let estimate_garbage = |layer: &Layer| {
+    let estimate_layer_garbage = |layer: &Layer| {
         let is_all_garbage = policy.assume_worst_case && has_expired(layer);
         let worst_case = if is_all_garbage { layer.statistics.history_bytes } else { 0 };
         estimate_inner_garbage(layer, retention).max(worst_case as f64)
     };
-    let inner: Vec<_> = layers.iter().map(estimate_garbage).collect();
+    let inner: Vec<_> = layers.iter().map(estimate_layer_garbage).collect();
     let superseded: Vec<_> = (0..layers.len())
         .map(|index| estimate_superseded_garbage(&layers[index], &layers[..index], retention))
         .collect();
@@ -295,7 +295,8 @@ fn select_sparse_objects<K>(
     let mut dead_bytes: u64 = sparse.iter().map(|(_, _, dead)| dead).sum();
     // Unreferenced bytes may use the space that garbage inside layers leaves. Garbage above its
     // own limit is about to be merged, and relocating it first would copy it twice.
-    let garbage: f64 = volumes.iter().map(estimate_volume_garbage).sum();
+    let garbage: f64 =
+        volumes.iter().map(|v| estimate_garbage(v.manifest.get_layers(), &v.retention)).sum();
     let needed_bytes =
         live_bytes as f64 - garbage.min(live_bytes as f64 * policy.max_garbage_ratio);
     let total_limit = (needed_bytes * policy.max_space_amplification)

@@ -165,8 +165,7 @@ impl Shard {
             let plan_guard = state.plan_lock.lock().await;
             if !state.busy_lsns.lock().contains_key(&volume_id) {
                 let volume = describe_volume(self.lock_state().get_volume(volume_id)?);
-                // Planned alone, the volume seems to be the only user of the objects that it shares.
-                let task = plan_compaction(&[volume], &policy).pop().filter(Task::is_merge);
+                let task = plan_compaction(&[volume], &policy).pop().filter(Task::may_drop_garbage);
                 break task.map(|task| (BusyVolume::mark_inputs(self, &task), task));
             }
             drop(plan_guard);

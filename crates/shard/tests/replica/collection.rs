@@ -266,16 +266,23 @@ async fn a_missing_object_fails_reads_on_every_replica() {
 
 #[tokio::test(start_paused = true)]
 async fn a_lagging_follower_catches_up_when_its_objects_are_gone() {
-    let config = ShardConfig { catch_up_timeout: Duration::from_secs(10), ..Default::default() };
+    let config = ShardConfig {
+        catch_up_timeout: Duration::from_secs(10),
+        ..create_short_retention_config()
+    };
     let cluster = TestShard::start(config).await;
     let shard = cluster.wait_for_leader().await;
     let mut model = VolumeModel::create_volume(&shard, 1).await;
     model.commit_pages(&shard, 4, 0..4).await;
+    shard.take_lease(model.id, "tablet", 1, Vec::new()).await.unwrap();
     sleep_seconds(10).await;
     let follower = &cluster.replicas[&cluster.get_follower_id()];
     cluster.cluster.isolate_node(cluster.get_follower_id());
     let old_object = cluster.store.list_objects("layers").await.remove(0).location;
-    model.commit_pages(&shard, 4, [0]).await;
+    for _ in 0..2 {
+        model.commit_pages(&shard, 4, [0]).await;
+    }
+    sleep_seconds(2).await;
     shard.collect_garbage_now(model.id).await.unwrap();
     assert!(cluster.store.objects.head(&old_object).await.is_err());
 
