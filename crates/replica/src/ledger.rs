@@ -131,7 +131,7 @@ impl std::ops::Deref for Ledger {
 
 impl Ledger {
     pub fn open(store: &dyn DeviceStore, volume_name: &str) -> Result<Self> {
-        let (journal, stored) = Journal::open::<Content, Vec<Change>>(store, "state")?;
+        let (mut journal, stored) = Journal::open::<Content, Vec<Change>>(store, "state")?;
         let (mut content, records) = stored?.unwrap_or_else(|| {
             (Content { volume_name: volume_name.to_owned(), ..Content::default() }, Vec::new())
         });
@@ -140,6 +140,9 @@ impl Ledger {
             bail!(InvalidArgument, "the replica belongs to volume {owner:?}, not {volume_name:?}");
         }
         records.into_iter().flatten().for_each(|change| content.apply_change(change));
+        // A killed process may have left records that a power loss could still take back. If this
+        // fails, the next change writes a checkpoint.
+        let _ = journal.sync();
         Ok(Self { content, journal })
     }
 

@@ -167,6 +167,17 @@ proptest! {
 }
 
 #[test]
+fn state_that_a_restart_has_seen_survives_a_power_loss() {
+    let store = LoggingStore::default();
+    let mut state = open_state(&store);
+    state.enqueue_entry(create_entry(1, 1), &[], false).unwrap();
+    state.apply_outcome(create_id(1), Outcome::Unchanged { lsn: 1, rows: Default::default() });
+    drop(state);
+    assert_eq!(list_ids(&open_state(&store)), []);
+    assert_eq!(list_ids(&open_state(&simulate_power_loss(&store.log.lock(), &[2]))), []);
+}
+
+#[test]
 fn unknown_format_version_and_other_volume_are_refused() {
     let mut files = create_files(1);
     let open = |files: &Files, volume| {
