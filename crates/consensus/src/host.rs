@@ -3,18 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use openraft::EntryPayload;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::message::{Message, Reply, Request, decode_batch};
+use crate::pacing::Pacer;
 use crate::raft::{Entry, LogId, Payload, RaftMembership, Vote, build_log_id, get_term};
 use crate::replica::{InboundRequest, Replica};
 use crate::router::Router;
@@ -31,8 +32,7 @@ pub(crate) struct HostContext {
     pub wal: Arc<Wal>,
     pub router: Arc<Router>,
     pub is_releasing_leadership: AtomicBool,
-    /// The number of entries that the groups have proposed and not yet applied.
-    pub in_flight_entry_count: AtomicUsize,
+    pub pacer: Mutex<Pacer>,
     start_time: Instant,
     failure: watch::Sender<Option<String>>,
 }
@@ -88,7 +88,7 @@ impl Host {
             router: Arc::new(Router::new(node_id, config.clone(), network)),
             config,
             is_releasing_leadership: AtomicBool::new(false),
-            in_flight_entry_count: AtomicUsize::new(0),
+            pacer: Mutex::default(),
             start_time: Instant::now(),
             failure: watch::Sender::new(None),
         });

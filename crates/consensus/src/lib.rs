@@ -19,6 +19,7 @@ mod host;
 mod leadership;
 mod message;
 mod network;
+mod pacing;
 mod proposer;
 mod raft;
 mod recovery;

@@ -1,17 +1,15 @@
 //! Orders a group's proposals and batches them into log entries.
 //!
 //! Few entries are in flight at once, so under load the commands that arrive during one round of
-//! replication share the next entry. While the host has any entry in flight, its groups submit
-//! at common instants, so that their entries also share network writes and fsyncs. A lone writer
-//! is never delayed.
+//! replication share the next entry. On a busy host, the groups submit at common instants
+//! (`pacing`), so that their entries also share network writes and fsyncs.
 
 use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -22,15 +20,15 @@ use openraft::raft::ClientWriteResult;
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::sleep_until;
+use tokio::time::{Instant, sleep_until};
 
 use crate::ProposeError;
+use crate::pacing::Pacer;
 use crate::raft::{Erased, Payload, Raft, Types};
 use crate::replica::Replica;
 
 const MAX_ENTRIES_IN_FLIGHT: usize = 2;
-/// See `journal/raft-cpu.md` for the choice.
-const PACING_PERIOD: Duration = Duration::from_millis(2);
+
 /// The size at which an entry stops taking commands.
 const MAX_ENTRY_BYTES: usize = 512 << 10;
 /// Added to the size of each command, which bounds the number of small ones.
@@ -199,18 +197,11 @@ pub(crate) async fn submit_entry<'a>(
 }
 
 /// Counts an entry as in flight on its host.
-struct InFlightGuard<'a>(&'a AtomicUsize);
-
-impl<'a> InFlightGuard<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
-        count.fetch_add(1, Ordering::Relaxed);
-        Self(count)
-    }
-}
+struct InFlightGuard<'a>(&'a Mutex<Pacer>);
 
 impl Drop for InFlightGuard<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
+        self.0.lock().record_completion();
     }
 }
 
@@ -220,9 +211,11 @@ async fn wait_for_batch(replica: &Replica) {
     while queue.is_empty() {
         queue.command_queued.notified().await;
     }
-    let is_busy = host.in_flight_entry_count.load(Ordering::Relaxed) > 0;
-    if is_busy && !queue.has_full_entry() {
-        sleep_until(host.get_next_tick(PACING_PERIOD)).await;
+    let period = host.pacer.lock().get_period(Instant::now());
+    if let Some(period) = period
+        && !queue.has_full_entry()
+    {
+        sleep_until(host.get_next_tick(period)).await;
     }
 }
 
@@ -238,7 +231,8 @@ pub(crate) async fn run_proposer(replica: &Replica, raft: &Raft) {
             () = &mut batch_ready, if has_capacity => batch_ready.set(wait_for_batch(replica)),
         }
         let Some((term, commands, waiters)) = replica.proposals.take_batch() else { continue };
-        let guard = InFlightGuard::new(&replica.host.in_flight_entry_count);
+        replica.host.pacer.lock().record_submission(replica.group_id, commands.len());
+        let guard = InFlightGuard(&replica.host.pacer);
         let result = submit_entry(replica, raft, term, Payload::Commands(commands)).await;
         in_flight.push(result.map(|result| {
             drop(guard);

@@ -1,0 +1,91 @@
+//! Decides how long a host's groups collect commands before they submit an entry.
+//!
+//! An entry costs far more CPU than a command. The period grows with the number of active groups,
+//! which bounds the host's rate of entries, and with the rate of commands, so that a few sequential
+//! writers are not slowed. `journal/raft-cpu.md` has the measurements.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::GroupId;
+
+/// The length of the window in which load is measured.
+const WINDOW: Duration = Duration::from_millis(100);
+const MIN_PERIOD_MS: u64 = 2;
+const MAX_PERIOD_MS: u64 = 16;
+/// The number of commands per window that adds a millisecond to the period.
+const COMMANDS_PER_PERIOD_MS: u64 = 4;
+
+/// The load on all groups of a host.
+#[derive(Default)]
+pub(crate) struct Pacer {
+    window_start: Option<Instant>,
+    active_groups: BTreeSet<GroupId>,
+    command_count: u64,
+    /// The result of the previous window.
+    period_ms: u64,
+    in_flight_count: usize,
+}
+
+impl Pacer {
+    fn advance_window(&mut self, now: Instant) {
+        let elapsed = now - *self.window_start.get_or_insert(now);
+        if elapsed < WINDOW {
+            return;
+        }
+        let group_count = std::mem::take(&mut self.active_groups).len() as u64;
+        let command_count = std::mem::take(&mut self.command_count);
+        let period_ms = (group_count * MIN_PERIOD_MS).min(command_count / COMMANDS_PER_PERIOD_MS);
+        // Powers of two keep the instants of different periods aligned.
+        let period_ms = period_ms.next_power_of_two().min(MAX_PERIOD_MS);
+        self.period_ms = if elapsed < WINDOW * 2 { period_ms } else { 0 };
+        self.window_start = Some(now);
+    }
+
+    /// Returns the period at whose next multiple an entry should be submitted, or `None` for now.
+    pub fn get_period(&mut self, now: Instant) -> Option<Duration> {
+        self.advance_window(now);
+        (self.period_ms > MIN_PERIOD_MS || self.in_flight_count > 0)
+            .then(|| Duration::from_millis(self.period_ms.max(MIN_PERIOD_MS)))
+    }
+
+    pub fn record_submission(&mut self, group_id: GroupId, command_count: usize) {
+        self.active_groups.insert(group_id);
+        self.command_count += command_count as u64;
+        self.in_flight_count += 1;
+    }
+
+    pub fn record_completion(&mut self) {
+        self.in_flight_count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_period_ms(
+        group_count: GroupId,
+        commands_per_group: usize,
+        delay: Duration,
+    ) -> Option<u128> {
+        let (mut pacer, start) = (Pacer::default(), Instant::now());
+        assert_eq!(pacer.get_period(start), None);
+        for group_id in 0..group_count {
+            pacer.record_submission(group_id, commands_per_group);
+            pacer.record_completion();
+        }
+        pacer.get_period(start + delay).map(|period| period.as_millis())
+    }
+
+    #[test]
+    fn only_current_load_on_several_groups_delays_an_entry() {
+        assert_eq!(get_period_ms(1, 1000, WINDOW), None);
+        assert_eq!(get_period_ms(8, 1, WINDOW), None);
+        assert_eq!(get_period_ms(2, 1000, WINDOW), Some(4));
+        assert_eq!(get_period_ms(24, 1000, WINDOW), Some(16));
+        assert_eq!(get_period_ms(24, 1000, WINDOW * 5), None);
+    }
+}
