@@ -19,6 +19,11 @@ const ROUNDS_BEFORE_MUTING: u32 = 7;
 /// Longer than the followers' election timeout.
 const MUTED_ROUNDS: u32 = 15;
 
+/// A sole voter is its own quorum, and gets no acknowledgements while it is idle.
+fn is_sole_voter(metrics: &RaftMetrics<Types>) -> bool {
+    metrics.membership_config.voter_ids().eq([metrics.id])
+}
+
 fn build_status(
     applied: Option<LogId>,
     replica: &Replica,
@@ -27,9 +32,10 @@ fn build_status(
 ) -> GroupStatus {
     let term = metrics.vote.leader_id.term;
     let membership = metrics.membership_config.membership();
-    let has_quorum = metrics
-        .last_quorum_acked
-        .is_some_and(|acked| acked.elapsed() < replica.host.config.get_quorum_timeout());
+    let has_quorum = is_sole_voter(metrics)
+        || metrics
+            .last_quorum_acked
+            .is_some_and(|acked| acked.elapsed() < replica.host.config.get_quorum_timeout());
     let is_serving = metrics.state == ServerState::Leader
         && has_quorum
         && applied.is_some_and(|log_id| get_term(&log_id) == term);
@@ -111,8 +117,9 @@ pub(crate) async fn send_heartbeats(replica: &Replica, raft: &Raft) {
         sleep_until(replica.host.get_next_tick(interval)).await;
         let is_due = {
             let metrics = metrics.borrow_watched();
-            let is_unanswered =
-                metrics.state == ServerState::Leader && metrics.last_quorum_acked == previous_ack;
+            let is_unanswered = metrics.state == ServerState::Leader
+                && metrics.last_quorum_acked == previous_ack
+                && !is_sole_voter(&metrics);
             unanswered_rounds = if is_unanswered { unanswered_rounds + 1 } else { 0 };
             unanswered_rounds %= ROUNDS_BEFORE_MUTING + MUTED_ROUNDS;
             previous_ack = metrics.last_quorum_acked;

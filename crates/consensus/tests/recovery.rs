@@ -78,6 +78,7 @@ async fn two_nodes_wiped_at_once_halt_until_the_group_is_forced() {
     fixture.cluster.restart_node(3).await.force_group(GROUP_ID, None).await.unwrap();
     fixture.start_replica(3);
     let leader = fixture.wait_for_leader(&[3]).await;
+    sleep(Duration::from_secs(10)).await;
     leader.add_learner(1).await.unwrap();
     fixture.commit_on(3, "c").await;
     fixture.wait_for_commands(&[1, 3], &["a", "c"]).await;
@@ -161,6 +162,8 @@ async fn restart_does_not_need_a_superseded_checkpoint() {
 async fn single_voter_restarts_but_an_empty_disk_does_not_bootstrap() {
     let cluster = TestCluster::start(1).await;
     let replicas = cluster.create_group(GROUP_ID, |_| Arc::<CommandList>::default()).await;
+    sleep(Duration::from_secs(10)).await;
+    replicas[0].read_barrier().await.unwrap();
     replicas[0].propose("a".into()).await.unwrap();
     cluster.crash_node(1).await;
     cluster.restart_node(1).await;

@@ -8,7 +8,7 @@ use std::{
 
 use lazypage_cluster::Role;
 use lazypage_core::PageSize;
-use lazypage_placement::ClusterStatus;
+use lazypage_placement::{ClusterStatus, METADATA_GROUP_ID};
 
 use crate::support::{PAGE_SIZE, TestCluster, wait_until};
 
@@ -85,6 +85,41 @@ fn wait_for_placement(cluster: &TestCluster, node_ids: &[u64]) {
 fn add_node(cluster: &TestCluster) {
     let name = cluster.add_machine(&[Role::Node]).unwrap().remove(0);
     cluster.start_process(&name).unwrap();
+}
+
+#[test]
+fn forced_survivor_serves_its_commits_under_a_new_volume_id() {
+    let cluster = TestCluster::start();
+    let admin = cluster.connect_admin().unwrap();
+    let previous_id = admin.create_volume("jobs", PageSize::default()).unwrap().head.volume_id;
+    admin.commit_pages("jobs", 0, None, &BTreeMap::from([(0, build_page(1))])).unwrap();
+    // This ends with a checkpoint, which a majority stores after the commit.
+    admin.collect_garbage("jobs").unwrap();
+    wait_until("node3 holds every entry and a checkpoint of each shard", || {
+        let status: ClusterStatus =
+            serde_json::from_str(&admin.get_cluster_status().unwrap()).unwrap();
+        status.topology.groups.range(..METADATA_GROUP_ID).all(|(id, _)| {
+            let (Some(replica), Some((_, leader))) =
+                (status.nodes[&3].replicas.get(id), status.find_leader(*id))
+            else {
+                return false;
+            };
+            replica.metrics.snapshot_index > 0
+                && replica.metrics.last_log_index == leader.metrics.last_log_index
+        })
+    });
+    cluster.wipe_process("node1").unwrap();
+    cluster.wipe_process("node2").unwrap();
+    cluster.stop_process("node3").unwrap();
+    let directory = cluster.layout().client_config_file().with_file_name("");
+    cluster.cli.run_ok(&format!(
+        "cluster force node3 --data-dir '{}' --accept-data-loss",
+        directory.display()
+    ));
+    cluster.start_all().unwrap();
+    wait_for_placement(&cluster, &[1, 2, 3]);
+    assert_ne!(admin.get_volume_info("jobs").unwrap().head.volume_id, previous_id);
+    assert_eq!(admin.read_page("jobs", 0, None).unwrap(), build_page(1));
 }
 
 #[test]
