@@ -1,0 +1,63 @@
+# The history checker
+
+**Problem.** The promises must be checked under faults by something that shares no logic with the servers, page bytes
+included, in all three write modes, and for millions of operations. It was written by a model that wrote no other part of
+the product.
+
+## Design
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to check linearizability | A search over orders, as in Knossos or Porcupine; or use the LSNs | Every reply names its LSN, so the order is given. Each check is a lookup in the model, plus one running maximum over real time |
+| What to record of a page | Its bytes, about 1.5 KB compressed; or a fingerprint | A fingerprint of 24 bytes. A delta carries the checksum of its result, so the checker needs no base. The replica's page observer shows what the delta really decoded to |
+| How to know the pages of a `checked` or `script` commit | Run the SQL again; only compare readers with each other; or read each commit and verify its hash | Running SQL would share the VFS and runner. Comparing readers misses a page that is wrong for all of them. So an auditor reads each commit's summary and pages, and the checker chains them to the acknowledged hash. That also checks P2 literally: the hash depends on the previous snapshot's |
+| How to find a write that is applied twice when one acknowledgement is lost | Trust the volume's log; or count | Both. The log comes from the very records that may be missing, so the snapshots without a known write may not outnumber the writes without a known outcome |
+
+With a retention of 1 to 2 s, the auditor still completes 78% to 100% of the commits; it misses those that expire during
+an outage. The rest is checked by comparing readers.
+
+Checking 1,377,828 events (131 MB; 2.1 million fetched pages, 3.7 million revalidated ones) took 7.0 s on one core of a
+virtual machine, in the development profile. That is about 200,000 events/s, and 35 times the rate at which they were
+recorded, so it was not optimized.
+
+The simulator's workloads never truncate, rarely stage, and use one mode per run. `lazypage-stress` adds raw pages, whose
+every byte the checker knows from the requests, and counters that expose a lost update or a repeated write (P8).
+
+## Mutations
+
+Each was compiled into real server and client processes, and never committed. Most affect one case in 16, to be nearer to
+a real bug. Runs are `lazypage-stress --duration 20s --volume-count 2` (about 2,000 commits on a busy machine) unless
+stated. *Simulator* is `faults.toml` at scale 0.5 for 60 s in `script` mode, with the campaign's faults (8,100 commits).
+
+| Mutation | Result |
+| --- | --- |
+| None | No violation |
+| The node skips the base check for a base that is one commit old | 33 `WrongBase`; devices read inconsistent counters |
+| Only the state machine skips the base check | **Not caught** by either workload: the node checks first, and no run broke a chain of proposals within one term. `a_write_needs_the_head_lsn_hash_outcome_count_and_term` fails |
+| Outcome records are forgotten once they are flushed | Missed at 20 s. At 60 s with 3 volumes: 24 `DuplicateCommit`, 16 `OutcomeNotFinal`, 4 `MisreportedOutcome`. Simulator: 11, 4 and 2, and false invariants |
+| A leader without a quorum answers a sync from its own state | Missed by `lazypage-stress`, which has no partitions. Simulator: 10 `StaleRead` |
+| A node's cache is keyed without the version | 4,106 `WrongPage`, 458 `WrongReplicaPage` |
+| A device's cache ignores how long a version is valid | 7 `WrongReplicaPage`, while every application-level check passed |
+| A lease is acknowledged but not stored | 45 `LeasedSnapshotExpired` |
+| Compaction ignores a lease that is stored | Missed at 20 s. At 60 s with 3 volumes: 113 `WrongPage`, 144 `WrongReplicaPage`, 1 `WrongSummary`, while every application-level check passed |
+| The read token is not uploaded | 195 inconsistent reads of the counters. The history is clean, as expected: it does not cover P8 |
+
+Wrong guess: that the first workload was strong enough because it passed with high coverage figures. It missed the
+forgotten record and the lease that compaction ignores. Its devices restored only their latest backup, whose writes were
+mostly not yet flushed, and it had about 25 reads of an old leased snapshot per run. Older backups and sleeping readers
+were added; even so, 20 s is too short for a bug that affects one case in 16. The 10 s run in the test suite is a smoke
+test.
+
+## Bugs found
+
+All were found by reading the code. The first three broke a promise.
+
+| Bug | Reproduction | Fix |
+| --- | --- | --- |
+| A staged commit named only the number of its chunks. A late chunk of an earlier attempt with the same id and base replaced one, and the acknowledged commit had pages of both attempts | `late_chunk_of_an_earlier_attempt_is_not_committed` failed | The commit carries the digest of its content |
+| A restored device whose snapshot had expired reported a write as refused that the original had committed (P7) | `restored_device_does_not_report_an_applied_write_as_refused` failed, and so did 3 of 3 stress runs of 60 s. The same seeds pass after the fix | The outcome is looked up before a local refusal |
+| A write with an id from the application carried no LSN, so a resend after its record had expired was applied again (P2) | Not run: it takes 45 days. The test checks the request and the shard's answer apart | It carries the LSN, and a flag to search all records |
+| A different write that reused an id and failed on the device was reported as committed | `supplied_id_makes_a_write_idempotent` | The server compares the digests |
+
+Two findings became stated limits in `docs/guarantees.md`: a token that is revoked during a failover, and the lease that
+a copied replica shares with its original.
