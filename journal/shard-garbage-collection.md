@@ -83,6 +83,10 @@ expired. Checkpoints also succeeded each other faster than a lagging follower co
 garbage is not rewritten, nor is a large base with little, and concurrent calls share one checkpoint: in a test, 50
 calls write at most 3. The setup was not timed again for these changes one by one.
 
+Skipping merges exposed an error in the estimate. A layer that began with a staged commit's record took the page
+count *before* that commit as its base, so after an import its writes seemed to overwrite nothing. A test on real
+processes failed when the import and the next commit shared a flush.
+
 ## Space that did not return
 
 The first run of the history benchmark, at scale 0.03, stored 257.9 MB with 300 leases and 257.8 MB with none.

@@ -95,7 +95,7 @@ async fn write_layer(
 
     let statistics = LayerStatistics {
         // Without a commit the count is unknown, and the maximum overestimates garbage.
-        base_page_count: commits.first().map_or(u32::MAX, |commit| commit.previous_page_count),
+        base_page_count: commits.first().map_or(u32::MAX, get_base_page_count),
         retained_count: last_lsn - first_lsn,
         ..LayerStatistics::default()
     };
@@ -109,6 +109,13 @@ async fn write_layer(
         writer.add_version(page, lsn, PageBytes::Compressed(content.clone())).await?;
     }
     writer.finish_layer().await.map(Some)
+}
+
+/// Returns the number of pages that the layers before the one starting with `commit` may hold.
+/// Those include the commit's own staged layer.
+fn get_base_page_count(commit: &FlushCommit) -> u32 {
+    let staged_count = if commit.staged.is_some() { commit.record.page_count } else { 0 };
+    commit.previous_page_count.max(staged_count)
 }
 
 fn get_truncation(commit: &FlushCommit) -> Option<Truncation> {

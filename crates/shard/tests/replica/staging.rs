@@ -50,6 +50,19 @@ async fn an_import_is_hidden_resumable_and_atomic() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_import_that_is_overwritten_before_its_flush_is_collected() {
+    let shard = TestShard::start(create_short_retention_config()).await.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    let import = model.prepare_write(400, 0..400);
+    model.propose_write(&shard, &import, Some(400)).await.unwrap();
+    model.apply_write(&import);
+    model.commit_pages(&shard, 400, 0..400).await;
+    sleep_seconds(10).await;
+    assert!(shard.get_statistics().stored_bytes < 450 * PAGE_BYTES as u64);
+    model.verify_snapshot(&shard, 2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn abandoned_uploads_and_imports_are_swept() {
     let config = ShardConfig { upload_timeout: Duration::from_secs(60), ..Default::default() };
     let cluster = TestShard::start(config).await;
