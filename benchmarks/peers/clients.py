@@ -139,11 +139,12 @@ class LitestreamClient:
         import apsw
         import litestream_vfs
 
-        self.apsw = load_extension(litestream_vfs.loadable_path())
+        self.apsw = apsw
         if variant == "primary":
             self.connection = apsw.Connection(settings["primary"])
             self.query("PRAGMA synchronous = OFF")
         else:
+            load_extension(litestream_vfs.loadable_path())
             self.connection = apsw.Connection("field", vfs="litestream")
 
     def query(self, sql, parameters=()):

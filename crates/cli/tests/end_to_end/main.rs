@@ -14,4 +14,5 @@ mod raw_pages;
 mod rebuild;
 mod security;
 mod sql_commands;
+mod stored_formats;
 mod topology;
