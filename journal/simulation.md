@@ -1,0 +1,50 @@
+# Seeded simulation of consensus, placement and shards
+
+## Problem
+Recovery, membership change and garbage collection fail only in rare interleavings, and a failure must reproduce.
+
+## Making real code deterministic
+One thread and Tokio's paused clock fix the order of timers. That leaves randomness in `select!`, openraft's election timeouts
+and hash map seeds.
+
+| Option | Verdict |
+| --- | --- |
+| Tokio's `rng_seed` | Needs `--cfg tokio_unstable` for the whole build, and covers only `select!` |
+| A simulation runtime under openraft | Covers openraft only; the shard and the layer cache use Tokio directly |
+| Define `getrandom` in the program, one process per seed | Chosen: 20 lines, and covers every library. Linux only |
+
+Trap: turning on logs changed the run, because the log filter created hash maps on the simulation's thread. The test of
+reproducibility now compares runs with and without logs.
+
+A process cannot be paused on a shared thread. Each start instead draws timers 0.6 to 1.8 times the default, which gives a slow
+leader that still serves after a fast follower has replaced it. Without some such skew, a leader stops serving (0.8 s) before
+an election can start (1.1 s), and a missing read barrier would be hard to see.
+
+## Result
+A seed is 40 simulated seconds on 3 to 5 nodes, and takes about 0.6 s of CPU. Seeds 0 to 9,999 at commit `6d451e6`: **no
+violation**, over 1.9 million commits, 1.2 million syncs and 3.0 million reads of whole snapshots; 226,098 crashes, 22,825 power
+losses of all nodes, 88,129 partitions, 22,414 wiped, 8,692 rolled-back, 8,738 corrupt and 22,928 failing disks; 30,954 membership
+changes; 324,235 compactions and 835,585 deleted objects.
+
+15% of the seeds wipe disks without waiting for the previous one to recover. 1,149 of those ended with a halted group, which is
+allowed. All other seeds ended available, with every lease and outcome record readable from cold caches.
+
+The first 2,000 seeds had found two defects: a bound that no voter could reach (`raft-recovery.md`), and an assertion in
+openraft when the log fails during `apply`.
+
+## The checks can fail
+Each mutation was applied alone and run on seeds 0 to 199. The count includes only violations of a promise, not assertions in
+openraft, which the two recovery mutations also trip.
+
+| Mutation | Seeds that caught it | First symptoms |
+| --- | --- | --- |
+| Acknowledge an append before its fsync | 8 | A sync goes backwards; two snapshots have one LSN |
+| Vote during recovery: ignore the bound | 4 | The same |
+| Vote during recovery: start after one peer's answer | 9 | The same |
+| Count an empty disk's report | 3 | A promise check fails |
+| Sync from a deposed leader: skip ReadIndex | 4 | A sync goes backwards |
+| Skip the base check | 192 | Two snapshots have one LSN |
+| Sweep without the watermark | 119 | A leased snapshot's object is missing |
+
+At 1.5 to 4.5% per seed, the 60 seeds of the quick test would miss one of the rarer mutations up to 40% of the time. Run a thousand
+after a change to consensus.
