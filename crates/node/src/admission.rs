@@ -1,21 +1,30 @@
 //! Admission control: a bounded number of requests run, and a bounded number wait.
 //!
 //! A free permit goes to a wake that is under way before a new one, and within each class to the
-//! waiting volumes in turn. No volume holds more than half of the permits.
+//! waiting volumes in turn. No volume holds more than half of the permits. While the CPU is
+//! saturated, there are fewer permits, and new connections are limited.
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use lazypage_core::{Error, Result, page::compute_checksum};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+
+use self::limit::{Limits, Observation, SAMPLE_COUNT, SAMPLE_INTERVAL};
+
+#[path = "admission_limit.rs"]
+mod limit;
 
 /// How long a request waits before it is refused: one under way, and the first of a connection.
 const WAIT_TIMEOUTS: [Duration; 2] = [Duration::from_secs(3), Duration::from_millis(500)];
-/// Waiting requests of one class, as a multiple of the permit count.
+/// Waiting requests of one class, as a multiple of the highest permit count.
 const WAITERS_PER_PERMIT: usize = 8;
 /// The range of `retry_after`, in milliseconds, which spreads the retries.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 300..1500;
@@ -32,8 +41,8 @@ struct WaitQueue {
     waiter_count: usize,
 }
 
-#[derive(Default)]
 struct State {
+    limits: Limits,
     active_counts: HashMap<VolumeKey, usize>,
     active_count: usize,
     queues: [WaitQueue; 2],
@@ -41,7 +50,7 @@ struct State {
 
 /// The permits of one node.
 pub struct Admission {
-    permit_count: usize,
+    max_waiter_count: usize,
     state: Mutex<State>,
 }
 
@@ -52,9 +61,20 @@ pub struct Permit {
 }
 
 impl Admission {
-    /// Lets `permit_count` requests run at a time.
-    pub fn new(permit_count: usize) -> Arc<Self> {
-        Arc::new(Self { permit_count: permit_count.max(2), state: Mutex::default() })
+    /// Lets at most `max_permit_count` requests run at a time. Needs a tokio runtime.
+    pub fn new(max_permit_count: usize) -> Arc<Self> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let max_permit_count = max_permit_count.max(2);
+        let state = Mutex::new(State {
+            limits: Limits::new(max_permit_count, core_count),
+            active_counts: HashMap::new(),
+            active_count: 0,
+            queues: Default::default(),
+        });
+        let admission =
+            Arc::new(Self { max_waiter_count: max_permit_count * WAITERS_PER_PERMIT, state });
+        tokio::spawn(adapt_limits(Arc::downgrade(&admission)));
+        admission
     }
 
     /// Waits for a permit, or fails with `Overloaded`.
@@ -68,10 +88,11 @@ impl Admission {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            if self.can_run(&state.active_counts, state.active_count, volume) {
+            if can_run(&state.active_counts, state.active_count, state.limits.permit_count, volume)
+            {
                 return Ok(self.create_permit(&mut state, volume));
             }
-            state.queues[class].push_waiter(volume, sender, self.permit_count * WAITERS_PER_PERMIT);
+            state.queues[class].push_waiter(volume, sender, self.max_waiter_count);
         }
         match tokio::time::timeout(WAIT_TIMEOUTS[class], receiver).await {
             Ok(Ok(permit)) => Ok(permit),
@@ -88,33 +109,76 @@ impl Admission {
         (state.active_count, state.queues.iter().map(|queue| queue.waiter_count).sum())
     }
 
-    fn can_run(&self, counts: &HashMap<VolumeKey, usize>, total: usize, volume: VolumeKey) -> bool {
-        total < self.permit_count && counts.get(&volume).is_none_or(|n| *n < self.permit_count / 2)
-    }
-
     fn create_permit(self: &Arc<Self>, state: &mut State, volume: VolumeKey) -> Permit {
         state.active_count += 1;
         *state.active_counts.entry(volume).or_default() += 1;
         Permit { admission: Some(self.clone()), volume }
     }
 
-    /// Returns the permit of `volume`, and passes it to the first waiter that still waits.
-    fn release_permit(self: &Arc<Self>, mut volume: VolumeKey) {
-        let mut state = self.state.lock();
-        loop {
-            let State { active_counts, active_count, queues } = &mut *state;
-            *active_count -= 1;
-            if let Some(count) = active_counts.remove(&volume).filter(|count| *count > 1) {
-                active_counts.insert(volume, count - 1);
-            }
-            let can_run = |volume| self.can_run(active_counts, *active_count, volume);
-            let Some((next, waiter)) =
+    /// Passes free permits to the requests that still wait.
+    fn admit_waiters(self: &Arc<Self>, state: &mut State) {
+        while state.active_count < state.limits.permit_count {
+            let State { active_counts, active_count, limits, queues } = &mut *state;
+            let can_run =
+                |volume| can_run(active_counts, *active_count, limits.permit_count, volume);
+            let Some((volume, waiter)) =
                 queues.iter_mut().find_map(|queue| queue.pop_waiter(can_run))
             else {
                 return;
             };
-            let Err(mut unused) = waiter.send(self.create_permit(&mut state, next)) else { return };
-            (unused.admission, volume) = (None, next);
+            if let Err(mut unused) = waiter.send(self.create_permit(state, volume)) {
+                unused.admission = None;
+                state.release_permit(volume);
+            }
+        }
+    }
+
+    /// Returns whether a device may start a handshake.
+    pub fn admit_connection(&self) -> bool {
+        let is_admitted = self.state.lock().limits.admit_connection();
+        if !is_admitted {
+            metrics::counter!("lazypage_refused_connections_total").increment(1);
+        }
+        is_admitted
+    }
+
+    fn adjust_limits(self: &Arc<Self>, scheduling_delays: [Duration; SAMPLE_COUNT]) {
+        let (active_count, waiter_count) = self.count_requests();
+        let state = &mut *self.state.lock();
+        state.limits.finish_period(Observation { scheduling_delays, active_count, waiter_count });
+        metrics::gauge!("lazypage_admission_permits").set(state.limits.permit_count as f64);
+        self.admit_waiters(state);
+    }
+}
+
+fn can_run(
+    counts: &HashMap<VolumeKey, usize>,
+    total: usize,
+    permit_count: usize,
+    volume: VolumeKey,
+) -> bool {
+    total < permit_count && counts.get(&volume).is_none_or(|count| *count < permit_count / 2)
+}
+
+/// Measures how late the runtime wakes a task, until `admission` is dropped.
+async fn adapt_limits(admission: Weak<Admission>) {
+    loop {
+        let mut delays = [Duration::ZERO; SAMPLE_COUNT];
+        for delay in &mut delays {
+            let start_time = Instant::now();
+            sleep(SAMPLE_INTERVAL).await;
+            *delay = start_time.elapsed().saturating_sub(SAMPLE_INTERVAL);
+        }
+        let Some(admission) = admission.upgrade() else { return };
+        admission.adjust_limits(delays);
+    }
+}
+
+impl State {
+    fn release_permit(&mut self, volume: VolumeKey) {
+        self.active_count -= 1;
+        if let Some(count) = self.active_counts.remove(&volume).filter(|count| *count > 1) {
+            self.active_counts.insert(volume, count - 1);
         }
     }
 }
@@ -156,7 +220,9 @@ impl WaitQueue {
 impl Drop for Permit {
     fn drop(&mut self) {
         if let Some(admission) = self.admission.take() {
-            admission.release_permit(self.volume);
+            let state = &mut *admission.state.lock();
+            state.release_permit(self.volume);
+            admission.admit_waiters(state);
         }
     }
 }

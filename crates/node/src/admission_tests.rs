@@ -29,3 +29,42 @@ async fn wake_under_way_is_admitted_before_a_new_one() {
     let _permit = new_wake.await.unwrap();
     assert_eq!(admission.count_requests(), (2, 0));
 }
+
+const SATURATED: [Duration; SAMPLE_COUNT] = [Duration::from_millis(200); SAMPLE_COUNT];
+
+#[tokio::test(start_paused = true)]
+async fn saturation_withdraws_permits_and_its_end_restores_them() {
+    let admission = Admission::new(1 << 20);
+    let mut one_stall = [Duration::ZERO; SAMPLE_COUNT];
+    one_stall[0] = Duration::from_secs(1);
+    admission.adjust_limits(one_stall);
+    assert_eq!(admission.state.lock().limits.permit_count, 1 << 20);
+
+    admission.adjust_limits(SATURATED);
+    let permit_count = admission.state.lock().limits.permit_count;
+    let mut held_permits = Vec::new();
+    for index in 0..permit_count {
+        held_permits.push(admission.acquire_permit(&index.to_string(), false).await.unwrap());
+    }
+    let mut waiter = Box::pin(admission.acquire_permit("waiting", true));
+    assert!(poll!(&mut waiter).is_pending());
+    assert!(waiter.await.is_ok());
+}
+
+#[test]
+fn connections_are_limited_only_during_lasting_saturation() {
+    let mut limits = Limits::new(256, 4);
+    // Offers 100 connections in each period, and returns how many the last one accepted.
+    let mut run_periods = |period_count, scheduling_delays| {
+        let mut accepted_count = 0;
+        for _ in 0..period_count {
+            limits.finish_period(Observation { scheduling_delays, ..Observation::default() });
+            accepted_count = (0..100).filter(|_| limits.admit_connection()).count();
+        }
+        accepted_count
+    };
+    assert_eq!(run_periods(4, SATURATED), 100);
+    assert_eq!(run_periods(500, SATURATED), 8);
+    assert_eq!(run_periods(100, Default::default()), 100);
+    assert!((0..10_000).all(|_| limits.admit_connection()));
+}

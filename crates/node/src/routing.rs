@@ -47,6 +47,10 @@ pub fn find_shard_id(volume_name: &str, shard_count: u32) -> u32 {
 
 #[async_trait]
 impl RequestHandler for Node {
+    fn admit_connection(&self) -> bool {
+        self.admission.admit_connection()
+    }
+
     async fn handle_request(&self, encoded: Bytes, context: RequestContext, sink: FrameSink) {
         let _in_flight = self.track_request();
         let result = async {

@@ -226,7 +226,8 @@ impl Call {
                             attempts.push(self.run_attempt(target, connection));
                             continue;
                         }
-                        Err(error) if !error.kind.is_transient() && attempts.is_empty() => return Err(error),
+                        Err(error) if error.kind != ErrorKind::Unavailable && attempts.is_empty() => return Err(error),
+                        Err(error) if error.kind == ErrorKind::Overloaded => continue,
                         Err(_) => {}
                     }
                 }

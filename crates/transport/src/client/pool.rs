@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, WeakShared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lazypage_core::{Error, Result, error};
+use lazypage_core::{Error, ErrorKind, Result, error};
 use parking_lot::Mutex;
 use rustls::RootCertStore;
 use tokio::runtime::Handle;
@@ -29,6 +29,10 @@ const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 const IDLE_PERIOD: Duration = Duration::from_secs(30);
 /// Added to twice the known round-trip time to give the delay before a second handshake.
 const HANDSHAKE_HEDGE_MARGIN: Duration = Duration::from_millis(200);
+
+/// The mean `retry_after` of the first refused connection. It triples with each further refusal.
+const MIN_REFUSAL_DELAY: Duration = Duration::from_secs(1);
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(9);
 
 /// One way to reach one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,6 +69,8 @@ struct PoolState {
     suspicion_times: HashMap<Target, Instant>,
     https_fallback_time: Option<Instant>,
     last_rtt: Option<Duration>,
+    /// Until when no handshake is started, and the delay that led to it.
+    refusal: Option<(Instant, Duration)>,
 }
 
 struct PooledConnection {
@@ -105,6 +111,7 @@ impl ConnectionPool {
         self.generation.send_modify(|generation| *generation += 1);
         state.connections.clear();
         state.handshakes.clear();
+        state.refusal = None;
     }
 
     /// Returns every target, in the order in which a call for `volume` should try them.
@@ -210,6 +217,10 @@ impl ConnectionPool {
                 biased;
                 finished = handshakes.next() => match finished {
                     Some((target, Ok(connection))) => return Ok((target, connection)),
+                    // Trying the other nodes at once would multiply the load of an overloaded cluster.
+                    Some((target, Err(error))) if error.kind == ErrorKind::Overloaded => {
+                        return Err(self.add_target(target, error));
+                    }
                     Some((target, Err(error))) => {
                         let error = self.add_target(target, error);
                         report_attempt(target, Some(&error));
@@ -223,6 +234,22 @@ impl ConnectionPool {
                 () = tokio::time::sleep(hedge_delay), if !targets.is_empty() => {}
             }
         }
+    }
+
+    /// If `error` is a refusal, adds a `retry_after` to it, and selects another node for the retry.
+    fn record_refusal(&self, target: Target, error: Error) -> Error {
+        if error.kind != ErrorKind::Overloaded {
+            return error;
+        }
+        let mut state = self.state.lock();
+        let mean_delay = state
+            .refusal
+            .map_or(MIN_REFUSAL_DELAY, |(_, delay)| (3 * delay).min(MAX_REFUSAL_DELAY));
+        let delay = mean_delay.mul_f64(rand::random_range(0.6..1.4));
+        state.refusal = Some((Instant::now() + delay, mean_delay));
+        state.current_endpoint_index = (target.endpoint_index + 1) % self.endpoints.len();
+        state.routing_hints.retain(|_, index| *index != target.endpoint_index);
+        Error::overloaded(error.message, delay + Duration::from_millis(1))
     }
 
     fn get_connection(self: &Arc<Self>, target: Target, is_hedge: bool) -> Handshake {
@@ -250,6 +277,11 @@ impl ConnectionPool {
         is_hedge: bool,
         generation: u64,
     ) -> Result<SharedConnection> {
+        if let Some((retry_time, _)) = self.state.lock().refusal
+            && let Some(delay) = retry_time.checked_duration_since(Instant::now())
+        {
+            return Err(Error::overloaded("a node has refused a connection recently", delay));
+        }
         let address = resolve_endpoint(&self.endpoints[target.endpoint_index]).await?;
         let (roots, counters) = (self.roots.clone(), self.counters.clone());
         let connection = SharedConnection::from(if target.is_https {
@@ -257,10 +289,13 @@ impl ConnectionPool {
         } else {
             let mut options = self.options.clone();
             options.tuning.protect_client_hello &= !is_hedge;
-            quic::connect_quic(address, roots, self.post_quantum, &options, counters).await?
+            quic::connect_quic(address, roots, self.post_quantum, &options, counters)
+                .await
+                .map_err(|error| self.record_refusal(target, error))?
         });
         let mut state = self.state.lock();
         if *self.generation.borrow() == generation {
+            state.refusal = None;
             state.last_rtt = Some(connection.get_rtt());
             let pooled = PooledConnection { connection: connection.clone(), was_used: true };
             state.connections.insert(target, pooled);

@@ -62,6 +62,11 @@ fn convert_handshake_error(error: ConnectionError) -> Error {
         {
             build_version_error()
         }
+        ConnectionError::ConnectionClosed(close)
+            if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
+        {
+            lazypage_core::error!(Overloaded, "the node refused the connection")
+        }
         ConnectionError::TransportError(cause)
             if cause.reason.contains("invalid peer certificate") =>
         {

@@ -25,6 +25,9 @@ use crate::client::ByteCounters;
 use crate::tls::DEVICE_SERVER_NAME;
 
 const RECEIVE_BATCH_SIZE: usize = 8;
+/// Receiving comes before other tasks, so that a backlog forms in admission control, which orders
+/// it, and not in the socket, where it delays acknowledgements and causes retransmissions.
+const BATCHES_PER_YIELD: usize = 16;
 /// Holds the datagrams that generic receive offload merges into one buffer.
 const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 
@@ -116,9 +119,15 @@ impl QuicEndpoint {
         self: &Arc<Self>,
         admit_connection: impl Fn(&Incoming) -> Admission,
     ) -> io::Error {
+        let mut batch_count = 0usize;
         loop {
             match poll_fn(|context| self.poll_batch(context, &admit_connection)).await {
-                Ok(()) => tokio::task::yield_now().await,
+                Ok(()) => {
+                    batch_count = batch_count.wrapping_add(1);
+                    if batch_count.is_multiple_of(BATCHES_PER_YIELD) {
+                        tokio::task::yield_now().await;
+                    }
+                }
                 // Some systems report ICMP errors, which anyone can forge.
                 Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
                 Err(error) => return error,

@@ -1,7 +1,9 @@
 //! The QUIC listener: admits connections, and runs one task per request stream.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
@@ -25,6 +27,7 @@ use crate::quic::{
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const REMEMBERED_REFUSAL_COUNT: usize = 4096;
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct QuicServer {
@@ -35,6 +38,10 @@ pub(super) struct QuicServer {
     handshake_permits: Arc<Semaphore>,
     /// With fewer handshake permits left, a client must prove its address first.
     retry_threshold: usize,
+    /// Hashes of recently refused connection ids. Accepting the copy of a refused ClientHello would
+    /// start a handshake that the client has abandoned.
+    refused_ids: Vec<AtomicU64>,
+    hasher: RandomState,
     service: Arc<RequestService>,
 }
 
@@ -70,6 +77,8 @@ impl QuicServer {
             connection_permits: Arc::new(Semaphore::new(config.max_connections)),
             handshake_permits: Arc::new(Semaphore::new(config.max_handshakes)),
             retry_threshold: config.max_handshakes / 2,
+            refused_ids: (0..REMEMBERED_REFUSAL_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            hasher: RandomState::new(),
             service,
         }))
     }
@@ -91,6 +100,12 @@ impl QuicServer {
         if self.handshake_permits.available_permits() < self.retry_threshold && incoming.may_retry()
         {
             return Admission::Retry;
+        }
+        let id_hash = self.hasher.hash_one(incoming.orig_dst_cid());
+        let refused_id = &self.refused_ids[id_hash as usize % REMEMBERED_REFUSAL_COUNT];
+        if refused_id.load(Relaxed) == id_hash || !self.service.handler.admit_connection() {
+            refused_id.store(id_hash, Relaxed);
+            return Admission::Refuse;
         }
         let connection_permit = self.connection_permits.clone().try_acquire_owned();
         let handshake_permit = self.handshake_permits.clone().try_acquire_owned();

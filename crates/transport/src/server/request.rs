@@ -37,6 +37,12 @@ pub struct RequestContext {
 /// Answers the requests of devices.
 #[async_trait]
 pub trait RequestHandler: Send + Sync + 'static {
+    /// Returns whether a QUIC handshake may start. A refusal costs far less than a handshake, and
+    /// the client reports it as `Overloaded`.
+    fn admit_connection(&self) -> bool {
+        true
+    }
+
     /// Handles the encoded envelope `request`. The last frame that it sends must be
     /// `Frame::Done` or `Frame::Error`.
     ///
@@ -92,7 +98,7 @@ impl FrameSink {
 
 /// The handler and the byte budget, shared by all listeners.
 pub(super) struct RequestService {
-    handler: Arc<dyn RequestHandler>,
+    pub handler: Arc<dyn RequestHandler>,
     byte_budget: Arc<Semaphore>,
     reserved_bytes: usize,
 }

@@ -135,10 +135,27 @@ async fn connection_limit_refuses_a_second_client_until_the_first_leaves() {
     let [first, second] =
         [(); 2].map(|()| NativeTransport::new(&cluster.build_config(Protocol::Quic)).unwrap());
     run_exchange(&first, 1, 1).await.unwrap();
-    let options = CallOptions { timeout: Duration::from_millis(300), is_bulk: false };
-    verify_reply(second.start_call(build_envelope(1, 1), options), 1).await.unwrap_err();
+    let error = run_exchange(&second, 1, 1).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Overloaded && error.retry_after_ms.is_some(), "{error}");
     first.disconnect();
-    run_exchange(&second, 1, 1).await.unwrap();
+    run_with_retries(&second, 1, 1).await.unwrap();
+}
+
+/// Retries after `Overloaded`, as a client does.
+async fn run_with_retries(
+    transport: &NativeTransport,
+    upload_bytes: usize,
+    reply_bytes: usize,
+) -> lazypage_core::Result<()> {
+    for _ in 0..20 {
+        match run_exchange(transport, upload_bytes, reply_bytes).await {
+            Err(lazypage_core::Error { retry_after_ms: Some(delay), .. }) => {
+                transport.sleep(Duration::from_millis(delay.into())).await
+            }
+            result => return result,
+        }
+    }
+    panic!("the node refused 20 attempts")
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -156,8 +173,8 @@ async fn all_devices_complete_on_a_link_that_loses_and_duplicates() {
             ClientConfig { post_quantum: seed % 2 == 0, ..cluster.build_config(Protocol::Auto) };
         let options = build_link_options(&Link::new(profile.clone(), seed));
         let transport = NativeTransport::with_options(&config, options)?;
-        run_exchange(&transport, 3000, 100_000).await?;
-        run_exchange(&transport, 50_000, 10).await
+        run_with_retries(&transport, 3000, 100_000).await?;
+        run_with_retries(&transport, 50_000, 10).await
     };
     try_join_all((0..100).map(run_device)).await.unwrap();
 }
