@@ -6,6 +6,7 @@
 //! index that is damaged or belongs to another volume is discarded.
 
 mod index;
+mod version_map;
 
 use bytes::Bytes;
 use lazypage_core::{
@@ -13,7 +14,10 @@ use lazypage_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::index::{Entry, Index, PageVersion, Validity};
+use self::{
+    index::{Entry, Index, Validity},
+    version_map::PageVersion,
+};
 use crate::{
     journal::Journal,
     store::{DeviceFile, DeviceStore},

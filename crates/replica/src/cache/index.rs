@@ -10,8 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_core::{Lsn, PageIndex, PageSet, wire::HeldPages};
 use serde::{Deserialize, Serialize};
 
-/// A page index and the LSN that wrote it.
-pub(super) type PageVersion = (PageIndex, Lsn);
+use super::version_map::{PageVersion, VersionMap};
 
 /// The newest snapshot in which an entry is known to be the page's content.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +34,7 @@ pub(super) struct Entry {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Index {
-    entries: BTreeMap<PageVersion, Entry>,
+    entries: VersionMap<Entry>,
     use_count: u64,
     shared_lsn: Lsn,
     #[serde(skip)]
@@ -50,33 +49,24 @@ pub(super) struct Index {
     slot_owners: Vec<Option<PageVersion>>,
     #[serde(skip)]
     free_slots: PageSet,
-    /// The pages that may have several versions.
-    #[serde(skip)]
-    rewritten_pages: PageSet,
 }
 
 impl Index {
     /// Rebuilds the fields that are not stored.
     pub fn rebuild_slots(&mut self) {
-        for (key, entry) in std::mem::take(&mut self.entries) {
-            self.insert(key, entry);
-        }
+        let mut entries: Vec<_> = self.entries.iter().map(|(key, &entry)| (key, entry)).collect();
+        entries.sort_unstable_by_key(|(_, entry)| entry.slot);
+        entries.into_iter().for_each(|(key, entry)| self.register_entry(key, entry));
     }
 
     pub fn get_entry_count(&self) -> usize {
         self.entries.len()
     }
 
-    /// Returns the newest version of `index` at or below `lsn`, verified there or not.
-    fn find_newest(&mut self, index: PageIndex, lsn: Lsn) -> Option<(PageVersion, &mut Entry)> {
-        let (&key, entry) = self.entries.range_mut(..=(index, lsn)).next_back()?;
-        (key.0 == index).then_some((key, entry))
-    }
-
     /// Returns the entry that is visible at `lsn`, and marks it as used.
     pub fn find_visible(&mut self, index: PageIndex, lsn: Lsn) -> Option<(PageVersion, Entry)> {
         let last_use = self.advance_use_count();
-        let (key, entry) = self.find_newest(index, lsn)?;
+        let (key, entry) = self.entries.find_newest(index, lsn)?;
         entry.last_use = last_use;
         let entry = *entry;
         (self.resolve_lsn(entry.validity) >= lsn).then_some((key, entry))
@@ -90,7 +80,7 @@ impl Index {
     }
 
     pub fn get_verified_lsn(&self, key: PageVersion) -> Option<Lsn> {
-        self.entries.get(&key).map(|entry| self.resolve_lsn(entry.validity))
+        self.entries.get(key).map(|entry| self.resolve_lsn(entry.validity))
     }
 
     /// Moves `key` between the derived collections, for a change of its validity.
@@ -111,7 +101,7 @@ impl Index {
     }
 
     fn set_validity(&mut self, key: PageVersion, validity: Validity) {
-        if let Some(entry) = self.entries.get_mut(&key) {
+        if let Some((_, entry)) = self.entries.find_newest(key.0, key.1).filter(|it| it.0 == key) {
             let old = std::mem::replace(&mut entry.validity, validity);
             self.account_validity(key, Some(old), Some(validity));
         }
@@ -140,26 +130,27 @@ impl Index {
 
     /// Adds `entry`, replacing the slot's previous owner: evictions are not journaled.
     pub fn insert(&mut self, key: PageVersion, entry: Entry) {
+        let previous_owner = self.slot_owners.get(entry.slot as usize).copied().flatten();
+        previous_owner.into_iter().chain([key]).for_each(|replaced| self.remove(replaced));
+        self.entries.insert(key, entry);
+        self.register_entry(key, entry);
+    }
+
+    /// Adds an entry to the fields that are not stored.
+    fn register_entry(&mut self, key: PageVersion, entry: Entry) {
         let slot = entry.slot as usize;
         if slot >= self.slot_owners.len() {
             self.free_slots.insert_range(self.slot_owners.len() as u32..entry.slot);
             self.slot_owners.resize(slot + 1, None);
         }
-        for replaced in [self.slot_owners[slot], Some(key)].into_iter().flatten() {
-            self.remove(replaced);
-        }
-        if self.find_newest(key.0, Lsn::MAX).is_some() {
-            self.rewritten_pages.insert(key.0);
-        }
         self.use_count = self.use_count.max(entry.last_use);
         self.free_slots.remove(entry.slot);
         self.slot_owners[slot] = Some(key);
-        self.entries.insert(key, entry);
         self.account_validity(key, None, Some(entry.validity));
     }
 
     pub fn remove(&mut self, key: PageVersion) {
-        if let Some(entry) = self.entries.remove(&key) {
+        if let Some(entry) = self.entries.remove(key) {
             self.slot_owners[entry.slot as usize] = None;
             self.free_slots.insert(entry.slot);
             self.account_validity(key, Some(entry.validity), None);
@@ -178,7 +169,7 @@ impl Index {
         let last_use = self.advance_use_count();
         let mut groups = BTreeMap::<Lsn, PageSet>::new();
         for index in pages.iter() {
-            if let Some((_, entry)) = self.find_newest(index, lsn) {
+            if let Some((_, entry)) = self.entries.find_newest(index, lsn) {
                 entry.last_use = last_use;
                 let validity = entry.validity;
                 groups.entry(self.resolve_lsn(validity).min(lsn)).or_default().insert(index);
@@ -204,7 +195,7 @@ impl Index {
             self.shared_lsn = until;
         } else if (since..until).contains(&self.shared_lsn) {
             for index in changed.iter() {
-                if let Some((key, entry)) = self.find_newest(index, self.shared_lsn)
+                if let Some((key, entry)) = self.entries.find_newest(index, self.shared_lsn)
                     && entry.validity == Validity::Shared
                 {
                     self.extend_entry(key, true, until);
@@ -248,13 +239,9 @@ impl Index {
 
     /// Removes the versions that are hidden, at `floor_lsn` and later, by a newer resident one.
     pub fn remove_hidden_versions(&mut self, floor_lsn: Lsn) {
-        for index in std::mem::take(&mut self.rewritten_pages).iter() {
-            let range = self.entries.range((index, 0)..=(index, Lsn::MAX));
-            let keys: Vec<PageVersion> = range.map(|(&key, _)| key).collect();
-            let hidden_count = keys.partition_point(|key| key.1 <= floor_lsn).saturating_sub(1);
-            keys[..hidden_count].iter().for_each(|&key| self.remove(key));
-            if keys.len() - hidden_count > 1 {
-                self.rewritten_pages.insert(index);
+        for key in self.entries.list_older_keys() {
+            if self.entries.find_newest(key.0, floor_lsn).is_some_and(|(newest, _)| newest > key) {
+                self.remove(key);
             }
         }
     }
@@ -263,7 +250,7 @@ impl Index {
     pub fn evict(&mut self, count: usize, preferred: &PageSet, pinned: &PageSet) {
         let entries = self.entries.iter().filter(|(key, _)| !pinned.contains(key.0));
         let mut candidates: Vec<_> =
-            entries.map(|(&key, entry)| (preferred.contains(key.0), entry.last_use, key)).collect();
+            entries.map(|(key, entry)| (preferred.contains(key.0), entry.last_use, key)).collect();
         if count < candidates.len() {
             candidates.select_nth_unstable(count);
             candidates.truncate(count);

@@ -1,0 +1,99 @@
+//! A map from page versions, in which the newest version of a page is one hash lookup away.
+//!
+//! A search of one ordered map made scattered reads a quarter slower (journal/device-store.md).
+
+use std::collections::BTreeMap;
+
+use lazypage_core::{Lsn, PageIndex};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
+
+/// A page index and the LSN that wrote it.
+pub(super) type PageVersion = (PageIndex, Lsn);
+
+/// Invariant: a page is in `older` only if `newest` has a higher version of it.
+pub(super) struct VersionMap<T> {
+    newest: FxHashMap<PageIndex, (Lsn, T)>,
+    older: BTreeMap<PageVersion, T>,
+}
+
+impl<T> Default for VersionMap<T> {
+    fn default() -> Self {
+        Self { newest: FxHashMap::default(), older: BTreeMap::new() }
+    }
+}
+
+impl<T> VersionMap<T> {
+    pub fn len(&self) -> usize {
+        self.newest.len() + self.older.len()
+    }
+
+    pub fn get(&self, key: PageVersion) -> Option<&T> {
+        match self.newest.get(&key.0)? {
+            (version, value) if *version == key.1 => Some(value),
+            _ => self.older.get(&key),
+        }
+    }
+
+    /// Returns the newest version of `index` at or below `lsn`.
+    pub fn find_newest(&mut self, index: PageIndex, lsn: Lsn) -> Option<(PageVersion, &mut T)> {
+        match self.newest.get_mut(&index)? {
+            (version, value) if *version <= lsn => Some(((index, *version), value)),
+            _ => {
+                let (&key, value) = self.older.range_mut((index, 0)..=(index, lsn)).next_back()?;
+                Some((key, value))
+            }
+        }
+    }
+
+    /// Adds a version that the map does not have.
+    pub fn insert(&mut self, (index, version): PageVersion, value: T) {
+        let displaced = match self.newest.get(&index) {
+            Some((newest_version, _)) if *newest_version > version => Some((version, value)),
+            _ => self.newest.insert(index, (version, value)),
+        };
+        self.older.extend(displaced.map(|(version, value)| ((index, version), value)));
+    }
+
+    pub fn remove(&mut self, key: PageVersion) -> Option<T> {
+        let (index, version) = key;
+        if self.newest.get(&index)?.0 != version {
+            return self.older.remove(&key);
+        }
+        let (_, value) = self.newest.remove(&index)?;
+        let next_key = self.older.range((index, 0)..key).next_back().map(|(&key, _)| key);
+        let next = next_key.and_then(|key| self.older.remove_entry(&key));
+        self.newest.extend(next.map(|((index, version), value)| (index, (version, value))));
+        Some(value)
+    }
+
+    /// Iterates in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = (PageVersion, &T)> {
+        let newest =
+            self.newest.iter().map(|(&index, (version, value))| ((index, *version), value));
+        newest.chain(self.older.iter().map(|(&key, value)| (key, value)))
+    }
+
+    /// Returns the versions that are not the newest of their page.
+    pub fn list_older_keys(&self) -> Vec<PageVersion> {
+        self.older.keys().copied().collect()
+    }
+}
+
+impl<T: Serialize> Serialize for VersionMap<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut sequence = serializer.serialize_seq(Some(self.len()))?;
+        self.iter().try_for_each(|item| sequence.serialize_element(&item))?;
+        sequence.end()
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for VersionMap<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let items = Vec::<(PageVersion, T)>::deserialize(deserializer)?;
+        let mut map = Self::default();
+        map.newest.reserve(items.len());
+        items.into_iter().for_each(|(key, value)| map.insert(key, value));
+        Ok(map)
+    }
+}
