@@ -31,7 +31,7 @@ A property test cuts the log of file operations anywhere, and keeps, drops or te
 ## Validity of a page
 An entry is valid from its version to a verified LSN. The first version stored that LSN in each
 entry, so a summary visited every resident page. With 68,000 resident pages, index scans were about
-19% of the benchmark thread's samples. The profile also showed a bug: a sync that was cut off after
+13% of the benchmark thread's samples. The profile also showed a bug: a sync that was cut off after
 its summary made *every* resident page look like progress of that attempt, and the next request
 declared them all. Entries that follow the replica now share one LSN, so a summary costs time only
 for its changed pages.

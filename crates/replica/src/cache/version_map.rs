@@ -1,6 +1,6 @@
 //! A map from page versions, in which the newest version of a page is one hash lookup away.
 //!
-//! A search of one ordered map made scattered reads a quarter slower (journal/device-store.md).
+//! Searching one ordered map was the largest cost of a resident read, after the system call.
 
 use std::collections::BTreeMap;
 
