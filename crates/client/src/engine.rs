@@ -88,7 +88,10 @@ pub(crate) struct WriterGuard(Arc<Engine>);
 
 impl Drop for WriterGuard {
     fn drop(&mut self) {
-        self.0.update(|shared| shared.is_writing = false);
+        self.0.update(|shared| {
+            shared.is_writing = false;
+            shared.state.reclaim_spill_file();
+        });
     }
 }
 

@@ -87,6 +87,9 @@ impl ReplicaState {
         )?;
         check_limit("the outbox's write count", entries.len() + 1, MAX_ENTRY_COUNT)?;
         check_limit("the required write count", entry.requires.len(), limits::MAX_REQUIRED_WRITES)?;
+        if entry.pages.as_ref().is_some_and(|pages| pages.is_spilled()) {
+            self.retain_spilled_pages();
+        }
         self.ledger.commit_changes(vec![Change::EntryStored(Box::new(entry))])?;
         self.block_dependents(|entry| !entry.is_sent);
         Ok(())

@@ -66,13 +66,13 @@ impl SpillFile {
         self.file.sync()
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.length.load(Ordering::Relaxed) == 0
+    pub(crate) fn get_length(&self) -> u64 {
+        self.length.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn clear(&self) -> Result<()> {
-        self.file.truncate(0)?;
-        self.length.store(0, Ordering::Relaxed);
+    pub(crate) fn truncate(&self, length: u64) -> Result<()> {
+        self.file.truncate(length)?;
+        self.length.store(length, Ordering::Relaxed);
         Ok(())
     }
 }

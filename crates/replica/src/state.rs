@@ -35,6 +35,8 @@ pub struct ReplicaState {
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
     holds: Vec<Weak<Lsn>>,
     spill_file: Arc<SpillFile>,
+    /// No entry, on disk or in memory, refers to the spill file past this length.
+    queued_spill_length: u64,
 }
 
 impl ReplicaState {
@@ -49,7 +51,9 @@ impl ReplicaState {
             attempt_leases: Vec::new(),
             holds: Vec::new(),
             spill_file: SpillFile::new(store.open_file("spill")?)?,
+            queued_spill_length: 0,
         };
+        state.retain_spilled_pages();
         state.reclaim_space();
         Ok(state)
     }
@@ -118,14 +122,32 @@ impl ReplicaState {
     pub fn reclaim_space(&mut self) {
         let floor_lsn = self.iterate_held_lsns().fold(self.get_lsn().unwrap_or(0), Lsn::min);
         self.cache.remove_hidden_versions(floor_lsn);
-        let mut writes = self.ledger.entries.iter().filter_map(|entry| entry.pages.as_ref());
-        let is_unused = !self.spill_file.is_empty()
-            && Arc::strong_count(&self.spill_file) == 1
-            && !writes.any(|write| write.is_spilled());
-        // The removal of the last entry must be durable before its pages go.
-        if is_unused && self.ledger.sync().is_ok() {
-            let _ = self.spill_file.clear();
+        self.reclaim_spill_file();
+    }
+
+    /// Drops the spilled pages that nothing refers to. It needs no free space for those of a
+    /// transaction that failed, which may have filled the disk.
+    pub fn reclaim_spill_file(&mut self) {
+        if self.spill_file.get_length() == 0 || Arc::strong_count(&self.spill_file) > 1 {
+            return;
         }
+        // The removal of the last entry must be durable before its pages go.
+        if self.queued_spill_length > 0 && !self.has_spilled_entry() && self.ledger.sync().is_ok() {
+            self.queued_spill_length = 0;
+        }
+        if self.queued_spill_length < self.spill_file.get_length() {
+            let _ = self.spill_file.truncate(self.queued_spill_length);
+        }
+    }
+
+    fn has_spilled_entry(&self) -> bool {
+        let mut writes = self.ledger.entries.iter().filter_map(|entry| entry.pages.as_ref());
+        writes.any(|write| write.is_spilled())
+    }
+
+    /// Protects the spilled pages written so far, because an entry may refer to them.
+    pub(crate) fn retain_spilled_pages(&mut self) {
+        self.queued_spill_length = self.spill_file.get_length();
     }
 
     /// Makes every change to the outbox durable.

@@ -51,6 +51,7 @@ impl ReplicaState {
         time_ms: u64,
         scripts: &[Script],
     ) -> (SyncRequest, SyncAttempt) {
+        self.reclaim_spill_file();
         let from = self.get_snapshot();
         let mut declared = self.list_pages_to_declare();
         // Pages of earlier attempts that were cut off.

@@ -276,6 +276,24 @@ fn large_commit_resumes_and_a_stale_one_is_refused_before_its_upload() {
     assert_eq!(volume.read_verified("SELECT max(length(detail)) FROM job"), 6_000_000.into());
 }
 
+/// The edge case "Large VACUUM", at a size that spills.
+#[test]
+fn vacuum_on_a_full_disk_changes_nothing_and_frees_its_space() {
+    let volume = Volume::create(&JOBS_SQL.replace("2000", "40000"));
+    let device = volume.create_device().download_all();
+    device.execute("DELETE FROM job WHERE id % 3 = 0", &[], &WriteOptions::default()).unwrap();
+    let before = device.sync().unwrap().snapshot;
+    device.store.set_full(true);
+    let error = device.execute("VACUUM", &[], &WriteOptions::default()).unwrap_err();
+    assert_eq!((error.kind, device.list_outbox()), (ErrorKind::Io, vec![]));
+    assert_eq!(device.store.copy_files()["spill"].len(), 0);
+
+    device.store.set_full(false);
+    assert_eq!(device.execute("VACUUM", &[], &WriteOptions::default()).unwrap().lsn, 3);
+    assert!(device.sync().unwrap().snapshot.page_count < before.page_count);
+    assert_eq!(volume.read_verified("SELECT count(*) FROM job"), 26_667.into());
+}
+
 #[test]
 fn directory_is_locked_while_open_and_keeps_the_outbox() {
     let volume = Volume::create(JOBS_SQL);
