@@ -1,0 +1,82 @@
+# Recording and re-executing transactions
+
+## The preupdate hook without libclang
+| Option | Verdict |
+| --- | --- |
+| rusqlite's `preupdate_hook` feature | Needs libclang. |
+| `LIBSQLITE3_FLAGS` in `.cargo/config.toml` | Does not reach `cargo install --git` or dependent crates. |
+| `update_hook` | No row images; misses WITHOUT ROWID tables and REPLACE. |
+| A second copy with the same symbols, first in link order | Would replace the application's own SQLite. |
+| A second copy of the same amalgamation, with prefixed symbols | Chosen. It costs a second compilation of SQLite. |
+
+The private copy also allows what a shared one must not: our own allocator, no global memory
+statistics, and the same planner options as the wasm32 build (no STAT4).
+
+## What is compared
+The design compares the *sequence* of (table, operation, key, old row). Two changes were needed.
+
+- A new index changes the order in which rows are visited or returned. Updates, deletes and results
+  without `ORDER BY` are therefore hashed as multisets.
+- With assigned rowids left out, `INSERT OR IGNORE ... VALUES (a), (b)` looks the same whether it skipped
+  a or b, and `SET x = (SELECT ...)` passes whatever it reads. So new values are hashed too, summed by
+  column, which lets the recorder leave out afterwards a column that received a provisional rowid.
+
+FTS tables are compared through their `_content` or `_docsize` shadow table. R*Tree keeps coordinates
+only in node blobs, and rewrites `_rowid` rows when nodes split. Decoding nodes would duplicate its
+format, so a statement that writes one runs twice: once, rolled back, to learn the ids.
+
+## Size on the uplink
+Job update mix, postcard bytes per transaction before compression (`measure_runner`):
+
+| Form | Bytes | At 256 kbit/s (calculated) |
+| --- | --- | --- |
+| SQL and parameters alone | 669 | 21 ms |
+| With digests, and 2 bytes per column name (uploaded) | 784 | 25 ms |
+| With the rows themselves (kept in the outbox) | 2,232 | 70 ms |
+
+The server returns the rows that it found, and the device adds those that it expected.
+
+## Rowids
+Every workload write appends to `job_event`, so an assigned rowid cannot simply be compared.
+
+| Option | Verdict |
+| --- | --- |
+| Always require the same rowid | Any two concurrent writes conflict. |
+| Never compare | A later write can point at another device's row. |
+| Provisional rowids from a range that the server never uses | SQLite has no such setting, and applications would store those ids. |
+| Guard every later write that mentions the number | In a new database, job 1 and event 1 collide, and independent writes conflict. |
+| Pin a rowid once a result can reveal it, and guard the writes that name it | Chosen. |
+
+"Can reveal" comes from the authorizer's list of columns read, plus the columns into which SQL copied
+such a rowid. The authorizer does not report RETURNING columns, so those count as reading every table
+that the statement writes. It does report the parent key of a foreign key, which guards even a rowid
+that the application only predicted.
+
+Known imprecision, all on the side of a conflict: a computed column such as `count(id)` pins; a queued
+update of a row that holds a copy of a reassigned rowid conflicts with the device's own earlier write.
+Not caught: a rowid that the application predicts without reading it and stores without a foreign key,
+and in `script` mode one that SQL embeds in stored text.
+
+## The sandbox
+Each of these was wrong in the first version.
+
+- `CREATE TRIGGER temp.name` is reported to the authorizer as a trigger of `main`, and stayed on the
+  executor's connection. A test found it. Inserts into the temporary schema are now refused.
+- SQLite checks for interruption only between instructions, and one `instr` or LIKE on values of several
+  megabytes is quadratic. Those functions are wrapped with a bound on the product of the lengths. Other
+  single calls are bounded only by the 16 MiB value limit.
+- 1,000 nested triggers overflowed a stack of 1.4 MB, too near a thread's 2 MiB. Lowering the trigger
+  depth to 100 would also refuse legitimate cascades, which use the heap. The allocator now fails below
+  768 KiB of stack, and the test passes on 1 MiB.
+- The table metadata was reloaded for every DDL statement: the test with 3,000 of them took 15 s, and
+  takes under 1 s without that.
+
+The time limit counts the thread's CPU time, so that a paused node or a slow fetch cannot turn a valid
+write into a final refusal. The memory limit is per thread, because SQLite's own covers the process.
+
+## Roofline
+The executor cannot beat plain SQLite on the same statements: about 55,000 job updates/s in memory,
+against 44,000 for `script` and 29,000 for `checked` (`results-sql.md`). The gap is copying each changed
+page into the journal and the result, and for `checked`, hashing and sampling rows. Plain SQLite is not a
+perfect bound: in a profile, much of its time went to `pcache1TruncateUnsafe`, which walks the cache's
+whole hash table, and on the loaded development machine it was the slower of the two.
