@@ -52,6 +52,12 @@ such a rowid. The authorizer does not report RETURNING columns, so those count a
 that the statement writes. It does report the parent key of a foreign key, which guards even a rowid
 that the application only predicted.
 
+An independent review found three holes. Generated columns and `sqlite_sequence` revealed rowids
+unnoticed. A later write that uses `id + 1000` cannot be guarded by value, so such an observation now
+makes every later write depend on the insert. And keys were left out of the comparison for every row
+above the lowest inserted rowid, so after inserting key 1, an update could move from row 5 to an equal
+row 6; now only an unbroken run of own rows at the top of the table is compared without keys.
+
 Known imprecision, all on the side of a conflict: a computed column such as `count(id)` pins; a queued
 update of a row that holds a copy of a reassigned rowid conflicts with the device's own earlier write.
 Not caught: a rowid that the application predicts without reading it and stores without a foreign key,

@@ -69,7 +69,8 @@ pub struct Script {
 pub struct WriteSet {
     /// Hashes of (table, key), ascending.
     pub row_hashes: Vec<u64>,
-    /// The script changed the schema, or too many rows to list.
+    /// Every later write depends on the script: it changed the schema or too many rows to list, or
+    /// the application has seen a value computed from its rowids.
     pub is_unbounded: bool,
 }
 
@@ -100,6 +101,7 @@ impl Script {
         }
         script.rowids.inserted.clear();
         script.rowids.copies.clear();
+        script.rowids.sparse_tables.clear();
         script.write_set = WriteSet::default();
         script
     }

@@ -5,7 +5,7 @@
 //! provisional rows, and new values that are copies of such rowids. New values are summed by column,
 //! so a column can be left out after the statement has run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lazypage_core::script::{RowidCopy, RowidRange, TableExpectation, WriteSet};
@@ -33,6 +33,29 @@ pub struct TransactionWrites {
     pub inserted: Vec<RowidRange>,
     pub copies: Vec<RowidCopy>,
     pub write_set: WriteSet,
+    /// The exact rowids in each range of `inserted`, if a statement needs row values.
+    pub inserted_runs: BTreeMap<String, RowidRuns>,
+}
+
+/// A set of rowids, as a map from the first to the last of each run of consecutive insertions.
+#[derive(Clone, Default)]
+pub struct RowidRuns(BTreeMap<i64, i64>);
+
+impl RowidRuns {
+    fn contains(&self, rowid: i64) -> bool {
+        self.0.range(..=rowid).next_back().is_some_and(|(_, last)| rowid <= *last)
+    }
+
+    fn insert(&mut self, rowid: i64) {
+        match self.0.range_mut(..=rowid).next_back() {
+            Some((_, last)) if rowid <= last.saturating_add(1) => *last = rowid.max(*last),
+            _ => _ = self.0.insert(rowid, rowid),
+        }
+    }
+
+    pub fn is_sparse(&self) -> bool {
+        self.0.len() > 1
+    }
 }
 
 /// What is needed only when a device first runs a statement.
@@ -41,6 +64,8 @@ pub struct RecordingInputs {
     pub earlier_ranges: Rc<[RowidRange]>,
     /// The tables whose rowids the statement can read, and so copy.
     pub readable_tables: BTreeSet<String>,
+    /// By table, the rowid from which all rows were inserted by unconfirmed writes.
+    pub provisional_starts: BTreeMap<String, i64>,
 }
 
 /// The changes of one statement to one table.
@@ -101,14 +126,17 @@ impl ChangeTracker {
         let copied_columns = new.map(|new| self.record_copies(table, old, new)).unwrap_or_default();
         if let (None, Some(new), true) = (old, new, table.has_rowid) {
             extend_range(&mut self.writes.inserted, &table.name, new.rowid);
+            if self.needs_values() {
+                self.writes.inserted_runs.entry(table.name.clone()).or_default().insert(new.rowid);
+            }
         }
         if self.recording.is_some() {
             old.iter().chain(&new).for_each(|image| self.add_to_write_set(table, image));
         }
         if self.expected_tables.is_some() {
             let index = self.find_or_add_table(table);
-            let own_range = self.writes.inserted.iter().find(|range| range.table == table.name);
-            self.tables[index].add_change(old, new, own_range, &copied_columns);
+            let own_rowids = self.writes.inserted_runs.get(&table.name);
+            self.tables[index].add_change(old, new, own_rowids, &copied_columns);
         }
     }
 
@@ -173,13 +201,14 @@ impl ChangeTracker {
         let recorded =
             self.expected_tables.iter().flatten().find(|recorded| recorded.table == table.name);
         let expectation = recorded.cloned().unwrap_or_else(|| {
-            let ranges =
-                self.recording.iter().flat_map(|recording| recording.earlier_ranges.iter());
-            let starts = ranges.filter(|range| range.table == table.name).map(|range| range.first);
+            let start = self
+                .recording
+                .as_ref()
+                .and_then(|recording| recording.provisional_starts.get(&table.name));
             TableExpectation {
                 table: table.name.clone(),
                 columns: tags.clone().collect(),
-                first_provisional_rowid: starts.min(),
+                first_provisional_rowid: start.copied(),
                 ..TableExpectation::default()
             }
         });
@@ -201,17 +230,22 @@ impl ChangeTracker {
 fn extend_range(ranges: &mut Vec<RowidRange>, table: &str, rowid: i64) {
     match ranges.iter_mut().find(|range| range.table == table) {
         Some(range) => (range.first, range.last) = (range.first.min(rowid), range.last.max(rowid)),
-        None => ranges.push(RowidRange { table: table.to_owned(), first: rowid, last: rowid }),
+        None => ranges.push(RowidRange {
+            table: table.to_owned(),
+            first: rowid,
+            last: rowid,
+            is_derived: false,
+        }),
     }
 }
 
 impl TableChanges {
-    /// `own_range` holds the rowids that this transaction has inserted into the table.
+    /// `own_rowids` holds the rowids that this transaction has inserted into the table.
     fn add_change(
         &mut self,
         old: Option<&RowImage<'_>>,
         new: Option<&RowImage<'_>>,
-        own_range: Option<&RowidRange>,
+        own_rowids: Option<&RowidRuns>,
         copied_columns: &[usize],
     ) {
         let (old_label, new_label, seed) = match (old, new) {
@@ -221,7 +255,7 @@ impl TableChanges {
         };
         let mut row_hash = seed;
         if let Some(old) = old {
-            let key = self.get_stable_rowid(old.rowid, own_range);
+            let key = self.get_stable_rowid(old.rowid, own_rowids);
             row_hash = hash_row(&self.projection, &old.values, key.compute_hash(seed));
             self.add_to_sample(old_label, key, old);
         } else {
@@ -229,7 +263,7 @@ impl TableChanges {
             row_hash = ValueRef::Integer(self.insert_count).compute_hash(row_hash);
         }
         if let Some(new) = new {
-            let key = self.get_stable_rowid(new.rowid, own_range);
+            let key = self.get_stable_rowid(new.rowid, own_rowids);
             row_hash = key.compute_hash(row_hash);
             for (position, (digest, &column)) in
                 (0..).zip(self.new_digests.iter_mut().zip(&self.projection))
@@ -257,9 +291,9 @@ impl TableChanges {
     fn get_stable_rowid(
         &mut self,
         rowid: i64,
-        own_range: Option<&RowidRange>,
+        own_rowids: Option<&RowidRuns>,
     ) -> ValueRef<'static> {
-        if !self.table.has_rowid || own_range.is_some_and(|range| range.contains(rowid)) {
+        if !self.table.has_rowid || own_rowids.is_some_and(|runs| runs.contains(rowid)) {
             return ValueRef::Null;
         }
         if self.expectation.first_provisional_rowid.is_some_and(|first| rowid >= first) {

@@ -28,6 +28,18 @@ pub fn find_directly_read_tables(
         .collect()
 }
 
+/// Iterates over the tables of which `statement` reads a generated column. The authorizer does not
+/// report the columns that it is generated from.
+fn find_generating_tables<'a>(
+    statement: &'a PreparedStatement,
+    schema: &'a Schema,
+) -> impl Iterator<Item = &'a String> {
+    let is_generated = |(table, column): &&(String, String)| {
+        schema.tables.get(table).is_some_and(|table| table.generated_columns.contains(column))
+    };
+    statement.accesses.read_columns.iter().filter(is_generated).map(|(table, _)| table)
+}
+
 /// Returns the tables whose rowids can flow into the results or changes of `statement`.
 pub fn find_readable_tables<'a>(
     statement: &PreparedStatement,
@@ -35,19 +47,22 @@ pub fn find_readable_tables<'a>(
     copies: impl Iterator<Item = &'a RowidCopy>,
 ) -> BTreeSet<String> {
     let accesses = &statement.accesses;
-    if accesses.calls_last_insert_rowid {
+    let reads_sequence = accesses.read_columns.iter().any(|(table, _)| table == "sqlite_sequence");
+    if accesses.calls_last_insert_rowid || reads_sequence {
         return schema.tables.keys().cloned().collect();
     }
-    let mut tables = find_directly_read_tables(statement, schema);
     // The authorizer does not report the columns of a RETURNING clause.
-    let has_returning = !statement.compiled.columns.is_empty();
-    let is_returned = |table: &String| has_returning && accesses.written_tables.contains(table);
-    tables.extend(accesses.written_tables.iter().filter(|table| is_returned(table)).cloned());
+    let returned_tables =
+        accesses.written_tables.iter().filter(|_| !statement.compiled.columns.is_empty());
+    let wholly_read: BTreeSet<&String> =
+        returned_tables.chain(find_generating_tables(statement, schema)).collect();
     let is_read = |copy: &&RowidCopy| {
-        is_returned(&copy.table)
+        wholly_read.contains(&copy.table)
             || accesses.read_columns.contains(&(copy.table.clone(), copy.column.clone()))
     };
+    let mut tables = find_directly_read_tables(statement, schema);
     tables.extend(copies.filter(is_read).map(|copy| copy.source_table.clone()));
+    tables.extend(wholly_read.into_iter().cloned());
     tables
 }
 
@@ -73,7 +88,7 @@ pub struct Observer {
     /// The tables whose rowids the statement can read.
     readable_tables: BTreeSet<String>,
     /// An expression can reveal a rowid in any form, such as `max(id) + 1` or `'job-' || id`.
-    has_computed_column: bool,
+    pub has_computed_column: bool,
     has_rows: bool,
     /// The integers in the rows, or `None` if there are too many to keep.
     integers: Option<BTreeSet<i64>>,
@@ -94,8 +109,9 @@ impl Observer {
         };
         // SQLite reports no origin for the columns of a RETURNING clause.
         let compiled = &statement.compiled;
-        let has_computed_column =
-            compiled.has_computed_column && !compiled.columns.iter().all(is_stored_column);
+        let has_computed_column = (compiled.has_computed_column
+            && !compiled.columns.iter().all(is_stored_column))
+            || find_generating_tables(statement, schema).next().is_some();
         Self {
             readable_tables,
             has_computed_column,
@@ -129,4 +145,16 @@ pub fn find_members<'a>(
     range: &'a RowidRange,
 ) -> impl Iterator<Item = i64> {
     integers.range(range.first..).copied().take_while(|&integer| integer <= range.last)
+}
+
+/// Returns the lowest rowid from which `ranges` cover every number up to their highest.
+pub fn find_start_of_top_run(mut ranges: Vec<&RowidRange>) -> Option<i64> {
+    ranges.sort_unstable_by_key(|range| std::cmp::Reverse(range.last));
+    let mut start = ranges.first()?.first;
+    for range in ranges {
+        if range.last >= start.saturating_sub(1) {
+            start = start.min(range.first);
+        }
+    }
+    Some(start)
 }

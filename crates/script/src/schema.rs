@@ -12,7 +12,7 @@ use crate::sqlite::Handle;
 
 /// `hidden` in `PRAGMA table_xinfo`.
 const HIDDEN_COLUMN: i64 = 1;
-const VIRTUAL_GENERATED_COLUMN: i64 = 2;
+const GENERATED_COLUMNS: [i64; 2] = [2, 3];
 
 /// A stored column.
 #[derive(Clone, Debug)]
@@ -28,8 +28,9 @@ pub struct Column {
 #[derive(Debug)]
 pub struct Table {
     pub name: String,
-    /// Without the rowid's alias, which is tracked as the rowid.
+    /// Without the rowid's alias, which is tracked as the rowid, and without generated columns.
     pub columns: Vec<Column>,
+    pub generated_columns: Vec<String>,
     pub has_rowid: bool,
     /// The column that is another name for the rowid.
     pub rowid_alias: Option<String>,
@@ -109,6 +110,7 @@ impl Schema {
 
 fn load_table(handle: &Handle, name: &str, has_rowid: bool) -> Result<Table> {
     let mut columns = Vec::new();
+    let mut generated_columns = Vec::new();
     let mut has_integer_key = false;
     let rows =
         handle.query_rows(&format!("PRAGMA main.table_xinfo({})", quote_identifier(name)))?;
@@ -116,8 +118,12 @@ fn load_table(handle: &Handle, name: &str, has_rowid: bool) -> Result<Table> {
         use Value::{Integer, Text};
         if let [_, Text(name), Text(declared_type), _, _, Integer(key_position), Integer(hidden)] =
             &row[..]
-            && ![HIDDEN_COLUMN, VIRTUAL_GENERATED_COLUMN].contains(hidden)
+            && *hidden != HIDDEN_COLUMN
         {
+            if GENERATED_COLUMNS.contains(hidden) {
+                generated_columns.push(name.clone());
+                continue;
+            }
             let (tag, is_primary_key) = (ColumnTag::from_name(name), *key_position > 0);
             has_integer_key |= is_primary_key && declared_type.eq_ignore_ascii_case("INTEGER");
             columns.push(Column { name: name.clone(), tag, position, is_primary_key });
@@ -131,7 +137,7 @@ fn load_table(handle: &Handle, name: &str, has_rowid: bool) -> Result<Table> {
         }
         _ => None,
     };
-    Ok(Table { name: name.to_owned(), columns, has_rowid, rowid_alias })
+    Ok(Table { name: name.to_owned(), columns, generated_columns, has_rowid, rowid_alias })
 }
 
 /// `INTEGER PRIMARY KEY DESC` is not an alias of the rowid, and has an index of its own.

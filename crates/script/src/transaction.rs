@@ -51,6 +51,8 @@ pub struct Transaction {
     /// Tables of which the application has seen rowids that this transaction inserted.
     tables_to_pin: Vec<String>,
     observed_rowids: Vec<RowidRange>,
+    /// Whether the application has seen a value computed from the rowids of this transaction.
+    has_derived_rowids: bool,
     /// For each table in `pinned_rowids`, the first statement that writes it.
     pinned_locations: Vec<(usize, String)>,
     /// Tables whose rowids a `bind` name may hold.
@@ -105,6 +107,7 @@ impl Transaction {
             pinned_rowids,
             tables_to_pin: Vec::new(),
             observed_rowids: Vec::new(),
+            has_derived_rowids: script.write_set.is_unbounded,
             bound_tables: Vec::new(),
             writes: TransactionWrites::default(),
             recorded_script,
@@ -123,13 +126,14 @@ impl Transaction {
         }
         self.commit_sqlite_transaction(session)?;
 
-        let TransactionWrites { inserted, copies, write_set } = self.writes;
+        let TransactionWrites { inserted, copies, mut write_set, inserted_runs } = self.writes;
+        write_set.is_unbounded |= self.has_derived_rowids;
         // A range can grow after it was observed.
         for range in &mut self.observed_rowids {
-            if !self.earlier_ranges.contains(range)
+            if !self.earlier_ranges.iter().any(|earlier| guards::is_same_range(earlier, range))
                 && let Some(grown) = inserted.iter().find(|grown| grown.table == range.table)
             {
-                range.clone_from(grown);
+                (range.first, range.last) = (grown.first, grown.last);
             }
         }
         if let Some(script) = &mut self.recorded_script {
@@ -137,7 +141,13 @@ impl Transaction {
                 self.tables_to_pin.contains(&range.table) || self.pinned_rowids.contains(range)
             };
             let pinned = inserted.iter().filter(is_pinned).cloned().collect();
-            script.rowids = RowidUsage { inserted: inserted.clone(), pinned, copies };
+            let sparse_tables = inserted_runs
+                .into_iter()
+                .filter(|(_, runs)| runs.is_sparse())
+                .map(|(table, _)| table)
+                .collect();
+            script.rowids =
+                RowidUsage { inserted: inserted.clone(), pinned, copies, sparse_tables };
             script.write_set = write_set;
         }
         let has_bindings = self.mode != RunMode::RecordScript;

@@ -15,6 +15,10 @@ pub struct RowidRange {
     pub table: String,
     pub first: i64,
     pub last: i64,
+    /// Set only in observations: the application may have seen a value computed from these rowids,
+    /// which cannot be recognized in later writes.
+    #[serde(skip)]
+    pub is_derived: bool,
 }
 
 impl RowidRange {
@@ -42,6 +46,8 @@ pub struct RowidUsage {
     pub pinned: Vec<RowidRange>,
     /// Not uploaded.
     pub copies: Vec<RowidCopy>,
+    /// Tables whose range in `inserted` has gaps, and so may include older rows. Not uploaded.
+    pub sparse_tables: Vec<String>,
 }
 
 impl RowidUsage {
@@ -51,6 +57,7 @@ impl RowidUsage {
         for script in scripts {
             usage.inserted.extend_from_slice(&script.rowids.inserted);
             usage.pinned.extend_from_slice(&script.rowids.pinned);
+            usage.sparse_tables.extend_from_slice(&script.rowids.sparse_tables);
             for copy in &script.rowids.copies {
                 if !usage.copies.contains(copy) {
                     usage.copies.push(copy.clone());
@@ -74,13 +81,17 @@ impl Script {
     /// which case it must be stored durably before the application receives the rows.
     pub fn pin_rowids(&mut self, observed: &[RowidRange]) -> bool {
         let RowidUsage { inserted, pinned, .. } = &mut self.rowids;
-        let previous_count = pinned.len();
-        for range in observed {
-            if inserted.contains(range) && !pinned.contains(range) {
-                pinned.push(range.clone());
+        let previous_state = (pinned.len(), self.write_set.is_unbounded);
+        for observation in observed {
+            let range = RowidRange { is_derived: false, ..observation.clone() };
+            if inserted.contains(&range) {
+                self.write_set.is_unbounded |= observation.is_derived;
+                if !pinned.contains(&range) {
+                    pinned.push(range);
+                }
             }
         }
-        pinned.len() > previous_count
+        (pinned.len(), self.write_set.is_unbounded) != previous_state
     }
 
     /// Returns whether this script names a rowid that `earlier` inserted, and so depends on it.

@@ -1,6 +1,6 @@
 //! The transaction's handling of provisional rowids: guards, pins and observations.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::Result;
 use lazypage_core::limits::check_limit;
@@ -10,8 +10,9 @@ use super::Transaction;
 use crate::RunMode;
 use crate::rowids::{
     Observer, find_directly_read_tables, find_members, find_named_integers, find_readable_tables,
+    find_start_of_top_run,
 };
-use crate::schema::Schema;
+use crate::schema::{Schema, quote_identifier};
 use crate::session::{PreparedStatement, Session};
 use crate::variables::Arguments;
 use crate::verification::{Location, read_guarded_row};
@@ -25,6 +26,11 @@ pub struct NamedRowids {
     pub guards: Vec<RowidGuard>,
     /// For rows of this transaction.
     pub tables_to_pin: Vec<String>,
+}
+
+/// Ignores `is_derived`.
+pub fn is_same_range(left: &RowidRange, right: &RowidRange) -> bool {
+    (&left.table, left.first, left.last) == (&right.table, right.first, right.last)
 }
 
 impl Transaction {
@@ -65,8 +71,8 @@ impl Transaction {
         for range in
             self.earlier_ranges.iter().filter(|range| schema.tables.contains_key(&range.table))
         {
-            let is_seen =
-                self.earlier_rowids.pinned.contains(range) || self.observed_rowids.contains(range);
+            let is_seen = self.earlier_rowids.pinned.contains(range)
+                || self.observed_rowids.iter().any(|observed| is_same_range(observed, range));
             for rowid in find_members(&integers, range)
                 .filter(|_| is_seen || read_tables.contains(&range.table))
             {
@@ -90,6 +96,36 @@ impl Transaction {
         Ok(named)
     }
 
+    /// For each table that `prepared` writes, returns the rowid from which it has only rows of
+    /// unconfirmed writes. SQLite assigns rowids at the top, so a row below an older one has its own key.
+    pub(super) fn find_provisional_starts(
+        &self,
+        session: &mut Session,
+        prepared: &PreparedStatement,
+    ) -> Result<BTreeMap<String, i64>> {
+        let mut starts = BTreeMap::new();
+        for table in &prepared.accesses.written_tables {
+            if !self.earlier_ranges.iter().any(|range| range.table == *table)
+                || self.earlier_rowids.sparse_tables.contains(table)
+                || self.writes.inserted_runs.get(table).is_some_and(|runs| runs.is_sparse())
+                || !session.load_schema()?.tables.contains_key(table)
+            {
+                continue;
+            }
+            let ranges = self.earlier_ranges.iter().chain(&self.writes.inserted);
+            let ranges: Vec<&RowidRange> = ranges.filter(|range| range.table == *table).collect();
+            let highest = ranges.iter().map(|range| range.last).max().unwrap_or_default();
+            let sql = format!(
+                "SELECT 1 FROM main.{} WHERE _rowid_ > {highest} LIMIT 1",
+                quote_identifier(table)
+            );
+            if session.handle.query_rows(&sql)?.is_empty() {
+                starts.extend(find_start_of_top_run(ranges).map(|start| (table.clone(), start)));
+            }
+        }
+        Ok(starts)
+    }
+
     /// Returns the provisional rowids that rows given to the application reveal.
     pub(super) fn record_observations(&mut self, observer: &Observer) -> Vec<RowidRange> {
         let mut observed: Vec<RowidRange> = self
@@ -100,11 +136,15 @@ impl Transaction {
             .collect();
         for range in self.writes.inserted.iter().filter(|range| observer.has_observed(range)) {
             match self.mode {
-                RunMode::RecordChecked => self.tables_to_pin.push(range.table.clone()),
+                RunMode::RecordChecked => {
+                    self.tables_to_pin.push(range.table.clone());
+                    self.has_derived_rowids |= observer.has_computed_column;
+                }
                 _ => observed.push(range.clone()),
             }
         }
-        for range in &observed {
+        for range in &mut observed {
+            range.is_derived = observer.has_computed_column;
             if !self.observed_rowids.contains(range) {
                 self.observed_rowids.push(range.clone());
             }

@@ -1,6 +1,6 @@
 //! Runs one statement of a transaction, then records or verifies what it did.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::script::{ConflictKind, Expectation, Rows, Statement, TokenQuery, Value};
 use lazypage_core::{Result, bail};
@@ -31,6 +31,8 @@ struct StepNotes {
     /// The tables whose rowids the statement can read, if rowids are observed.
     readable_tables: Option<BTreeSet<String>>,
     named_rowids: NamedRowids,
+    /// See [`RecordingInputs::provisional_starts`].
+    provisional_starts: BTreeMap<String, i64>,
     /// All arguments by position, if the statement goes into the read token.
     token_arguments: Option<Vec<Value>>,
     /// All arguments by position, if some are named and belong to this statement alone.
@@ -76,6 +78,9 @@ impl Transaction {
                 notes.named_rowids =
                     self.find_named_rowids(session, &step.prepared, schema, &arguments)?;
             }
+        }
+        if is_new_recording && self.mode == RunMode::RecordChecked {
+            notes.provisional_starts = self.find_provisional_starts(session, &step.prepared)?;
         }
         let is_token_query =
             self.read_token.is_some() && !self.is_write && step.prepared.is_verifiable_query();
@@ -141,6 +146,7 @@ impl Transaction {
         {
             tracker.recording = Some(RecordingInputs {
                 earlier_ranges: self.earlier_ranges.clone(),
+                provisional_starts: notes.provisional_starts.clone(),
                 readable_tables,
             });
         }

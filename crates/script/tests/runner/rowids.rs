@@ -115,3 +115,53 @@ fn rowid_pinned_after_the_upload_is_reported_as_moved() {
     assert_eq!(device.outbox[0].find_moved_rowids(&result), device.outbox[0].rowids.inserted);
     assert_eq!(device.outbox[0].compute_digest(), digest);
 }
+
+#[test]
+fn rowid_seen_in_a_derived_form_is_pinned_and_later_writes_depend_on_it() {
+    let schema =
+        "CREATE TABLE job (id INTEGER PRIMARY KEY AUTOINCREMENT, name, number AS (id + 1000),
+        stored_number AS (id + 2000) STORED); CREATE TABLE note (job_number)";
+    let insert_sql = "INSERT INTO job (name) VALUES ('mine')";
+    let cases = [
+        ("", "SELECT number FROM job", true),
+        ("", "SELECT stored_number FROM job", true),
+        ("", "SELECT id + 1000 FROM job", true),
+        ("", "SELECT seq FROM sqlite_sequence", true),
+        (" RETURNING stored_number", "SELECT 1", true),
+        ("", "SELECT name FROM job", false),
+    ];
+    for (mode, (suffix, query, is_seen)) in
+        MODES.into_iter().flat_map(|mode| cases.map(|case| (mode, case)))
+    {
+        let mut server = Volume::create_server(schema);
+        let mut device = server.create_device();
+        let returned = device.queue_write(&format!("{insert_sql}{suffix}"), mode);
+        let number = if suffix.is_empty() { device.read_rows(query).0 } else { returned };
+        device.queue_write(&format!("INSERT INTO note VALUES ({number})"), mode);
+        server.query("INSERT INTO job (name) VALUES ('theirs')");
+        assert_eq!(server.submit_script(&device.outbox[0]).is_err(), is_seen, "{mode:?}, {query}");
+        assert_eq!(device.outbox[1].depends_on(&device.outbox[0]), is_seen, "{mode:?}, {query}");
+    }
+}
+
+#[test]
+fn inserted_keys_around_older_rows_do_not_hide_which_row_changes() {
+    let close_first =
+        "UPDATE job SET status = 'done' WHERE id = (SELECT min(id) FROM job WHERE status = 'open')";
+    for keys in ["(1, 'x')", "(1, 'x'), (9, 'x')", "(4, 'x'), (7, 'x')", "(NULL, 'x')"] {
+        let insert_sql = format!("INSERT INTO job VALUES {keys}");
+        for writes in [
+            vec![insert_sql.clone(), close_first.into()],
+            vec![format!("{insert_sql}; {close_first}")],
+        ] {
+            let mut server = Volume::create_server(
+                "CREATE TABLE job (id INTEGER PRIMARY KEY, status); INSERT INTO job VALUES (5, 'open'), (6, 'open')",
+            );
+            let mut device = server.create_device();
+            writes.iter().for_each(|sql| _ = device.queue_write(sql, RunMode::RecordChecked));
+            server.query("UPDATE job SET status = 'taken' WHERE id = 5");
+            let conflict = expect_conflict(device.upload_outbox(&mut server).pop().unwrap());
+            assert_eq!(conflict.kind, ConflictKind::RowsChanged, "{writes:?}");
+        }
+    }
+}
