@@ -59,7 +59,7 @@ pub struct Script {
     pub user_version: Option<i32>,
     pub based_on: Option<ReadToken>,
     /// The rowids that the script's inserts received on the device. Set by recording.
-    pub rowids: RowidUsage,
+    pub rowids: Box<RowidUsage>,
     /// What the script wrote on the device. Set by recording, and not uploaded.
     pub write_set: WriteSet,
 }
@@ -84,7 +84,7 @@ impl Default for Script {
             foreign_keys: true,
             user_version: None,
             based_on: None,
-            rowids: RowidUsage::default(),
+            rowids: Box::default(),
             write_set: WriteSet::default(),
         }
     }
@@ -113,7 +113,7 @@ impl Script {
             statement.rowid_guards.clear();
         }
         self.based_on = None;
-        self.rowids = RowidUsage::default();
+        *self.rowids = RowidUsage::default();
     }
 
     /// Returns whether every statement has an expectation.

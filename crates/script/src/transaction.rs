@@ -146,7 +146,7 @@ impl Transaction {
                 .filter(|(_, runs)| runs.is_sparse())
                 .map(|(table, _)| table)
                 .collect();
-            script.rowids =
+            *script.rowids =
                 RowidUsage { inserted: inserted.clone(), pinned, copies, sparse_tables };
             script.write_set = write_set;
         }

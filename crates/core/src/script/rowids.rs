@@ -80,7 +80,7 @@ impl Script {
     /// Pins those of `observed` that this script inserted. Returns whether the script changed, in
     /// which case it must be stored durably before the application receives the rows.
     pub fn pin_rowids(&mut self, observed: &[RowidRange]) -> bool {
-        let RowidUsage { inserted, pinned, .. } = &mut self.rowids;
+        let RowidUsage { inserted, pinned, .. } = &mut *self.rowids;
         let previous_state = (pinned.len(), self.write_set.is_unbounded);
         for observation in observed {
             let range = RowidRange { is_derived: false, ..observation.clone() };
