@@ -68,6 +68,12 @@ pub(super) struct ExchangeCall {
     may_wait_for_grant: bool,
 }
 
+impl ExchangeCall {
+    pub fn has_undecided_write(&self) -> bool {
+        !self.undecided_ids.is_empty()
+    }
+}
+
 /// Returns whether `error` concerns the write itself, so that sending it again cannot help.
 pub(super) fn is_rejection(error: &Error) -> bool {
     use ErrorKind::*;

@@ -14,6 +14,8 @@ use super::{Engine, Retry, Shared, SyncWish, describe_offline, exchange::is_reje
 
 /// The window starts at one chunk, so that the first ones finish within a short wake.
 const MAX_IN_FLIGHT_CHUNK_COUNT: usize = 8;
+/// Further writes wait and then share an exchange, so a busy volume gets fewer, larger requests.
+const MAX_IN_FLIGHT_UPLOAD_COUNT: usize = 4;
 
 enum Event<T> {
     Done(T),
@@ -23,6 +25,11 @@ enum Event<T> {
 }
 
 impl Shared {
+    fn is_upload_window_full(&self) -> bool {
+        let uploads = self.exchanges.iter().filter(|call| call.has_undecided_write());
+        uploads.count() >= MAX_IN_FLIGHT_UPLOAD_COUNT
+    }
+
     /// Starts every exchange that can start, and returns a step that must block first.
     fn start_exchanges(
         &mut self,
@@ -38,6 +45,10 @@ impl Shared {
         }
         while !self.is_preparing {
             let (batch, wish) = match self.state.plan_upload(&self.in_flight, self.staged_id) {
+                UploadStep::Send(_) if wish.is_none() && self.is_upload_window_full() => {
+                    self.is_upload_idle = true;
+                    break;
+                }
                 UploadStep::Send(batch) => {
                     let wish = wish.take_if(|_| batch.is_last);
                     (batch, wish)

@@ -22,8 +22,6 @@ use crate::{
     sequencer::{Action, PreparedPages, Sequencer, Submission, TicketUse, Verdict, WriteIdentity},
 };
 
-/// How long a write waits for a predecessor that has not arrived.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this many warm-ups, a script fetches its pages on the serial path, so that it finishes
 /// even if its pages do not fit the cache together.
 const MAX_WARM_UP_COUNT: u32 = 2;
@@ -100,10 +98,10 @@ impl<'a> Writer<'a> {
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => return Ok(false),
             result => result?,
         };
-        let decision = self.sequencer.wait_for_decision(reference.id);
-        tokio::time::timeout(PREDECESSOR_TIMEOUT, decision)
-            .await
-            .map_err(|_| error!(Unavailable, "the earlier write {} has not arrived", reference.id))
+        let decision = self.sequencer.wait_for_decision(reference.id).await;
+        decision.ok_or_else(|| {
+            error!(Unavailable, "the earlier write {} has not arrived", reference.id)
+        })
     }
 
     /// Returns the recorded outcome of the write, or decides it. After an error it is undecided.

@@ -25,7 +25,7 @@ use lazypage_shard::{Shard, VolumeHead};
 use parking_lot::Mutex;
 pub use registry::Sequencers;
 pub use schedule::{ReservationRequest, TicketUse};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use self::{
     engine::Engine,
@@ -36,6 +36,11 @@ use self::{
 
 /// Writes of one volume that are queued or pending.
 const MAX_ADMITTED_WRITES: usize = 4096;
+/// How long a write waits for a predecessor that has not arrived.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Waiters hold admission permits, which their predecessors may need. So many wait only briefly.
+const CROWDED_DECISION_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_UNCROWDED_WAITER_COUNT: usize = 32;
 
 /// A write for the serial path.
 pub struct Submission {
@@ -67,7 +72,6 @@ pub struct Sequencer {
     pipeline: Pipeline,
     state: Mutex<State>,
     permits: Arc<Semaphore>,
-    decided: Notify,
 }
 
 impl Sequencer {
@@ -80,7 +84,7 @@ impl Sequencer {
             timer: None,
         };
         let permits = Arc::new(Semaphore::new(MAX_ADMITTED_WRITES));
-        Self { term, pipeline, state: Mutex::new(state), permits, decided: Notify::new() }
+        Self { term, pipeline, state: Mutex::new(state), permits }
     }
 
     /// Queues a write and waits for its turn. If the future is dropped first, it is not run.
@@ -122,15 +126,12 @@ impl Sequencer {
         self.state.lock().recent.get_outcome_count()
     }
 
-    /// Waits until [`Self::find_decision`] has an answer.
-    pub async fn wait_for_decision(&self, id: TransactionId) -> bool {
-        loop {
-            let notified = self.decided.notified();
-            if let Some(is_success) = self.find_decision(id) {
-                return is_success;
-            }
-            notified.await;
-        }
+    /// Waits until [`Self::find_decision`] has an answer, or returns `None` after a timeout.
+    pub async fn wait_for_decision(&self, id: TransactionId) -> Option<bool> {
+        let (decision, waiter_count) = self.state.lock().recent.watch_decision(id);
+        let is_crowded = waiter_count > MAX_UNCROWDED_WAITER_COUNT;
+        let timeout = if is_crowded { CROWDED_DECISION_TIMEOUT } else { DECISION_TIMEOUT };
+        tokio::time::timeout(timeout, decision).await.ok()?.ok()
     }
 
     /// Waits until a command proposed next will follow every write decided so far.
@@ -205,7 +206,6 @@ impl Sequencer {
         };
         if let Ok(Verdict::Decided { outcome, applied }) = verdict {
             self.state.lock().recent.push_decision(id, !matches!(outcome, Outcome::Refused(_)));
-            self.decided.notify_waiters();
             let applied = applied.inspect(move |_| drop(permit)).boxed();
             verdict = Ok(Verdict::Decided { outcome, applied });
         }
