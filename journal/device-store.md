@@ -36,6 +36,11 @@ its summary made *every* resident page look like progress of that attempt, and t
 declared them all. Entries that follow the replica now share one LSN, so a summary costs time only
 for its changed pages.
 
+Searching the index's ordered map was then the largest cost of a resident read after the system
+call. With a hash lookup for a page's newest version, a query of 40 scattered rows went from 1.64 to
+1.75 times plain SQLite to 1.34 to 1.54 (one run each, not alternated). Skipping the checksum after
+a slot's first read would gain a little more, and was rejected: it would hide later damage.
+
 ## No threads
 An acknowledgement must not wait for the pages behind it, and a sleeping device must hold no thread.
 So exchanges belong to the replica, and any thread that waits polls all of them. The costs:

@@ -13,7 +13,8 @@ use lazypage_replica::{DeviceFile, DeviceStore};
 #[derive(Debug)]
 pub struct FileStore {
     directory: PathBuf,
-    _lock_file: File,
+    lock_file: File,
+    process_id: u32,
 }
 
 impl FileStore {
@@ -31,11 +32,21 @@ impl FileStore {
         parents.try_for_each(sync_directory).map_err(add_path)?;
         let lock_file = open_or_create(&directory.join("lock")).map_err(add_path)?;
         match lock_file.try_lock() {
-            Ok(()) => Ok(Self { directory, _lock_file: lock_file }),
+            Ok(()) => Ok(Self { directory, lock_file, process_id: std::process::id() }),
             Err(TryLockError::WouldBlock) => {
                 bail!(ReplicaLocked, "replica {} is already open", directory.display())
             }
             Err(TryLockError::Error(cause)) => Err(add_path(cause)),
+        }
+    }
+}
+
+impl Drop for FileStore {
+    fn drop(&mut self) {
+        // Closing is not enough while a child that was forked meanwhile still has the descriptor.
+        // That child, if it drops its copy of the store, must leave the parent's lock alone.
+        if std::process::id() == self.process_id {
+            let _ = self.lock_file.unlock();
         }
     }
 }
