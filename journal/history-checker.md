@@ -50,7 +50,7 @@ test.
 
 ## Bugs found
 
-All were found by reading the code. The first three broke a promise.
+None was found by random load first: each came from reading the code, or from directed cases that the reading suggested.
 
 | Bug | Reproduction | Fix |
 | --- | --- | --- |
@@ -58,6 +58,14 @@ All were found by reading the code. The first three broke a promise.
 | A restored device whose snapshot had expired reported a write as refused that the original had committed (P7) | `restored_device_does_not_report_an_applied_write_as_refused` failed, and so did 3 of 3 stress runs of 60 s. The same seeds pass after the fix | The outcome is looked up before a local refusal |
 | A write with an id from the application carried no LSN, so a resend after its record had expired was applied again (P2) | Not run: it takes 45 days. The test checks the request and the shard's answer apart | It carries the LSN, and a flag to search all records |
 | A different write that reused an id and failed on the device was reported as committed | `supplied_id_makes_a_write_idempotent` | The server compares the digests |
+| A rowid that the application saw through a generated column (`id + 1000`) was not pinned, so a later write pointed at another device's row (P8) | Two devices on the command line | Such a read pins the rowid |
+| The same, through `sqlite_sequence` | The same | The same |
+| After an insert with a low explicit key, `checked` mode ignored the keys of all higher rows, and accepted an update of another row with equal values (P8) | The same | Existing rows keep their keys in the digest |
+| A replica that was opened after a kill acted on journal records that had never been synced (P4, P7 after a later power loss) | Not run | It syncs the journal when it opens |
 
-Two findings became stated limits in `docs/guarantees.md`: a token that is revoked during a failover, and the lease that
-a copied replica shares with its original.
+Each reproduction was run again after its fix, and passes. Other findings became limits in `docs/guarantees.md`: a token
+that is revoked during a failover, the lease that a copied replica shares with its original, and what `checked` mode does
+not compare (added columns, DDL, the order in a view, values that a trigger derives from a rowid).
+
+One suspicion was wrong. Six command-line devices on real files, two in each mode, were killed 984 times at random moments
+and repeated their writes by id: all 677 writes were applied exactly once.
