@@ -22,6 +22,9 @@ use crate::{
     sequencer::{Action, PreparedPages, Sequencer, Submission, TicketUse, Verdict, WriteIdentity},
 };
 
+/// A write with no creation LSN counts as new up to this age by the device's clock. Outcome records
+/// are kept for 45 days or more, which leaves 38 days for that clock's error.
+const MAX_UNDATED_AGE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// After this many warm-ups, a script fetches its pages on the serial path, so that it finishes
 /// even if its pages do not fit the cache together.
 const MAX_WARM_UP_COUNT: u32 = 2;
@@ -113,6 +116,10 @@ impl<'a> Writer<'a> {
         ticket: Option<TicketUse>,
     ) -> Result<Decision> {
         let Context { node, shard, claims, .. } = self.context;
+        let reference = match intent {
+            Intent::Script(script) => bound_creation(reference, script, node.clock.read_time_ms()),
+            _ => reference,
+        };
         let mut attempt = Attempt { warm_up_count: 0, has_ticket: ticket.is_some() };
         loop {
             // The head is read before the lookup: if it is past a strict write's base and the
@@ -260,6 +267,13 @@ impl<'a> Writer<'a> {
     }
 }
 
+/// Dates an old write that was queued before its replica's first sync to LSN 0. It may have been
+/// sent before, so if any outcome record has expired, its outcome is unknown.
+fn bound_creation(reference: WriteRef, script: &Script, now_ms: u64) -> WriteRef {
+    let is_old = Duration::from_millis(now_ms.saturating_sub(script.time_ms)) > MAX_UNDATED_AGE;
+    WriteRef { created_lsn: reference.created_lsn.or(is_old.then_some(0)), ..reference }
+}
+
 fn check_base(head: SnapshotInfo, base_lsn: Lsn, base_hash: Option<SnapshotHash>) -> Result<()> {
     let head_lsn = head.id.lsn;
     if base_lsn > head_lsn {
@@ -286,4 +300,22 @@ fn is_final_refusal(kind: ErrorKind) -> bool {
             | SnapshotNotFound
             | SnapshotExpired
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_write_without_a_creation_lsn_is_checked_against_the_record_floor() {
+        let (script, limit_ms) = (Script::default(), MAX_UNDATED_AGE.as_millis() as u64);
+        for (created_lsn, now_ms, expected) in [
+            (None, limit_ms, None),
+            (None, limit_ms + 1, Some(0)),
+            (Some(9), limit_ms + 1, Some(9)),
+        ] {
+            let reference = WriteRef { created_lsn, ..WriteRef::default() };
+            assert_eq!(bound_creation(reference, &script, now_ms).created_lsn, expected);
+        }
+    }
 }
