@@ -1,6 +1,7 @@
 //! The runner and recorder, on volumes in memory.
 
 mod checked;
+mod decoding;
 mod execution;
 mod rowids;
 mod sandbox;
