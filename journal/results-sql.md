@@ -52,7 +52,7 @@ A browser's warm query includes two messages between page and worker, and its sc
 worker. It makes 1 request for a cold query, 1 for a commit and 15 for the cold scan; `lazypage sql` also
 makes 15 for that scan.
 
-The module is 2.2 MB, and 912,478 bytes after `gzip -9` (target: 1 MB). After the owning tab closed or
+The module is 2.2 MB, and 929,169 bytes after `gzip -9` (target: 1 MB). After the owning tab closed or
 froze, another had finished its write and synced within 0.13 to 1.12 s (two runs of 50, loaded machine).
 
 ## A large VACUUM
