@@ -57,3 +57,11 @@ stalls writes for over 10 s while it creates volumes. That is start-up of the te
   range, but are not merged.
 - Start-up reads the header of every file. This was not measured with millions of objects.
 - Objects are held in memory whole while they are written or repaired, hence the limit of 250 MiB.
+
+## Memory
+In a full-scale run, stores reached 2 to 4.9 GB and kept growing. A first guess, large imports, was wrong: importing 530 MB
+left each at 70-80 MB. `morning.toml` at scale 0.02 did reproduce it, with 290-440 MB per store for 263 MB of objects, most of
+it in huge pages. The allocator keeps buffers for each thread, and up to 96 disk threads took turns at every buffer size.
+Purging at once changed little (290-395 MB); no huge pages gave 110-160 MB. With that, 24 disk threads and 64 KiB scrub
+reads, it is 75-80 MB. Queued puts are now limited to 512 MiB per store, not 1 GiB per node. Neither the full-scale run nor
+the throughput table above was repeated with these limits.

@@ -28,7 +28,7 @@ const OBJECTS_DIRECTORY: &str = "objects";
 const MEMBERSHIP_FILE: &str = "membership";
 const TEMPORARY_EXTENSION: &str = "tmp";
 const KEY_LOCK_COUNT: usize = 1024;
-const VERIFY_STEP_BYTES: u64 = 1 << 20;
+const VERIFY_STEP_BYTES: u64 = 64 << 10;
 
 pub(super) struct Disk {
     data_directory: PathBuf,

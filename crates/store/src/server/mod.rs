@@ -26,16 +26,31 @@ use crate::protocol::{MAX_BATCH_LENGTH, Reply, Request, decode_message, encode_m
 use crate::topology::Topology;
 use crate::{StoreConfig, StoreState, StoreStatus, StoreTuning, serve_monitoring};
 
-/// Reads and writes have separate limits, so that slow fsyncs do not hold up reads.
-const MAX_CONCURRENT_READS: usize = 64;
-const MAX_CONCURRENT_WRITES: usize = 32;
+/// Reads and writes have separate limits, so that slow fsyncs do not hold up reads. Each
+/// operation has a thread, and the allocator retains buffers for each thread.
+const MAX_CONCURRENT_READS: usize = 16;
+const MAX_CONCURRENT_WRITES: usize = 8;
+/// Nodes wait for two stores only, so a slower third falls behind. Beyond this many bytes of queued
+/// puts it refuses further ones, and repair sends it those copies later.
+const MAX_QUEUED_PUT_BYTES: usize = 512 << 20;
 
 /// Runs a store until `shutdown` completes.
 pub async fn run_store(config: StoreConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
+    disable_huge_pages();
     let server = StoreServer::start(config).await?;
     shutdown.await;
     server.stop().await;
     Ok(())
+}
+
+/// With transparent huge pages, every buffer that the allocator retains keeps 2 MiB resident, which
+/// tripled a store's memory (journal/object-store.md).
+fn disable_huge_pages() {
+    // SAFETY: this operation takes only integers, and changes no memory content.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
+    }
 }
 
 /// A running store. Dropping it stops it.
@@ -52,6 +67,7 @@ struct Store {
     topology: Arc<Topology>,
     read_permits: Semaphore,
     write_permits: Semaphore,
+    put_byte_permits: Semaphore,
     saved_membership: Mutex<Membership>,
     /// The membership of the last repair round, and its count of unconfirmed objects.
     last_round: Mutex<Option<(Membership, u64)>>,
@@ -83,6 +99,7 @@ impl StoreServer {
             topology,
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
+            put_byte_permits: Semaphore::new(MAX_QUEUED_PUT_BYTES),
             saved_membership: Mutex::new(saved_membership),
             last_round: Mutex::default(),
         });
@@ -143,6 +160,10 @@ impl Store {
         let (request, payload) = match decode_message::<Request>(&request) {
             Ok(decoded) => decoded,
             Err(error) => return self.send_reply(responder, Err(error)),
+        };
+        let Ok(_byte_permits) = self.put_byte_permits.try_acquire_many(payload.len() as u32) else {
+            return self
+                .send_reply(responder, Err(error!(Overloaded, "its queue of puts is full")));
         };
         let permits = match request {
             Request::Gossip(_) => None,
