@@ -34,10 +34,10 @@ not read object storage, so a delta's base must be in the tail.
 `lazypage-storage-benchmark deltas` replays two minutes of one shard's peak traffic, and encodes each page against
 the tail's version if there is one:
 
-| For each commit (one run, busy 32-core machine) | Whole pages | With deltas | Encoding | Applying, on each replica |
+| For each commit (one run, 8-core VM) | Whole pages | With deltas | Encoding | Applying, on each replica |
 | --- | --- | --- | --- | --- |
-| The hot volume | 6,621 B | 1,435 B | 27 µs | 101 µs |
-| All other volumes | 5,982 B | 3,252 B | 13 µs | 63 µs |
+| The hot volume | 6,628 B | 1,439 B | 26 µs | 105 µs |
+| All other volumes | 5,976 B | 3,248 B | 14 µs | 61 µs |
 
 Deltas would cut the log of the whole cluster from 18 to 9 MB/s at 3,000 commits/s, since 87% of commits go to
 volumes whose pages have mostly been flushed by their next write. They would add CPU on the serial apply path of all
@@ -56,4 +56,5 @@ of its own. In the merged layer nearly every index block has a changed page, so 
 find 100,000.
 
 The reader now condenses each group of 256 index blocks into the entries that are newer than the group's oldest
-version, and caches that. The stored format is unchanged.
+version, and caches that. The stored format is unchanged. The same summaries then took 3 to 6 ms, on a quiet VM;
+the quiet machine explains part of that, since the two-layer case fell from 7-13 ms to 4-5 ms as well.

@@ -91,7 +91,10 @@ impl TestShard {
             }
             sleep(Duration::from_millis(20)).await;
         }
-        panic!("no replica became the leader");
+        let describe_replica =
+            |shard: &Shard| (shard.get_status(), shard.get_group().get_metrics());
+        let replicas: Vec<_> = self.replicas.values().map(describe_replica).collect();
+        panic!("no replica became the leader: {replicas:#?}");
     }
 
     pub fn get_follower_id(&self) -> NodeId {
