@@ -295,8 +295,10 @@ impl Process {
             None => self.replica.execute_script(script, &WriteOptions { retry: true, ..options }),
         };
         // `wait_for_write` looks up what became of such a write.
-        let is_undecided =
-            |error: &Error| error.kind.is_transient() || error.kind == ErrorKind::Blocked;
+        let is_undecided = |error: &Error| {
+            error.kind.is_transient()
+                || matches!(error.kind, ErrorKind::Blocked | ErrorKind::SnapshotExpired)
+        };
         result.map(|it| self.convert_result(it)).or_else(|error| {
             match error.transaction_id.filter(|_| is_undecided(&error)) {
                 Some(transaction_id) => Ok(Reply::Submitted { transaction_id, handle: None }),

@@ -409,13 +409,13 @@ impl DeviceState {
         let is_guard = operation.transaction.classify_conflict(error) != EmptyResult::Irrelevant;
         let is_conflict =
             error.kind == ErrorKind::Conflict && !(self.mode == Mode::Script && is_guard);
-        if is_conflict || error.kind == ErrorKind::Blocked {
-            // The cluster has recorded this refusal, and would repeat it for the same id.
+        if error.kind != ErrorKind::StaleSnapshot {
+            // The cluster may have recorded this refusal, and would repeat it for the same id.
             let next_id = refused_id.map(|id| Digest::hash_bytes(&id.0).0).map(TransactionId);
             operation.chosen_id = operation.chosen_id.and(next_id);
+        }
+        if is_conflict || matches!(error.kind, ErrorKind::Blocked | ErrorKind::StaleSnapshot) {
             self.note_refusal(position, is_conflict);
-        } else if error.kind == ErrorKind::StaleSnapshot {
-            self.note_refusal(position, false);
         } else {
             self.handle_failure(position, error);
         }
