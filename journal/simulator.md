@@ -46,5 +46,8 @@ streams, and carries the commit counts forward so that the invariants stay exact
 stores are copy-on-write blocks, and the devices of a worker start as copies of one template. They therefore hold the
 same random 1%, which is kinder to the nodes' caches than 400 different sets would be.
 
+**Cost.** `queued.toml` at scale 1 took 12 ms of CPU per wake and 230 KB per device on the load machines, with a p99
+scheduling lag of 2 ms. The profile is flat: QUIC, TLS, allocation and task wake-ups.
+
 **Random faults destroy data on one node and one store per run.** With two wiped copies, a lost commit is not a bug, and
 the run could prove nothing. Faults that only stop or isolate processes overlap freely.
