@@ -32,7 +32,10 @@ At 30,000 commands/s of 1 KiB, the cost fell from 203 and 209 µs to 95 µs (one
 
 - **Wrong guesses.** The status task made no measurable difference. A 2 ms tick gained nothing either: at 125 commands/s per
   group it merges almost no commands, and sharing fsyncs and network writes is not where the time goes.
-- The period depends on the active groups and on the command rate, so one hot volume keeps 2 ms and a lone writer has none.
+- The period depends on the active groups and on the command rate, so a hot volume alone on its node keeps 2 ms, and a lone writer has none.
+- A group that has 8 commands queued does not wait for the period. This was added after the hot volume fell behind in the large run
+  (`results-scale-out.md`), and is not measured. It should not change the table above (2.4 commands per entry), but it raises the
+  cost at 30,000/s, where entries held 20.
 - Measurements on the shared development machine varied threefold and ranked the variants wrongly. Under contention, rounds take
   longer and batch by themselves, so a busy machine shows *less* CPU per command.
 - End to end, the gain is not established. One run each on two different 3-machine clusters, `scale_out.toml` in script mode at

@@ -44,7 +44,8 @@ already missed the p99 at two thirds of their share of it.
 
 **Target, 30,000 commits/s: missed.** The cluster acknowledged 10,672/s with no violation, but the run failed with 66,410 unresolved
 writes, nearly all on the hot volume. The cause of that volume's limit was not traced. Its node leads seven other shards, which
-raises its batching period to 16 ms, and admission gives one volume 128 requests at a time. Nodes used 1.4 cores and 1.6 GB on
+raises its batching period to 16 ms, and admission gives one volume 128 requests at a time. A group with 8 queued commands now skips that
+period; the run was not repeated. Nodes used 1.4 cores and 1.6 GB on
 average, and machines 2.8 of 4 cores. Importing the databases took 51 s.
 
 ## Destroying a machine under load

@@ -20,7 +20,7 @@ use openraft::raft::ClientWriteResult;
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use crate::ProposeError;
 use crate::pacing::Pacer;
@@ -28,6 +28,8 @@ use crate::raft::{Erased, Payload, Raft, Types};
 use crate::replica::Replica;
 
 const MAX_ENTRIES_IN_FLIGHT: usize = 2;
+/// This many commands amortize an entry, so a hot group does not wait for the pacing period.
+const FULL_BATCH_COMMANDS: usize = 8;
 
 /// The size at which an entry stops taking commands.
 const MAX_ENTRY_BYTES: usize = 512 << 10;
@@ -120,11 +122,11 @@ impl ProposalQueue {
         self.commands.lock().as_ref().is_none_or(VecDeque::is_empty)
     }
 
-    fn has_full_entry(&self) -> bool {
+    fn has_full_batch(&self) -> bool {
         let mut byte_count = 0;
-        self.commands.lock().iter().flatten().any(|queued| {
+        self.commands.lock().iter().flatten().zip(1..).any(|(queued, command_count)| {
             byte_count += queued.command.len() + COMMAND_OVERHEAD_BYTES;
-            byte_count >= MAX_ENTRY_BYTES
+            byte_count >= MAX_ENTRY_BYTES || command_count >= FULL_BATCH_COMMANDS
         })
     }
 
@@ -211,12 +213,13 @@ async fn wait_for_batch(replica: &Replica) {
     while queue.is_empty() {
         queue.command_queued.notified().await;
     }
-    let period = host.pacer.lock().get_period(Instant::now());
-    if let Some(period) = period
-        && !queue.has_full_entry()
-    {
-        sleep_until(host.get_next_tick(period)).await;
-    }
+    let Some(period) = host.pacer.lock().get_period(Instant::now()) else { return };
+    let batch_filled = async {
+        while !queue.has_full_batch() {
+            queue.command_queued.notified().await;
+        }
+    };
+    let _ = timeout_at(host.get_next_tick(period), batch_filled).await;
 }
 
 /// Moves queued commands into the log.

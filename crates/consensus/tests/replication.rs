@@ -190,3 +190,27 @@ async fn leader_that_can_send_but_not_receive_is_replaced() {
     assert!(fixture.replicas[&1].propose("a".into()).await.is_err());
     fixture.wait_for_leader(&[2, 3]).await.propose("b".into()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_batch_does_not_wait_for_the_pacing_period() {
+    let cluster = TestCluster::start(1).await;
+    let mut groups = Vec::new();
+    for group_id in 0..8 {
+        groups.extend(cluster.create_group(group_id, |_| Arc::<CommandList>::default()).await);
+    }
+    // The clock is simulated and this disk has no delay, so a round takes at most a timer tick
+    // unless it is paced.
+    let measure_round = async |command_count| {
+        let start_time = tokio::time::Instant::now();
+        let proposals =
+            groups.iter().flat_map(|group| (0..command_count).map(|_| group.propose("a".into())));
+        assert!(join_all(proposals).await.iter().all(Result::is_ok));
+        start_time.elapsed()
+    };
+    for _ in 0..60 {
+        measure_round(7).await;
+        sleep(Duration::from_millis(3)).await;
+    }
+    assert!(measure_round(7).await > Duration::from_millis(8));
+    assert!(measure_round(8).await < Duration::from_millis(2));
+}
