@@ -20,7 +20,8 @@ from clients import build_environment
 from link import SERVER_ADDRESS
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).parent
-S3_PORT = 9000
+# SeaweedFS names Unix sockets in /tmp after its ports, so concurrent runs need different ones.
+S3_PORT = 2000 + os.getpid() % 1500 * 4
 S3_ENDPOINT = f"http://{SERVER_ADDRESS}:{S3_PORT}"
 S3_ENVIRONMENT = {
     "AWS_ACCESS_KEY_ID": "benchmark",
@@ -31,7 +32,7 @@ S3_ENVIRONMENT = {
 }
 SETUP_TIMEOUT_S = 1800
 
-base_ports = itertools.count(10_000, 100)
+base_ports = itertools.count(20_000, 100)
 device_indexes = itertools.count()
 bucket_indexes = itertools.count()
 
@@ -68,7 +69,8 @@ def start_s3(stack, directory):
     flags = (
         f"-dir=. -ip={SERVER_ADDRESS} -master.telemetry=false -master.volumeSizeLimitMB=1024 "
         f"-volume.max=400 -s3 -s3.port={S3_PORT} -s3.port.iceberg=0 -s3.iam=false "
-        "-s3.config=s3.json"
+        f"-s3.config=s3.json -master.port={S3_PORT + 1} -volume.port={S3_PORT + 2} "
+        f"-filer.port={S3_PORT + 3}"
     )
     start_server(stack, directory, ["weed", "server", *flags.split()], S3_PORT)
 
@@ -134,9 +136,7 @@ class Service:
     def create_bucket(self):
         self.settings = {"endpoint": S3_ENDPOINT, "bucket": f"bucket{next(bucket_indexes)}"}
         s3 = boto3.session.Session().client("s3", endpoint_url=S3_ENDPOINT)
-        # A request that is repeated while the server starts may find its own bucket.
-        with contextlib.suppress(s3.exceptions.BucketAlreadyExists):
-            s3.create_bucket(Bucket=self.settings["bucket"])
+        s3.create_bucket(Bucket=self.settings["bucket"])
 
     def run_command(self, *command):
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
