@@ -17,6 +17,13 @@ fn adopt_cluster(cli: &Cli) -> LocalCluster {
     LocalCluster::open(&cli.get_path("d"), ClusterOptions::default()).unwrap()
 }
 
+/// Returns a `--base-port` flag, and a cluster that is never started but reserves those ports, so
+/// that no other test takes them while the processes are down.
+fn reserve_ports() -> (String, TestCluster) {
+    let reservation = TestCluster::create_with(|_| {});
+    (format!("--base-port {}", reservation.get_deployment().machines[0].base_port), reservation)
+}
+
 fn list_processes(cli: &Cli) -> Vec<Value> {
     cli.run_ok("cluster status --data-dir d")["processes"].as_array().unwrap().clone()
 }
@@ -24,12 +31,16 @@ fn list_processes(cli: &Cli) -> Vec<Value> {
 #[test]
 fn a_detached_cluster_restarts_with_its_data_and_settings() {
     let cli = Cli::new("d/client.toml");
-    cli.run_ok("cluster up --data-dir d --shards 4 --retention 90s --lease 45d --detach");
+    let (port_flag, _reservation) = reserve_ports();
+    cli.run_ok(&format!(
+        "cluster up --data-dir d --shards 4 {port_flag} --retention 90s --lease 45d --detach"
+    ));
     let cluster = adopt_cluster(&cli);
     let processes = list_processes(&cli);
     let roles: Vec<&Value> = processes.iter().map(|process| &process["role"]).collect();
     assert_eq!(roles, ["node", "node", "node", "store", "store", "store"]);
-    assert!(processes.iter().all(|process| process["pid"].is_u64() && process["state"] == "ready"));
+    assert!(processes.iter().all(|process| process["pid"].is_u64()));
+    wait_until("all are ready", || list_processes(&cli).iter().all(|it| it["state"] == "ready"));
     cli.run_ok("volume create v");
     cli.commit_pages("v", "--base 0", &[(0, 1)]).expect_success();
 
@@ -59,8 +70,10 @@ fn a_detached_cluster_restarts_with_its_data_and_settings() {
 #[test]
 fn a_foreground_cluster_ends_with_its_launcher() {
     let cli = Cli::new("d/client.toml");
+    let (port_flag, _reservation) = reserve_ports();
+    let command_line = format!("cluster up --data-dir d --nodes 1 --shards 2 {port_flag} --json");
     for is_killed in [false, cfg!(target_os = "linux")] {
-        let mut command = cli.build_command("cluster up --data-dir d --nodes 1 --shards 2 --json");
+        let mut command = cli.build_command(&command_line);
         let mut launcher = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         BufReader::new(launcher.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
         let _cluster = adopt_cluster(&cli);

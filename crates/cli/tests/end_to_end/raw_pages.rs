@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, time::Duration};
 
 use serde_json::json;
 
-use crate::support::{PAGE_SIZE, TestCluster, wait_until};
+use crate::support::{PAGE_SIZE, TestCluster, build_jobs_sql, wait_until};
 
 const TRANSACTION_ID: &str = "6f1d3a52-8c1e-4b7a-9d55-0c2f4e6a8b10";
 
@@ -156,44 +156,50 @@ fn only_named_snapshots_and_the_head_outlive_the_retention() {
     wait_for_expiry(2);
 }
 
-/// The leader is cut off while it holds a commit for LSN 2, and another commit takes that LSN.
+/// The leader is cut off while it holds a commit for LSN 2, and another device tries that LSN.
 #[test]
 fn an_lsn_has_one_content_after_its_leader_is_isolated() {
     let cluster = TestCluster::start();
     let cli = &cluster.cli;
-    cli.run_ok("volume create v");
-    cli.commit_pages("v", "--base 0", &[(0, 1)]).expect_success();
+    cli.import_sql("v", &build_jobs_sql(10));
     let leader = cli.run_ok("volume info v")["leader"].as_str().unwrap().to_owned();
     let nodes = cluster.read_node_config(&leader).unwrap().nodes;
-    let connect_to_node = |name: &str| {
+    for node in &nodes {
         let mut config = cluster.get_client_config().unwrap();
-        let node = nodes.iter().find(|node| node.name == name).unwrap();
         config.endpoints = vec![node.device_address.clone()];
-        let path = cli.get_path(&format!("{name}.toml"));
-        fs::write(&path, config.encode_toml().unwrap()).unwrap();
-        crate::support::Cli::new(path)
+        fs::write(cli.get_path(&format!("{}.toml", node.name)), config.encode_toml().unwrap())
+            .unwrap();
+    }
+    let followers: Vec<_> = nodes.iter().map(|it| &*it.name).filter(|it| *it != leader).collect();
+    let set_counter = |replica, flags: &str, counter: u32| {
+        let sql = format!("UPDATE job SET counter = {counter} WHERE id = 1");
+        cli.run_sql("v", replica, &format!("--no-sync {flags}"), &sql)
     };
-    let followers: Vec<&str> =
-        nodes.iter().map(|it| &*it.name).filter(|it| *it != leader).collect();
-    let leader_cli = connect_to_node(&leader);
+    for replica in ["first", "second"] {
+        cli.run_sql("v", replica, "", "SELECT * FROM job").expect_success();
+    }
 
     followers.iter().for_each(|name| cluster.pause_process(name).unwrap());
-    let first_flags = format!("--base 1 --transaction-id {TRANSACTION_ID}");
-    let attempt = leader_cli.commit_pages("v", &format!("{first_flags} --timeout 1s"), &[(0, 2)]);
+    let first_flags = format!("--config {leader}.toml --transaction-id {TRANSACTION_ID}");
+    let attempt = set_counter("first", &format!("{first_flags} --timeout 2s"), 2);
     assert_eq!(attempt.expect_error(6, "Unavailable")["transaction_id"], TRANSACTION_ID);
     cluster.pause_process(&leader).unwrap();
     followers.iter().for_each(|name| cluster.resume_process(name).unwrap());
-    let second_exit_code = cli.commit_pages("v", "--base 1", &[(0, 3)]).exit_code;
+    let second_exit_code = set_counter("second", "", 3).exit_code;
     cluster.resume_process(&leader).unwrap();
 
-    // The followers may have received the first commit before they were paused.
-    let first_exit_code = leader_cli.commit_pages("v", &first_flags, &[(0, 2)]).exit_code;
-    let expected_byte = match (first_exit_code, second_exit_code) {
+    // The followers may find the first commit in their sockets when they resume.
+    let expected_counter = match (set_counter("first", &first_flags, 2).exit_code, second_exit_code)
+    {
         (0, 3) => 2,
         (3, 0) => 3,
         exit_codes => panic!("exactly one commit must win, but the exit codes are {exit_codes:?}"),
     };
-    for node in &nodes {
-        assert_eq!(connect_to_node(&node.name).read_page_byte("v 0 --snapshot 2"), expected_byte);
+    for (replica, node) in ["first", "second", "new"].into_iter().zip(&nodes) {
+        let flags = format!("--config {}.toml", node.name);
+        let result = cli
+            .run_sql("v", replica, &flags, "SELECT counter FROM job WHERE id = 1")
+            .expect_success();
+        assert_eq!((&result["lsn"], &result["rows"]), (&json!(2), &json!([[expected_counter]])));
     }
 }
