@@ -69,3 +69,7 @@ not compare (added columns, DDL, the order in a view, values that a trigger deri
 
 One suspicion was wrong. Six command-line devices on real files, two in each mode, were killed 984 times at random moments
 and repeated their writes by id: all 677 writes were applied exactly once.
+
+Two changes to the simulator's application were reviewed, since they altered a fault test: keeping a refusal that
+arrives just before a crash, and a new id after a recorded refusal. Neither weakens it. The refusal is still checked
+against the history, and a new id after a false refusal would show as a duplicate in the invariants.
