@@ -124,8 +124,9 @@ fn two_machines_share_one_run() {
     let cluster = LocalCluster::create(directory.path(), ClusterOptions::for_tests()).unwrap();
     cluster.start_all().unwrap();
     let config_file = cluster.layout().client_config_file();
-    let address =
-        std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    // No other test's socket can take a port of this loopback address meanwhile.
+    let host = if cfg!(target_os = "linux") { "127.0.0.2" } else { "127.0.0.1" };
+    let address = std::net::TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
     let run_machine = |index: &str| {
         let arguments = ["--config", config_file.to_str().unwrap(), "--rendezvous", &address];
         let arguments =

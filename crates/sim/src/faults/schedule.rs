@@ -105,7 +105,12 @@ pub fn list_run_faults(workload: &Workload, variations: &Variations) -> Vec<Faul
     faults.retain(|fault| fault.at_s < duration_s);
     if let Some(interval_s) = variations.process_fault_interval_s {
         let node_count = variations.node_count.unwrap_or(ClusterOptions::default().node_count);
-        faults.extend(draw_faults(workload.seed, interval_s, duration_s, node_count));
+        let mut drawn_faults = draw_faults(workload.seed, interval_s, duration_s, node_count);
+        // The workload's own wipe may be on another process.
+        if faults.iter().any(|fault| fault.action == Action::Wipe) {
+            drawn_faults.retain(|fault| !matches!(fault.action, Action::Wipe | Action::Rollback));
+        }
+        faults.extend(drawn_faults);
     }
     faults.sort_by(|first, second| first.at_s.total_cmp(&second.at_s));
     faults
