@@ -132,7 +132,7 @@ impl Host {
                 }
             }
         }
-        Ok(Bytes::new())
+        Ok(context.router.incarnation.clone())
     }
 
     /// Writes the first membership of a new group. Call it once on every voter, before

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
@@ -91,6 +92,8 @@ pub(crate) struct Router {
     node_id: NodeId,
     config: HostConfig,
     network: Arc<dyn Network>,
+    /// Random for each start. It is the reply to every batch, so that peers notice a restart.
+    pub incarnation: Bytes,
     next_request_id: AtomicU64,
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     /// One task per peer; `None` after `close`.
@@ -103,6 +106,7 @@ impl Router {
             node_id,
             config,
             network,
+            incarnation: Bytes::copy_from_slice(&rand::random::<[u8; 8]>()),
             next_request_id: AtomicU64::new(rand::random()),
             peers: RwLock::default(),
             sender_tasks: Mutex::new(Some(JoinSet::new())),
@@ -180,6 +184,7 @@ async fn send_batches(
     config: HostConfig,
     network: Arc<dyn Network>,
 ) {
+    let mut incarnation = None;
     loop {
         let (messages, entry_bytes) = peer.state.lock().take_batch();
         if messages.is_empty() {
@@ -188,10 +193,11 @@ async fn send_batches(
         }
         let batch = encode_batch(node_id, &messages, entry_bytes + 64 * messages.len());
         let duration = config.get_transfer_timeout(batch.len());
-        if let Ok(Ok(_)) = timeout(duration, network.send_request(target, batch.into())).await {
-            continue;
+        let reply = timeout(duration, network.send_request(target, batch.into())).await;
+        let previous = std::mem::replace(&mut incarnation, reply.ok().and_then(Result::ok));
+        // If the peer may have crashed, no reply to an earlier batch is expected either.
+        if incarnation.is_none() || (previous.is_some() && previous != incarnation) {
+            peer.state.lock().reply_senders.clear();
         }
-        // The peer may have crashed, so no reply to an earlier batch is expected either.
-        peer.state.lock().reply_senders.clear();
     }
 }
