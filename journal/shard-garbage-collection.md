@@ -57,7 +57,13 @@ oldest may belong to a clone or a restored backup, and P6 would break silently. 
 `tests/replica/random_faults.rs` runs commits, staged commits, truncations, leases and reads on three replicas
 with no retention, a flush and a checkpoint every 100 ms, forced collections, power loss, isolation, and an object
 store that delays and fails 2% of its requests. Every page, version and summary is compared with a model; at the
-end all volumes are deleted and no object may remain. 600 seeds of 400 steps passed.
+end all volumes are deleted and no object may remain. A seed fixes the schedule, but not Raft's election timeouts.
+
+About one run in 1,500 of 400 steps ended with no leader, for good. A leader had committed a checkpoint and swept the
+previous one, and was cut off before its follower learned of the commit. That follower was elected, and offered the
+third, lagging replica the last snapshot that it had *applied*: the deleted one. It could not apply the newer one without
+that replica's acknowledgement. A leader now sends the newest snapshot that its log announces, which is always of committed
+state. A deterministic test fails without this.
 
 Temporary mutations, each run against the shard's tests:
 

@@ -166,6 +166,7 @@ impl Replica {
             Arc::new(host.config.build_raft_config()),
             PeerClientFactory {
                 router: host.router.clone(),
+                wal: host.wal.clone(),
                 group_id,
                 is_muted: self.is_muted.clone(),
             },

@@ -17,9 +17,10 @@ use openraft::raft::{
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
-use super::{SnapshotData, Types, Vote};
+use super::{SnapshotData, Types, Vote, get_term};
 use crate::message::{Reply, Request};
 use crate::router::Router;
+use crate::wal::Wal;
 use crate::{GroupId, NodeId};
 
 /// The number of unanswered append requests per follower.
@@ -32,6 +33,7 @@ type CallResult<T> = Result<T, RPCError<Types>>;
 
 pub(crate) struct PeerClientFactory {
     pub router: Arc<Router>,
+    pub wal: Arc<Wal>,
     pub group_id: GroupId,
     pub is_muted: Arc<AtomicBool>,
 }
@@ -42,6 +44,7 @@ impl RaftNetworkFactory<Types> for PeerClientFactory {
     async fn new_client(&mut self, target: NodeId, _: &EmptyNode) -> PeerClient {
         PeerClient {
             router: self.router.clone(),
+            wal: self.wal.clone(),
             group_id: self.group_id,
             is_muted: self.is_muted.clone(),
             target,
@@ -51,6 +54,7 @@ impl RaftNetworkFactory<Types> for PeerClientFactory {
 
 pub(crate) struct PeerClient {
     router: Arc<Router>,
+    wal: Arc<Wal>,
     group_id: GroupId,
     is_muted: Arc<AtomicBool>,
     target: NodeId,
@@ -153,7 +157,14 @@ impl RaftNetworkV2<Types> for PeerClient {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let request = Request::InstallSnapshot(vote, snapshot.snapshot.snapshot);
+        // The log may announce a newer snapshot that is committed without this leader knowing. The
+        // checkpoint of the applied one is then deleted, and the target may be needed for a quorum.
+        let announced = self.wal.read_group(self.group_id, |log| log.state.snapshot.clone());
+        let applied = snapshot.snapshot.snapshot;
+        // A deposed leader may have stored its successor's snapshot, which its own vote cannot carry.
+        let announced = announced.filter(|it| get_term(&it.log_id) <= vote.leader_id.term);
+        let newest = announced.filter(|it| it.log_id > applied.log_id).unwrap_or(applied);
+        let request = Request::InstallSnapshot(vote, newest);
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),

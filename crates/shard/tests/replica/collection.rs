@@ -292,3 +292,22 @@ async fn a_lagging_follower_catches_up_when_its_objects_are_gone() {
     };
     tokio::join!(model.verify_snapshot(follower, 1), heal_later).0.unwrap();
 }
+
+/// The new leader has the newest checkpoint's entry but cannot commit it without the follower, and
+/// the checkpoint before it is already deleted.
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_sends_a_lagging_follower_a_checkpoint_that_still_exists() {
+    let cluster = TestShard::start(ShardConfig::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    sleep_seconds(1).await;
+    cluster.cluster.isolate_node(2);
+    model.commit_pages(&shard, 4, 0..4).await;
+    sleep_seconds(10).await;
+    model.commit_pages(&shard, 4, [0]).await;
+    shard.collect_garbage_now(model.id).await.unwrap();
+    cluster.cluster.heal_network();
+    cluster.cluster.isolate_node(1);
+    sleep_seconds(5).await;
+    model.verify_snapshot(&cluster.wait_for_any_leader().await, 2).await.unwrap();
+}
