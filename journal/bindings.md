@@ -23,6 +23,7 @@ Network-bound operations cost the same in every language. A resident query of 8 
 | Step | Python, DB-API | Rust |
 | --- | --- | --- |
 | First version (idle 32-core machine, median) | 26 µs | 12.3 µs |
+| Unencoded tokens and mimalloc (the machine's faster state; see [results-bindings.md](results-bindings.md)) | 19 µs | 12.1 µs |
 
 The guess was that the cursor class, written in Python, was the cost. It was 2.4 µs. A profile showed 20% in glibc's
 `malloc` and `free`, and 5% in Base64 for read tokens that DB-API never shows. Tokens now stay unencoded until asked for

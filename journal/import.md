@@ -40,8 +40,10 @@ would trust their cached pages. So the id is random and a repeat starts over.
 
 Eight workers each read, compress and send one chunk at a time. The roofline is the client's compression: 7.6 s of CPU
 for 1.03 GB (30 µs a page at zstd level 1), so about 1 s on eight cores if the workers never waited for the three fsynced
-copies. The target was 200 MB/s, and the path is not a device's, so it was left at about 400 MB/s. Figures are in
-[results-clients.md](results-clients.md).
+copies. The target was 200 MB/s, and the path is not a device's, so it was left at 335 to 410 MB/s. Figures are in
+[results-bindings.md](results-bindings.md).
 
 Chunks were 8 MiB at first, and the client peaked at 258 to 265 MB. They are now 4 MiB, growing to 16 MiB for files above
 4 GiB so that the servers' manifest stays small.
+That lowered the peak to 187 to 224 MB, less than the half that was expected, and the import took 2.7 to 3.1 s against
+2.5 to 2.8 s (other runs, at a later commit).
