@@ -111,7 +111,7 @@ fn an_idle_head_and_the_snapshot_of_an_own_commit_survive_collection() {
     restart_all_processes(&cluster);
 
     cli.assert_content_equals("idle", &idle);
-    cli.run("page read jobs 0 --snapshot 3").expect_error(4, "SnapshotExpired");
+    cli.run("page read jobs 0 --snapshot 0").expect_error(4, "SnapshotExpired");
     let read = cli.run_sql("jobs", "sleeper", "--no-sync", "SELECT sum(counter) FROM job");
     let read = read.expect_success();
     assert_eq!((&read["lsn"], &read["rows"]), (&json!(2), &json!([[7]])));
@@ -272,7 +272,6 @@ fn a_slow_scan_is_exact_or_reset_while_collection_runs_and_the_leader_restarts()
     let expected = Connection::open(cluster.cli.import_sql("bank", &accounts_sql)).unwrap();
     let admin = cluster.connect_admin().unwrap();
     let (_revoked_replica, mut revoked_scan) = begin_scan(&cluster);
-    let revoked_lease_id = admin.list_leases("bank").unwrap()[0].lease_id;
     let load = BackgroundLoad::default();
 
     thread::scope(|scope| {
@@ -298,7 +297,10 @@ fn a_slow_scan_is_exact_or_reset_while_collection_runs_and_the_leader_restarts()
         }
         assert_eq!(total, ACCOUNT_COUNT * INITIAL_BALANCE);
 
-        admin.revoke_lease("bank", revoked_lease_id).unwrap();
+        // A sync that was retried leaves more than one lease.
+        for lease in admin.list_leases("bank").unwrap().iter().filter(|lease| lease.lsn == 1) {
+            admin.revoke_lease("bank", lease.lease_id).unwrap();
+        }
         load.wait_for_progress();
         let error = sum_balances(&mut revoked_scan, 8).unwrap_err();
         assert_eq!(error.kind, ErrorKind::SnapshotExpired, "{error}");
