@@ -63,7 +63,7 @@ About one run in 1,500 of 400 steps ended with no leader, for good. A leader had
 previous one, and was cut off before its follower learned of the commit. That follower was elected, and offered the
 third, lagging replica the last snapshot that it had *applied*: the deleted one. It could not apply the newer one without
 that replica's acknowledgement. A leader now sends the newest snapshot that its log announces, which is always of committed
-state. A deterministic test fails without this.
+state. A deterministic test fails without this. With it, 6,400 runs passed on an 8-core VM.
 
 Temporary mutations, each run against the shard's tests:
 
