@@ -63,5 +63,5 @@ In a full-scale run, stores reached 2 to 4.9 GB and kept growing. A first guess,
 left each at 70-80 MB. `morning.toml` at scale 0.02 did reproduce it, with 290-440 MB per store for 263 MB of objects, most of
 it in huge pages. The allocator keeps buffers for each thread, and up to 96 disk threads took turns at every buffer size.
 Purging at once changed little (290-395 MB); no huge pages gave 110-160 MB. With that, 24 disk threads and 64 KiB scrub
-reads, it is 75-80 MB. Queued puts are now limited to 512 MiB per store, not 1 GiB per node. Neither the full-scale run nor
-the throughput table above was repeated with these limits.
+reads, it is 75-80 MB. Queued puts are now limited to 512 MiB per store, not 1 GiB per node. The full-scale run was not
+repeated with these limits. The throughput benchmark was, but only on a busy machine: 184 MB/s of puts.

@@ -118,7 +118,8 @@ impl Limits {
             Some(rate) => Some(rate * factor),
             None if self.overloaded_period_count >= OVERLOADED_PERIODS_TO_LIMIT => {
                 self.quiet_period_count = 0;
-                Some(self.mean_accepted_count)
+                // The queue holds work that was accepted at the old rate, and must drain first.
+                Some(self.mean_accepted_count / 2.0)
             }
             None => None,
         };

@@ -218,7 +218,8 @@ async fn request_is_the_first_until_one_has_been_served() {
             [(refusal, true), (Behavior::Answer, true), (Behavior::Answer, false)]
         {
             *handler.behavior.lock() = behavior;
-            let _ = run_exchange(&transport, 1, 1).await;
+            // A bulk call is never hedged onto a new connection.
+            let _ = verify_reply(transport.start_call(build_envelope(1, 1), BULK), 1).await;
             assert_eq!(handler.latest_request.lock().1, expected);
         }
     }

@@ -73,19 +73,30 @@ async fn routing_hint_is_followed_only_to_a_configured_endpoint() {
     let cluster = TestCluster::start(2).await;
     *cluster.handlers[0].behavior.lock() = Behavior::Route(cluster.endpoints[1].clone());
     let mut config = cluster.build_config(Protocol::Quic);
-    let run_two_wakes = async |transport: NativeTransport| {
+    let get_leader_count = || cluster.handlers[1].started_count.load(SeqCst);
+    // Without hints, half of these clients would stay with the other node. A hedge may delay one.
+    for _ in 0..10 {
+        let (transport, initial_count) =
+            (NativeTransport::new(&config).unwrap(), get_leader_count());
+        let run_wakes = async {
+            while get_leader_count() == initial_count {
+                run_exchange(&transport, 1, 1).await.unwrap();
+                transport.disconnect();
+            }
+        };
+        tokio::time::timeout(LONG_TIMEOUT, run_wakes).await.expect("the hint was not followed");
+    }
+
+    let unlisted = TestCluster::start(1).await;
+    *cluster.handlers[0].behavior.lock() = Behavior::Route(unlisted.endpoints[0].clone());
+    config.endpoints.truncate(1);
+    config.ca += &unlisted.build_config(Protocol::Quic).ca;
+    let transport = NativeTransport::new(&config).unwrap();
+    for _ in 0..3 {
         run_exchange(&transport, 1, 1).await.unwrap();
         transport.disconnect();
-        run_exchange(&transport, 1, 1).await.unwrap();
-    };
-    for wake_count in 1..=10 {
-        run_two_wakes(NativeTransport::new(&config).unwrap()).await;
-        assert!(cluster.handlers[1].started_count.load(SeqCst) >= wake_count);
     }
-    config.endpoints.truncate(1);
-    cluster.handlers[1].started_count.store(0, SeqCst);
-    run_two_wakes(NativeTransport::new(&config).unwrap()).await;
-    assert_eq!(cluster.handlers[1].started_count.load(SeqCst), 0);
+    assert_eq!(unlisted.handlers[0].started_count.load(SeqCst), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

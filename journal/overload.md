@@ -1,0 +1,46 @@
+# Overload
+
+## Problem
+The target: at three times capacity, completed wakes per second stay above 80% of their maximum, memory stays bounded, and
+the cluster recovers. The first admission control (256 permits, wakes under way first, volumes in turn) collapsed: at 400
+wakes/s, commits fell from 810/s to 90/s within 20 s, and 17% of the wakes completed.
+
+## Method
+```sh
+LAZYPAGE_BINARY=$PWD/target/release/lazypage taskset -c 3-7 target/release/lazypage-sim run \
+    benchmarks/workloads/overload.toml --scale 1.2 --lazypage-binary $PWD/benchmarks/pinned-lazypage.sh \
+    --skip-integrity-check --report overload.json
+```
+`script` mode, bad link, 8-core VMs. Each node shares one core with a store. Scale 1 is 400 wakes/s for 30 s. The VMs are
+noisy: capacity was between 130 and 220 wakes/s, and one run served about 400 for a reason that was not found. Most
+variants ran once, so small differences below mean nothing.
+
+## Causes, and what was tried
+| Step | Offered wakes/s | Completed in the burst | Lowest commits/s |
+| --- | --- | --- | --- |
+| Permits only | 400 | 2,045 | 89 |
+| 16 permits instead of 256 | 400 | 2,935 | 103 |
+| Adaptive permits, and connections limited at any sign of saturation | 440 | 5,118 | 316 |
+| The same, but only with a long queue (64 or 128 per core; four runs) | 400 | 4,236-6,043 | 245-433 |
+| **The same (128), starting at half the accepted rate** (four runs) | 480 | 5,256-7,857 | 428-698 |
+| Permits only, with the two fixes below; on the VM that gave 7,857 | 480 | 1,990 | 66 |
+
+- Fewer permits hardly helped. A refused request has already cost a handshake, a token check and a forward, and is repeated
+  every second. Refusing the handshake costs a small part of that, and the client then backs off for 1, 3 and 9 s.
+- Two faults were fixed first: a retry after a refusal counted as a wake under way, and a refused hedge cancelled the
+  attempt that another node had admitted. They do not prevent the collapse.
+- The receive loop now drains up to 128 datagrams before it yields, so that a backlog forms where admission can order it.
+  This and the adaptive permits went in with the connection limit, and were not measured by themselves.
+- **Limiting too early harms the main number.** With the scheduling delay as the trigger, 9% of wakes failed at 132 wakes/s,
+  where the CPU is nearly full but keeps up. With 48 waiters per core as the trigger, p99 at 180 wakes/s was 4.1 s; with
+  128, 2.1 s (on different VMs). A queue also batches work, so the limit now starts late.
+
+## Result
+The collapse is gone, but **the 80% target is missed**. On the two VMs where the maximum was measured (about 200 and at
+least 220 wakes/s), 480 offered wakes/s completed at 140 and 165 per second: 70-75%, at only 2.2 to 2.4 times capacity. At
+1,200 wakes/s (before the last step), 2-13% complete, against none without the limit. Nodes stayed under 1 GB at 480 and
+1.7 GB at 1,200. In every run, all wakes 12 s after the burst completed, with p99 at most 1.9 s.
+
+Most of the loss is in the first 10 to 20 s: the limit starts after the queue has formed, and those wakes finish too late.
+HTTPS connections are not limited. A write holds its permit while it waits for the log, so one hot volume is limited by its
+half of the permits.
