@@ -258,6 +258,8 @@ impl Host {
         let tombstone = wal.read_group(group_id, |log| HardState {
             purged: None,
             bound: log.get_upper_bound(),
+            // No start recovers a tombstone, so one from an old disk would stay wrong for ever.
+            is_trusted: false,
             ..log.state.clone()
         });
         let records = [Record::TruncateFrom(0), Record::State(Box::new(tombstone))];

@@ -220,3 +220,30 @@ async fn replicas_of_the_lost_majority_discard_their_state_when_they_return() {
     fixture.commit_on(3, "c").await;
     fixture.wait_for_commands(&[1, 2, 3], &["a", "forced", "c"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn tombstone_of_a_rolled_back_replica_does_not_vouch() {
+    let mut fixture = Fixture::start(5).await;
+    fixture.commit_on(1, "a").await;
+    fixture.wait_for_commands(&[1, 2, 3], &["a"]).await;
+    let [old_image_1, old_image_2] = [1, 2].map(|id| fixture.cluster.get_disk(id).get_image());
+    fixture.cluster.isolate_node(3);
+    for node_id in [4, 5] {
+        fixture.start_replica(node_id);
+        fixture.replicas[&1].add_learner(node_id).await.unwrap();
+    }
+    fixture.replicas[&1].change_voters([1, 4, 5].into()).await.unwrap();
+    fixture.commit_on(1, "b").await;
+    // Node 2 is rolled back, and its replica is removed before it has recovered.
+    fixture.cluster.crash_node(2).await;
+    fixture.cluster.get_disk(2).set_image(old_image_2);
+    fixture.cluster.restart_node(2).await.remove_group(GROUP_ID).await.unwrap();
+
+    fixture.cluster.heal_network();
+    fixture.cluster.isolate_node(4);
+    fixture.cluster.isolate_node(5);
+    fixture.restart_with_image(1, old_image_1).await;
+    fixture.assert_halted(&[1, 3]).await;
+    fixture.cluster.heal_network();
+    fixture.wait_for_commands(&[1, 4, 5], &["a", "b"]).await;
+}
