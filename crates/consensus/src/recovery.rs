@@ -149,9 +149,12 @@ impl Reports {
                 2 * voters.iter().filter(|voter| self.is_vouching(voter)).count() > voters.len()
             });
         }
-        self.list_required_voters()
-            .iter()
-            .all(|voter| *voter == self.node_id || self.is_vouching(voter))
+        // A dropped voter matters only as a running candidate, which any answer reveals or rules out.
+        let has_answered = |voter: &NodeId| match voters.contains(voter) {
+            true => *voter == self.node_id || self.is_vouching(voter),
+            false => self.by_node.contains_key(voter),
+        };
+        self.list_required_voters().iter().all(has_answered)
             && voters.iter().any(|voter| self.is_vouching(voter))
     }
 
@@ -270,10 +273,12 @@ mod tests {
     #[test]
     fn dropped_voter_is_required_until_it_cannot_be_elected() {
         let by_node = [(1, Report::default()), (2, build_report(true)), (4, build_report(false))];
-        for (node_id, has_final_membership) in [(3, false), (4, true)] {
+        for (node_id, report) in
+            [(3, build_report(false)), (3, Report::default()), (4, build_report(true))]
+        {
             let mut reports = Reports { node_id: 1, by_node: by_node.clone().into() };
             assert!(!reports.is_complete());
-            reports.insert_report(node_id, build_report(has_final_membership));
+            reports.insert_report(node_id, report);
             assert!(reports.is_complete());
         }
     }
