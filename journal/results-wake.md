@@ -1,0 +1,71 @@
+# Results: the morning at full scale
+
+`lazypage-sim run WORKLOAD --mode MODE --config client.toml --machine-count 5 --reuse-databases --skip-integrity-check`, on five
+8-core load generators. Each server VM has a node and a store, with the defaults. The invariants were checked, `integrity_check`
+was not, and no run had a violation. The VMs' traffic passes through a tunnel on their own cores. Times are
+`wake_to_first_ack` p50 / p99 in ms.
+
+## morning.toml, scale 1, six 8-core servers
+
+| Mode, build | customers_warm | largest_warm | customers_cold | largest_cold | All | Wakes complete | Warm KB down |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `script`, `0f27793` | 1,437 / 1,564 | 1,573 / 1,788 | 2,100 / 2,458 | 2,891 / 3,661 | 1,440 / 2,238 | 100% | 15.6, 36.4 |
+| `script`, the same databases again | 1,453 / 1,571 | 1,610 / 1,841 | 2,130 / 2,506 | 2,925 / 3,326 | 1,456 / 2,267 | 100% | 17.0, 41.5 |
+| `checked`, `0f27793` | 1,541 / 5,474 | 4,283 / infinite | 2,217 / 4,471 | 4,582 / infinite | 1,550 / 8,371 | 96.9% | 26.9, 117.1 |
+
+The generators used 552 to 603 CPU s in `script` mode, with a p99 lag of 2 ms. The nodes used about 16 cores together, 5.5 ms
+per commit with its share of a wake.
+
+`checked` misses by far. 0.8% of the small volumes' writes conflict, but 14 to 20% of the largest one's, and each conflict is
+recorded and run again with the writes queued behind it. The node that leads that volume was 86% busy and the others 50 to 79%,
+so its other volumes are probably the tail of `customers_warm` (p90 2.9 s, and 5.2 s at p99 without conflicts). The generators
+were also importing into another cluster during this run. Moving other leaders off a busy node has not been tried.
+
+The warm p50 is four round trips (1.2 s: handshake, sync, one missed query, commit) plus transfer. The largest volume's bytes
+grow with scale, 21 KB at 0.05, 29 KB at 0.1 and 36 KB at 1, probably with its commit rate and the depth of its trees.
+
+## Three 4-core servers, scale 1, `script`
+
+| Workload, build | Offered commits/s | Acknowledged | All devices | Wakes complete |
+| --- | --- | --- | --- | --- |
+| `morning.toml`, `ef852ab`, before load shedding | 2,900 | 482 | infinite | 9.2% |
+| `peak.toml --duration-s 90 --load-multiplier 0.5`, `d69ac10` | 1,500 | 1,454 | 1,142 / 5,695 | 99.6% |
+| `peak.toml --duration-s 90`, `d69ac10` | 3,000 | 1,347 | infinite | 37.4% |
+
+These machines do not carry the load. In the first run the node got 2.0 of the 4 cores, the tunnel and the kernel took 1.1, and 1.5
+to 3.5% of the datagrams overflowed a receive buffer. At half the load, commits were fast (p99 765 ms) and wakes were not; the nodes
+had refused connections by then, so shedding may start too early. That was not separated from the setup's refusals.
+
+A profile of `peak.toml` at 525 commits/s, before entries were paced by the number of active groups, had 7 ms per commit and no peak:
+kernel 26%, tokio 14%, SQLite and other C code 10%, standard library 9%, allocator 8%, Raft 8%, zstd 7%, QUIC 6%, TLS 6%.
+
+The first attempt filled the stores' disks, because `gc` rewrote the 8.5 GB base of the largest volume to free a fraction of a
+percent. It now spares a large base with little garbage.
+
+## Variations at scale 0.1, all on one 8-core VM, build `a2bdbad`, one run each, with `integrity_check`
+
+| Options | customers_warm | largest_warm | customers_cold | Wakes complete |
+| --- | --- | --- | --- | --- |
+| `script --load-multiplier 0.2` (nearly idle) | 1,378 / 1,431 | 1,471 / 1,549 | 2,040 / 2,306 | 100% |
+| `script --cold-caches --object-storage-delay-ms 30` | 1,392 / 1,485 | 1,525 / 1,684 | 2,069 / 2,531 | 100% |
+| `script --history`, 16 MB caches, `--constant-gc` | 1,430 / 1,537 | 1,565 / 1,808 | 2,092 / 2,337 | 100% |
+| `strict` (2,003 unresolved writes) | 1,488 / infinite | infinite | 2,508 / infinite | 86.8% |
+
+The history checker found no violation. Whether a node fetches a page version twice was not counted in these runs.
+
+## A migration on the 20 GB volume
+
+`lazypage sql V 'CREATE INDEX ... ON job (status, scheduled_at_ms)' --mode script --reserve --timeout 20m` on the three 4-core
+servers, with no other load: 54 s for 13.1 million rows and 81,577 new pages. With the default timeout the command gave up after
+30 s with `Unavailable` and its transaction id, and the index was still committed.
+
+## Against the baseline
+
+`morning.toml --scale 0.05` on one 8-core VM per mode, `8013a01` and `d69ac10` alternately, three runs each. Ranges of the p99.
+
+| Mode | Build | customers_warm | largest_warm | customers_cold | Warm KB down | Node CPU, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `script` | baseline | 1,528 to 1,536 | 1,710 to 1,712 | 2,254 to 2,289 | 14.0, 37.4 | 120 to 127 |
+| `script` | later | 1,438 to 1,446 | 1,576 to 1,589 | 2,268 to 2,270 | 11.8, 21.3 | 93 to 111 |
+| `checked` | baseline | 1,879 to 1,905 | 3,886 to 4,760 | 2,872 to 2,905 | 20.8, 68.5 | 148 to 163 |
+| `checked` | later | 1,540 to 1,840 | 2,500 to 2,511 | 2,220 to 2,279 | 19.8, 60.9 | 135 to 150 |
