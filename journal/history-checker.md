@@ -73,3 +73,7 @@ and repeated their writes by id: all 677 writes were applied exactly once.
 Two changes to the simulator's application were reviewed, since they altered a fault test: keeping a refusal that
 arrives just before a crash, and a new id after a recorded refusal. Neither weakens it. The refusal is still checked
 against the history, and a new id after a false refusal would show as a duplicate in the invariants.
+
+A third change keeps random wipes and rollbacks out of a workload that has its own wipe. It is justified, since two lost
+disks are outside the promises, and the campaign's workload is unaffected. It does make that one test milder, and it is
+no fix for the halt after one lost disk and one restart.
