@@ -23,6 +23,11 @@ Nodes must be added, drained and replaced under load with no operator, and a wak
 It forwarded to the last leader, and a machine without power refuses nothing, so each request waited for the 3 s idle
 timeout (found by reading). After 100 ms of silence it now asks the shard's replicas, at most once per 100 ms.
 
+## A rolling restart sometimes stalled a shard for half a second
+In 28 of 120 simulated runs. An append that the previous process had accepted was never answered, so replication to the restarted
+node waited for its timeout, and a leadership transfer to it failed. Each batch's reply now identifies the process, and a change
+fails the pending requests: 0 of 200 runs.
+
 ## Measured
 Real processes, strict one-page commits from 8 clients, 4 shards, on a busy 32-core machine, one run each
 (`crates/cli/tests/end_to_end/topology.rs`). No call failed.

@@ -30,6 +30,10 @@ recovering one included, and then unblocks it. No force is needed and nothing is
 - **The newest membership's voters are not always enough** (found by reasoning; no seed reached it). Until a majority holds
   the entry that drops a voter, that voter can be elected with a vote that the recovering node has forgotten. Always asking the
   previous voters would block every restart after a dead node's replacement, so they are asked only while that is possible.
+- **A tombstone must not vouch.** Found by simulation seed 10407, after about 20,000 runs without a violation: two snapshots had one LSN. A node
+  was rolled back to a time when it held a replica, and the placement service removed that replica before it had recovered. The
+  tombstone kept the old membership for ever, and later let a second rolled-back node revive it. Test:
+  `tombstone_of_a_rolled_back_replica_does_not_vouch`. From a dropped voter, any answer now suffices, or 3 seeds in 1,000 halt.
 - **Nodes that have answered are asked again.** The first version kept the first answer, and so never noticed that the
   group had been forced on without the voter that it waited for.
 - **Reports carry the newest snapshot.** A snapshot of committed state is valid whether or not its announcement commits, so a
@@ -41,8 +45,12 @@ majority kept applied commands that the forced log lacks. Its first append even 
 vote was saved, so the check sits in front of Raft. That test also showed that a panic in openraft's core or in `apply` left
 a replica that still reported itself healthy. Both now stop the node.
 
-## Known gap
-Two bad disks at once, at least one an older copy, cannot be detected.
+## Known gaps
+- Two bad disks at once, at least one an older copy, cannot be detected.
+- One bad disk can halt a group if it overlaps a restart. The restarted replica takes its bound from the leader's last entry; if the
+  leader's disk is lost before that entry is copied, no log reaches the bound. The replica cannot know that its own disk was intact,
+  so it waits, and logs nothing. The simulation excludes this overlap from its availability check. The process fault campaign hit it once
+  in about 115 runs: the three logs ended at 2,833, 2,674 and 2,674, and every bound was 2,835.
 
 ## Timers
 A follower waits for openraft's leader lease (650 ms) and then 450 to 650 ms. A leader that can send but not receive would
