@@ -37,7 +37,7 @@ those entries were committed, so halting is the safe answer. Nothing is logged, 
 seed depends on timing: on the build above, one of three further runs of it left all nodes unready in the same way
 (`campaign --first-seed 3606 --parallel 1 --min-faults 1 --min-operations 1`). Those three are not in the table.
 
-Because of this, the short smoke test has its wipe before its kill. The campaign's schedule is unchanged.
+The schedules of the short smoke test and of the campaign are unchanged.
 
 ## What the earlier runs found
 | Symptom | Cause | Fixed in |

@@ -257,7 +257,15 @@ impl TableChanges {
         if let Some(old) = old {
             let key = self.get_stable_rowid(old.rowid, own_rowids);
             row_hash = hash_row(&self.projection, &old.values, key.compute_hash(seed));
-            self.add_to_sample(old_label, key, old);
+            match new.is_none().then(|| self.find_unseen_value(old)).flatten() {
+                // Deleting the row would discard a value that the device has never seen.
+                Some(column) => {
+                    let label = format!("deleted, with a value in the added column {column}");
+                    row_hash = ValueRef::Text(label.as_bytes()).compute_hash(row_hash);
+                    self.add_to_sample(&label, key, old);
+                }
+                None => self.add_to_sample(old_label, key, old),
+            }
         } else {
             self.insert_count += 1;
             row_hash = ValueRef::Integer(self.insert_count).compute_hash(row_hash);
@@ -285,6 +293,17 @@ impl TableChanges {
                 reassignable.push(index as u16);
             }
         }
+    }
+
+    /// Returns a column that was added since the recording, in which `image` has no default value.
+    fn find_unseen_value(&self, image: &RowImage<'_>) -> Option<&str> {
+        let mut columns = self.table.columns.iter().zip(&image.values).enumerate();
+        let (_, (column, _)) = columns.find(|(index, (column, value))| {
+            self.is_recorded
+                && !self.projection.contains(&Some(*index))
+                && !column.is_default(**value)
+        })?;
+        Some(&column.name)
     }
 
     /// Returns `rowid`, or NULL if it may differ between the device and the server.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use lazypage_core::Result;
 use lazypage_core::script::{ColumnTag, Value};
 
-use crate::sqlite::Handle;
+use crate::sqlite::{Handle, ValueRef};
 
 /// `hidden` in `PRAGMA table_xinfo`.
 const HIDDEN_COLUMN: i64 = 1;
@@ -22,6 +22,25 @@ pub struct Column {
     /// The position among all declared columns.
     pub position: c_int,
     pub is_primary_key: bool,
+    /// The text of the DEFAULT clause, or `NULL`.
+    pub default_sql: String,
+}
+
+impl Column {
+    /// Returns whether `value` is the column's default. Only a plain literal is recognized.
+    pub fn is_default(&self, value: ValueRef<'_>) -> bool {
+        let sql = self.default_sql.to_ascii_uppercase();
+        match value {
+            ValueRef::Null => sql == "NULL",
+            ValueRef::Integer(integer) => {
+                sql.parse() == Ok(integer) || matches!((&*sql, integer), ("FALSE", 0) | ("TRUE", 1))
+            }
+            ValueRef::Real(real) => sql.parse() == Ok(real),
+            ValueRef::Text(text) => str::from_utf8(text)
+                .is_ok_and(|text| self.default_sql == format!("'{}'", text.replace('\'', "''"))),
+            ValueRef::Blob(bytes) => bytes.is_empty() && sql == "X''",
+        }
+    }
 }
 
 /// A table as the application knows it.
@@ -116,8 +135,15 @@ fn load_table(handle: &Handle, name: &str, has_rowid: bool) -> Result<Table> {
         handle.query_rows(&format!("PRAGMA main.table_xinfo({})", quote_identifier(name)))?;
     for (position, row) in (0..).zip(rows) {
         use Value::{Integer, Text};
-        if let [_, Text(name), Text(declared_type), _, _, Integer(key_position), Integer(hidden)] =
-            &row[..]
+        if let [
+            _,
+            Text(name),
+            Text(declared_type),
+            _,
+            default,
+            Integer(key_position),
+            Integer(hidden),
+        ] = &row[..]
             && *hidden != HIDDEN_COLUMN
         {
             if GENERATED_COLUMNS.contains(hidden) {
@@ -126,7 +152,8 @@ fn load_table(handle: &Handle, name: &str, has_rowid: bool) -> Result<Table> {
             }
             let (tag, is_primary_key) = (ColumnTag::from_name(name), *key_position > 0);
             has_integer_key |= is_primary_key && declared_type.eq_ignore_ascii_case("INTEGER");
-            columns.push(Column { name: name.clone(), tag, position, is_primary_key });
+            let default_sql = if let Text(sql) = default { sql.clone() } else { "NULL".to_owned() };
+            columns.push(Column { name: name.clone(), tag, position, is_primary_key, default_sql });
         }
     }
     let key_indexes: Vec<usize> =

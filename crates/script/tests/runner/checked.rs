@@ -328,3 +328,25 @@ fn uploaded_expectations_do_not_grow_with_the_rows() {
     device.queue_write("SELECT * FROM big; UPDATE big SET body = 1", RunMode::RecordChecked);
     assert!(postcard::to_stdvec(&device.outbox[0].to_wire()).unwrap().len() < 120);
 }
+
+#[test]
+fn deletion_conflicts_only_if_an_added_column_has_a_value() {
+    for sql in ["DELETE FROM job WHERE id = 1", "REPLACE INTO job (id, name) VALUES (1, 'mine')"] {
+        for definition in ["", "INTEGER NOT NULL DEFAULT 0", "REAL DEFAULT 1", "DEFAULT 'it''s'"] {
+            for has_value in [false, true] {
+                let mut server = Volume::create_server(
+                    "CREATE TABLE job (id INTEGER PRIMARY KEY, name); INSERT INTO job VALUES (1, 'a')",
+                );
+                let mut device = server.create_device();
+                device.queue_write(sql, RunMode::RecordChecked);
+                server.query(&format!("ALTER TABLE job ADD COLUMN extra {definition}"));
+                if has_value {
+                    server.query("UPDATE job SET extra = 7");
+                }
+                let error = device.upload_outbox(&mut server).remove(0).err();
+                let expected = has_value.then_some(lazypage_core::ErrorKind::Conflict);
+                assert_eq!(error.map(|error| error.kind), expected, "{sql}; {definition}");
+            }
+        }
+    }
+}
