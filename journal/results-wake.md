@@ -11,6 +11,7 @@ was not, and no run had a violation. The VMs' traffic passes through a tunnel on
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `script`, `0f27793` | 1,437 / 1,564 | 1,573 / 1,788 | 2,100 / 2,458 | 2,891 / 3,661 | 1,440 / 2,238 | 100% | 15.6, 36.4 |
 | `script`, the same databases again | 1,453 / 1,571 | 1,610 / 1,841 | 2,130 / 2,506 | 2,925 / 3,326 | 1,456 / 2,267 | 100% | 17.0, 41.5 |
+| `script`, `9aaff28`, new databases | 1,441 / 1,557 | 1,566 / 1,914 | 2,114 / 2,470 | 2,878 / 3,526 | 1,444 / 2,244 | 100% | 15.6, 36.4 |
 | `checked`, `0f27793` | 1,541 / 5,474 | 4,283 / infinite | 2,217 / 4,471 | 4,582 / infinite | 1,550 / 8,371 | 96.9% | 26.9, 117.1 |
 
 The generators used 552 to 603 CPU s in `script` mode, with a p99 lag of 2 ms. The nodes used about 16 cores together, 5.5 ms

@@ -86,3 +86,10 @@ against 44,000 for `script` and 29,000 for `checked` (`results-sql.md`). The gap
 page into the journal and the result, and for `checked`, hashing and sampling rows. Plain SQLite is not a
 perfect bound: in a profile, much of its time went to `pcache1TruncateUnsafe`, which walks the cache's
 whole hash table, and on the loaded development machine it was the slower of the two.
+
+## Deleting a row that has a newer column
+
+At first only the recorded columns were compared, so a DELETE or REPLACE from before a migration discarded another device's value in
+the added column without a conflict. Requiring NULL there would make every `ADD COLUMN ... DEFAULT` a conflict, and evaluating the
+default would run schema SQL inside the preupdate hook. So the value is compared with the default's literal text. A default in any
+other form, or a backfill, gives a conflict, which is the safe side.
