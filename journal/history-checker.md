@@ -65,7 +65,7 @@ None was found by random load first: each came from reading the code, or from di
 
 Each reproduction was run again after its fix, and passes. Other findings became limits in `docs/guarantees.md`: a token
 that is revoked during a failover, the lease that a copied replica shares with its original, and what `checked` mode does
-not compare (added columns, DDL, the order in a view, values that a trigger derives from a rowid).
+not compare (added columns in an UPDATE, DDL, the order in a view, values that a trigger derives from a rowid).
 
 One suspicion was wrong. Six command-line devices on real files, two in each mode, were killed 984 times at random moments
 and repeated their writes by id: all 677 writes were applied exactly once.

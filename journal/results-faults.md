@@ -52,3 +52,16 @@ The schedules of the short smoke test and of the campaign are unchanged.
 
 The "dropped" one changed a check. The application is now credited with a refusal once `wait` has returned it; a write that
 vanishes without that is still a violation, both here and in the history checker.
+
+## A write reported as refused had committed
+
+The campaign at `569717e` ran 47 runs, 1,319,044 transactions and 1,380 process faults. One failed: seed 32702, `checked`, with
+`MisreportedOutcome`, and the simulated application then made the change a second time. The history shows a write that committed
+with no requirement, and a restart of its device from an earlier state in which it followed a chain of queued writes. It was reported
+as refused while in flight, 100 ms before the server's `Committed` arrived. The only path found that does this is the removal of a
+refused entry, which blocked its dependents on the device. That assumed that a dependent cannot have been applied, but another copy
+of the replica can have sent it under the same id without the requirement.
+
+A sent entry now waits for the server if the server has reported its requirement's refusal since the replica was opened. That has a
+unit test; the campaign was not run again. The same error remains possible, by reading, for a dependent that this copy has not sent
+or after another restart. The complete fix is to have the server decide every `Blocked`.

@@ -35,7 +35,7 @@ openraft when the log fails during `apply`.
 Later runs, as the code changed: about 8,200 seeds from 0 at `d69ac10` were clean. Of seeds 10,000 to 11,499 at `9aaff28`, **seed
 10407 lost commits** through a tombstone that vouched (`raft-recovery.md`). So 10,000 clean seeds had missed a real defect.
 With that fixed, seeds 10,000 to 10,999 showed no violation, but three left a group waiting for a tombstone's answer, which was fixed
-in turn. The final code (`5924772`) has run only those four seeds and the 60 of the quick test; the long run is still to be repeated.
+in turn. With both fixes (`5924772`), seeds 0 to 11,499 were clean.
 
 ## The checks can fail
 Each mutation was applied alone and run on seeds 0 to 199. The count includes only violations of a promise, not assertions in

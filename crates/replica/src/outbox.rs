@@ -127,6 +127,7 @@ impl ReplicaState {
                 if let Some(refused) = required.find(|required| required.get_error().is_some()) {
                     error = describe_blocked(refused.get_id());
                 }
+                self.server_refusals.extend(is_recorded.then_some(id));
                 return self.fail_entry(id, EntryState::Refused { error, is_recorded });
             }
         };
@@ -142,8 +143,7 @@ impl ReplicaState {
 
     /// Blocks the entries that `is_eligible` and that require a failed one, transitively.
     ///
-    /// A sent entry cannot have been applied if its requirement was refused. The server is still
-    /// the better judge while it is in flight, since it records its answer.
+    /// The server is the better judge of an entry in flight, since it records its answer.
     pub fn block_dependents(&mut self, is_eligible: impl Fn(&OutboxEntry) -> bool) {
         let mut failed_positions = Vec::<usize>::new();
         for position in 0..self.ledger.entries.len() {
@@ -176,6 +176,14 @@ impl ReplicaState {
     /// never have seen `id`, and would keep them waiting for it.
     fn block_before_removal(&mut self, id: TransactionId) {
         self.block_dependents(|entry| entry.requires_id(id));
+    }
+
+    /// Before `id` is removed for good, blocks the dependents that the server cannot judge. If it
+    /// has recorded the refusal of `id`, it answers for the sent ones: another copy of this replica
+    /// may have retried one under the same id, and committed it.
+    fn block_before_discard(&mut self, id: TransactionId) {
+        let is_recorded = self.server_refusals.remove(&id);
+        self.block_dependents(|entry| entry.requires_id(id) && !(is_recorded && entry.is_sent));
     }
 
     fn set_failed_state(&mut self, id: TransactionId, mut state: EntryState) {
@@ -223,6 +231,7 @@ impl ReplicaState {
                     renamed.map(|(_, reference)| *reference).or(kept.map(|entry| entry.reference))
                 })
                 .collect();
+            self.server_refusals.remove(&previous_id);
             changes.extend([Change::EntryRemoved(previous_id), Change::EntryStored(retry.into())]);
         }
         self.ledger.commit_changes(changes)?;
@@ -231,7 +240,7 @@ impl ReplicaState {
 
     /// Removes a refused entry whose caller has been told. After a crash it may be there again.
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
-        self.block_before_removal(id);
+        self.block_before_discard(id);
         self.ledger.note_change(Change::EntryRemoved(id));
     }
 
@@ -245,7 +254,7 @@ impl ReplicaState {
             let error = error!(InvalidArgument, "write {id} was discarded");
             self.fail_entry(id, EntryState::Refused { error, is_recorded: false });
         }
-        self.block_before_removal(id);
+        self.block_before_discard(id);
         self.ledger.commit_changes(vec![Change::EntryRemoved(id)])
     }
 }

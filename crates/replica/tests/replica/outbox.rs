@@ -106,3 +106,13 @@ fn chain_of_ordered_entries_names_one_requirement_each() {
     }
     assert_eq!(state.get_entries()[4].requires, [state.get_entries()[3].reference]);
 }
+
+#[test]
+fn server_decides_a_sent_entry_whose_requirement_it_refused() {
+    let mut state = create_state(&MemoryStore::default());
+    let UploadStep::Send(batch) = state.plan_upload(&HashSet::new(), None) else { panic!() };
+    state.build_writes(&batch).unwrap();
+    refuse_entry(&mut state, create_id(1));
+    state.discard_entry(create_id(1)).unwrap();
+    assert_eq!(list_error_kinds(&state), [None, None], "another copy may have committed entry 3");
+}
