@@ -46,3 +46,31 @@ pub trait Transport: Send + Sync {
     /// Returns the traffic so far.
     fn get_counters(&self) -> TrafficCounters;
 }
+
+/// A wrapper that observes or alters the calls of another transport. It is a [`Transport`] whose
+/// other methods are those of the inner one.
+pub trait Interceptor: Send + Sync {
+    /// Returns the wrapped transport.
+    fn get_inner(&self) -> &dyn Transport;
+
+    /// Replaces [`Transport::start_call`].
+    fn intercept_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream;
+}
+
+impl<T: Interceptor> Transport for T {
+    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+        self.intercept_call(envelope, options)
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.get_inner().sleep(duration)
+    }
+
+    fn disconnect(&self) {
+        self.get_inner().disconnect();
+    }
+
+    fn get_counters(&self) -> TrafficCounters {
+        self.get_inner().get_counters()
+    }
+}

@@ -12,10 +12,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, future::BoxFuture};
+use futures::StreamExt;
 use lazypage_core::{
     Lsn, PageIndex, TransactionId,
-    transport::{CallOptions, FrameStream, TrafficCounters, Transport},
+    transport::{CallOptions, FrameStream, Interceptor, Transport},
     wire::{Envelope, Request, SnapshotInfo},
 };
 use parking_lot::Mutex;
@@ -177,8 +177,12 @@ struct RecordingTransport {
     recorder: Recorder,
 }
 
-impl Transport for RecordingTransport {
-    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+impl Interceptor for RecordingTransport {
+    fn get_inner(&self) -> &dyn Transport {
+        &*self.inner
+    }
+
+    fn intercept_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
         let Request::Volume { volume, operation } = &envelope.request else {
             return self.inner.start_call(envelope, options);
         };
@@ -201,17 +205,5 @@ impl Transport for RecordingTransport {
             Poll::Ready(item)
         })
         .boxed()
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.inner.sleep(duration)
-    }
-
-    fn disconnect(&self) {
-        self.inner.disconnect();
-    }
-
-    fn get_counters(&self) -> TrafficCounters {
-        self.inner.get_counters()
     }
 }

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, stream};
 use lazypage_client::{
     Client, ClientConfig, ErrorKind, MemoryStore, Replica, ReplicaOptions, TransactionId,
     WriteOptions, parse_script,
@@ -13,7 +13,7 @@ use lazypage_client::{
 use lazypage_cluster::{ClusterOptions, LocalCluster};
 use lazypage_core::{
     PageSize, error,
-    transport::{CallOptions, FrameStream, TrafficCounters, Transport},
+    transport::{CallOptions, FrameStream, Interceptor, Transport},
     wire::{Envelope, Operation, Request},
 };
 use lazypage_transport::NativeTransport;
@@ -47,8 +47,12 @@ struct LateChunkTransport {
     late_chunk: Mutex<Option<Option<Envelope>>>,
 }
 
-impl Transport for LateChunkTransport {
-    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+impl Interceptor for LateChunkTransport {
+    fn get_inner(&self) -> &dyn Transport {
+        &*self.inner
+    }
+
+    fn intercept_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
         let Request::Volume { operation, .. } = &envelope.request else { unreachable!() };
         let mut late_chunk = self.late_chunk.lock();
         if matches!(operation, Operation::Stage(_)) && late_chunk.is_none() {
@@ -66,18 +70,6 @@ impl Transport for LateChunkTransport {
                 .boxed();
         }
         self.inner.start_call(envelope, options)
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.inner.sleep(duration)
-    }
-
-    fn disconnect(&self) {
-        self.inner.disconnect();
-    }
-
-    fn get_counters(&self) -> TrafficCounters {
-        self.inner.get_counters()
     }
 }
 

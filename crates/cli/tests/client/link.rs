@@ -1,18 +1,11 @@
 //! A transport that records requests and loses requests or replies on command.
 
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::sync::{Arc, Mutex};
 
-use futures::{
-    StreamExt,
-    future::{BoxFuture, ready},
-    stream,
-};
+use futures::{StreamExt, future::ready, stream};
 use lazypage_core::{
     error,
-    transport::{CallOptions, FrameStream, TrafficCounters, Transport},
+    transport::{CallOptions, FrameStream, Interceptor, Transport},
     wire::{Envelope, Frame, Operation, Request},
 };
 
@@ -56,8 +49,12 @@ impl Link {
     }
 }
 
-impl Transport for Link {
-    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+impl Interceptor for Link {
+    fn get_inner(&self) -> &dyn Transport {
+        &*self.inner
+    }
+
+    fn intercept_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
         let Request::Volume { operation, .. } = &envelope.request else {
             return self.inner.start_call(envelope, options);
         };
@@ -81,17 +78,5 @@ impl Transport for Link {
             }
             Fault::None | Fault::BlackHole => frames,
         }
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.inner.sleep(duration)
-    }
-
-    fn disconnect(&self) {
-        self.inner.disconnect();
-    }
-
-    fn get_counters(&self) -> TrafficCounters {
-        self.inner.get_counters()
     }
 }

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use lazypage_core::script::ConflictKind;
-use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
+use lazypage_core::transport::{CallOptions, FrameStream, Interceptor, Transport};
 use lazypage_core::wire::{Envelope, Frame};
 use lazypage_core::{ErrorKind, Outcome, error};
 use parking_lot::{Mutex, RwLock};
@@ -171,8 +170,12 @@ impl MessageFaults {
     }
 }
 
-impl Transport for DeviceTransport {
-    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+impl Interceptor for DeviceTransport {
+    fn get_inner(&self) -> &dyn Transport {
+        &*self.inner
+    }
+
+    fn intercept_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
         // The lock keeps a call from starting after `set_online` has disconnected.
         let is_online = self.is_online.read();
         if !*is_online {
@@ -186,17 +189,5 @@ impl Transport for DeviceTransport {
             }
         };
         self.start_faulty_call(envelope, options).inspect(count_outcome).boxed()
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.inner.sleep(duration)
-    }
-
-    fn disconnect(&self) {
-        self.inner.disconnect();
-    }
-
-    fn get_counters(&self) -> TrafficCounters {
-        self.inner.get_counters()
     }
 }
