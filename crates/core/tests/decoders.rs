@@ -1,0 +1,152 @@
+//! Every decoder returns what was encoded, and fails without a panic on any other input.
+
+use bytes::Bytes;
+use lazypage_core::{
+    CompressedPage, ErrorKind, PageContent, PageDelta, PageSet, PageSize,
+    limits::MAX_MESSAGE_BYTES,
+    script::{ReadToken, Script, Statement, TokenQuery},
+    wire::{
+        Envelope, FetchedPage, Frame, FrameDecoder, HeldPages, Operation, Prefetch, Request,
+        VolumeRef, decode_envelope, encode_envelope, encode_frame,
+    },
+};
+use proptest::{collection::vec, prelude::*, sample::Index};
+
+const PAGE_BYTES: usize = 512;
+
+/// Zero, compressible and incompressible pages.
+fn generate_page() -> impl Strategy<Value = Vec<u8>> {
+    prop_oneof![Just(vec![0; PAGE_BYTES]), vec(0..4u8, PAGE_BYTES), vec(any::<u8>(), PAGE_BYTES)]
+}
+
+/// Single pages and runs, up to the highest index.
+fn generate_page_set() -> impl Strategy<Value = PageSet> {
+    let start = prop_oneof![0..300u32, any::<u32>(), Just(u32::MAX)];
+    vec((start, 0..5u32), 0..20).prop_map(|runs| {
+        runs.into_iter().flat_map(|(start, length)| start..=start.saturating_add(length)).collect()
+    })
+}
+
+fn generate_envelope() -> impl Strategy<Value = Envelope> {
+    ("[a-z.]{0,300}", "[a-c ]{0,600}", generate_page_set()).prop_map(|(token, sql, pages)| {
+        let prefetch = Prefetch {
+            held: vec![HeldPages { lsn: 3, pages }],
+            scripts: vec![Script { statements: vec![Statement::new(sql)], ..Script::default() }],
+            ..Prefetch::default()
+        };
+        let volume = VolumeRef { name: "jobs".into(), id: None };
+        let operation = Operation::Fetch { lsn: Some(7), prefetch };
+        Envelope { token, request: Request::Volume { volume, operation } }
+    })
+}
+
+fn generate_frame() -> impl Strategy<Value = Frame> {
+    let convert_page = |page: Vec<u8>| FetchedPage {
+        index: page[0].into(),
+        version: page[1].into(),
+        content: PageContent::Full(CompressedPage::compress(&page)),
+    };
+    prop_oneof![
+        Just(Frame::Done),
+        generate_page_set().prop_map(|changed| Frame::Revalidated { changed }),
+        vec(generate_page().prop_map(convert_page), 0..4).prop_map(Frame::Pages),
+    ]
+}
+
+fn flip_bits(bytes: &[u8], position: Index, mask: u8) -> Vec<u8> {
+    let mut mutated = bytes.to_vec();
+    if !mutated.is_empty() {
+        *position.get_mut(&mut mutated) ^= mask;
+    }
+    mutated
+}
+
+fn decode_frames(input: &[u8], chunk_bytes: usize) -> lazypage_core::Result<Vec<Frame>> {
+    let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+    for chunk in input.chunks(chunk_bytes) {
+        decoder.push_bytes(chunk);
+        while let Some(frame) = decoder.take_frame()? {
+            frames.push(frame);
+        }
+    }
+    Ok(frames)
+}
+
+proptest! {
+    #[test]
+    fn page_set_round_trips(pages in generate_page_set(), position: Index, mask in 1..=255u8) {
+        let encoded = pages.encode();
+        prop_assert_eq!(PageSet::decode(&encoded)?, pages);
+        let _ = PageSet::decode(&flip_bits(&encoded, position, mask));
+    }
+
+    #[test]
+    fn page_round_trips(page in generate_page(), position: Index, mask in 1..=255u8) {
+        let (compressed, page_size) = (CompressedPage::compress(&page), PageSize::new(512)?);
+        prop_assert!(compressed.0.len() <= PAGE_BYTES);
+        prop_assert_eq!(compressed.decompress(page_size)?, page);
+        let mutated = CompressedPage(flip_bits(&compressed.0, position, mask).into());
+        prop_assert!(mutated.decompress(page_size).ok().is_none_or(|it| it.len() == PAGE_BYTES));
+    }
+
+    #[test]
+    fn delta_yields_its_page_or_fails(
+        base in generate_page(),
+        edit: (Index, u8),
+        position: Index,
+        mask in 1..=255u8,
+    ) {
+        let page = flip_bits(&base, edit.0, edit.1);
+        let delta = PageDelta::encode(&base, &page).unwrap();
+        prop_assert_eq!(&delta.apply(&base)?, &page);
+        let is_exact = |result: lazypage_core::Result<Bytes>| result.ok().is_none_or(|it| it == page);
+        prop_assert!(is_exact(delta.apply(&flip_bits(&base, position, mask))));
+        let mutated = PageDelta { frame: flip_bits(&delta.frame, position, mask).into(), ..delta };
+        prop_assert!(is_exact(mutated.apply(&base)));
+    }
+
+    #[test]
+    fn envelope_round_trips(envelope in generate_envelope(), position: Index, mask in 1..=255u8) {
+        let encoded = encode_envelope(&envelope)?;
+        prop_assert_eq!(decode_envelope(&encoded)?, envelope);
+        prop_assert!(decode_envelope(&encoded[..position.index(encoded.len())]).is_err());
+        let _ = decode_envelope(&flip_bits(&encoded, position, mask));
+    }
+
+    #[test]
+    fn frames_round_trip_in_chunks_of_any_size(
+        frames in vec(generate_frame(), 1..5),
+        chunk_bytes in 1..2000usize,
+        position: Index,
+        mask in 1..=255u8,
+    ) {
+        let encoded: Vec<u8> = frames.iter().flat_map(|it| encode_frame(it).unwrap()).collect();
+        prop_assert_eq!(&decode_frames(&encoded, chunk_bytes)?, &frames);
+        let truncated = decode_frames(&encoded[..position.index(encoded.len())], chunk_bytes)?;
+        prop_assert!(truncated.len() < frames.len() && frames.starts_with(&truncated));
+        let _ = decode_frames(&flip_bits(&encoded, position, mask), chunk_bytes);
+    }
+
+    #[test]
+    fn read_token_round_trips(sql: String, seed: u64, position: Index) {
+        let query = TokenQuery { statement: Statement::new(sql), time_ms: 1, seed };
+        let token = ReadToken { queries: vec![query] };
+        let text = token.to_string();
+        prop_assert_eq!(text.parse::<ReadToken>()?, token);
+        prop_assert!(text[..position.index(text.len())].parse::<ReadToken>().is_err());
+    }
+
+    #[test]
+    fn arbitrary_bytes_do_not_panic(bytes in vec(any::<u8>(), 0..64)) {
+        let _ = PageSet::decode(&bytes);
+        let _ = CompressedPage(bytes.clone().into()).decompress(PageSize::default());
+        let _ = decode_envelope(&bytes);
+        let _ = decode_frames(&bytes, 7);
+    }
+}
+
+#[test]
+fn frame_above_the_size_limit_is_refused_from_its_length_prefix() {
+    let prefix = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes();
+    assert_eq!(decode_frames(&prefix, 4).unwrap_err().kind, ErrorKind::LimitExceeded);
+}
