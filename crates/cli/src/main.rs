@@ -2,6 +2,7 @@
 
 mod commands;
 mod context;
+mod interruption;
 mod logging;
 mod output;
 

@@ -11,7 +11,10 @@ use lazypage_cluster::{ClusterOptions, LocalCluster};
 use lazypage_core::Access;
 use serde_json::json;
 
-use crate::output::Report;
+use crate::{
+    interruption::{PendingSignal, defer_termination},
+    output::Report,
+};
 
 const VOLUME: &str = "jobs";
 const TOKEN_LIFETIME: std::time::Duration = std::time::Duration::from_secs(3600);
@@ -33,20 +36,28 @@ struct Device {
     replica: Replica,
 }
 
-struct Demo {
+struct Demo<'a> {
     is_json: bool,
+    pending_signal: &'a PendingSignal,
     steps: Vec<serde_json::Value>,
 }
 
 pub fn run_demo_command(is_json: bool) -> Result<Report> {
-    let mut demo = Demo { is_json, steps: Vec::new() };
+    defer_termination(|pending_signal| {
+        run_demo(Demo { is_json, pending_signal, steps: Vec::new() })
+    })
+}
+
+fn run_demo(mut demo: Demo) -> Result<Report> {
     demo.print_line("Starting 3 nodes and 3 object stores on loopback, with TLS and fsync.");
     let binary = Some(std::env::current_exe()?);
     let cluster = LocalCluster::start_temporary(ClusterOptions { binary, ..Default::default() })?;
     let directory = cluster.layout().root();
+    demo.pending_signal.check_interruption()?;
 
     let path = directory.join("jobs.db");
     rusqlite::Connection::open(&path)?.execute_batch(CREATE_DATABASE)?;
+    demo.pending_signal.check_interruption()?;
     let page_count = cluster.connect_admin()?.import_file(&path, VOLUME, |_| {})?.page_count;
     let size = DecimalBytes(path.metadata()?.len());
     demo.print_line(&format!(
@@ -146,7 +157,7 @@ fn set_status(replica: &Replica, job_index: usize, status: &str) -> Result<()> {
     Ok(())
 }
 
-impl Demo {
+impl Demo<'_> {
     fn print_line(&self, line: &str) {
         if !self.is_json {
             let _ =
@@ -160,6 +171,7 @@ impl Demo {
         description: &str,
         run: impl FnOnce(&Replica) -> Result<()>,
     ) -> Result<()> {
+        self.pending_signal.check_interruption()?;
         let (started_at, earlier) = (Instant::now(), device.replica.get_statistics());
         run(&device.replica)?;
         let elapsed_ms = started_at.elapsed().as_millis();

@@ -10,6 +10,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::Report;
 
+const MAX_OPEN_FILE_COUNT: u64 = 1 << 20;
+
 #[derive(Args)]
 pub struct ServeArguments {
     /// This machine's id in the cluster file
@@ -97,7 +99,10 @@ pub fn run_store_command(config_path: &Path) -> Result<Report> {
 }
 
 fn run_server(server: impl Future<Output = Result<()>>) -> Result<Report> {
-    raise_open_file_limit();
+    // The usual soft limit of 1,024 is below the number of HTTPS connections that a node serves.
+    if let Err(error) = rlimit::increase_nofile_limit(MAX_OPEN_FILE_COUNT) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(server);
     // Everything acknowledged is durable, so a blocked background task need not delay the exit.
@@ -115,16 +120,4 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()> + Send + use<>> 
             _ = interrupt.recv() => {}
         }
     })
-}
-
-/// The usual soft limit of 1,024 is below the number of HTTPS connections that a node serves.
-fn raise_open_file_limit() {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: both calls access only `limit`, which outlives them.
-    unsafe {
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_max.min(1 << 20).max(limit.rlim_cur);
-            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-        }
-    }
 }

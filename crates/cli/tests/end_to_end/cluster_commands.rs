@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
+    os::unix::process::ExitStatusExt,
     process::Stdio,
 };
 
@@ -158,4 +159,17 @@ fn the_demo_fetches_a_small_part_of_its_database() {
     let steps = report["steps"].as_array().unwrap();
     let pages_fetched: u64 = steps.iter().map(|step| step["pages_fetched"].as_u64().unwrap()).sum();
     assert!(pages_fetched > 0 && pages_fetched < page_count / 20, "{report}");
+}
+
+#[test]
+fn an_interrupted_demo_deletes_its_cluster() {
+    let cli = Cli::new("");
+    let count_files = || fs::read_dir(cli.get_path("")).unwrap().count();
+    let mut command = cli.build_command("demo");
+    let mut demo = command.env("TMPDIR", cli.get_path("")).stdout(Stdio::null()).spawn().unwrap();
+    wait_until("the demo has created its directory", || count_files() > 0);
+    // SAFETY: `kill` has no memory preconditions, and the child has not been reaped.
+    assert_eq!(unsafe { libc::kill(demo.id() as libc::pid_t, libc::SIGINT) }, 0);
+    assert_eq!(demo.wait().unwrap().signal(), Some(libc::SIGINT));
+    assert_eq!(count_files(), 0);
 }

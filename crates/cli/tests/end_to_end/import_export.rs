@@ -189,6 +189,22 @@ fn an_export_has_the_content_of_its_snapshot() {
     assert_eq!(cli.run_ok("export v old.db")["lsn"], 2);
 }
 
+/// A process that is killed at any of these points therefore leaves no file behind.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_unfinished_export_has_no_file_name() {
+    let cluster = TestCluster::start();
+    let path = cluster.cli.import_sql("v", &build_jobs_sql(100));
+    let directory = tempfile::tempdir().unwrap();
+    let output_path = directory.path().join("copy.db");
+    let mut file_counts = Vec::new();
+    let record_file_count = |_| file_counts.push(fs::read_dir(&directory).unwrap().count());
+    let admin = cluster.connect_admin().unwrap();
+    admin.export_file("v", None, &output_path, record_file_count).unwrap();
+    assert_eq!(file_counts, [0, 0]);
+    assert!(fs::read(output_path).unwrap() == fs::read(path).unwrap());
+}
+
 /// SQLite never uses the page at offset 2^30, which holds its lock bytes.
 #[test]
 fn a_database_grows_through_the_lock_byte_page() {

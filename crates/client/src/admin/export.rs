@@ -1,12 +1,8 @@
 //! Writes one snapshot of a volume as a plain SQLite file.
 
-use std::{
-    fs::{File, Permissions},
-    io,
-    os::unix::fs::{FileExt, PermissionsExt},
-    path::Path,
-};
+use std::{io, os::unix::fs::FileExt, path::Path};
 
+use atomic_write_file::AtomicWriteFile;
 use lazypage_core::{Lsn, Result, bail, error, wire::SnapshotInfo};
 
 use super::{Admin, Progress, sqlite_file::find_side_file, transfer::TransferPlan};
@@ -16,8 +12,9 @@ const RANGE_BYTES: usize = 4 << 20;
 impl Admin {
     /// Writes the snapshot `lsn` (by default the head) of the volume `name` to `path`.
     ///
-    /// `path` is replaced atomically once the file is complete and durable. The export takes no
-    /// lease: name the snapshot first if the export may outlast the volume's retention.
+    /// `path` is replaced atomically once the file is complete and durable. Until then the file has
+    /// no name on Linux, so a killed process leaves nothing behind. The export takes no lease: name
+    /// the snapshot first if the export may outlast the volume's retention.
     pub fn export_file(
         &self,
         name: &str,
@@ -30,13 +27,7 @@ impl Admin {
             |cause: io::Error| error!(Io, "cannot write {}: {cause}", path.display());
         check_output_path(path)?;
         let snapshot = self.get_snapshot_info(name, lsn)?;
-        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        let directory = directory.unwrap_or(Path::new("."));
-        let permissions =
-            path.metadata().map_or(Permissions::from_mode(0o666), |it| it.permissions());
-        let mut builder = tempfile::Builder::new();
-        builder.prefix(".lazypage-export-").permissions(permissions);
-        let output = builder.tempfile_in(directory).map_err(convert_error)?;
+        let output = AtomicWriteFile::open(path).map_err(convert_error)?;
 
         let page_size = snapshot.page_size;
         let pages_per_range = (RANGE_BYTES / page_size.as_usize()) as u32;
@@ -47,9 +38,7 @@ impl Admin {
             output.as_file().write_all_at(&bytes, offset).map_err(convert_error)
         })?;
 
-        output.as_file().sync_all().map_err(convert_error)?;
-        output.persist(path).map_err(|failure| convert_error(failure.error))?;
-        File::open(directory).and_then(|directory| directory.sync_all()).map_err(convert_error)?;
+        output.commit().map_err(convert_error)?;
         Ok(snapshot)
     }
 }
