@@ -1,20 +1,25 @@
 //! The interactive SQL shell. A statement outside `BEGIN` and `COMMIT` is its own transaction.
 
-use std::io::{IsTerminal, Write};
+use std::{
+    io::{BufRead, IsTerminal, Read, Write},
+    ops::ControlFlow,
+};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use lazypage_client::{
     Replica, Script, Statement, Value, WriteMode, WriteTransaction, parse_script,
 };
+use lazypage_core::limits::check_limit;
 use lazypage_script::{Verb, find_verb, is_complete_sql, split_statements};
 use rustyline::{DefaultEditor, error::ReadlineError};
 
 use super::{
     outbox::{format_writes, run_sync_command},
-    sql::{SqlArguments, format_result, format_rows},
+    sql::{MAX_INPUT_BYTES, SqlArguments, format_result, format_rows},
 };
 use crate::output::{Report, describe_failure};
 
+const BYTE_ORDER_MARK: char = '\u{feff}';
 const HELP: &str = "\
 End each statement with a semicolon. BEGIN and COMMIT group statements.
 .tables          list the tables
@@ -34,13 +39,16 @@ enum Transaction {
     Interactive(Box<WriteTransaction>),
     /// Runs at `COMMIT`, because the server or a retry needs all statements at once.
     Buffered(Script),
-    /// `BEGIN` has failed. Later statements must not commit by themselves.
+    /// `BEGIN` has failed, or a statement of piped input has. Later statements must not commit.
     Aborted,
 }
 
 struct Shell<'a> {
     replica: &'a Replica,
     arguments: &'a SqlArguments,
+    is_interactive: bool,
+    /// The lines of a statement that is not yet complete.
+    input: String,
     transaction: Option<Transaction>,
     first_failure_code: Option<u8>,
 }
@@ -48,56 +56,101 @@ struct Shell<'a> {
 /// With piped input, the exit code is that of the first failed statement.
 pub fn run_shell(replica: &Replica, arguments: &SqlArguments) -> Result<Report> {
     arguments.sync_replica(replica, None)?;
-    let is_interactive = std::io::stdin().is_terminal();
-    if is_interactive {
-        eprintln!("Enter SQL, or .help");
-    }
-    let mut shell = Shell { replica, arguments, transaction: None, first_failure_code: None };
-    let mut editor = DefaultEditor::new()?;
-    let mut input = String::new();
-    loop {
-        let prompt = match (is_interactive, input.is_empty(), &shell.transaction) {
-            (false, ..) => String::new(),
-            (true, false, _) => "...> ".to_owned(),
-            (true, true, None) => format!("{}> ", arguments.replica.volume),
-            (true, true, Some(_)) => format!("{}*> ", arguments.replica.volume),
-        };
-        match editor.readline(&prompt) {
-            Ok(line) if input.is_empty() && matches!(line.trim(), ".quit" | ".exit") => break,
-            Ok(line) if input.is_empty() && line.starts_with('.') => {
-                let result = shell.run_dot_command(&line);
-                shell.print_outcome(result)?;
-            }
-            Ok(line) => {
-                input += &line;
-                input.push('\n');
-                if line.contains(';') && is_complete_sql(&input) {
-                    editor.add_history_entry(input.trim_end())?;
-                    shell.run_sql(&std::mem::take(&mut input))?;
-                } else if input.trim().is_empty() {
-                    input.clear();
-                }
-            }
-            Err(ReadlineError::Interrupted) => input.clear(),
-            Err(ReadlineError::Eof) => break,
-            Err(error) => return Err(error.into()),
-        }
-    }
-    if !is_interactive {
-        shell.run_sql(&input)?;
-    }
+    let mut shell = Shell {
+        replica,
+        arguments,
+        is_interactive: std::io::stdin().is_terminal(),
+        input: String::new(),
+        transaction: None,
+        first_failure_code: None,
+    };
+    let result = if shell.is_interactive { shell.read_terminal() } else { shell.read_pipe() };
     if shell.transaction.take().is_some() {
         shell.print_outcome(Err(anyhow::anyhow!("no COMMIT follows BEGIN; rolled back")))?;
     }
     replica.wait_for_own_writes();
-    let exit_code = shell.first_failure_code.filter(|_| !is_interactive).unwrap_or(0);
+    result?;
+    let exit_code = shell.first_failure_code.filter(|_| !shell.is_interactive).unwrap_or(0);
     Ok(Report { exit_code, ..Report::already_printed() })
 }
 
 impl Shell<'_> {
-    fn run_sql(&mut self, sql: &str) -> Result<()> {
-        for statement in split_statements(sql) {
+    fn read_terminal(&mut self) -> Result<()> {
+        eprintln!("Enter SQL, or .help");
+        let mut editor = DefaultEditor::new()?;
+        loop {
+            let prompt = match (self.input.trim().is_empty(), &self.transaction) {
+                (false, _) => "...> ".to_owned(),
+                (true, None) => format!("{}> ", self.arguments.replica.volume),
+                (true, Some(_)) => format!("{}*> ", self.arguments.replica.volume),
+            };
+            match editor.readline(&prompt) {
+                Ok(line) => {
+                    let entry = format!("{}{line}", self.input);
+                    if self.handle_line(&(line + "\n"))?.is_break() {
+                        return Ok(());
+                    }
+                    if self.input.is_empty() {
+                        editor.add_history_entry(entry.trim())?;
+                    }
+                }
+                Err(ReadlineError::Interrupted) => self.input.clear(),
+                Err(ReadlineError::Eof) => return Ok(()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// The line editor would drop carriage returns and apply backspaces, in string literals too.
+    fn read_pipe(&mut self) -> Result<()> {
+        let mut stdin = std::io::stdin().lock();
+        for line_number in 1.. {
+            let mut bytes = Vec::new();
+            if (&mut stdin).take(MAX_INPUT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
+                break;
+            }
+            check_limit(
+                "a statement's size in bytes",
+                self.input.len() + bytes.len(),
+                MAX_INPUT_BYTES,
+            )?;
+            let line = String::from_utf8(bytes).with_context(|| {
+                format!("line {line_number} of standard input is not UTF-8 text")
+            })?;
+            if self.handle_line(&line)?.is_break() {
+                break;
+            }
+        }
+        self.run_input()
+    }
+
+    /// `line` includes its line break.
+    fn handle_line(&mut self, line: &str) -> Result<ControlFlow<()>> {
+        let command = line.trim_start_matches(BYTE_ORDER_MARK).trim();
+        // Comments may precede a command, unless they are still open.
+        if command.starts_with('.') && split_statements(&format!("{}.", self.input)) == ["."] {
+            self.input.clear();
+            if matches!(command, ".quit" | ".exit") {
+                return Ok(ControlFlow::Break(()));
+            }
+            let result = self.run_dot_command(command);
+            self.print_outcome(result)?;
+        } else {
+            self.input += line;
+            if line.contains(';') && is_complete_sql(&self.input) {
+                self.run_input()?;
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn run_input(&mut self) -> Result<()> {
+        for statement in split_statements(&std::mem::take(&mut self.input)) {
             let result = self.run_statement(statement);
+            // Nobody reads the error before the COMMIT that follows in a file.
+            if result.is_err() && !self.is_interactive && self.transaction.is_some() {
+                self.transaction = Some(Transaction::Aborted);
+            }
             self.print_outcome(result)?;
         }
         Ok(())
@@ -129,7 +182,7 @@ impl Shell<'_> {
                 return Ok(format_rows(&transaction.execute(sql, &[])?));
             }
             (_, Some(Transaction::Buffered(script))) => script.statements.push(Statement::new(sql)),
-            (_, Some(Transaction::Aborted)) => bail!("BEGIN has failed; enter ROLLBACK"),
+            (_, Some(Transaction::Aborted)) => bail!("the transaction has failed; enter ROLLBACK"),
         }
         Ok(String::new())
     }
@@ -149,7 +202,9 @@ impl Shell<'_> {
                 Ok(format_result(&transaction.commit()?))
             }
             Some(Transaction::Buffered(script)) => self.run_script(&script),
-            Some(Transaction::Aborted) | None => bail!("BEGIN has failed; nothing was committed"),
+            Some(Transaction::Aborted) | None => {
+                bail!("the transaction has failed; nothing was committed")
+            }
         }
     }
 
@@ -158,7 +213,7 @@ impl Shell<'_> {
     }
 
     fn run_dot_command(&mut self, line: &str) -> Result<String> {
-        let (command, argument) = line.trim().split_once(' ').unwrap_or((line.trim(), ""));
+        let (command, argument) = line.split_once(' ').unwrap_or((line, ""));
         let argument = Some(argument.trim()).filter(|text| !text.is_empty());
         match command {
             ".help" => Ok(HELP.to_owned()),

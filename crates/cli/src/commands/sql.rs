@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Escapes and hexadecimal blobs make the text of a script longer than its encoding.
-const MAX_INPUT_BYTES: usize = 2 * MAX_SCRIPT_BYTES;
+pub const MAX_INPUT_BYTES: usize = 2 * MAX_SCRIPT_BYTES;
 
 #[derive(Args)]
 #[command(group = clap::ArgGroup::new("input").args(["sql", "script"]))]
@@ -94,6 +94,10 @@ impl SqlArguments {
     /// Returns `None` if there is no transaction to run but a shell to open.
     fn read_script(&self, is_json: bool) -> Result<Option<Script>> {
         let sql = match (&self.script, self.sql.as_deref()) {
+            (Some(path), _) if path.extension().is_some_and(|it| it == "sql") => {
+                let message = format!("--script takes JSON; for SQL, pass - and redirect {path:?}");
+                return Err(UsageError(message).into());
+            }
             (Some(path), _) => {
                 let text = read_text(File::open(path), &path.to_string_lossy())?;
                 return Ok(Some(json::parse_script(&text)?));

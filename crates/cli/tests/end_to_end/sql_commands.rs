@@ -1,6 +1,6 @@
 //! `sql`, `sync` and `outbox`.
 
-use std::{fs, io::Write, process::Stdio, time::Duration};
+use std::{fs, time::Duration};
 
 use serde_json::{Value, json};
 
@@ -224,27 +224,44 @@ fn a_recreated_volume_is_reported_and_its_old_pages_are_not_reused() {
     assert_eq!(read_counter(cli, "a", ""), 7);
 }
 
+/// Returns the exit code, standard output and standard error of a shell that reads `input`.
+fn run_shell(cli: &Cli, input: &[u8]) -> (Option<i32>, String, String) {
+    fs::write(cli.get_path("input.sql"), input).unwrap();
+    let input_file = fs::File::open(cli.get_path("input.sql")).unwrap();
+    let output = cli.build_command("sql v --replica a").stdin(input_file).output().unwrap();
+    let decode_text = |bytes| String::from_utf8(bytes).unwrap();
+    (output.status.code(), decode_text(output.stdout), decode_text(output.stderr))
+}
+
+#[test]
+fn piped_sql_keeps_its_literals_and_commits_no_part_of_a_failed_transaction() {
+    let cluster = start_with_replicas();
+    let cli = &cluster.cli;
+    let input = "\u{feff}.tables\r\n-- A comment\r\n.tables\r\n/*\r\n.quit\r\n*/\r\n\
+        SELECT hex('a\r\n.\u{8}') AS bytes;\r\n";
+    let expected_output = "job\njob\nbytes\n610D0A2E08\n".to_owned();
+    assert_eq!(run_shell(cli, input.as_bytes()), (Some(0), expected_output, String::new()));
+
+    let input = format!("BEGIN;\n{INCREMENT};\nSELECT missing;\n{INCREMENT};\nCOMMIT;\n");
+    let (exit_code, _, stderr) = run_shell(cli, input.as_bytes());
+    assert!(exit_code == Some(1) && stderr.contains("nothing was committed"), "{stderr}");
+    let latin1_input = [format!("BEGIN; {INCREMENT};\n").as_bytes(), b"-- \xeb\nCOMMIT;"].concat();
+    let (exit_code, _, stderr) = run_shell(cli, &latin1_input);
+    assert!(exit_code == Some(1) && stderr.contains("line 2 of standard input"), "{stderr}");
+    assert_eq!(cli.run_ok("volume info v")["lsn"], 1);
+}
+
 #[test]
 fn the_shell_runs_transactions_and_continues_after_an_error() {
     let cluster = start_with_replicas();
     let cli = &cluster.cli;
-    let mut command = cli.build_command("sql v --replica a");
-    let mut shell = command
-        .stdin(Stdio::piped())
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
-        .unwrap();
     let input = format!(
         "{INCREMENT};\nBEGIN;\n{INCREMENT};\nROLLBACK;\nSELECT missing;\nBEGIN; {INCREMENT};\n\
         {INCREMENT}; COMMIT;\n.tables\nSELECT 'counter=' ||\n counter FROM job WHERE id = 1"
     );
-    shell.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
-    let output = shell.wait_with_output().unwrap();
-    let (stdout, stderr) =
-        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    let (exit_code, stdout, stderr) = run_shell(cli, input.as_bytes());
     assert!(stdout.contains("\njob\n") && stdout.contains("counter=3"), "{stdout}{stderr}");
     assert!(stderr.contains("no such column: missing"), "{stderr}");
-    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(exit_code, Some(1));
     assert_eq!(cli.run_ok("volume info v")["lsn"], 3);
 }
