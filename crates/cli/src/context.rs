@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use anyhow::Result;
 use clap::Args;
 use lazypage_client::{Client, FileStore, Replica, ReplicaOptions, admin::Admin};
-use lazypage_cluster::{AdminSettings, read_toml_file};
+use lazypage_cluster::{AdminSettings, Deployment, read_toml_file};
 use lazypage_core::error;
 use lazypage_store::StoreAddress;
 use lazypage_transport::ClientConfig;
@@ -42,13 +42,21 @@ impl GlobalArguments {
         Ok(self.config.clone().or(variable.map(PathBuf::from)).ok_or_else(|| {
             UsageError(format!(
                 "pass --config FILE or set {CONFIG_VARIABLE}; \
-                 `lazypage cluster up --data-dir D` writes D/client.toml"
+                 `lazypage cluster up` and `lazypage cluster init` write a client.toml"
             ))
         })?)
     }
 
     pub fn load_client_config(&self) -> Result<ClientConfig> {
-        Ok(ClientConfig::load(&self.get_client_config_path()?)?)
+        let path = self.get_client_config_path()?;
+        ClientConfig::load(&path).map_err(|error| match Deployment::read_file(&path) {
+            Ok(_) => {
+                let message =
+                    "is a cluster file; this command needs the client.toml of that cluster";
+                UsageError(format!("{} {message}", path.display())).into()
+            }
+            Err(_) => error.into(),
+        })
     }
 
     /// Returns the key directory and the stores of an administrator's configuration.

@@ -3,7 +3,6 @@
 //! All state is in the cluster's directory, so any number of launchers may control one cluster.
 
 use std::{
-    ffi::OsString,
     fs,
     net::SocketAddr,
     path::PathBuf,
@@ -102,7 +101,6 @@ impl LocalCluster {
         let mut command = Command::new(self.get_binary()?);
         command.arg(process.role.as_str()).arg("--config").arg(self.layout().config_file(name));
         command.current_dir(self.layout().root()).env_remove("LAZYPAGE_TOKEN");
-        command.envs(self.environments.lock().get(name).into_iter().flatten());
         let pid = spawn_server(command, &process.log_file, self.is_detached())?;
         let identity = ProcessIdentity::from_pid(pid).ok_or_else(|| self.describe_exit(name))?;
         let result = identity.write_pid_file(&self.layout().pid_file(name));
@@ -110,12 +108,6 @@ impl LocalCluster {
             identity.send_signal(libc::SIGKILL)?;
         }
         result.map(|()| pid)
-    }
-
-    /// Sets an environment variable for later starts of `name` through this value.
-    pub fn set_environment(&self, name: &str, variable: &str, value: impl Into<OsString>) {
-        let mut environments = self.environments.lock();
-        environments.entry(name.to_owned()).or_default().insert(variable.to_owned(), value.into());
     }
 
     /// Waits until every process is ready. Fails at once if one is not running.

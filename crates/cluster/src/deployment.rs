@@ -6,9 +6,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use lazypage_node::{NodeAddress, NodeConfig, Tuning};
 use lazypage_store::{ObjectStorageConfig, S3Config, StoreAddress, StoreConfig, StoreTuning};
+use lazypage_transport::parse_toml_text;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const FORMAT_VERSION: u32 = 1;
@@ -165,7 +166,7 @@ impl Deployment {
         if let Some(version) = table.get("version") {
             ensure!(
                 version.as_integer() == Some(FORMAT_VERSION.into()),
-                "{} has version {version}; only {FORMAT_VERSION} is supported",
+                "{} has version {version}; only the integer {FORMAT_VERSION} is supported",
                 path.display()
             );
         }
@@ -182,6 +183,9 @@ impl Deployment {
 
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(self.shard_count > 0, "shard_count is 0");
+        ensure!(self.tuning.max_running_requests != Some(0), "max_running_requests is 0");
+        ensure!(!self.tuning.placement.dead_node_timeout.is_zero(), "dead_node_timeout is 0");
+        ensure!(!self.store_tuning.dead_timeout.is_zero(), "dead_timeout is 0");
         ensure!(self.list_machines(Role::Node).next().is_some(), "no machine has a node");
         let has_store = self.list_machines(Role::Store).next().is_some();
         ensure!(has_store || self.s3.is_some(), "no machine has a store, and [s3] is absent");
@@ -282,10 +286,5 @@ impl Deployment {
 pub fn read_toml_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = std::fs::read_to_string(path);
     let text = text.with_context(|| format!("cannot read {}", path.display()))?;
-    // The parser's own message would quote the line, which may hold a secret.
-    toml::from_str(&text).map_err(|error| {
-        let offset = error.span().map_or(0, |span| span.start);
-        let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
-        anyhow::anyhow!("{}, line {line_number}: {}", path.display(), error.message())
-    })
+    parse_toml_text(&text).map_err(|error| anyhow!("{}, {}", path.display(), error.message))
 }

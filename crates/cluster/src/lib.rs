@@ -18,6 +18,7 @@ mod deployment;
 mod health;
 mod layout;
 mod local;
+mod options;
 mod ports;
 mod process;
 
@@ -27,4 +28,5 @@ pub use deployment::{Deployment, Machine, Role, read_toml_file};
 pub use layout::{Layout, write_file};
 pub use lazypage_node::{NodeConfig, Tuning};
 pub use lazypage_store::{ObjectStorageConfig, S3Config, StoreConfig, StoreTuning};
-pub use local::{ClusterOptions, LocalCluster, bootstrap_node, find_lazypage_binary};
+pub use local::{LocalCluster, bootstrap_node, find_lazypage_binary};
+pub use options::ClusterOptions;

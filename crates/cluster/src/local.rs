@@ -4,8 +4,6 @@
 //! before it does; or by an explicit rebuild. A node whose data is lost recovers from its peers.
 
 use std::{
-    collections::BTreeMap,
-    ffi::OsString,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -15,71 +13,27 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use lazypage_client::admin::Admin;
 use lazypage_core::Access;
-use lazypage_node::{NodeConfig, Tuning};
-use lazypage_store::{S3Config, StoreConfig, StoreTuning};
+use lazypage_node::NodeConfig;
 use lazypage_transport::{
     ClientConfig, NativeTransport, keys,
     token::{ALL_VOLUMES, TokenIssuer},
 };
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
 use tempfile::TempDir;
 
 use crate::{
-    Deployment, Layout, Machine, Role,
+    ClusterOptions, Deployment, Layout, Machine, Role,
     credentials::{ADMIN_TOKEN_LIFETIME, issue_token, write_admin_config},
-    deployment::{DEFAULT_SHARD_COUNT, PORTS_PER_MACHINE},
+    deployment::PORTS_PER_MACHINE,
     layout::write_file,
-    ports::{PortAllocator, is_port_free},
+    options::plan_deployment,
+    ports::PortAllocator,
     read_toml_file,
 };
 
-const MAX_MACHINE_COUNT: usize = 100;
 /// Overrides the search for the `lazypage` executable.
 const BINARY_VARIABLE: &str = "LAZYPAGE_BINARY";
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// How to create a cluster. Opening one uses only `binary` and `is_detached`.
-#[derive(Clone, Debug)]
-pub struct ClusterOptions {
-    pub node_count: usize,
-    /// By default, as many as nodes.
-    pub store_count: Option<usize>,
-    pub shard_count: u32,
-    /// The first of five consecutive ports per node. By default, free ports are chosen.
-    pub base_port: Option<u16>,
-    pub tuning: Tuning,
-    pub store_tuning: StoreTuning,
-    /// Replaces the stores.
-    pub s3: Option<S3Config>,
-    /// The `lazypage` executable. By default, [`find_lazypage_binary`].
-    pub binary: Option<PathBuf>,
-    /// Whether processes outlive the [`LocalCluster`] and the process that started them.
-    pub is_detached: bool,
-}
-
-impl Default for ClusterOptions {
-    fn default() -> Self {
-        Self {
-            node_count: 3,
-            store_count: None,
-            shard_count: DEFAULT_SHARD_COUNT,
-            base_port: None,
-            tuning: Tuning::default(),
-            store_tuning: StoreTuning::default(),
-            s3: None,
-            binary: None,
-            is_detached: false,
-        }
-    }
-}
-
-impl ClusterOptions {
-    /// The defaults with few shards, so that many clusters can start at once.
-    pub fn for_tests() -> Self {
-        Self { shard_count: 4, ..Self::default() }
-    }
-}
 
 /// A cluster on this machine. Unless it is detached, dropping it kills its processes.
 pub struct LocalCluster {
@@ -88,7 +42,6 @@ pub struct LocalCluster {
     binary: Option<PathBuf>,
     is_detached: bool,
     port_allocator: Mutex<PortAllocator>,
-    pub(crate) environments: Mutex<BTreeMap<String, BTreeMap<String, OsString>>>,
     temporary_directory: Option<TempDir>,
 }
 
@@ -162,7 +115,6 @@ impl LocalCluster {
             binary: options.binary,
             is_detached: options.is_detached,
             port_allocator: Mutex::default(),
-            environments: Mutex::default(),
             temporary_directory: None,
         }
     }
@@ -276,36 +228,19 @@ impl LocalCluster {
         read_toml_file(&self.layout.config_file(name))
     }
 
-    /// Returns the saved configuration of a store. Its paths are relative to that file.
-    pub fn read_store_config(&self, name: &str) -> Result<StoreConfig> {
-        read_toml_file(&self.layout.config_file(name))
-    }
-
     /// Changes the saved configuration of one node, for its next start. To put a proxy between two
     /// processes, change the target's address in the configuration of the one that connects.
     pub fn edit_node_config(&self, name: &str, edit: impl FnOnce(&mut NodeConfig)) -> Result<()> {
-        self.edit_config(name, edit)
+        let mut config = self.read_node_config(name)?;
+        edit(&mut config);
+        write_file(&self.layout.config_file(name), &toml::to_string(&config)?)
     }
 
     /// Changes the saved configuration of every node, for its next start.
     pub fn edit_node_configs(&self, mut edit: impl FnMut(&mut NodeConfig)) -> Result<()> {
-        self.list_names(Role::Node).iter().try_for_each(|name| self.edit_config(name, &mut edit))
-    }
-
-    /// Changes the saved configuration of one store, for its next start.
-    pub fn edit_store_config(&self, name: &str, edit: impl FnOnce(&mut StoreConfig)) -> Result<()> {
-        self.edit_config(name, edit)
-    }
-
-    fn edit_config<T: Serialize + DeserializeOwned>(
-        &self,
-        name: &str,
-        edit: impl FnOnce(&mut T),
-    ) -> Result<()> {
-        let path = self.layout.config_file(name);
-        let mut config = read_toml_file(&path)?;
-        edit(&mut config);
-        write_file(&path, &toml::to_string(&config)?)
+        self.list_names(Role::Node)
+            .iter()
+            .try_for_each(|name| self.edit_node_config(name, &mut edit))
     }
 
     /// Paths are written relative to the file, so that a copy of the directory is a separate cluster.
@@ -391,48 +326,6 @@ fn find_data(layout: &Layout, deployment: &Deployment, role: Role) -> Option<Pat
     let mut directories =
         machines.map(|machine| layout.data_directory(&machine.get_process_name(role)));
     directories.find(|directory| fs::read_dir(directory).is_ok_and(|mut it| it.next().is_some()))
-}
-
-fn plan_deployment(options: &ClusterOptions, allocator: &mut PortAllocator) -> Result<Deployment> {
-    let node_count = options.node_count;
-    let store_count = options.store_count.unwrap_or(node_count);
-    let machine_count = node_count.max(store_count);
-    ensure!(
-        machine_count <= MAX_MACHINE_COUNT,
-        "{machine_count} nodes or stores were requested; a local cluster has at most {MAX_MACHINE_COUNT}"
-    );
-    let mut machines = Vec::new();
-    for index in 0..machine_count {
-        let base_port = match options.base_port {
-            Some(base_port) => check_ports(base_port, index as u16)?,
-            None => allocator.allocate_ports(PORTS_PER_MACHINE)?,
-        };
-        let roles = [(Role::Node, node_count), (Role::Store, store_count)];
-        let roles = roles.into_iter().filter(|&(_, count)| index < count).map(|(role, _)| role);
-        machines.push(Machine::on_loopback(index as u64 + 1, base_port, roles.collect()));
-    }
-    let deployment = Deployment {
-        shard_count: options.shard_count,
-        tuning: options.tuning.clone(),
-        store_tuning: options.store_tuning.clone(),
-        s3: options.s3.clone(),
-        ..Deployment::new(machines)
-    };
-    deployment.validate()?;
-    Ok(deployment)
-}
-
-/// Returns the first port of the machine `machine_index`, if all its ports are free.
-fn check_ports(base_port: u16, machine_index: u16) -> Result<u16> {
-    let end_port = base_port.checked_add((machine_index + 1) * PORTS_PER_MACHINE);
-    let end_port = end_port.with_context(|| format!("base port {base_port} is too high"))?;
-    for port in end_port - PORTS_PER_MACHINE..end_port {
-        ensure!(
-            is_port_free(port),
-            "port {port} is in use; choose a base port other than {base_port}"
-        );
-    }
-    Ok(end_port - PORTS_PER_MACHINE)
 }
 
 /// Returns `LAZYPAGE_BINARY`, or the `lazypage` executable beside the current one or, as for a

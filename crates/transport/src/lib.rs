@@ -19,7 +19,9 @@ pub mod server;
 #[cfg(feature = "server")]
 pub mod token;
 
-pub use client::{ClientConfig, NativeTransport, Protocol, SocketFactory, TransportOptions};
+pub use client::{
+    ClientConfig, NativeTransport, Protocol, SocketFactory, TransportOptions, parse_toml_text,
+};
 pub use quic::QuicTuning;
 /// The version of quinn whose `AsyncUdpSocket` a [`SocketFactory`] returns.
 pub use quinn;

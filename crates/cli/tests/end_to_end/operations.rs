@@ -116,6 +116,7 @@ fn one_file_and_one_command_per_machine_run_a_cluster() {
     }
     fs::write(cli.get_path("cluster.toml"), file).unwrap();
     cli.run_ok("cluster init --config cluster.toml");
+    cli.run("cluster status --config cluster.toml").expect_error(2, "Usage");
     let start_machine = |id: u32, flags: &str| {
         let mut command =
             cli.build_command(&format!("serve --config cluster.toml --machine {id} {flags}"));
@@ -141,12 +142,13 @@ fn a_mistake_in_the_cluster_file_is_named() {
     let cli = Cli::new("client.toml");
     let machine = "[[machines]]\nid = 1\nhost = \"127.0.0.1\"\n";
     for (text, expected_cause) in [
-        (format!("version = 2\nnew_key = 1\n{machine}"), "only 1 is supported"),
+        (format!("version = 2\nnew_key = 1\n{machine}"), "only the integer 1 is supported"),
         (format!("{machine}port = 1\n"), "line 4: unknown field `port`"),
         (machine.repeat(2), "appears twice"),
         (machine.to_owned() + &machine.replace("id = 1", "id = 2"), "overlap"),
         (machine.replace(".1\"", ".1:7400\""), "base_port"),
         (format!("{machine}device_address = \"example.com\""), "host:port"),
+        (format!("[tuning]\nmax_running_requests = 0\n{machine}"), "max_running_requests is 0"),
         (String::new(), "no machine has a node"),
     ] {
         fs::write(cli.get_path("cluster.toml"), text).unwrap();

@@ -1,7 +1,8 @@
 //! TLS, token scopes, revocation and key rotation.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use lazypage_client::{Client, ClientConfig, ErrorKind};
 use serde_json::json;
 
 use crate::support::{Cli, TestCluster, build_jobs_sql, wait_until};
@@ -64,7 +65,7 @@ fn expired_altered_and_revoked_tokens_are_refused() {
         cli.run_with_token(altered_token, "volume info v").expect_error(7, "PermissionDenied");
     }
 
-    cli.run_with_token(&token, "sync v --replica tablet").expect_success();
+    cli.run_with_token(&format!("{token}\r\n"), "sync v --replica tablet").expect_success();
     assert_eq!(cli.run_ok("lease list v")["leases"][0]["device"], "tablet-7");
     cli.run_ok("device revoke tablet-7");
     wait_until("the lease is freed", || cli.run_ok("lease list v")["leases"] == json!([]));
@@ -72,6 +73,39 @@ fn expired_altered_and_revoked_tokens_are_refused() {
         cli.run_with_token(&token, "sync v --replica tablet").exit_code == 7
     });
     cli.run_ok("volume info v");
+}
+
+#[test]
+fn a_revocation_ends_a_subscription_and_holds_on_every_node_until_it_is_undone() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    cli.import_sql("v", &build_jobs_sql(10));
+    let token = create_token(cli, "--volume v --access read --device tablet-7");
+    let config = ClientConfig { token, ..cluster.get_client_config().unwrap() };
+    let read_from_every_node = || {
+        let read_page = |endpoint: &String| {
+            let config = ClientConfig { endpoints: vec![endpoint.clone()], ..config.clone() };
+            let admin = Client::connect(&config).unwrap().get_admin();
+            admin.read_page("v", 0, Some(1)).err().map(|error| error.kind)
+        };
+        config.endpoints.iter().map(read_page).collect::<Vec<_>>()
+    };
+    assert_eq!(read_from_every_node(), [None; 3]);
+    let replica = Client::connect(&config).unwrap().open_replica("v", cli.get_path("tablet"));
+    let mut subscription = replica.unwrap().subscribe();
+    let mut poll_subscription = || subscription.wait_for_snapshot(Duration::from_secs(60));
+    assert!(poll_subscription().unwrap().is_some());
+
+    cli.run_ok("device revoke tablet-7");
+    assert_eq!(poll_subscription().unwrap_err().kind, ErrorKind::PermissionDenied);
+    let refusals = [Some(ErrorKind::PermissionDenied); 3];
+    wait_until("every node refuses the token", || read_from_every_node() == refusals);
+    cluster.stop_all().unwrap();
+    cluster.start_all().unwrap();
+    assert_eq!(read_from_every_node(), refusals);
+
+    cli.run_ok("device restore tablet-7");
+    wait_until("every node accepts the token", || read_from_every_node() == [None; 3]);
 }
 
 #[test]

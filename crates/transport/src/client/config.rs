@@ -4,12 +4,14 @@ use std::fmt;
 use std::path::Path;
 
 use lazypage_core::{Result, bail, error};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// Names the configuration file when no path is given.
 const CONFIG_VARIABLE: &str = "LAZYPAGE_CONFIG";
 /// Overrides the token of a configuration file.
 const TOKEN_VARIABLE: &str = "LAZYPAGE_TOKEN";
+/// The keys of an administrator's file that only the command line reads.
+const ADMIN_KEYS: [&str; 2] = ["key_dir", "stores"];
 
 /// Which protocols a client tries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,9 +71,15 @@ impl ClientConfig {
 
     /// Parses the text of a configuration file, without regard to the environment.
     pub fn parse_toml(text: &str) -> Result<Self> {
-        // The full error would quote a line of the file, which may hold the token.
-        let config: Self =
-            toml::from_str(text).map_err(|cause| error!(InvalidArgument, "{}", cause.message()))?;
+        let config: Self = parse_toml_text(text)?;
+        // A misspelled `post_quantum` must not silently leave the default in effect.
+        let known_table: toml::Table = parse_toml_text(&config.encode_toml()?)?;
+        for key in parse_toml_text::<toml::Table>(text)?.keys() {
+            if !known_table.contains_key(key) && !ADMIN_KEYS.contains(&key.as_str()) {
+                let known_keys: Vec<_> = known_table.keys().collect();
+                bail!(InvalidArgument, "unknown key {key:?}; expected one of {known_keys:?}");
+            }
+        }
         config.check_endpoints()?;
         Ok(config)
     }
@@ -104,4 +112,13 @@ impl fmt::Debug for ClientConfig {
         output.field("endpoints", &self.endpoints).field("protocol", &self.protocol);
         output.finish_non_exhaustive()
     }
+}
+
+/// Parses TOML. An error names the line, but does not quote it, because it may hold a secret.
+pub fn parse_toml_text<T: DeserializeOwned>(text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|cause| {
+        let offset = cause.span().map_or(0, |span| span.start);
+        let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        error!(InvalidArgument, "line {line_number}: {}", cause.message())
+    })
 }

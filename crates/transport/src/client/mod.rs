@@ -20,7 +20,7 @@ use lazypage_core::{Result, error};
 use quinn::AsyncUdpSocket;
 use tokio::runtime::{Handle, Runtime};
 
-pub use config::{ClientConfig, Protocol};
+pub use config::{ClientConfig, Protocol, parse_toml_text};
 use pool::ConnectionPool;
 
 use crate::QuicTuning;

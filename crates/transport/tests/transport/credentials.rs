@@ -128,5 +128,9 @@ fn client_config_round_trips_and_never_prints_the_token() {
     for invalid_text in [text.replace("\"secret\"", "\"secret"), text.replace(":7400", "")] {
         assert!(!ClientConfig::parse_toml(&invalid_text).unwrap_err().message.contains("secret"));
     }
+    let misspelled = ClientConfig::parse_toml(&text.replace("post_quantum", "post_quantom"));
+    assert!(misspelled.unwrap_err().message.contains("unknown key \"post_quantom\""));
+    let unquoted = ClientConfig::parse_toml("endpoints = []\r\nca = roots.pem\r\n");
+    assert!(unquoted.unwrap_err().message.starts_with("line 2:"));
     assert_eq!(NativeTransport::new(&config).err().unwrap().kind, ErrorKind::InvalidArgument);
 }
