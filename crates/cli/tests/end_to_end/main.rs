@@ -8,6 +8,7 @@ mod cluster_commands;
 mod conformance;
 mod documentation;
 mod import_export;
+mod monitoring;
 mod object_storage;
 mod operations;
 mod raw_pages;
