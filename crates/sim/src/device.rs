@@ -296,6 +296,8 @@ impl Device {
         let log = &mut inner.state.log;
         log.counters.bytes_down = end.down.byte_count - start.down.byte_count;
         log.counters.bytes_up = end.up.byte_count - start.up.byte_count;
+        log.counters.datagrams_down = end.down.packet_count - start.down.packet_count;
+        log.counters.datagrams_up = end.up.packet_count - start.up.packet_count;
         results.add_device(
             plan.group_index,
             plan.database_index,

@@ -38,6 +38,9 @@ pub struct RunOptions {
     /// Where to write the JSON report.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    /// Where to write the time and volume of each acknowledged commit, as CSV.
+    #[arg(long = "commit-times", value_name = "FILE")]
+    pub commit_times_file: Option<PathBuf>,
     /// Holds the cluster, its logs and temporary files. By default, a temporary directory.
     #[arg(long = "work-dir", value_name = "DIR")]
     pub work_directory: Option<PathBuf>,
@@ -126,7 +129,7 @@ pub struct SetupOptions {
     /// Holds generated and exported databases while they are in use. By default, the work directory.
     #[arg(long = "scratch-dir", value_name = "DIR")]
     pub scratch_directory: Option<PathBuf>,
-    /// Keeps generated databases here, for later runs.
+    /// Keeps generated databases of at least 1,000,000 rows here, for later runs.
     #[arg(long = "cache-dir", value_name = "DIR")]
     pub cache_directory: Option<PathBuf>,
     /// Keeps the databases after the run, and continues on those that an earlier run kept in the

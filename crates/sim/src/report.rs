@@ -53,6 +53,8 @@ pub struct GroupReport {
     pub retry_count: u64,
     pub bytes_down_per_wake: f64,
     pub bytes_up_per_wake: f64,
+    pub datagrams_down_per_wake: f64,
+    pub datagrams_up_per_wake: f64,
     pub requests_per_wake: f64,
     #[serde(flatten)]
     pub counters: Counters,
@@ -94,6 +96,8 @@ impl GroupReport {
             retry_count: counters.stale_count + counters.conflict_count + counters.blocked_count,
             bytes_down_per_wake: compute_ratio(counters.bytes_down, counters.wake_count),
             bytes_up_per_wake: compute_ratio(counters.bytes_up, counters.wake_count),
+            datagrams_down_per_wake: compute_ratio(counters.datagrams_down, counters.wake_count),
+            datagrams_up_per_wake: compute_ratio(counters.datagrams_up, counters.wake_count),
             requests_per_wake: compute_ratio(counters.request_count, counters.wake_count),
             counters,
         }
@@ -141,6 +145,8 @@ pub struct Report {
     pub scale: f64,
     pub seed: u64,
     pub duration_s: f64,
+    /// When the load began, for comparison with the servers' logs and metrics.
+    pub load_start_unix_s: f64,
     /// The options that make this run differ from the workload as written, or from the defaults.
     pub variations: Vec<String>,
     pub passed: bool,
@@ -200,6 +206,7 @@ impl SimulatorReport {
 /// Everything that the phases of a run measured.
 #[derive(Debug, Default)]
 pub struct Measurements {
+    pub load_start_unix_s: f64,
     pub load: LoadResults,
     pub faults: Vec<FaultReport>,
     pub servers: Vec<ServerReport>,
@@ -245,6 +252,7 @@ impl Report {
             scale: options.scale,
             seed: plan.workload.seed,
             duration_s,
+            load_start_unix_s: measurements.load_start_unix_s,
             variations,
             passed: load.violations.total_count == 0 && !groups.iter().any(has_unresolved_script),
             violations: load.violations.messages.clone(),

@@ -90,6 +90,8 @@ define_counters! {
         /// With IP and UDP headers, handshakes and lost packets.
         bytes_down,
         bytes_up,
+        datagrams_down,
+        datagrams_up,
         request_count,
         device_fault_count,
         message_fault_count,

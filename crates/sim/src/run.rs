@@ -3,10 +3,11 @@
 //! Each machine of a run executes this same sequence on its share of the databases and devices.
 
 use std::fs;
+use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lazypage_history::{Auditor, Recorder, check_history};
@@ -134,15 +135,17 @@ pub fn run_workload(options: &RunOptions) -> Result<Report> {
     }
 
     let report = Report::new(options, plan, &run.measurements);
-    if !report.passed {
-        // The cluster's data and logs stay, for diagnosis.
-        return Ok(report);
+    if let Some(path) = &options.commit_times_file {
+        run.write_commit_times(path).with_context(|| format!("cannot write {path:?}"))?;
     }
     match own_cluster {
-        _ if options.setup.reuse_databases => {
+        // Without a violation the outcome of every write is known, also of the unresolved ones.
+        _ if options.setup.reuse_databases && report.violation_count == 0 => {
             run.catalog.run_index += 1;
             write_message(&mut fs::File::create(catalog_file)?, &run.catalog)?;
         }
+        // The cluster's data and logs stay, for diagnosis.
+        _ if !report.passed => {}
         Some(own) => {
             drop(own);
             fs::remove_dir_all(work_directory.join("cluster"))?;
@@ -190,7 +193,7 @@ impl Run<'_> {
                 self.catalog.content_key == content_key,
                 "the databases in the work directory are of another workload, scale or seed"
             );
-            // If this run does not pass, the counts of its commits are unknown.
+            // If this run has a violation or an error, the counts of its commits are unknown.
             fs::remove_file(catalog_file)?;
             self.measurements.earlier_run_count = self.catalog.run_index;
             return Ok(());
@@ -260,6 +263,7 @@ impl Run<'_> {
         self.rendezvous.gather_all(())?;
         let start_time = SystemTime::now() + START_DELAY;
         let clock = LoadClock::new(start_time);
+        self.measurements.load_start_unix_s = start_time.duration_since(UNIX_EPOCH)?.as_secs_f64();
         let (watch_sender, watch_receiver) = mpsc::channel();
         let (gc_sender, gc_receiver) = mpsc::channel();
         let (audit_sender, audit_receiver) = mpsc::channel::<()>();
@@ -300,6 +304,16 @@ impl Run<'_> {
         self.catalog.commit_counts.merge_counts(&self.measurements.load.commit_counts);
         self.finish_phase("load and drain");
         Ok(())
+    }
+
+    fn write_commit_times(&self, path: &Path) -> Result<()> {
+        let mut writer = BufWriter::new(fs::File::create(path)?);
+        writeln!(writer, "time_s,volume")?;
+        for (time_s, database_index) in &self.measurements.load.acknowledgements {
+            let volume = self.catalog.format_volume_name(self.plan, *database_index as usize);
+            writeln!(writer, "{time_s:.3},{volume}")?;
+        }
+        Ok(writer.flush()?)
     }
 
     fn collect_garbage_until(&self, stop: mpsc::Receiver<()>) {

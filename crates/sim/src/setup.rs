@@ -27,11 +27,13 @@ use crate::transaction::{DrawnTransaction, EmptyResult, TransactionSource};
 
 /// How long an untimed phase waits for the cluster to make progress.
 pub const UNTIMED_TIMEOUT: Duration = Duration::from_secs(180);
+/// Smaller databases are generated in parallel in under a minute, and would only fill the disk.
+const MIN_CACHED_ROW_COUNT: u64 = 1_000_000;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A backlog that is skipped this often in a row will never be complete.
 const MAX_CONSECUTIVE_SKIP_COUNT: u64 = 10_000;
 
-/// The databases of a run. With `--reuse-databases`, a run that passes saves this for the next.
+/// The databases of a run. With `--reuse-databases`, a run with no violation saves this.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     /// Identifies the generated content of all databases.
@@ -90,6 +92,8 @@ impl DatabaseContext<'_> {
     /// Builds the database, or takes it from `cache_directory`, imports it and returns its constants.
     pub fn import_database(&self, cache_directory: Option<&Path>) -> Result<Variables> {
         let (plan, index) = (self.plan, self.database_index);
+        let cache_directory =
+            cache_directory.filter(|_| plan.databases[index].row_count >= MIN_CACHED_ROW_COUNT);
         let directory = tempfile::tempdir_in(cache_directory.unwrap_or(self.scratch_directory))?;
         let path: PathBuf = match &plan.get_database_group(index).file {
             Some(file) => file.clone(),

@@ -111,7 +111,12 @@ fn false_invariants_assertions_and_sql_errors_fail_the_run() {
 fn a_second_run_continues_on_the_same_databases() {
     let directory = tempfile::tempdir().unwrap();
     let arguments = ["--reuse-databases", "--work-dir", directory.path().to_str().unwrap()];
-    assert_eq!(get_commit_count(&run_simulator(&get_workload_path("counter"), &arguments)), 5);
+    let commit_times_file = directory.path().join("commits.csv");
+    let first_arguments =
+        [&arguments[..], &["--commit-times", commit_times_file.to_str().unwrap()]].concat();
+    let report = run_simulator(&get_workload_path("counter"), &first_arguments);
+    assert_eq!(get_commit_count(&report), 5);
+    assert_eq!(std::fs::read_to_string(commit_times_file).unwrap().lines().count(), 1 + 5);
     let arguments = [&arguments[..], &["--cold-caches", "--resident-percent", "100"]].concat();
     let report = run_simulator(&get_workload_path("counter"), &arguments);
     assert_passed(&report);

@@ -32,7 +32,7 @@ fn format_columns(rows: &[Vec<String>]) -> String {
 impl Report {
     fn format_groups(&self) -> String {
         type Column = (&'static str, fn(&GroupReport) -> String);
-        let columns: [Column; 12] = [
+        let columns: [Column; 14] = [
             ("devices", |group| group.counters.device_count.to_string()),
             ("wake_to_first_ack", |group| group.wake_to_first_ack_ms.format_cell()),
             ("wake_to_complete", |group| group.wake_to_complete_ms.format_cell()),
@@ -45,6 +45,8 @@ impl Report {
             ("req/wake", |group| format_number(group.requests_per_wake, 1)),
             ("KB down", |group| format_number(group.bytes_down_per_wake / 1e3, 1)),
             ("KB up", |group| format_number(group.bytes_up_per_wake / 1e3, 1)),
+            ("pkt down", |group| format_number(group.datagrams_down_per_wake, 1)),
+            ("pkt up", |group| format_number(group.datagrams_up_per_wake, 1)),
         ];
         let header = ["group"].into_iter().chain(columns.map(|(title, _)| title));
         let groups = self.groups.iter().map(|(name, group)| (name.as_str(), group));
@@ -68,7 +70,7 @@ impl Report {
         let Self { workload, mode, scale, duration_s, simulator, .. } = self;
         let variations = self.variations.join(" ");
         writeln!(text, "{workload}: {mode} mode, scale {scale}, {duration_s} s {variations}")?;
-        writeln!(text, "Latencies are p50 / p99 / max in ms; KB are per wake.\n")?;
+        writeln!(text, "Latencies are p50 / p99 / max in ms; KB and packets are per wake.\n")?;
         writeln!(text, "{}", self.format_groups())?;
         let peak_rate = self.commits_by_second.iter().max().unwrap_or(&0);
         writeln!(text, "commits/s: {:.1} (best second: {peak_rate})", self.commits_per_s)?;
