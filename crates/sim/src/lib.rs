@@ -1,26 +1,27 @@
 //! The simulator: runs a workload of `workloads/FORMAT.md` with the real client library against a
 //! real cluster, injects faults, and checks the result. See `docs/simulator.md`.
 
+mod backlog;
 pub mod campaign;
-pub mod check;
-pub mod clock;
-pub mod cluster;
+mod check;
+mod clock;
+mod cluster;
 pub mod database;
-pub mod device;
+mod device;
 pub mod faults;
 pub mod framing;
 pub mod options;
 pub mod parallel;
 pub mod plan;
 pub mod random;
-pub mod rendezvous;
+mod rendezvous;
 pub mod report;
 pub mod resources;
 pub mod results;
 pub mod run;
 pub mod schedule;
-pub mod setup;
+mod setup;
 pub mod transaction;
 pub mod worker;
-pub mod workers;
+mod worker_pool;
 pub mod workload;

@@ -10,6 +10,10 @@ use lazypage_sim::options::RunOptions;
 use lazypage_sim::run::run_workload;
 use lazypage_sim::worker::serve_commands;
 
+/// The devices spend a tenth of their CPU time in glibc's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs a fleet of simulated devices against a real lazypage cluster.
 #[derive(Parser)]
 #[command(name = "lazypage-sim", version)]
@@ -62,7 +66,8 @@ fn run_command(command: Command) -> Result<bool> {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    lazypage_sim::resources::raise_file_limit();
+    // Each awake device has a socket. If the limit stays too low, opening one reports that.
+    let _ = rlimit::increase_nofile_limit(u64::MAX);
     match run_command(arguments.command) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::FAILURE,

@@ -161,6 +161,8 @@ pub struct Report {
     pub total: GroupReport,
     pub commits_by_second: Vec<u32>,
     pub completed_wakes_by_second: Vec<u32>,
+    /// Of the wakes that began in each second.
+    pub p99_wake_to_first_ack_ms_by_second: Vec<f32>,
     pub faults: Vec<FaultReport>,
     /// What the history checker verified, if the run recorded a history.
     pub history: Option<serde_json::Value>,
@@ -178,6 +180,17 @@ pub fn count_by_second(times_s: impl Iterator<Item = f32>) -> Vec<u32> {
         counts[second] += 1;
     }
     counts
+}
+
+/// Returns the p99 of the `samples` whose `times_s` fall into each second.
+pub fn compute_p99_by_second(times_s: &[f32], samples: &[f32]) -> Vec<f32> {
+    let mut by_second: Vec<Vec<f32>> = Vec::new();
+    for (time_s, sample) in times_s.iter().zip(samples) {
+        let second = *time_s as usize;
+        by_second.resize(by_second.len().max(second + 1), Vec::new());
+        by_second[second].push(*sample);
+    }
+    by_second.iter().map(|samples| Distribution::from_samples(samples).p99).collect()
 }
 
 /// Returns the longest interval between consecutive `sorted_times_s` that overlaps `from_s..to_s`,
@@ -227,6 +240,8 @@ impl Report {
             groups.insert(name, GroupReport::new(results, duration_s));
             total.merge_results(results.clone());
         }
+        let p99_wake_to_first_ack_ms_by_second =
+            compute_p99_by_second(&total.wake_start_times_s, &total.wake_to_first_ack_ms);
         let total = GroupReport::new(&total, duration_s);
         let Counters { unresolved_write_count, issued_write_count, read_count, .. } =
             total.counters;
@@ -266,6 +281,7 @@ impl Report {
             completed_wakes_by_second: count_by_second(
                 load.wake_completion_times_s.iter().copied(),
             ),
+            p99_wake_to_first_ack_ms_by_second,
             faults,
             history: measurements.history.clone(),
             simulator: SimulatorReport::new(load, options.machines.machine_count),

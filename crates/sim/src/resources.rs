@@ -56,15 +56,3 @@ impl ResourceTracker {
         self.resident_bytes_series.push(sample.resident_bytes);
     }
 }
-
-/// Raises the soft limit on open files to the hard limit, since each awake device has a socket.
-pub fn raise_file_limit() {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: both calls get a valid pointer to an initialized `rlimit`.
-    unsafe {
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_max;
-            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-        }
-    }
-}

@@ -103,6 +103,8 @@ define_counters! {
 pub struct GroupResults {
     pub counters: Counters,
     pub wake_to_first_ack_ms: Vec<f32>,
+    /// The start of the wake of each value in `wake_to_first_ack_ms`.
+    pub wake_start_times_s: Vec<f32>,
     pub wake_to_complete_ms: Vec<f32>,
     /// `wake_to_first_ack_ms` of the wakes in which no write was refused.
     pub unrefused_wake_to_first_ack_ms: Vec<f32>,
@@ -170,6 +172,7 @@ impl GroupResults {
             let is_cut_short = wake.end_s > duration_s && wake.unissued_step_count > 0;
             if has_write || (wake.has_unissued_write && !is_cut_short) {
                 self.wake_to_first_ack_ms.push(measure_ms(first_ack_s));
+                self.wake_start_times_s.push(wake.start_s as f32);
                 if !log.refused_wake_indexes.contains(&index) {
                     self.unrefused_wake_to_first_ack_ms.push(measure_ms(first_ack_s));
                 }
@@ -193,6 +196,7 @@ impl GroupResults {
     pub fn merge_results(&mut self, other: Self) {
         self.counters.add_counters(&other.counters);
         self.wake_to_first_ack_ms.extend(other.wake_to_first_ack_ms);
+        self.wake_start_times_s.extend(other.wake_start_times_s);
         self.wake_to_complete_ms.extend(other.wake_to_complete_ms);
         self.unrefused_wake_to_first_ack_ms.extend(other.unrefused_wake_to_first_ack_ms);
         self.commit_latency_ms.extend(other.commit_latency_ms);

@@ -2,38 +2,33 @@
 //!
 //! Each machine of a run executes this same sequence on its share of the databases and devices.
 
+mod load;
+
 use std::fs;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use lazypage_history::{Auditor, Recorder, check_history};
 use lazypage_transport::{ClientConfig, NativeTransport};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 
-use crate::clock::LoadClock;
 use crate::cluster::OwnCluster;
 use crate::database::compute_content_key;
-use crate::faults::injector::Injector;
-use crate::faults::schedule::{Fault, list_run_faults};
+use crate::faults::schedule::list_run_faults;
 use crate::framing::{read_message, write_message};
-use crate::options::RunOptions;
+use crate::options::{MachineOptions, RunOptions};
 use crate::parallel::{get_core_count, map_parallel};
 use crate::plan::Plan;
 use crate::rendezvous::Rendezvous;
 use crate::report::{Measurements, Report};
-use crate::results::{LoadResults, Violations};
+use crate::results::Violations;
 use crate::setup::{AdminConnection, Catalog, DatabaseContext, UNTIMED_TIMEOUT};
-use crate::workers::{WorkerCommand, Workers};
+use crate::worker_pool::{WorkerCommand, WorkerPool};
 
-/// Time for all workers to receive the start time of the load.
-const START_DELAY: Duration = Duration::from_millis(500);
-const PRIMARY_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
-const CONSTANT_GC_TIMEOUT: Duration = Duration::from_secs(5);
-const CONSTANT_GC_PAUSE: Duration = Duration::from_millis(20);
-const AUDIT_INTERVAL: Duration = Duration::from_millis(100);
 /// Threads for work that only waits for the cluster.
 const REQUEST_THREAD_COUNT: usize = 64;
 
@@ -54,6 +49,41 @@ fn hash_text(text: &str) -> String {
     blake3::hash(text.as_bytes()).to_hex().to_string()
 }
 
+fn connect_machines(options: &RunOptions, plan: &Plan) -> Result<Rendezvous> {
+    let MachineOptions { machine_count, machine_index, rendezvous } = &options.machines;
+    let Some(address) = rendezvous else { return Ok(Rendezvous::default()) };
+    let fingerprint =
+        hash_text(&format!("{:?}", (&plan.devices, options.mode, &options.variations)));
+    Rendezvous::connect_machines(address, *machine_index, *machine_count, &fingerprint)
+}
+
+fn open_recorder(directory: Option<&Path>, own_cluster: Option<&OwnCluster>) -> Result<Recorder> {
+    ensure!(
+        directory.is_none_or(|it| fs::read_dir(it).map_or(true, |mut it| it.next().is_none())),
+        "the directory of --history is not empty"
+    );
+    let recorder = Recorder::open(directory)?;
+    if let Some(own) = own_cluster {
+        let node_config = own.cluster.read_node_config(&own.processes[0].name)?;
+        recorder.record_min_lease_duration(node_config.tuning.lease);
+    }
+    Ok(recorder)
+}
+
+/// Removes `directory` and exits on SIGINT or SIGTERM. Workers and servers exit with this process.
+fn remove_on_interrupt(directory: PathBuf) -> Result<()> {
+    /// An attempt fails if a server creates a file during it.
+    const MAX_ATTEMPT_COUNT: usize = 5;
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    std::thread::spawn(move || {
+        if let Some(signal) = signals.forever().next() {
+            let _ = (0..MAX_ATTEMPT_COUNT).any(|_| fs::remove_dir_all(&directory).is_ok());
+            std::process::exit(128 + signal);
+        }
+    });
+    Ok(())
+}
+
 /// Runs a workload. An error means that it could not be run; violations are in the report.
 pub fn run_workload(options: &RunOptions) -> Result<Report> {
     let phase_start = Instant::now();
@@ -64,6 +94,7 @@ pub fn run_workload(options: &RunOptions) -> Result<Report> {
         "the workload has faults, which cannot be injected into the cluster of --config"
     );
     let temporary_directory = tempfile::TempDir::with_prefix("lazypage-sim-")?;
+    remove_on_interrupt(temporary_directory.path().to_owned())?;
     let work_directory = options.work_directory.as_deref().unwrap_or(temporary_directory.path());
     let scratch_directory = options.setup.scratch_directory.as_deref().unwrap_or(work_directory);
     let cache_directory = options.setup.cache_directory.as_deref();
@@ -85,27 +116,9 @@ pub fn run_workload(options: &RunOptions) -> Result<Report> {
     let mut database_indexes: Vec<usize> =
         (machines.machine_index..plan.databases.len()).step_by(machines.machine_count).collect();
     database_indexes.sort_by_key(|index| std::cmp::Reverse(plan.databases[*index].row_count));
-    let fingerprint = format!("{:?}", (&plan.devices, options.mode, &options.variations));
-    let rendezvous = match &machines.rendezvous {
-        None => Rendezvous::default(),
-        Some(address) => Rendezvous::connect_machines(
-            address,
-            machines.machine_index,
-            machines.machine_count,
-            &hash_text(&fingerprint),
-        )?,
-    };
+    let rendezvous = connect_machines(options, plan)?;
     let history_directory = options.history_directory.as_deref();
-    ensure!(
-        history_directory
-            .is_none_or(|it| fs::read_dir(it).map_or(true, |mut it| it.next().is_none())),
-        "the directory of --history is not empty"
-    );
-    let recorder = Recorder::open(history_directory)?;
-    if let Some(own) = &own_cluster {
-        let node_config = own.cluster.read_node_config(&own.processes[0].name)?;
-        recorder.record_min_lease_duration(node_config.tuning.lease);
-    }
+    let recorder = open_recorder(history_directory, own_cluster.as_ref())?;
     let transport = recorder.wrap_transport(Arc::new(NativeTransport::new(&config)?));
     let mut run = Run {
         options,
@@ -150,12 +163,7 @@ pub fn run_workload(options: &RunOptions) -> Result<Report> {
             drop(own);
             fs::remove_dir_all(work_directory.join("cluster"))?;
         }
-        None => {
-            let admin = run.connection.create_admin(UNTIMED_TIMEOUT);
-            run.map_databases(REQUEST_THREAD_COUNT, |context| {
-                Ok(admin.delete_volume(&context.format_volume_name())?)
-            })?;
-        }
+        None => run.delete_databases()?,
     }
     Ok(report)
 }
@@ -212,8 +220,9 @@ impl Run<'_> {
     }
 
     /// Commits the backlogs, and warms each device when its database reaches its snapshot.
-    fn prepare_devices(&mut self, config_file: PathBuf) -> Result<Workers> {
-        let workers = Workers::start_workers(self.plan, self.options, config_file, &self.catalog)?;
+    fn prepare_devices(&mut self, config_file: PathBuf) -> Result<WorkerPool> {
+        let workers =
+            WorkerPool::start_workers(self.plan, self.options, config_file, &self.catalog)?;
         let mut previous_commits_behind = u64::MAX;
         for commits_behind in self.plan.list_warm_stages() {
             let counts = self.map_databases(REQUEST_THREAD_COUNT, |context| {
@@ -238,74 +247,6 @@ impl Run<'_> {
         Ok(workers)
     }
 
-    fn run_load(
-        &mut self,
-        workers: Workers,
-        own: Option<&OwnCluster>,
-        faults: &[Fault],
-        auditor: Option<&mut Auditor>,
-    ) -> Result<()> {
-        let variations = &self.options.variations;
-        if let Some(own) = own
-            && (variations.cold_caches || variations.object_storage_delay_ms.is_some())
-        {
-            let delay_ms = variations.object_storage_delay_ms.unwrap_or(0);
-            own.restart_nodes(delay_ms, variations.cold_caches)?;
-        }
-        let first_volume = self.catalog.format_volume_name(self.plan, 0);
-        let admin = self.connection.create_admin(PRIMARY_LOOKUP_TIMEOUT);
-        let find_primary = || admin.get_volume_info(&first_volume).ok().map(|info| info.leader);
-        let block_peers = |addresses| workers.send_command(&WorkerCommand::BlockPeers(addresses));
-        let injector =
-            own.map(|own| Injector::prepare_faults(own, faults, &find_primary, &block_peers));
-        let injector = injector.transpose()?;
-
-        self.rendezvous.gather_all(())?;
-        let start_time = SystemTime::now() + START_DELAY;
-        let clock = LoadClock::new(start_time);
-        self.measurements.load_start_unix_s = start_time.duration_since(UNIX_EPOCH)?.as_secs_f64();
-        let (watch_sender, watch_receiver) = mpsc::channel();
-        let (gc_sender, gc_receiver) = mpsc::channel();
-        let (audit_sender, audit_receiver) = mpsc::channel::<()>();
-        let run = &*self;
-        let (results, faults, servers) = std::thread::scope(|scope| {
-            let injector = injector.as_ref();
-            let watcher = injector.map(|it| scope.spawn(|| it.watch_servers(watch_receiver)));
-            let injection = injector.map(|it| scope.spawn(move || it.inject_faults(clock)));
-            if variations.constant_gc {
-                scope.spawn(move || run.collect_garbage_until(gc_receiver));
-            }
-            if let Some(auditor) = auditor {
-                scope.spawn(move || {
-                    while audit_receiver.recv_timeout(AUDIT_INTERVAL)
-                        == Err(RecvTimeoutError::Timeout)
-                    {
-                        auditor.audit_new_commits();
-                    }
-                });
-            }
-            let load_result = workers.run_command::<()>(&WorkerCommand::RunLoad { start_time });
-            drop((gc_sender, audit_sender));
-            let faults = injection.map(|thread| thread.join());
-            let results = load_result
-                .and_then(|_| workers.run_command::<LoadResults>(&WorkerCommand::CollectResults));
-            drop(watch_sender);
-            (results, faults, watcher.map(|thread| thread.join()))
-        });
-        let faults = faults.transpose().map_err(|_| anyhow!("the fault injector panicked"))?;
-        let servers = servers.transpose().map_err(|_| anyhow!("the server watcher panicked"))?;
-        let (servers, violations) = servers.unwrap_or_default();
-        self.measurements.faults = faults.transpose()?.unwrap_or_default();
-        self.measurements.servers = servers;
-        self.measurements.load.violations = violations;
-        for results in self.rendezvous.gather_all(results?)?.into_iter().flatten() {
-            self.measurements.load.merge_results(results);
-        }
-        self.catalog.commit_counts.merge_counts(&self.measurements.load.commit_counts);
-        self.finish_phase("load and drain");
-        Ok(())
-    }
-
     fn write_commit_times(&self, path: &Path) -> Result<()> {
         let mut writer = BufWriter::new(fs::File::create(path)?);
         writeln!(writer, "time_s,volume")?;
@@ -316,16 +257,12 @@ impl Run<'_> {
         Ok(writer.flush()?)
     }
 
-    fn collect_garbage_until(&self, stop: mpsc::Receiver<()>) {
-        let admin = self.connection.create_admin(CONSTANT_GC_TIMEOUT);
-        for &database_index in self.database_indexes.iter().cycle() {
-            // Faults make it fail; the check shows whether it did any harm.
-            let _ =
-                admin.collect_garbage(&self.catalog.format_volume_name(self.plan, database_index));
-            if stop.recv_timeout(CONSTANT_GC_PAUSE) != Err(RecvTimeoutError::Timeout) {
-                return;
-            }
-        }
+    fn delete_databases(&self) -> Result<()> {
+        let admin = self.connection.create_admin(UNTIMED_TIMEOUT);
+        self.map_databases(REQUEST_THREAD_COUNT, |context| {
+            Ok(admin.delete_volume(&context.format_volume_name())?)
+        })
+        .map(drop)
     }
 
     fn create_auditor(&self) -> Auditor {

@@ -16,7 +16,7 @@ use crate::parallel::map_parallel;
 use crate::resources::{ResourceUse, read_resource_use};
 use crate::results::LoadResults;
 use crate::setup::UNTIMED_TIMEOUT;
-use crate::workers::{WorkerCommand, WorkerSetup};
+use crate::worker_pool::{WorkerCommand, WorkerSetup};
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Warming mostly waits for the cluster.

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use lazypage_cluster::read_toml_file;
 use lazypage_link::LinkProfile;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// A workload file, with its includes merged and its paths resolved.
@@ -260,7 +260,7 @@ impl Workload {
     /// Reads and validates the workload at `path`.
     pub fn load_file(path: &Path) -> Result<Self> {
         let load_workload = || {
-            let mut workload: Self = parse_file(path)?;
+            let mut workload: Self = read_toml_file(path)?;
             ensure!(workload.format == 1, "format = {} is not supported", workload.format);
             let directory = path.parent().unwrap_or(Path::new(""));
             workload.merge_includes(directory)?;
@@ -277,7 +277,7 @@ impl Workload {
 
     fn merge_includes(&mut self, directory: &Path) -> Result<()> {
         for path in &self.include {
-            let included: IncludedFile = parse_file(&directory.join(path))?;
+            let included: IncludedFile = read_toml_file(&directory.join(path))?;
             for (name, link) in included.links {
                 ensure!(!self.links.contains_key(&name), "link {name:?} is defined twice");
                 self.links.insert(name, link);
@@ -294,7 +294,8 @@ impl Workload {
     fn resolve_paths(&mut self, directory: &Path) -> Result<()> {
         for schema in self.schemas.values_mut() {
             let Some(text_file) = &schema.text_file else { continue };
-            let text = read_text(&directory.join(text_file))?;
+            let text = std::fs::read_to_string(directory.join(text_file))
+                .with_context(|| format!("cannot read text_file {}", text_file.display()))?;
             ensure!(text.is_ascii(), "text_file {} is not ASCII", text_file.display());
             schema.phrases = text.lines().map(str::to_owned).collect();
         }
@@ -303,14 +304,6 @@ impl Workload {
         }
         Ok(())
     }
-}
-
-fn read_text(path: &Path) -> Result<String> {
-    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-fn parse_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| format!("cannot parse {}", path.display()))
 }
 
 fn expand_repetitions(steps: &[String]) -> Result<Vec<String>> {

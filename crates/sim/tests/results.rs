@@ -1,7 +1,7 @@
 //! How device logs become the figures of a report.
 
 use lazypage_sim::framing::{read_message, write_message};
-use lazypage_sim::report::{Distribution, GroupReport, compute_max_gap_ms};
+use lazypage_sim::report::{Distribution, GroupReport, compute_max_gap_ms, compute_p99_by_second};
 use lazypage_sim::results::{
     DeviceLog, GroupResults, LoadResults, StepRecord, StepResult, WakeRecord,
 };
@@ -81,4 +81,11 @@ proptest! {
         let _ = read_message::<Vec<String>>(&mut &bytes[..]);
         let _ = read_message::<LoadResults>(&mut &noise[..]);
     }
+}
+
+#[test]
+fn each_second_has_its_own_p99() {
+    let p99_values = compute_p99_by_second(&[2.5, 0.1, 0.9], &[7.0, 3.0, 1.0]);
+    assert_eq!((p99_values.len(), p99_values[0], p99_values[2]), (3, 3.0, 7.0));
+    assert!(p99_values[1].is_nan());
 }

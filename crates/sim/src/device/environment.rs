@@ -23,7 +23,7 @@ use crate::options::{Mode, RunOptions};
 use crate::plan::{DevicePlan, Plan};
 use crate::random::{RandomStream, create_stream};
 use crate::setup::Catalog;
-use crate::workers::WorkerSetup;
+use crate::worker_pool::WorkerSetup;
 use crate::workload::DeviceGroup;
 
 /// Longer than any jump of a node's clock.

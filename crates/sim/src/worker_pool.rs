@@ -60,9 +60,9 @@ impl Drop for Worker {
 }
 
 /// The workers of one machine. Dropping this ends them.
-pub struct Workers(Vec<Worker>);
+pub struct WorkerPool(Vec<Worker>);
 
-impl Workers {
+impl WorkerPool {
     /// Spreads this machine's devices over new processes, in turn.
     pub fn start_workers(
         plan: &Plan,
