@@ -60,8 +60,7 @@ row 6; now only an unbroken run of own rows at the top of the table is compared 
 
 Known imprecision, all on the side of a conflict: a computed column such as `count(id)` pins; a queued
 update of a row that holds a copy of a reassigned rowid conflicts with the device's own earlier write.
-Not caught: a rowid that the application predicts without reading it and stores without a foreign key,
-and in `script` mode one that SQL embeds in stored text.
+Not caught: a rowid that the application predicts without reading it and stores without a foreign key.
 
 ## The sandbox
 Each of these was wrong in the first version.
@@ -93,3 +92,28 @@ At first only the recorded columns were compared, so a DELETE or REPLACE from be
 the added column without a conflict. Requiring NULL there would make every `ADD COLUMN ... DEFAULT` a conflict, and evaluating the
 default would run schema SQL inside the preupdate hook. So the value is compared with the default's literal text. A default in any
 other form, or a backfill, gives a conflict, which is the safe side.
+
+## Four limits of `checked` mode that were silent
+
+**DDL and header pragmas.** The preupdate hook reports neither, so `DROP TABLE` discarded other devices' rows, and
+`PRAGMA user_version = 2` overwrote a 3.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse DDL in `checked` mode | Queued `strict` writes are recorded in that mode too, so no migration could be made offline. |
+| Compare the schema cookie | Any unrelated migration conflicts, and the dropped rows stay uncompared. |
+| Compare the difference in `sqlite_schema` and the header, and scan the tables that are dropped, narrowed or created | Chosen. The statement reads those tables anyway. |
+
+**Order from a view.** Hashing every result in order would make a new index a conflict. The authorizer names each view
+that a statement expands, nested and flattened ones included, so their definitions are searched for ORDER too.
+
+**A stored value derived from a rowid** (`'J' || NEW.id`). SQLite has no data flow analysis, and its rowid assignment cannot
+be shifted for a second run that would show which values move. So a column is marked as derived if the statement can read
+a provisional rowid and the new value is not the old one, NULL, the default, a literal or a parameter. Reading it is then
+like reading a generated column. That rule alone marks `SET version = version + 1 WHERE id = ?` after any queued insert
+into the table, and each later read of `version` would pin. Without a query or a trigger, a value can come only from the
+row that it replaces, so such a statement marks a column only in a provisional row. This also covers `script` mode. A
+trigger that sets a timestamp `WHERE id = NEW.id` is marked needlessly, which can cost a conflict.
+
+**A predicted rowid** stays a limit. `INSERT INTO note VALUES (101)` with a predicted job id and with a quantity of 101 are the
+same input, so any rule either misses the first or refuses the second; see the table under "Rowids".

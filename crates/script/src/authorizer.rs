@@ -43,7 +43,10 @@ pub struct Action<'a> {
     pub code: c_int,
     pub first: &'a str,
     pub second: Option<&'a str>,
+    /// For ALTER TABLE, the column that is dropped or loses a constraint.
     pub database: &'a str,
+    /// The innermost trigger or view that is responsible for the action.
+    pub context: Option<&'a str>,
 }
 
 /// What a statement accesses, including through its triggers, views and foreign keys.
@@ -52,6 +55,12 @@ pub struct Accesses {
     /// Pairs of table and column.
     pub read_columns: BTreeSet<(String, String)>,
     pub written_tables: BTreeSet<String>,
+    /// The names of the triggers, views and common table expressions that it runs.
+    pub contexts: BTreeSet<String>,
+    /// Tables that it drops, or drops a column of.
+    pub discarded_tables: BTreeSet<String>,
+    pub created_tables: BTreeSet<String>,
+    pub has_select: bool,
     pub calls_last_insert_rowid: bool,
     pub changes_schema: bool,
     pub requires_autocommit: bool,
@@ -108,7 +117,7 @@ fn is_creation(code: c_int) -> bool {
 
 /// Refuses whatever would outlast the transaction on a connection that other callers share.
 fn check_sandbox_policy(action: &Action<'_>) -> Result<()> {
-    let Action { code, first: name, second, database } = *action;
+    let Action { code, first: name, second, database, .. } = *action;
     let is_temporary = (SQLITE_CREATE_TEMP_INDEX..=SQLITE_CREATE_TEMP_VIEW).contains(&code);
     // `CREATE TRIGGER temp.name` shows only as an insert into the temporary schema.
     if is_temporary || (database == "temp" && (is_creation(code) || code == SQLITE_INSERT)) {
@@ -125,7 +134,21 @@ fn check_sandbox_policy(action: &Action<'_>) -> Result<()> {
 
 impl Accesses {
     fn record_action(&mut self, action: &Action<'_>) {
-        let Action { code, first, second, .. } = *action;
+        let Action { code, first, second, database, context } = *action;
+        if let Some(context) = context.filter(|context| !self.contexts.contains(*context)) {
+            self.contexts.insert(context.into());
+        }
+        match code {
+            SQLITE_DROP_TABLE | SQLITE_DROP_VTABLE => {
+                _ = self.discarded_tables.insert(first.into())
+            }
+            SQLITE_ALTER_TABLE if !database.is_empty() => {
+                self.discarded_tables.extend(second.map(String::from))
+            }
+            SQLITE_CREATE_TABLE => _ = self.created_tables.insert(first.into()),
+            SQLITE_SELECT => self.has_select = true,
+            _ => {}
+        }
         self.is_local_pragma |=
             code == SQLITE_PRAGMA && !is_allowed_pragma(first, second.is_some());
         match code {

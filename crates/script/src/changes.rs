@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use lazypage_core::script::{RowidCopy, RowidRange, TableExpectation, WriteSet};
 
+use crate::derivation::Derivation;
 use crate::digest::{Projection, Sample, hash_column, hash_row, match_columns};
 use crate::schema::{Schema, Table};
 use crate::sqlite::ValueRef;
@@ -64,6 +65,7 @@ pub struct RecordingInputs {
     pub earlier_ranges: Rc<[RowidRange]>,
     /// The tables whose rowids the statement can read, and so copy.
     pub readable_tables: BTreeSet<String>,
+    pub derivation: Derivation,
     /// By table, the rowid from which all rows were inserted by unconfirmed writes.
     pub provisional_starts: BTreeMap<String, i64>,
 }
@@ -140,7 +142,8 @@ impl ChangeTracker {
         }
     }
 
-    /// Returns the indexes of the columns whose new value may be a copy of a provisional rowid.
+    /// Records the columns whose new value may be a provisional rowid, or be computed from one.
+    /// Returns the indexes of the former.
     fn record_copies(
         &mut self,
         table: &Table,
@@ -149,23 +152,33 @@ impl ChangeTracker {
     ) -> Vec<usize> {
         let Some(recording) = &self.recording else { return Vec::new() };
         let mut indexes = Vec::new();
-        for (index, value) in new.values.iter().enumerate() {
-            let ValueRef::Integer(integer) = *value else { continue };
-            if old.is_some_and(|old| old.values[index] == *value) {
+        let ranges = recording.earlier_ranges.iter().chain(&self.writes.inserted);
+        let ranges: Vec<_> =
+            ranges.filter(|range| recording.readable_tables.contains(&range.table)).collect();
+        for (index, (column, &value)) in table.columns.iter().zip(&new.values).enumerate() {
+            if ranges.is_empty() || old.is_some_and(|old| old.values[index] == value) {
                 continue;
             }
-            for range in recording.earlier_ranges.iter().chain(&self.writes.inserted) {
-                if range.contains(integer) && recording.readable_tables.contains(&range.table) {
-                    let column = table.columns[index].name.clone();
-                    let copy = RowidCopy {
-                        source_table: range.table.clone(),
-                        table: table.name.clone(),
-                        column,
-                    };
-                    if !self.writes.copies.contains(&copy) {
-                        self.writes.copies.push(copy);
-                    }
-                    indexes.push(index);
+            let is_copy_of = |range: &RowidRange| matches!(value, ValueRef::Integer(integer) if range.contains(integer));
+            let is_derived = !ranges.iter().any(|range| is_copy_of(range));
+            if !is_derived {
+                indexes.push(index);
+            } else if recording.derivation.is_known_value(column, value) {
+                continue;
+            }
+            let is_source = |range: &RowidRange| match is_derived {
+                true => recording.derivation.can_read_range(range, table, old),
+                false => is_copy_of(range),
+            };
+            for range in ranges.iter().filter(|range| is_source(range)) {
+                let copy = RowidCopy {
+                    source_table: range.table.clone(),
+                    table: table.name.clone(),
+                    column: column.name.clone(),
+                    is_derived,
+                };
+                if !self.writes.copies.contains(&copy) {
+                    self.writes.copies.push(copy);
                 }
             }
         }
@@ -327,11 +340,7 @@ impl TableChanges {
         self.sample.add_row([ValueRef::Text(label.as_bytes()), key].into_iter().chain(values));
     }
 
-    pub fn get_table_name(&self) -> &str {
-        &self.table.name
-    }
-
-    pub fn compute_digest(&self) -> u64 {
+    fn compute_digest(&self) -> u64 {
         let reassignable = &self.expectation.reassignable_columns;
         let digests = self.new_digests.iter().enumerate();
         digests

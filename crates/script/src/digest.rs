@@ -100,6 +100,12 @@ impl ResultDigest {
         Self { tags, projection, is_ordered, digest: 0, sample: Sample::default() }
     }
 
+    /// Covers a multiset of rows with the columns `names`.
+    pub fn for_columns(names: &[&str]) -> Self {
+        let tags: Vec<_> = names.iter().map(|name| ColumnTag::from_name(name)).collect();
+        Self::new(&tags, None, false)
+    }
+
     pub fn add_row(&mut self, row: &[ValueRef<'_>]) {
         let seed = if self.is_ordered { self.digest } else { 0 };
         self.digest = self.digest.wrapping_add(hash_row(&self.projection, row, seed));

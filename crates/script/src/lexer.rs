@@ -1,5 +1,7 @@
 //! Just enough of SQLite's tokenizer to split statements and to find keywords and literals.
 
+use lazypage_core::script::Value;
+
 /// A token that is neither white space nor a comment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Token<'a> {
@@ -132,6 +134,33 @@ pub fn find_verb(sql: &str) -> Verb {
         Some("VACUUM") => Verb::Vacuum,
         _ => Verb::Other,
     }
+}
+
+/// Returns whether `sql` has an ORDER BY clause at any depth.
+pub(crate) fn has_order_by(sql: &str) -> bool {
+    tokenize(sql).any(|token| token.is_keyword("ORDER"))
+}
+
+/// Returns the string literals and the unsigned decimal literals of `sql`.
+pub(crate) fn find_literals(sql: &str) -> Vec<Value> {
+    let (mut literals, mut end) = (Vec::new(), 0);
+    for token in tokenize(sql) {
+        if let Some(text) = token.text.strip_prefix('\'').and_then(|text| text.strip_suffix('\'')) {
+            match literals.last_mut() {
+                Some(Value::Text(start)) if token.offset == end => start.extend(["'", text]),
+                _ => literals.push(Value::Text(text.to_owned())),
+            }
+            end = token.offset + token.text.len();
+        } else if token.offset >= end
+            && token.text.starts_with(|first: char| first.is_ascii_digit())
+        {
+            let mut parts = sql[token.offset..].split(|it: char| !it.is_ascii_digit() && it != '.');
+            let number = parts.next().unwrap_or_default();
+            literals.extend(number.parse().map(Value::Real));
+            end = token.offset + number.len();
+        }
+    }
+    literals
 }
 
 /// Iterates over the unsigned decimal numbers in `text`.

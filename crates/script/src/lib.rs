@@ -5,8 +5,10 @@
 
 mod authorizer;
 mod budget;
+mod catalog;
 mod changes;
 mod connection;
+mod derivation;
 mod digest;
 mod lexer;
 mod options;

@@ -30,7 +30,7 @@ pub fn find_directly_read_tables(
 
 /// Iterates over the tables of which `statement` reads a generated column. The authorizer does not
 /// report the columns that it is generated from.
-fn find_generating_tables<'a>(
+pub fn find_generating_tables<'a>(
     statement: &'a PreparedStatement,
     schema: &'a Schema,
 ) -> impl Iterator<Item = &'a String> {
@@ -86,7 +86,7 @@ pub fn find_named_integers<'a>(
 /// Collects what a statement's rows reveal about provisional rowids.
 pub struct Observer {
     /// The tables whose rowids the statement can read.
-    readable_tables: BTreeSet<String>,
+    pub readable_tables: BTreeSet<String>,
     /// An expression can reveal a rowid in any form, such as `max(id) + 1` or `'job-' || id`.
     pub has_computed_column: bool,
     has_rows: bool,

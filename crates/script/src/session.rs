@@ -11,7 +11,7 @@ use lazypage_core::{Result, bail};
 
 use crate::authorizer::Accesses;
 use crate::budget::CpuMeter;
-use crate::lexer::{Verb, find_integer_literals, find_verb, tokenize};
+use crate::lexer::{Verb, find_integer_literals, find_verb, has_order_by};
 use crate::schema::Schema;
 use crate::sqlite::{CompiledStatement, Failure, Handle};
 
@@ -24,6 +24,7 @@ pub struct PreparedStatement {
     pub column_tags: Vec<ColumnTag>,
     pub accesses: Accesses,
     pub verb: Verb,
+    /// Whether it, or a view that it reads, has ORDER BY.
     pub has_order_by: bool,
     pub integer_literals: Vec<i64>,
 }
@@ -117,12 +118,14 @@ impl Session {
         let compiled = CompiledStatement::compile(&self.handle, sql);
         let accesses = authorizer.borrow_mut().accesses.take().unwrap_or_default();
         let compiled = compiled?;
+        let has_order_by = has_order_by(sql)
+            || (!compiled.columns.is_empty() && self.reads_ordered_view(&accesses)?);
         let statement = Rc::new(PreparedStatement {
             column_tags: compiled.columns.iter().map(|name| ColumnTag::from_name(name)).collect(),
             compiled,
             accesses,
             verb: find_verb(sql),
-            has_order_by: tokenize(sql).any(|token| token.is_keyword("ORDER")),
+            has_order_by,
             integer_literals: find_integer_literals(sql).collect(),
         });
         // A pragma can take effect while it is compiled.
@@ -135,6 +138,18 @@ impl Session {
             self.statements.insert(sql.to_owned(), statement.clone());
         }
         Ok(statement)
+    }
+
+    fn reads_ordered_view(&self, accesses: &Accesses) -> Result<bool> {
+        if accesses.contexts.is_empty() {
+            return Ok(false);
+        }
+        let sql = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'view'";
+        // A context has the spelling of the statement that names the view.
+        let is_read = |name: &str| accesses.contexts.iter().any(|it| it.eq_ignore_ascii_case(name));
+        Ok(self.handle.query_rows(sql)?.iter().any(|row| {
+            matches!(&row[..], [Value::Text(name), Value::Text(sql)] if is_read(name) && has_order_by(sql))
+        }))
     }
 
     pub fn read_user_version(&self) -> Result<i32> {

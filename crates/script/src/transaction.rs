@@ -3,6 +3,7 @@
 //! BEGIN, COMMIT and ROLLBACK in the SQL, and statements that SQLite runs only outside a
 //! transaction, divide it into several SQLite transactions. The overlay keeps the whole atomic.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lazypage_core::script::{ReadToken, RowidRange, RowidUsage, Rows, Script, Statement};
@@ -56,7 +57,7 @@ pub struct Transaction {
     /// For each table in `pinned_rowids`, the first statement that writes it.
     pinned_locations: Vec<(usize, String)>,
     /// Tables whose rowids a `bind` name may hold.
-    bound_tables: Vec<String>,
+    bound_tables: BTreeSet<String>,
     writes: TransactionWrites,
 
     /// In the recording modes.
@@ -108,7 +109,7 @@ impl Transaction {
             tables_to_pin: Vec::new(),
             observed_rowids: Vec::new(),
             has_derived_rowids: script.write_set.is_unbounded,
-            bound_tables: Vec::new(),
+            bound_tables: BTreeSet::new(),
             writes: TransactionWrites::default(),
             recorded_script,
             read_token: options.create_read_token.then(ReadToken::default),

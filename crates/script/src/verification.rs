@@ -3,12 +3,11 @@
 use lazypage_core::limits::check_limit;
 use lazypage_core::script::{
     Conflict, ConflictKind, Expectation, ReadToken, ResultExpectation, RowidGuard, RowidRange,
-    Rows, Script, Statement, Value,
+    Rows, Script, Statement, TableExpectation, Value,
 };
 use lazypage_core::{Error, Result, bail};
 use lazypage_vfs::with_environment;
 
-use crate::changes::TableChanges;
 use crate::digest::ResultDigest;
 use crate::schema::quote_identifier;
 use crate::session::{PreparedStatement, Session};
@@ -125,23 +124,21 @@ pub fn verify_result(
 pub fn verify_changes(
     location: Location<'_>,
     expectation: &Expectation,
-    mut found: Vec<TableChanges>,
+    mut found: Vec<TableExpectation>,
 ) -> Result<()> {
-    let describe = |table: &str, expected: Option<&Rows>, found: Option<TableChanges>| {
-        let found = found.and_then(|changes| changes.into_expectation().sample);
+    let describe = |table: &str, expected: Option<&Rows>, found: Option<TableExpectation>| {
+        let found = found.and_then(|changes| changes.sample);
         location.describe_difference(ConflictKind::RowsChanged, Some(table), expected, found)
     };
     for expected in &expectation.tables {
-        let index = found.iter().position(|changes| changes.get_table_name() == expected.table);
+        let index = found.iter().position(|changes| changes.table == expected.table);
         let changes = index.map(|index| found.remove(index));
-        if changes.as_ref().map(TableChanges::compute_digest) != Some(expected.digest) {
+        if changes.as_ref().map(|changes| changes.digest) != Some(expected.digest) {
             return Err(describe(&expected.table, expected.sample.as_deref(), changes));
         }
     }
     match found.into_iter().next() {
-        Some(changes) => {
-            Err(describe(&String::from(changes.get_table_name()), None, Some(changes)))
-        }
+        Some(changes) => Err(describe(&changes.table.clone(), None, Some(changes))),
         None => Ok(()),
     }
 }
@@ -195,7 +192,8 @@ pub fn verify_rowid_guard(
 }
 
 impl Session {
-    fn digest_rows(
+    /// Runs a query, and adds its rows to `digest`.
+    pub fn digest_rows(
         &self,
         prepared: &PreparedStatement,
         arguments: &[&Value],

@@ -9,6 +9,7 @@ mod link;
 #[allow(dead_code, reason = "shared with the client's tests")]
 mod support;
 
+mod cache_misses;
 mod edge_cases;
 mod sandbox;
 mod serializability;

@@ -35,6 +35,8 @@ pub struct RowidCopy {
     pub source_table: String,
     pub table: String,
     pub column: String,
+    /// Whether the column may hold values computed from the rowids, such as `'J' || id`.
+    pub is_derived: bool,
 }
 
 /// The provisional rowids of one script, or of several.

@@ -96,17 +96,21 @@ unsafe extern "C" fn authorize_action(
     first: *const c_char,
     second: *const c_char,
     database: *const c_char,
-    _trigger: *const c_char,
+    context: *const c_char,
 ) -> c_int {
     // SAFETY: `data` is the state, and each string is null or NUL-terminated.
-    let (state, [first, second, database]) = unsafe {
-        (&*data.cast::<CallbackState>(), [first, second, database].map(|text| read_c_string(text)))
+    let (state, [first, second, database, context]) = unsafe {
+        (
+            &*data.cast::<CallbackState>(),
+            [first, second, database, context].map(|text| read_c_string(text)),
+        )
     };
     let action = Action {
         code,
         first: first.as_deref().unwrap_or_default(),
         second: second.as_deref(),
         database: database.as_deref().unwrap_or_default(),
+        context: context.as_deref(),
     };
     match state.authorizer.borrow_mut().authorize_action(&action) {
         Ok(()) => constants::SQLITE_OK,

@@ -4,16 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::Result;
 use lazypage_core::limits::check_limit;
-use lazypage_core::script::{RowidGuard, RowidRange};
+use lazypage_core::script::{RowidCopy, RowidGuard, RowidRange, Value};
 
 use super::Transaction;
+use super::step::Step;
 use crate::RunMode;
+use crate::derivation::{Derivation, find_derivation_sources, reads_derived_column};
 use crate::rowids::{
     Observer, find_directly_read_tables, find_members, find_named_integers, find_readable_tables,
     find_start_of_top_run,
 };
 use crate::schema::{Schema, quote_identifier};
 use crate::session::{PreparedStatement, Session};
+use crate::sqlite::ValueRef;
 use crate::variables::Arguments;
 use crate::verification::{Location, read_guarded_row};
 
@@ -39,14 +42,52 @@ impl Transaction {
         self.recorded_script.is_some() || !self.earlier_ranges.is_empty()
     }
 
+    fn iterate_copies(&self) -> impl Iterator<Item = &RowidCopy> {
+        self.earlier_rowids.copies.iter().chain(&self.writes.copies)
+    }
+
+    pub(super) fn create_derivation(
+        &self,
+        step: &Step<'_>,
+        schema: &Schema,
+        arguments: &Arguments<'_>,
+    ) -> Derivation {
+        let prepared = &step.prepared;
+        if prepared.compiled.is_read_only {
+            return Derivation::default();
+        }
+        let mut source_tables = find_derivation_sources(prepared, schema, self.iterate_copies());
+        if arguments.is_bound.contains(&true) {
+            source_tables.extend(self.bound_tables.iter().cloned());
+        }
+        Derivation::new(source_tables, &step.statement.sql, arguments.iterate_supplied_values())
+    }
+
+    /// Notes the tables whose provisional rowids the bound `values` may contain or derive from.
+    pub(super) fn record_bound_rowids(
+        &mut self,
+        mut observer: Observer,
+        prepared: &PreparedStatement,
+        values: &[Value],
+    ) {
+        observer.has_computed_column |= reads_derived_column(prepared, self.iterate_copies());
+        if observer.has_computed_column {
+            // `max(id) + 1` can become a rowid that is not inserted yet.
+            return self.bound_tables.extend(observer.readable_tables);
+        }
+        observer.add_row(&values.iter().map(ValueRef::from).collect::<Vec<_>>());
+        let ranges = self.earlier_ranges.iter().chain(&self.writes.inserted);
+        let observed = ranges.filter(|range| observer.has_observed(range));
+        self.bound_tables.extend(observed.map(|range| range.table.clone()));
+    }
+
     pub(super) fn find_readable_tables(
         &self,
         prepared: &PreparedStatement,
         schema: &Schema,
         arguments: &Arguments<'_>,
     ) -> BTreeSet<String> {
-        let copies = self.earlier_rowids.copies.iter().chain(&self.writes.copies);
-        let mut tables = find_readable_tables(prepared, schema, copies);
+        let mut tables = find_readable_tables(prepared, schema, self.iterate_copies());
         if arguments.is_bound.contains(&true) {
             tables.extend(self.bound_tables.iter().cloned());
         }
@@ -127,7 +168,12 @@ impl Transaction {
     }
 
     /// Returns the provisional rowids that rows given to the application reveal.
-    pub(super) fn record_observations(&mut self, observer: &Observer) -> Vec<RowidRange> {
+    pub(super) fn record_observations(
+        &mut self,
+        mut observer: Observer,
+        prepared: &PreparedStatement,
+    ) -> Vec<RowidRange> {
+        observer.has_computed_column |= reads_derived_column(prepared, self.iterate_copies());
         let mut observed: Vec<RowidRange> = self
             .earlier_ranges
             .iter()

@@ -9,8 +9,8 @@ use libsqlite3_sys::SQLITE_CONSTRAINT;
 use super::guards::NamedRowids;
 use super::step::{Effects, RowSink, Step, run_step};
 use super::{RowUse, Transaction};
-use crate::changes::{ChangeTracker, RecordingInputs, TableChanges, TransactionWrites};
-use crate::digest::Sample;
+use crate::changes::{ChangeTracker, RecordingInputs, TransactionWrites};
+use crate::derivation::Derivation;
 use crate::lexer::{Verb, may_write};
 use crate::rowids::Observer;
 use crate::session::Session;
@@ -31,6 +31,7 @@ struct StepNotes {
     /// The tables whose rowids the statement can read, if rowids are observed.
     readable_tables: Option<BTreeSet<String>>,
     named_rowids: NamedRowids,
+    derivation: Derivation,
     /// See [`RecordingInputs::provisional_starts`].
     provisional_starts: BTreeMap<String, i64>,
     /// All arguments by position, if the statement goes into the read token.
@@ -74,6 +75,9 @@ impl Transaction {
         if let Some(schema) = step.schema.as_ref().filter(|_| self.observes_rowids()) {
             notes.readable_tables =
                 Some(self.find_readable_tables(&step.prepared, schema, &arguments));
+            if self.recorded_script.is_some() {
+                notes.derivation = self.create_derivation(&step, schema, &arguments);
+            }
             if is_new_recording {
                 notes.named_rowids =
                     self.find_named_rowids(session, &step.prepared, schema, &arguments)?;
@@ -95,7 +99,7 @@ impl Transaction {
             self.run_outside_transaction(session, &step, sink)
         } else {
             let writes = std::mem::take(&mut self.writes);
-            let mut tracker = self.create_tracker(&step, &notes, writes);
+            let mut tracker = self.create_tracker(&step, &mut notes, writes);
             let effects = run_step(session, &step, &arguments.values, sink, &mut tracker);
             self.writes = tracker.writes;
             effects
@@ -133,7 +137,7 @@ impl Transaction {
     fn create_tracker(
         &self,
         step: &Step<'_>,
-        notes: &StepNotes,
+        notes: &mut StepNotes,
         writes: TransactionWrites,
     ) -> ChangeTracker {
         let mut tracker = ChangeTracker::new(step.schema.clone(), writes);
@@ -148,6 +152,7 @@ impl Transaction {
                 earlier_ranges: self.earlier_ranges.clone(),
                 provisional_starts: notes.provisional_starts.clone(),
                 readable_tables,
+                derivation: std::mem::take(&mut notes.derivation),
             });
         }
         tracker.needs_spatial_rows = tracker.needs_values() || !self.pinned_rowids.is_empty();
@@ -301,8 +306,14 @@ impl Transaction {
         if !statement.bind.is_empty() {
             let values =
                 sink.bound_values.unwrap_or_else(|| vec![Value::Null; statement.bind.len()]);
+            if let Some((schema, tables)) = step.schema.as_ref().zip(notes.readable_tables) {
+                self.record_bound_rowids(
+                    Observer::new(prepared, schema, tables),
+                    prepared,
+                    &values,
+                );
+            }
             self.variables.bind_values(&statement.bind, values)?;
-            self.bound_tables.extend(notes.readable_tables.into_iter().flatten());
         }
         self.remaining_output_bytes = sink.remaining_output_bytes;
         let create_rows =
@@ -312,7 +323,7 @@ impl Transaction {
             changed_row_count: effects.changed_row_count,
             observed_rowids: sink
                 .observer
-                .map(|observer| self.record_observations(&observer))
+                .map(|observer| self.record_observations(observer, prepared))
                 .unwrap_or_default(),
         })
     }
@@ -359,13 +370,11 @@ impl Transaction {
         effects: &mut Effects<'_>,
     ) -> Option<Expectation> {
         let digest = effects.sink.digest.take()?;
-        let table_samples = effects.tables.iter().map(|changes| &changes.sample);
-        self.sample_bytes +=
-            table_samples.chain([&digest.sample]).map(Sample::get_byte_count).sum::<usize>();
+        self.sample_bytes += effects.sample_bytes + digest.sample.get_byte_count();
         let columns = &step.prepared.compiled.columns;
         let mut expectation = Expectation {
             result: (!columns.is_empty()).then(|| digest.into_expectation(columns)),
-            tables: effects.tables.drain(..).map(TableChanges::into_expectation).collect(),
+            tables: std::mem::take(&mut effects.tables),
             error_code: effects.sql_failure.as_ref().map(|(code, _)| *code),
         };
         if self.sample_bytes > MAX_SCRIPT_SAMPLE_BYTES {

@@ -2,9 +2,10 @@
 
 use std::rc::Rc;
 
-use lazypage_core::script::{Expectation, Statement, Value};
+use lazypage_core::script::{Expectation, Statement, TableExpectation, Value};
 use lazypage_core::{Error, Result, error};
 
+use crate::catalog::SchemaChange;
 use crate::changes::{ChangeTracker, TableChanges};
 use crate::digest::ResultDigest;
 use crate::lexer::Verb;
@@ -58,7 +59,9 @@ impl RowSink<'_> {
 /// What a statement did.
 pub struct Effects<'a> {
     pub sink: RowSink<'a>,
-    pub tables: Vec<TableChanges>,
+    pub tables: Vec<TableExpectation>,
+    /// The size of the samples in `tables`.
+    pub sample_bytes: usize,
     /// An error of the SQL itself, with its result code.
     pub sql_failure: Option<(i32, Error)>,
     pub changed_row_count: u64,
@@ -75,6 +78,9 @@ pub fn run_step<'a>(
     tracker: &mut ChangeTracker,
 ) -> Result<Effects<'a>> {
     let (prepared, callbacks) = (&step.prepared, session.handle.callbacks.clone());
+    let schema_change = (prepared.accesses.changes_schema && tracker.expected_tables.is_some())
+        .then(|| SchemaChange::capture_state(session, prepared))
+        .transpose()?;
     callbacks.random_state.set(step.seed);
     let spatial_rows = match step.schema.as_ref().filter(|_| tracker.needs_spatial_rows) {
         Some(schema) => probe_spatial_rows(session, schema, prepared, arguments)?,
@@ -99,6 +105,10 @@ pub fn run_step<'a>(
     };
     let has_matched_row = changed_row_count > 0 || has_changed_view();
     record_spatial_changes(session, spatial_rows, tracker)?;
-    let tables = std::mem::take(&mut tracker.tables);
-    Ok(Effects { sink, tables, sql_failure, changed_row_count, has_matched_row })
+    let sample_bytes = tracker.tables.iter().map(|changes| changes.sample.get_byte_count()).sum();
+    let mut tables: Vec<_> = tracker.tables.drain(..).map(TableChanges::into_expectation).collect();
+    if let Some(schema_change) = schema_change.filter(|_| sql_failure.is_none()) {
+        tables.extend(schema_change.describe_effects(session, prepared)?);
+    }
+    Ok(Effects { sink, tables, sample_bytes, sql_failure, changed_row_count, has_matched_row })
 }

@@ -31,7 +31,7 @@ const SCHEMA: &str = "
     INSERT INTO area SELECT value, value, value + 1 FROM json_each('[1, 2, 3]');";
 
 /// Queues `offline_sql` on a device, commits `concurrent_sql`, then uploads.
-fn race_writes(offline_sql: &str, concurrent_sql: &str) -> (Result<Execution>, Volume) {
+pub fn race_writes(offline_sql: &str, concurrent_sql: &str) -> (Result<Execution>, Volume) {
     let mut server = Volume::create_server(SCHEMA);
     let mut device = server.create_device();
     device.queue_write(offline_sql, RunMode::RecordChecked);

@@ -5,4 +5,5 @@ mod decoding;
 mod execution;
 mod rowids;
 mod sandbox;
+mod schema_changes;
 mod support;

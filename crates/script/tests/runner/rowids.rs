@@ -165,3 +165,81 @@ fn inserted_keys_around_older_rows_do_not_hide_which_row_changes() {
         }
     }
 }
+
+const DERIVATION_SCHEMA: &str = "
+    CREATE TABLE job (id INTEGER PRIMARY KEY, name, code, visits DEFAULT 0);
+    CREATE TABLE label (code, body);
+    CREATE TABLE note (job_code);
+    INSERT INTO job (id, name) VALUES (100, 'old');";
+
+/// Queues `writes`, reads `query`, queues a write that names the result, and has another device
+/// take the rowid. Returns whether the first write is refused, and whether the last depends on it.
+fn race_for_derived_value(schema: &str, writes: &[&str], query: &str, mode: RunMode) -> [bool; 2] {
+    let mut server = Volume::create_server(&format!("{DERIVATION_SCHEMA}{schema}"));
+    let mut device = server.create_device();
+    let returned = writes.iter().map(|sql| device.queue_write(sql, mode)).collect::<String>();
+    let value = if query.is_empty() { returned } else { device.read_rows(query).0 };
+    device.queue_write(&format!("INSERT INTO note VALUES ({value})"), mode);
+    server.query("INSERT INTO job (name) VALUES ('theirs')");
+    let is_dependent = device.outbox[writes.len()].depends_on(&device.outbox[0]);
+    [server.submit_script(&device.outbox[0]).is_err(), is_dependent]
+}
+
+#[test]
+fn write_that_names_a_stored_derivation_of_a_rowid_depends_on_the_insert() {
+    let create_trigger =
+        |body| format!("CREATE TRIGGER derive AFTER INSERT ON job BEGIN {body}; END");
+    let (job_query, label_query) =
+        ("SELECT code FROM job WHERE name = 'mine'", "SELECT code FROM label");
+    let insert_both =
+        format!("{INSERT_JOB}; INSERT INTO label (code) VALUES ('J' || last_insert_rowid())");
+    let insert_returning = format!("{insert_both} RETURNING code");
+    let cases: [(String, &[&str], &str); 7] = [
+        (
+            create_trigger("UPDATE job SET code = 'J' || id WHERE id = NEW.id"),
+            &[INSERT_JOB],
+            job_query,
+        ),
+        (
+            create_trigger("INSERT INTO label (code) VALUES (NEW.id + 1000)"),
+            &[INSERT_JOB],
+            label_query,
+        ),
+        (
+            create_trigger("INSERT INTO label (body) VALUES (NEW.id)"),
+            &[INSERT_JOB, "UPDATE label SET code = hex(body)"],
+            label_query,
+        ),
+        (String::new(), &[&insert_both], label_query),
+        (String::new(), &[&insert_returning], ""),
+        (String::new(), &[INSERT_JOB, "UPDATE job SET code = 'J' || id"], job_query),
+        (
+            String::new(),
+            &[INSERT_JOB, "INSERT INTO label (code) SELECT -max(id) FROM job"],
+            label_query,
+        ),
+    ];
+    for (mode, (schema, writes, query)) in
+        MODES.iter().flat_map(|mode| cases.iter().map(move |case| (*mode, case)))
+    {
+        let result = race_for_derived_value(schema, writes, query, mode);
+        assert_eq!(result, [true, true], "{mode:?}, {schema}, {writes:?}");
+    }
+}
+
+#[test]
+fn stored_value_that_cannot_derive_from_a_rowid_pins_nothing() {
+    let insert_both = |literal| {
+        format!("{INSERT_JOB}; INSERT INTO label VALUES (last_insert_rowid(), {literal})")
+    };
+    let (text_sql, real_sql) = (insert_both("'it''s'"), insert_both("-1.5"));
+    let increment_sql = "UPDATE job SET visits = visits + 7 * 6 WHERE id = 100";
+    let cases: [(&[&str], &str); 3] = [
+        (&[&text_sql], "SELECT body FROM label"),
+        (&[&real_sql], "SELECT body FROM label"),
+        (&[INSERT_JOB, increment_sql], "SELECT visits FROM job WHERE name = 'old'"),
+    ];
+    for (mode, (writes, query)) in MODES.into_iter().flat_map(|mode| cases.map(|it| (mode, it))) {
+        assert_eq!(race_for_derived_value("", writes, query, mode), [false; 2], "{writes:?}");
+    }
+}
