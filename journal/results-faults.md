@@ -62,6 +62,4 @@ as refused while in flight, 100 ms before the server's `Committed` arrived. The 
 refused entry, which blocked its dependents on the device. That assumed that a dependent cannot have been applied, but another copy
 of the replica can have sent it under the same id without the requirement.
 
-A sent entry now waits for the server if the server has reported its requirement's refusal since the replica was opened. That has a
-unit test; the campaign was not run again. The same error remains possible, by reading, for a dependent that this copy has not sent
-or after another restart. The complete fix is to have the server decide every `Blocked`.
+A first fix covered only a dependent in flight. The server now decides every refusal (`write-cancellation.md`).

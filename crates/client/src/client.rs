@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{
-    Result,
+    Access, Result,
     transport::{CallOptions, FrameStream, Transport},
     wire::{Envelope, Operation, Request, VolumeRef},
 };
 use lazypage_replica::DeviceStore;
 use parking_lot::Mutex;
 
-use crate::{Platform, Replica, ReplicaOptions};
+use crate::{Platform, Replica, ReplicaOptions, token::Token};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -23,7 +23,7 @@ pub struct Client {
     pub(crate) transport: Arc<dyn Transport>,
     pub(crate) platform: Arc<dyn Platform>,
     pub(crate) timeout: Duration,
-    token: Arc<Mutex<Arc<str>>>,
+    token: Arc<Mutex<Token>>,
     refresher: Option<Arc<Mutex<TokenRefresher>>>,
 }
 
@@ -63,7 +63,7 @@ impl Client {
         token: &str,
         platform: Arc<dyn Platform>,
     ) -> Self {
-        let token = Arc::new(Mutex::new(token.into()));
+        let token = Arc::new(Mutex::new(Token::parse(token)));
         Self { transport, platform, timeout: DEFAULT_TIMEOUT, token, refresher: None }
     }
 
@@ -80,7 +80,7 @@ impl Client {
 
     /// Replaces the token of this client, its clones and their replicas.
     pub fn set_token(&self, token: &str) {
-        *self.token.lock() = token.into();
+        *self.token.lock() = Token::parse(token);
     }
 
     /// Closes all connections, for example after a change of network. Calls connect again.
@@ -99,7 +99,12 @@ impl Client {
     }
 
     pub(crate) fn get_token(&self) -> Arc<str> {
-        self.token.lock().clone()
+        self.token.lock().text.clone()
+    }
+
+    /// Returns the access level that the token states.
+    pub(crate) fn get_access(&self) -> Option<Access> {
+        self.token.lock().access
     }
 
     /// Replaces `expired`, unless another thread has. Returns `false` if there is no callback.

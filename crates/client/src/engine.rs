@@ -32,7 +32,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::{exchange::ExchangeCall, signal::Signal};
 pub(crate) use self::{
-    exchange::{Ticket, Watcher},
+    exchange::{Ticket, Watcher, is_rejection},
     retry::Retry,
     sync::SyncWish,
 };

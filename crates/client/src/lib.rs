@@ -37,6 +37,7 @@ mod replica;
 #[cfg(feature = "sql")]
 mod sql;
 mod subscription;
+mod token;
 mod view;
 mod write;
 

@@ -49,19 +49,23 @@ pub struct OutboxWrite {
     pub script: Option<Script>,
 }
 
-fn describe_entry(entry: &OutboxEntry) -> Option<OutboxWrite> {
-    let state = match &entry.state {
-        EntryState::Committed { .. } => return None,
-        EntryState::Queued => WriteState::Queued,
+/// Returns `None` for an entry that the application is done with.
+pub(crate) fn get_write_state(entry: &OutboxEntry) -> Option<WriteState> {
+    Some(match &entry.state {
+        EntryState::Committed { .. } | EntryState::Discarding => return None,
+        EntryState::Queued | EntryState::Cancelling(_) => WriteState::Queued,
         EntryState::Refused { error, .. } if error.kind == ErrorKind::Blocked => {
             WriteState::Blocked
         }
         EntryState::Refused { .. } => WriteState::Refused,
         EntryState::Unknown(_) => WriteState::Unknown,
-    };
+    })
+}
+
+fn describe_entry(entry: &OutboxEntry) -> Option<OutboxWrite> {
     Some(OutboxWrite {
         transaction_id: entry.get_id(),
-        state,
+        state: get_write_state(entry)?,
         error: entry.get_error().cloned(),
         mode: entry.mode,
         script: entry.script.as_deref().cloned(),
@@ -79,7 +83,7 @@ impl Replica {
         PendingWrite::attach(&self.engine, id)
     }
 
-    /// Returns the outcome of the write `id`, or of its latest retry, asking the server if needed.
+    /// Returns the outcome of the write `id`, or of its latest retry, from the server.
     /// `None` means that it has none so far.
     pub fn find_outcome(&self, id: TransactionId) -> Result<Option<Outcome>> {
         Ok(self.find_latest_attempt(id)?.map(|(_, outcome)| outcome))
@@ -92,22 +96,22 @@ impl Replica {
     ) -> Result<Option<(TransactionId, Outcome)>> {
         let mut latest = None;
         loop {
-            let shared = self.engine.lock_current();
-            if let Some(EntryState::Refused { error, .. }) =
-                shared.state.find_entry(id).map(|e| &e.state)
-            {
-                return Ok(Some((id, Outcome::Refused(error.clone()))));
-            }
-            let is_in_outbox = shared.state.find_entry(id).is_some();
-            drop(shared);
+            let state = self.engine.lock_current().state.find_entry(id).map(|e| e.state.clone());
             let operation =
                 Operation::FindOutcome(WriteRef { id, created_lsn: None, is_supplied: true });
+            let known_refusal = match &state {
+                Some(EntryState::Refused { error, .. }) => {
+                    Some((id, Outcome::Refused(error.clone())))
+                }
+                _ => None,
+            };
+            // Even a refusal in the outbox is looked up: another copy may have retried it since.
             match self.engine.collect_reply(&operation, false)?.pop() {
                 Some(Frame::Outcome { outcome: refusal @ Outcome::Refused(_), .. }) => {
-                    (latest, id) = (Some((id, refusal)), derive_retry_id(id));
+                    (latest, id) = (known_refusal.or(Some((id, refusal))), derive_retry_id(id));
                 }
                 Some(Frame::Outcome { outcome, .. }) => return Ok(Some((id, outcome))),
-                _ => return Ok(latest.filter(|_| !is_in_outbox)),
+                _ => return Ok(known_refusal.or(latest.filter(|_| state.is_none()))),
             }
         }
     }
@@ -124,7 +128,10 @@ impl Replica {
         self.engine.update(|shared| shared.state.retry_entry(id, true))
     }
 
-    /// Removes a write that is not `Queued`, or that has never been sent.
+    /// Removes a write that is not `Queued`, or that this replica has not sent.
+    ///
+    /// The next sync cancels a queued one on the server. If another copy of this replica has
+    /// committed it first, that sync reports it as committed.
     pub fn discard_write(&self, id: TransactionId) -> Result<()> {
         self.engine.update(|shared| {
             shared.state.discard_entry(id)?;

@@ -12,6 +12,7 @@ use lazypage_replica::DeviceStore;
 use crate::{
     Client, OutboxWrite, WriteState,
     engine::{Engine, Retry, Watcher},
+    outbox::get_write_state,
 };
 
 /// Receives each page that a transaction reads from a snapshot.
@@ -131,7 +132,7 @@ impl Replica {
     /// one round trip. If it fails, the old snapshot stays usable and the progress is kept.
     ///
     /// A sync recovers from `SnapshotExpired`. If the volume was re-created, one sync fails with
-    /// `VolumeRecreated`, and the next starts afresh and marks the queued writes as refused.
+    /// `VolumeRecreated`, and the next starts afresh and marks the queued writes as unknown.
     pub fn sync(&self) -> Result<SyncReport> {
         self.sync_and_prefetch(&[])
     }
@@ -142,7 +143,7 @@ impl Replica {
         let start = engine.get_statistics();
         let (was_reset, watchers) = engine.update(|shared| {
             let was_reset = !shared.is_offline && shared.reset_if_due()?;
-            let queued = shared.state.get_entries().iter().filter(|entry| entry.is_queued());
+            let queued = shared.state.get_entries().iter().filter(|entry| entry.is_undecided());
             let ids: Vec<_> = queued.map(|entry| entry.get_id()).collect();
             let watch = |id| (id, shared.watch_write(id, Watcher::default()));
             Ok::<_, Error>((was_reset, ids.into_iter().map(watch).collect::<Vec<_>>()))
@@ -220,7 +221,10 @@ impl Replica {
         ReplicaStatus {
             snapshot: shared.state.get_snapshot(),
             resident_page_count,
-            queued_write_count: entries.iter().filter(|entry| entry.is_queued()).count(),
+            queued_write_count: entries
+                .iter()
+                .filter(|entry| get_write_state(entry) == Some(WriteState::Queued))
+                .count(),
             refused_write_count: entries.iter().filter(|entry| entry.get_error().is_some()).count(),
             is_offline: shared.is_offline,
         }

@@ -1,17 +1,17 @@
 //! The options, handle and result of a write, whether it is SQL or raw pages.
 
-use std::sync::{Arc, atomic::AtomicU32};
+use std::sync::{Arc, OnceLock};
 
 use lazypage_core::{
-    Digest, ErrorKind, Lsn, Outcome, Result, SnapshotId, TransactionId, bail,
+    Access, Digest, Error, Lsn, Outcome, Result, SnapshotId, TransactionId, bail,
     script::{ReadToken, Rows},
     wire::WriteRef,
 };
-use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite, WriteMode};
+use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite, WriteMode, derive_retry_id};
 
 use crate::{
     Statistics,
-    engine::{Engine, Retry, Ticket, Watcher},
+    engine::{Engine, Retry, Ticket, Watcher, is_rejection},
     reader::PageReader,
 };
 
@@ -22,7 +22,8 @@ pub struct WriteOptions {
     pub mode: Option<WriteMode>,
     /// The reads that the write is based on. It gets `Conflict` if their results have changed.
     pub based_on: Option<ReadToken>,
-    /// Makes the write idempotent: a repetition returns the first outcome. By default random.
+    /// Makes the write idempotent: a repetition returns the first outcome. After `SnapshotExpired`,
+    /// an online repetition runs again, under a derived id. By default random.
     pub transaction_id: Option<TransactionId>,
     /// Runs the write on newer snapshots until it commits; `based_on` is still checked. A `Strict`
     /// write queues for a reservation, and a `Checked` one runs on the server's latest snapshot.
@@ -91,6 +92,8 @@ pub struct PendingWrite {
     is_strict: bool,
     /// A refusal that `wait` returns also removes the write.
     is_removed_on_refusal: bool,
+    /// Set with the outcome, to the retry that replaces this write if there is one.
+    successor: OnceLock<Option<Box<PendingWrite>>>,
 }
 
 /// How a new entry enters the outbox.
@@ -122,8 +125,14 @@ impl Engine {
         id: TransactionId,
         digest: Digest,
     ) -> Result<Option<PendingWrite>> {
-        if self.lock().state.find_entry(id).is_some_and(|entry| entry.digest != digest) {
-            bail!(TransactionIdReused, "the outbox has another write with the id {id}");
+        match self.lock().state.find_entry(id) {
+            Some(entry) if entry.state == EntryState::Discarding => {
+                bail!(TransactionIdReused, "the write with the id {id} has been discarded");
+            }
+            Some(entry) if entry.digest != digest => {
+                bail!(TransactionIdReused, "the outbox has another write with the id {id}");
+            }
+            _ => {}
         }
         Ok(PendingWrite::attach(self, id))
     }
@@ -135,14 +144,20 @@ impl Engine {
         submission: Submission,
     ) -> Result<PendingWrite> {
         let (id, is_strict) = (entry.get_id(), entry.pages.is_some());
+        // Once it is queued, `PermissionDenied` from a server leaves a write undecided.
+        let required = if is_strict { Access::Write } else { Access::Submit };
+        if let Some(access) = self.client.get_access().filter(|&access| access < required)
+            && submission.is_online
+        {
+            bail!(PermissionDenied, "the token has {access} access; {required} is required");
+        }
         // Marking it now saves the second fsync before the request.
         entry.is_sent = submission.is_online;
         let (watcher, lsn) = self.update(|shared| {
             let requires_all = submission.requires_earlier_writes;
             shared.state.enqueue_entry(entry, &submission.seen_ids, requires_all)?;
-            let send_count = Some(AtomicU32::new(0));
-            let watcher = Watcher { ticket: submission.ticket, send_count, ..Watcher::default() };
-            Ok::<_, lazypage_core::Error>((shared.watch_write(id, watcher), shared.state.get_lsn()))
+            let watcher = Watcher { ticket: submission.ticket, ..Watcher::default() };
+            Ok::<_, Error>((shared.watch_write(id, watcher), shared.state.get_lsn()))
         })?;
         if submission.is_online {
             self.start_uploads();
@@ -150,7 +165,8 @@ impl Engine {
         let mut local = WriteResult::create_queued(id, lsn, submission.start_statistics);
         local.rows = submission.rows;
         let is_removed_on_refusal = submission.is_online;
-        Ok(PendingWrite { engine: self.clone(), local, watcher, is_strict, is_removed_on_refusal })
+        let pending = PendingWrite::create_finished(self, local);
+        Ok(PendingWrite { watcher, is_strict, is_removed_on_refusal, ..pending })
     }
 }
 
@@ -190,8 +206,8 @@ impl WriteResult {
 impl PendingWrite {
     /// Returns a handle for a transaction whose result is already known.
     pub(crate) fn create_finished(engine: &Arc<Engine>, local: WriteResult) -> Self {
-        let (engine, watcher) = (engine.clone(), Arc::default());
-        Self { engine, local, watcher, is_strict: false, is_removed_on_refusal: false }
+        let (engine, watcher, successor) = (engine.clone(), Arc::default(), OnceLock::new());
+        Self { engine, local, watcher, is_strict: false, is_removed_on_refusal: false, successor }
     }
 
     pub(crate) fn attach(engine: &Arc<Engine>, id: TransactionId) -> Option<Self> {
@@ -199,7 +215,9 @@ impl PendingWrite {
         let mut shared = engine.lock_current();
         let mut local = WriteResult::create_queued(id, shared.state.get_lsn(), statistics);
         let watcher = match shared.state.find_entry(id)?.state.clone() {
-            EntryState::Queued => shared.watch_write(id, Watcher::default()),
+            EntryState::Queued | EntryState::Cancelling(_) | EntryState::Discarding => {
+                shared.watch_write(id, Watcher::default())
+            }
             EntryState::Committed { snapshot, .. } => {
                 (local.status, local.lsn) = (WriteStatus::Committed(snapshot), snapshot.lsn);
                 Arc::default()
@@ -225,21 +243,25 @@ impl PendingWrite {
     /// Returns whether [`Self::wait`] would return at once.
     pub fn is_decided(&self) -> bool {
         drop(self.engine.lock_current());
-        self.local.status != WriteStatus::Queued || self.watcher.outcome.get().is_some()
+        self.local.status != WriteStatus::Queued
+            || (self.watcher.outcome.get().is_some()
+                && self.find_successor().is_none_or(Self::is_decided))
     }
 
     /// Uploads the outbox as far as this write, and returns as soon as it is acknowledged.
     ///
-    /// After `Unavailable` or `Overloaded` the write stays queued, and this can be called again.
+    /// An error is the write's outcome only if [`Self::is_decided`]. After any other, such as
+    /// `Unavailable` or `PermissionDenied`, the write stays queued, and this can be called again.
     pub fn wait(&self) -> Result<WriteResult> {
         let id = self.local.transaction_id.filter(|_| self.local.status == WriteStatus::Queued);
         let Some(id) = id else { return Ok(self.get_local_result()) };
-        let mut retry = Retry::new(&self.engine);
-        let outcome = self.engine.upload_until(&mut retry, None, |_| self.watcher.outcome.get());
-        let outcome = outcome.map_err(|error| {
-            self.abandon_if_rejected(id, &error);
+        let outcome = self.wait_for_outcome(id).map_err(|mut error| {
+            error.message += "; the write stays queued";
             error.with_transaction_id(id)
         })?;
+        if let Some(successor) = self.find_successor() {
+            return successor.wait();
+        }
         let mut result = self.get_local_result();
         let rows = match outcome {
             Outcome::Committed { snapshot, rows } => {
@@ -273,22 +295,45 @@ impl PendingWrite {
         if is_online || self.is_decided() { self.wait() } else { Ok(self.get_local_result()) }
     }
 
-    /// Removes a new write whose only request was rejected as a whole, before it was looked at.
-    fn abandon_if_rejected(&self, id: TransactionId, error: &lazypage_core::Error) {
-        use ErrorKind::*;
-        let is_rejected = matches!(
-            error.kind,
-            PermissionDenied | VolumeNotFound | VolumeRecreated | InvalidArgument | LimitExceeded
-        );
-        if is_rejected && self.is_removed_on_refusal && self.watcher.is_first_attempt() {
-            self.engine.update(|shared| {
-                if shared.is_waiting_to_be_sent(id) {
-                    let state = EntryState::Refused { error: error.clone(), is_recorded: false };
-                    shared.state.fail_entry(id, state);
-                }
-            });
-            self.remove_if_refused(id);
+    /// Cancels a new write whose request is rejected as a whole, since it would be rejected again.
+    fn wait_for_outcome(&self, id: TransactionId) -> Result<&Outcome> {
+        loop {
+            let mut retry = Retry::new(&self.engine);
+            let cancel = |error: &Error| {
+                self.engine.update(|shared| shared.state.cancel_entry(id, error.clone()))
+            };
+            match self.engine.upload_until(&mut retry, None, |_| self.watcher.outcome.get()) {
+                Err(error)
+                    if self.is_removed_on_refusal && is_rejection(&error) && cancel(&error) => {}
+                result => return result,
+            }
         }
+    }
+
+    /// Once the write has an outcome: if that is the refusal of an earlier write with the same
+    /// supplied id, for a cause that no longer applies, retries it under the derived id.
+    fn find_successor(&self) -> Option<&Self> {
+        let create_successor = || {
+            let is_refused = matches!(self.watcher.outcome.get(), Some(Outcome::Refused(_)));
+            let id =
+                self.local.transaction_id.filter(|_| is_refused && self.is_removed_on_refusal)?;
+            let retry_id = derive_retry_id(id);
+            // Watching before the lock is released ensures that the outcome is not missed.
+            let watcher = self.engine.update(|shared| {
+                shared.state.find_entry(id).filter(|entry| entry.has_obsolete_refusal())?;
+                shared.state.retry_entry(id, false).ok()?;
+                Some(shared.watch_write(retry_id, Watcher::default()))
+            })?;
+            let local = WriteResult { transaction_id: Some(retry_id), ..self.local.clone() };
+            let pending = Self::create_finished(&self.engine, local);
+            Some(Box::new(Self {
+                watcher,
+                is_strict: self.is_strict,
+                is_removed_on_refusal: true,
+                ..pending
+            }))
+        };
+        self.successor.get_or_init(create_successor).as_deref()
     }
 
     fn remove_if_refused(&self, id: TransactionId) {

@@ -53,7 +53,7 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
 
 fn translate_write(write: &wire::Write) -> Write {
     let commit = match &write.body {
-        WriteBody::Script(_) => None,
+        WriteBody::Script(_) | WriteBody::Cancel(_) => None,
         WriteBody::Pages(commit) => Some(PageCommit {
             base_lsn: commit.base_lsn,
             base_hash: commit.base_hash,

@@ -30,10 +30,16 @@ pub enum EntryState {
     Queued,
     /// The write made `snapshot`, which the replica has not reached, and inserted `rowids`.
     Committed { snapshot: SnapshotId, rowids: Vec<RowidRange> },
-    /// Nothing was applied. `is_recorded` means that the server will repeat this for the id.
+    /// The server has applied nothing. It repeats this for the id if `is_recorded`, and otherwise
+    /// for the base of a `Strict` write.
     Refused { error: Error, is_recorded: bool },
     /// The write may have been applied, and the server cannot tell.
     Unknown(Error),
+    /// The write cannot succeed from this replica, because of the error. Another copy may have
+    /// committed it, so it has no outcome until the server has answered its cancellation.
+    Cancelling(Error),
+    /// Like `Cancelling`, by the application's choice. The entry leaves once it is refused.
+    Discarding,
 }
 
 /// One write.
@@ -89,8 +95,27 @@ impl OutboxEntry {
     }
 
     /// Returns whether no outcome is known yet.
+    pub fn is_undecided(&self) -> bool {
+        self.is_queued() || self.get_cancellation().is_some()
+    }
+
+    /// Returns whether it has no outcome yet and may still be applied from this replica.
     pub fn is_queued(&self) -> bool {
         self.state == EntryState::Queued
+    }
+
+    /// Returns whether reads should see it, because it is queued or committed.
+    pub fn is_live(&self) -> bool {
+        matches!(self.state, EntryState::Queued | EntryState::Committed { .. })
+    }
+
+    /// Returns the refusal that the server is asked to record, if the entry is being cancelled.
+    pub fn get_cancellation(&self) -> Option<ErrorKind> {
+        match &self.state {
+            EntryState::Cancelling(error) => Some(error.kind),
+            EntryState::Discarding => Some(ErrorKind::Blocked),
+            _ => None,
+        }
     }
 
     /// Returns the snapshot that the entry made, if it is committed.
@@ -105,7 +130,7 @@ impl OutboxEntry {
     pub fn get_error(&self) -> Option<&Error> {
         match &self.state {
             EntryState::Refused { error, .. } | EntryState::Unknown(error) => Some(error),
-            EntryState::Queued | EntryState::Committed { .. } => None,
+            _ => None,
         }
     }
 
@@ -128,6 +153,40 @@ impl OutboxEntry {
         }
     }
 
+    /// Returns whether it is refused, or being cancelled, because of an entry that it requires.
+    pub(crate) fn is_blocked(&self) -> bool {
+        matches!(
+            &self.state,
+            EntryState::Refused { error, .. } | EntryState::Cancelling(error)
+                if error.kind == ErrorKind::Blocked
+        )
+    }
+
+    /// Returns whether it was refused with the `SnapshotExpired` of an earlier write that had the
+    /// same supplied id. This one needs no old snapshot.
+    pub fn has_obsolete_refusal(&self) -> bool {
+        self.reference.is_supplied
+            && self.get_error().is_some_and(|error| error.kind == ErrorKind::SnapshotExpired)
+            && (self.mode != WriteMode::Checked || self.is_recorded)
+    }
+
+    /// Adds to the server's `error` what only the device knows.
+    pub(crate) fn explain_refusal(&self, error: Error) -> Error {
+        let error = match (&self.state, &self.script) {
+            _ if matches!(
+                error.kind,
+                ErrorKind::OutcomeUnknown | ErrorKind::TransactionIdReused
+            ) =>
+            {
+                error
+            }
+            (EntryState::Cancelling(cause), _) => cause.clone(),
+            (_, Some(script)) => script.explain_conflict(error),
+            (_, None) => error,
+        };
+        error.with_transaction_id(self.get_id())
+    }
+
     pub(crate) fn requires_id(&self, id: TransactionId) -> bool {
         self.requires.iter().any(|required| required.id == id)
     }
@@ -138,9 +197,11 @@ impl OutboxEntry {
         let error = error.with_transaction_id(self.get_id());
         self.reference.created_lsn = None;
         match self.state {
-            EntryState::Committed { .. } => return false,
-            EntryState::Queued if self.is_sent => self.state = EntryState::Unknown(error),
-            EntryState::Queued => self.state = EntryState::Refused { error, is_recorded: false },
+            EntryState::Committed { .. } | EntryState::Discarding => return false,
+            // Another copy may have sent it, and the new volume may have the old one's content.
+            EntryState::Queued | EntryState::Cancelling(_) => {
+                self.state = EntryState::Unknown(error)
+            }
             EntryState::Refused { .. } | EntryState::Unknown(_) => {}
         }
         true

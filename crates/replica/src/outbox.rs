@@ -3,10 +3,14 @@
 //! Invariants:
 //! - An entry is durable, and marked as sent, before any request carries it.
 //! - An entry leaves only when it is committed, or when the application retries or discards it.
+//! - Only the server refuses an entry, since another copy of the replica may have committed it. An
+//!   entry that cannot succeed here is cancelled: the server records a refusal for its id, or
+//!   returns the outcome that the id already has.
+//! - An entry that requires one that is not live is not live either, unless it is committed.
 //! - A retry keeps its id unless the server has recorded a refusal for it. Then the new id is
 //!   derived from the old one, so two copies of a replica that both retry apply the write once.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use lazypage_core::{
     Error, ErrorKind, Outcome, Result, TransactionId, bail, error,
@@ -33,22 +37,21 @@ impl ReplicaState {
 
     /// Returns the entries that reads should see on top of the snapshot.
     pub fn iterate_live_entries(&self) -> impl Iterator<Item = &OutboxEntry> {
-        self.ledger.entries.iter().filter(|entry| entry.get_error().is_none())
+        self.ledger.entries.iter().filter(|entry| entry.is_live())
     }
 
     fn get_entry(&self, id: TransactionId) -> Result<&OutboxEntry> {
         self.find_entry(id).ok_or_else(|| error!(InvalidArgument, "the outbox has no write {id}"))
     }
 
-    /// Adds to `entry.requires` the entries before it that it depends on.
-    pub(crate) fn add_dependencies(
-        &self,
+    /// Adds to `entry.requires` those of `earlier_entries` that it depends on.
+    fn add_dependencies(
+        earlier_entries: &[OutboxEntry],
         entry: &mut OutboxEntry,
         candidates: &[TransactionId],
         requires_all: bool,
     ) {
-        let id = entry.get_id();
-        for earlier in self.ledger.entries.iter().take_while(|earlier| earlier.get_id() != id) {
+        for earlier in earlier_entries {
             let is_candidate = earlier.is_queued() || candidates.contains(&earlier.get_id());
             let is_required = (requires_all && earlier.is_queued())
                 || (is_candidate && entry.depends_on(earlier));
@@ -73,7 +76,7 @@ impl ReplicaState {
         }
         // The id may have been chosen before the first sync.
         entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
-        self.add_dependencies(&mut entry, seen, requires_all);
+        Self::add_dependencies(self.get_entries(), &mut entry, seen, requires_all);
         entry.byte_count = postcard::experimental::serialized_size(&entry).unwrap_or(usize::MAX);
         let entries = self.get_entries();
         let outbox_bytes: usize = entries.iter().map(|entry| entry.byte_count).sum();
@@ -91,7 +94,7 @@ impl ReplicaState {
             self.retain_spilled_pages();
         }
         self.ledger.commit_changes(vec![Change::EntryStored(Box::new(entry))])?;
-        self.block_dependents(|entry| !entry.is_sent);
+        self.cancel_dependents();
         Ok(())
     }
 
@@ -100,98 +103,74 @@ impl ReplicaState {
         let Some(entry) = self.find_entry(id) else { return };
         let mut entry = OutboxEntry { script: Some(Arc::new(script)), ..entry.clone() };
         if !std::mem::replace(&mut entry.is_recorded, true) && !entry.is_sent {
-            self.add_dependencies(&mut entry, &[], false);
+            let earlier_entries = self.get_entries().split(|other| other.get_id() == id).next();
+            Self::add_dependencies(earlier_entries.unwrap_or_default(), &mut entry, &[], false);
         }
         self.ledger.note_change(Change::EntryStored(Box::new(entry)));
     }
 
     /// Applies the server's final answer for `id`.
     pub fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
-        let Some(entry) = self.find_entry(id).filter(|entry| entry.is_queued()) else { return };
-        let change = match &outcome {
-            Outcome::Committed { snapshot, rows } => {
-                let rowids = rows.inserted_rowids.clone();
-                Change::EntryDecided(id, EntryState::Committed { snapshot: *snapshot, rowids })
-            }
-            Outcome::Unchanged { .. } => Change::EntryRemoved(id),
+        let Some(entry) = self.find_entry(id).filter(|entry| entry.is_undecided()) else { return };
+        let was_live = entry.is_live();
+        let is_recorded =
+            !matches!(&outcome, Outcome::Refused(error) if error.kind == ErrorKind::StaleSnapshot);
+        let outcome = match outcome {
+            Outcome::Refused(error) => Outcome::Refused(entry.explain_refusal(error)),
+            success => success,
+        };
+        let state = match &outcome {
+            Outcome::Committed { snapshot, rows } => Some(EntryState::Committed {
+                snapshot: *snapshot,
+                rowids: rows.inserted_rowids.clone(),
+            }),
+            Outcome::Unchanged { .. } => None,
+            Outcome::Refused(_) if entry.state == EntryState::Discarding => None,
             Outcome::Refused(error) if error.kind == ErrorKind::OutcomeUnknown => {
-                return self.fail_entry(id, EntryState::Unknown(error.clone()));
+                Some(EntryState::Unknown(error.clone()))
             }
             Outcome::Refused(error) => {
-                let is_recorded = error.kind != ErrorKind::StaleSnapshot;
-                let mut error = match &entry.script {
-                    Some(script) => script.explain_conflict(error.clone()),
-                    None => error.clone(),
-                };
-                let mut required = entry.requires.iter().filter_map(|r| self.find_entry(r.id));
-                if let Some(refused) = required.find(|required| required.get_error().is_some()) {
-                    error = describe_blocked(refused.get_id());
-                }
-                self.server_refusals.extend(is_recorded.then_some(id));
-                return self.fail_entry(id, EntryState::Refused { error, is_recorded });
+                Some(EntryState::Refused { error: error.clone(), is_recorded })
             }
         };
-        self.ledger.note_change(change);
+        self.ledger.note_change(
+            state.map_or(Change::EntryRemoved(id), |state| Change::EntryDecided(id, state)),
+        );
+        if was_live && matches!(outcome, Outcome::Refused(_)) {
+            self.cancel_dependents();
+        }
         self.outcomes.push((id, outcome));
     }
 
-    /// Leaves `id` to the application in `state`, and blocks the unsent entries that require it.
-    pub fn fail_entry(&mut self, id: TransactionId, state: EntryState) {
-        self.set_failed_state(id, state);
-        self.block_dependents(|entry| !entry.is_sent);
+    /// Asks the server to refuse `id` with `error`. Returns `false` if `id` is not queued.
+    pub fn cancel_entry(&mut self, id: TransactionId, error: Error) -> bool {
+        let is_queued = self.find_entry(id).is_some_and(OutboxEntry::is_queued);
+        if is_queued {
+            self.ledger.note_change(Change::EntryDecided(id, EntryState::Cancelling(error)));
+            self.cancel_dependents();
+        }
+        is_queued
     }
 
-    /// Blocks the entries that `is_eligible` and that require a failed one, transitively.
-    ///
-    /// The server is the better judge of an entry in flight, since it records its answer.
-    pub fn block_dependents(&mut self, is_eligible: impl Fn(&OutboxEntry) -> bool) {
-        let mut failed_positions = Vec::<usize>::new();
-        for position in 0..self.ledger.entries.len() {
-            let entries = &self.ledger.entries;
-            let entry = &entries[position];
-            let mut causes = failed_positions.iter().map(|&position| &entries[position]);
-            let cause = causes.find(|cause| entry.is_queued() && entry.requires_id(cause.get_id()));
-            if let Some(cause) = cause.filter(|_| is_eligible(entry)) {
-                let cause_id = cause.get_id();
-                let state = match cause.state {
-                    EntryState::Refused { is_recorded, .. } => EntryState::Refused {
-                        error: describe_blocked(cause_id),
-                        is_recorded: is_recorded && entry.is_sent,
-                    },
-                    // Another copy of this replica may have sent both.
-                    _ => EntryState::Unknown(error!(
-                        Blocked,
-                        "this write depends on write {cause_id}, whose outcome is unknown"
-                    )),
-                };
-                self.set_failed_state(entry.get_id(), state);
+    /// Cancels the queued entries that require one that is not live, transitively.
+    pub(crate) fn cancel_dependents(&mut self) {
+        let mut failed_ids = HashSet::new();
+        let mut changes = Vec::new();
+        for entry in self.get_entries().iter().skip_while(|entry| entry.is_live()) {
+            let cause = entry.requires.iter().find(|required| failed_ids.contains(&required.id));
+            let cause = cause.filter(|_| entry.is_queued());
+            if let Some(cause) = cause {
+                let error = error!(
+                    Blocked,
+                    "this write depends on write {}, which did not succeed", cause.id
+                );
+                changes.push(Change::EntryDecided(entry.get_id(), EntryState::Cancelling(error)));
             }
-            if self.ledger.entries[position].get_error().is_some() {
-                failed_positions.push(position);
+            if cause.is_some() || !entry.is_live() {
+                failed_ids.insert(entry.get_id());
             }
         }
-    }
-
-    /// Before `id` is removed, blocks its dependents even if they are in flight: the server may
-    /// never have seen `id`, and would keep them waiting for it.
-    fn block_before_removal(&mut self, id: TransactionId) {
-        self.block_dependents(|entry| entry.requires_id(id));
-    }
-
-    /// Before `id` is removed for good, blocks the dependents that the server cannot judge. If it
-    /// has recorded the refusal of `id`, it answers for the sent ones: another copy of this replica
-    /// may have retried one under the same id, and committed it.
-    fn block_before_discard(&mut self, id: TransactionId) {
-        let is_recorded = self.server_refusals.remove(&id);
-        self.block_dependents(|entry| entry.requires_id(id) && !(is_recorded && entry.is_sent));
-    }
-
-    fn set_failed_state(&mut self, id: TransactionId, mut state: EntryState) {
-        if let EntryState::Refused { error, .. } | EntryState::Unknown(error) = &mut state {
-            error.transaction_id = Some(id);
-            self.outcomes.push((id, Outcome::Refused(error.clone())));
-        }
-        self.ledger.note_change(Change::EntryDecided(id, state));
+        changes.into_iter().for_each(|change| self.ledger.note_change(change));
     }
 
     /// Returns the outcomes since the last call, including those decided on the device.
@@ -209,10 +188,8 @@ impl ReplicaState {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
         let mut retries = vec![(id, entry.build_retry(is_forced, self.get_lsn())?)];
-        self.block_before_removal(id);
         for entry in self.get_entries().iter().filter(|_| !is_forced) {
-            let is_blocked = entry.get_error().is_some_and(|e| e.kind == ErrorKind::Blocked);
-            if is_blocked && retries.iter().any(|(id, _)| entry.requires_id(*id)) {
+            if entry.is_blocked() && retries.iter().any(|(id, _)| entry.requires_id(*id)) {
                 retries.extend(
                     entry
                         .build_retry(false, self.get_lsn())
@@ -227,38 +204,53 @@ impl ReplicaState {
             retry.requires = (retry.requires.iter())
                 .filter_map(|required| {
                     let renamed = renamed.iter().find(|(id, _)| *id == required.id);
-                    let kept = self.find_entry(required.id).filter(|_| !is_forced);
+                    let kept = self.find_entry(required.id);
+                    let kept =
+                        kept.filter(|kept| !is_forced && kept.state != EntryState::Discarding);
                     renamed.map(|(_, reference)| *reference).or(kept.map(|entry| entry.reference))
                 })
                 .collect();
-            self.server_refusals.remove(&previous_id);
-            changes.extend([Change::EntryRemoved(previous_id), Change::EntryStored(retry.into())]);
+            // An earlier retry of a write with the same supplied id may still be in the outbox.
+            let removed_ids = [previous_id, retry.get_id()];
+            retry.is_sent |= self.find_entry(retry.get_id()).is_some_and(|entry| entry.is_sent);
+            changes.extend(removed_ids.map(Change::EntryRemoved));
+            changes.push(Change::EntryStored(retry.into()));
         }
         self.ledger.commit_changes(changes)?;
+        self.cancel_dependents();
         Ok(renamed[0].1.id)
     }
 
     /// Removes a refused entry whose caller has been told. After a crash it may be there again.
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
-        self.block_before_discard(id);
         self.ledger.note_change(Change::EntryRemoved(id));
     }
 
-    /// Removes an entry that is not applied and never will be, or whose outcome is unknowable.
+    /// Removes an entry that waits for the application, or cancels one that has not been sent.
     pub fn discard_entry(&mut self, id: TransactionId) -> Result<()> {
         let entry = self.get_entry(id)?;
-        if entry.get_error().is_none() {
-            if entry.is_sent {
-                bail!(InvalidArgument, "write {id} has been sent: sync to learn its outcome");
-            }
-            let error = error!(InvalidArgument, "write {id} was discarded");
-            self.fail_entry(id, EntryState::Refused { error, is_recorded: false });
+        if entry.get_error().is_some() {
+            return self.ledger.commit_changes(vec![Change::EntryRemoved(id)]);
         }
-        self.block_before_discard(id);
-        self.ledger.commit_changes(vec![Change::EntryRemoved(id)])
+        if entry.is_sent && entry.is_live() {
+            bail!(InvalidArgument, "write {id} has been sent: sync to learn its outcome");
+        }
+        let stub = OutboxEntry::new(entry.reference, entry.digest, entry.mode);
+        let stub = OutboxEntry { is_sent: entry.is_sent, state: EntryState::Discarding, ..stub };
+        self.ledger.commit_changes(vec![Change::EntryStored(Box::new(stub))])?;
+        self.cancel_dependents();
+        Ok(())
     }
-}
 
-fn describe_blocked(cause: TransactionId) -> Error {
-    error!(Blocked, "this write depends on write {cause}, which was not applied")
+    /// Removes the discarded entries without an answer from the server, for a device that may not
+    /// send their cancellations.
+    pub fn abandon_discarded_entries(&mut self) {
+        let discarded =
+            self.get_entries().iter().filter(|entry| entry.state == EntryState::Discarding);
+        for id in discarded.map(OutboxEntry::get_id).collect::<Vec<_>>() {
+            let error =
+                error!(OutcomeUnknown, "write {id} was discarded, and the token cannot cancel it");
+            self.apply_outcome(id, Outcome::Refused(error));
+        }
+    }
 }

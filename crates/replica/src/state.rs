@@ -31,8 +31,6 @@ pub struct ReplicaState {
     pub(crate) ledger: Ledger,
     pub(crate) cache: PageCache,
     pub(crate) outcomes: Vec<(TransactionId, Outcome)>,
-    /// The entries whose refusal the server has reported, since the replica was opened.
-    pub(crate) server_refusals: std::collections::HashSet<TransactionId>,
     /// The leases of the sync attempts in progress.
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
     holds: Vec<Weak<Lsn>>,
@@ -50,12 +48,13 @@ impl ReplicaState {
             cache: PageCache::open(store, ledger.identity, cache_bytes)?,
             ledger,
             outcomes: Vec::new(),
-            server_refusals: Default::default(),
             attempt_leases: Vec::new(),
             holds: Vec::new(),
             spill_file: SpillFile::new(store.open_file("spill")?)?,
             queued_spill_length: 0,
         };
+        // A crash may have kept a refusal, and lost the cancellations that followed it.
+        state.cancel_dependents();
         state.retain_spilled_pages();
         state.reclaim_space();
         Ok(state)

@@ -138,7 +138,7 @@ impl ReplicaState {
         self.cache.set_identity(Some(identity))?;
         attempt.transfer.identity = Some(identity);
         attempt.transfer.snapshot = Some(snapshot);
-        let undecided = self.get_entries().iter().filter(|e| e.is_queued() && e.is_sent);
+        let undecided = self.get_entries().iter().filter(|e| e.is_undecided() && e.is_sent);
         attempt.undecided_ids = undecided.map(OutboxEntry::get_id).collect();
         Ok(())
     }
@@ -157,7 +157,7 @@ impl ReplicaState {
     pub fn can_finish_sync(&self, attempt: &SyncAttempt) -> bool {
         !self.get_entries().iter().any(|entry| {
             entry.needs_recording()
-                || (entry.is_queued() && attempt.undecided_ids.contains(&entry.get_id()))
+                || (entry.is_undecided() && attempt.undecided_ids.contains(&entry.get_id()))
         })
     }
 

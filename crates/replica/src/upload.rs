@@ -14,6 +14,8 @@ use crate::{OutboxEntry, PageWrite, ReplicaState, WriteMode, ledger::Change};
 const MAX_BATCH_BYTES: usize = 64 << 10;
 /// More would only share the uplink with the batches that must finish first.
 const MAX_IN_FLIGHT_BYTES: usize = 256 << 10;
+/// The approximate encoded size of a cancellation.
+const CANCELLATION_BYTES: usize = 48;
 
 /// The earlier writes that are uploaded again so that a write can be recorded in its own exchange.
 const MAX_PRELUDE_COUNT: usize = 8;
@@ -49,6 +51,10 @@ pub struct Batch {
     after: Option<WriteRef>,
 }
 
+fn count_upload_bytes(entry: &OutboxEntry) -> usize {
+    if entry.is_queued() { entry.byte_count } else { CANCELLATION_BYTES }
+}
+
 impl ReplicaState {
     /// Returns the next step. `staged` is the entry whose chunks are known to be stored.
     pub fn plan_upload(
@@ -57,7 +63,7 @@ impl ReplicaState {
         staged: Option<TransactionId>,
     ) -> UploadStep {
         let queued: Vec<&OutboxEntry> =
-            self.get_entries().iter().filter(|e| e.is_queued()).collect();
+            self.get_entries().iter().filter(|e| e.is_undecided()).collect();
         let is_in_flight = |entry: &OutboxEntry| in_flight.contains(&entry.get_id());
         let Some(start) = queued.iter().position(|entry| !is_in_flight(entry)) else {
             return UploadStep::Done;
@@ -74,13 +80,13 @@ impl ReplicaState {
         }
         let needs_staging = |entry: &OutboxEntry| {
             let has_chunks = entry.pages.as_ref().is_some_and(|pages| pages.get_chunk_count() > 0);
-            has_chunks && staged != Some(entry.get_id())
+            has_chunks && entry.is_queued() && staged != Some(entry.get_id())
         };
         // `StaleSnapshot` leaves no record that a later request could wait for.
         let must_wait = earlier
             .last()
             .is_some_and(|previous| previous.mode == WriteMode::Strict || needs_staging(first));
-        let in_flight_bytes: usize = earlier.iter().map(|entry| entry.byte_count).sum();
+        let in_flight_bytes: usize = earlier.iter().map(|entry| count_upload_bytes(entry)).sum();
         if must_wait || in_flight_bytes > MAX_IN_FLIGHT_BYTES {
             return UploadStep::Wait;
         }
@@ -90,7 +96,7 @@ impl ReplicaState {
         let mut byte_count = 0;
         let batch = unsent.iter().take(limits::MAX_WRITES_PER_EXCHANGE).take_while(|entry| {
             let is_first = byte_count == 0;
-            byte_count += entry.byte_count.max(1);
+            byte_count += count_upload_bytes(entry).max(1);
             let fits = is_first || byte_count <= MAX_BATCH_BYTES;
             fits && !is_in_flight(entry) && !needs_staging(entry)
         });
@@ -146,12 +152,13 @@ impl ReplicaState {
             let is_undecided = |required: &WriteRef| {
                 self.find_entry(required.id).is_none_or(|entry| entry.get_commit().is_none())
             };
-            let (body, requires) = match (&entry.pages, &entry.script) {
+            let (body, requires) = match (entry.get_cancellation(), &entry.pages) {
+                (Some(kind), _) => (WriteBody::Cancel(kind), Vec::new()),
                 // The base of a strict write already says which writes precede it.
-                (Some(pages), _) => (WriteBody::Pages(pages.build_commit()), Vec::new()),
-                (None, script) => (
+                (None, Some(pages)) => (WriteBody::Pages(pages.build_commit()), Vec::new()),
+                (None, None) => (
                     WriteBody::Script(
-                        script.as_deref().map(Script::to_wire).unwrap_or_default().into(),
+                        entry.script.as_deref().map(Script::to_wire).unwrap_or_default().into(),
                     ),
                     entry.requires.iter().copied().filter(is_undecided).collect(),
                 ),

@@ -175,6 +175,7 @@ fn recreated_volume_is_reported_and_none_of_its_pages_is_reused() {
     let report = device.sync().unwrap();
     assert!(report.was_reset);
     assert_eq!(report.refused[0].transaction_id, id);
+    assert_eq!(report.refused[0].state, WriteState::Unknown);
     assert_eq!(device.read_value("SELECT count(*) FROM job WHERE status = 'new!'"), 2000.into());
     assert_eq!(volume.read_verified(&format_visits_query(1)), 0.into());
 }
@@ -249,6 +250,31 @@ fn expired_snapshot_is_reported_and_the_next_sync_keeps_pages_and_outbox() {
     assert_eq!(report.refused[0].error.as_ref().unwrap().kind, ErrorKind::SnapshotExpired);
     assert!(report.statistics.pages_fetched <= 2, "{report:?}");
     assert_eq!(device.query(sql, &[]).unwrap().statistics.pages_fetched, 0);
+}
+
+#[test]
+fn supplied_id_that_was_refused_for_an_expired_snapshot_commits_once_after_a_sync() {
+    let volume = create_volume_without_retention();
+    for (index, mode) in MODES.into_iter().enumerate() {
+        let sql = format_increment(500 * (index as u32 + 1));
+        let transaction_id = Some(TransactionId([index as u8; 16]));
+        let options = WriteOptions { transaction_id, ..create_options(WriteMode::Checked) };
+        let device = volume.create_device();
+        volume.commit_sql(&format_increment(2000));
+        expire_old_snapshots(&volume);
+        let error = device.execute(&sql, &[], &options).unwrap_err();
+        assert_eq!((error.kind, device.list_outbox()), (ErrorKind::SnapshotExpired, vec![]));
+
+        let lsn = device.sync().unwrap().snapshot.id.lsn;
+        for device in [device, volume.create_device()] {
+            let result = device.execute(&sql, &[], &options.clone().with_mode(mode)).unwrap();
+            assert_eq!((result.lsn, device.list_outbox()), (lsn + 1, vec![]), "{mode:?}");
+        }
+    }
+    assert_eq!(
+        volume.read_verified("SELECT sum(visits) FROM job WHERE id IN (500, 1000, 1500)"),
+        3.into()
+    );
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub enum Fault {
     CutAfter(usize),
     /// The reply stalls after this many frames.
     StallAfter(usize),
+    /// The server handles the request, and the call fails with this kind instead of the reply.
+    ReplaceReply(lazypage_core::ErrorKind),
 }
 
 type Policy = Box<dyn FnMut(&Operation) -> Fault + Send>;
@@ -75,6 +77,10 @@ impl Interceptor for Link {
                 // The rest is read and dropped, since dropping the stream would cancel the call.
                 let frames = frames.enumerate().filter(move |(index, _)| ready(*index < count));
                 frames.map(|(_, frame)| frame).chain(stream::pending()).boxed()
+            }
+            Fault::ReplaceReply(kind) => {
+                let error = lazypage_core::Error::new(kind, "the reply was replaced");
+                frames.filter(|_| ready(false)).chain(stream::iter([Err(error)])).boxed()
             }
             Fault::None | Fault::BlackHole => frames,
         }

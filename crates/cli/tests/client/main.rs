@@ -1,5 +1,6 @@
 //! The Rust client against a running cluster, with faults injected between the two.
 
+mod copies;
 mod faults;
 mod link;
 mod manual;

@@ -4,10 +4,7 @@
 //! attempt that is in the outbox.
 
 use std::{
-    sync::{
-        Arc, OnceLock, Weak,
-        atomic::{AtomicU32, Ordering},
-    },
+    sync::{Arc, OnceLock, Weak},
     task::{Context, Poll},
     time::Duration,
 };
@@ -18,7 +15,7 @@ use lazypage_core::{
     transport::FrameStream,
     wire::{Exchange, Frame, Operation, Reserve, SnapshotInfo},
 };
-use lazypage_replica::{Batch, EntryState, SyncAttempt, WriteMode};
+use lazypage_replica::{Batch, SyncAttempt, WriteMode};
 use parking_lot::Mutex;
 
 use super::{Shared, SyncWish};
@@ -47,15 +44,6 @@ pub(crate) struct Watcher {
     pub ticket: Option<Ticket>,
     /// The sync of the last exchange that carried the write.
     pub sync: Mutex<Option<SyncHandle>>,
-    /// The number of exchanges that have carried it, if it was queued with this watcher.
-    pub send_count: Option<AtomicU32>,
-}
-
-impl Watcher {
-    /// Returns whether no request but the current one can have reached the server.
-    pub fn is_first_attempt(&self) -> bool {
-        self.send_count.as_ref().is_some_and(|count| count.load(Ordering::Relaxed) <= 1)
-    }
 }
 
 pub(super) struct ExchangeCall {
@@ -75,12 +63,9 @@ impl ExchangeCall {
 }
 
 /// Returns whether `error` concerns the write itself, so that sending it again cannot help.
-pub(super) fn is_rejection(error: &Error) -> bool {
+pub(crate) fn is_rejection(error: &Error) -> bool {
     use ErrorKind::*;
-    matches!(
-        error.kind,
-        PermissionDenied | InvalidArgument | LimitExceeded | PageOutOfRange | Corrupt
-    )
+    matches!(error.kind, InvalidArgument | LimitExceeded | PageOutOfRange | Corrupt)
 }
 
 impl Shared {
@@ -93,12 +78,6 @@ impl Shared {
         let watcher = self.find_watcher(id).unwrap_or_else(|| Arc::new(new));
         self.watchers.insert(id, Arc::downgrade(&watcher));
         watcher
-    }
-
-    /// Returns whether the entry `id` is queued and in no exchange.
-    pub fn is_waiting_to_be_sent(&self, id: TransactionId) -> bool {
-        self.state.find_entry(id).is_some_and(|entry| entry.is_queued())
-            && !self.in_flight.contains(&id)
     }
 
     /// Passes the new outcomes to their watchers. Returns whether there were any.
@@ -150,7 +129,6 @@ impl Shared {
             .unzip();
         for watcher in watchers {
             *watcher.sync.lock() = sync.as_ref().map(|(_, handle)| handle.clone());
-            watcher.send_count.as_ref().map(|count| count.fetch_add(1, Ordering::Relaxed));
         }
         let exchange = Exchange {
             writes,
@@ -303,23 +281,14 @@ impl Shared {
         self.state.apply_outcome(id, outcome);
     }
 
-    /// Leaves a write that the server will never accept to the application, so that it does not
-    /// hold up the others. Any other stays queued.
-    pub(super) fn apply_undecided(&mut self, id: TransactionId, error: Error) {
-        self.state.block_dependents(|entry| entry.get_id() == id);
-        if !self.is_waiting_to_be_sent(id) {
-            return;
+    /// Cancels a write that the server will never accept, so that it does not hold up the others.
+    /// Any other stays queued, unless it is older than the outcome records.
+    fn apply_undecided(&mut self, id: TransactionId, error: Error) {
+        if error.kind == ErrorKind::OutcomeUnknown {
+            self.apply_outcome(id, Outcome::Refused(error));
+        } else if !(is_rejection(&error) && self.state.cancel_entry(id, error.clone())) {
+            self.record_upload_failure(error);
         }
-        if !is_rejection(&error) && error.kind != ErrorKind::OutcomeUnknown {
-            return self.record_upload_failure(error);
-        }
-        let is_first_attempt = self.find_watcher(id).is_some_and(|w| w.is_first_attempt());
-        let state = if is_first_attempt && is_rejection(&error) {
-            EntryState::Refused { error, is_recorded: false }
-        } else {
-            EntryState::Unknown(error)
-        };
-        self.state.fail_entry(id, state);
     }
 
     fn record_upload_failure(&mut self, error: Error) {

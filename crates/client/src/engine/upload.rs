@@ -4,11 +4,11 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Lsn, Outcome, Result, TransactionId, bail,
+    Access, Error, ErrorKind, Lsn, Result, TransactionId, bail,
     script::Script,
     wire::{Frame, Operation},
 };
-use lazypage_replica::{Batch, EntryState, OutboxEntry, PageWrite, UploadStep};
+use lazypage_replica::{Batch, OutboxEntry, PageWrite, UploadStep};
 
 use super::{Engine, Retry, Shared, SyncWish, describe_offline, exchange::is_rejection};
 
@@ -39,7 +39,9 @@ impl Shared {
         if self.is_upload_idle && wish.is_none() {
             return Ok(None);
         }
-        self.state.block_dependents(|entry| !self.in_flight.contains(&entry.get_id()));
+        if engine.client.get_access() == Some(Access::Read) {
+            self.state.abandon_discarded_entries();
+        }
         if self.deliver_outcomes() {
             engine.signal.notify_waiters();
         }
@@ -140,7 +142,7 @@ impl Engine {
             UploadStep::Stage(id, pages) => {
                 match self.stage_chunks(id, &pages, retry) {
                     Err(error) if is_rejection(&error) => {
-                        self.update(|shared| shared.apply_undecided(id, error));
+                        self.update(|shared| shared.state.cancel_entry(id, error));
                     }
                     // The write itself may have moved the head, so only its commit can tell.
                     Err(error) if error.kind != ErrorKind::StaleSnapshot => return Err(error),
@@ -182,28 +184,11 @@ impl Engine {
                 (Err(error), _) => return Err(error),
             }
         }
-        failures.into_iter().try_for_each(|(id, error)| self.fail_unrecorded_entry(id, error))
-    }
-
-    /// Refuses `id` with `error`, unless another copy of this replica has already had it decided.
-    fn fail_unrecorded_entry(&self, id: TransactionId, error: Error) -> Result<()> {
-        let reference = self.lock().state.find_entry(id).map(|entry| entry.reference);
-        let Some(reference) = reference else { return Ok(()) };
-        let outcome = match self.collect_reply(&Operation::FindOutcome(reference), false) {
-            Ok(mut frames) => match frames.pop() {
-                Some(Frame::Outcome { outcome, .. }) => Some(outcome),
-                _ => None,
-            },
-            Err(error) if error.kind == ErrorKind::OutcomeUnknown => Some(Outcome::Refused(error)),
-            Err(error) => return Err(error),
-        };
         self.update(|shared| {
-            shared.progress_count += 1;
-            match outcome {
-                _ if !shared.is_waiting_to_be_sent(id) => {}
-                Some(outcome) => shared.state.apply_outcome(id, outcome),
-                None => {
-                    shared.state.fail_entry(id, EntryState::Refused { error, is_recorded: false })
+            for (id, error) in failures {
+                shared.progress_count += 1;
+                if shared.state.find_entry(id).is_some_and(OutboxEntry::needs_recording) {
+                    shared.state.cancel_entry(id, error);
                 }
             }
         });

@@ -384,6 +384,10 @@ impl Replica {
         if attempt.is_online && attempt.mode != WriteMode::Strict {
             rows = Default::default();
         }
+        if attempt.mode != WriteMode::Strict || !attempt.is_online {
+            // They are provisional, and only those that a statement returned are pinned.
+            rows.inserted_rowids.clear();
+        }
         let seen_ids = reader.view.list_included_ids();
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         entry.is_recorded = execution.script.is_some();

@@ -131,6 +131,8 @@ pub enum WriteBody {
     Pages(PageCommit),
     /// `checked` and `script` mode.
     Script(Box<Script>),
+    /// Records a refusal of this kind, unless the id already has an outcome, which is returned.
+    Cancel(crate::ErrorKind),
 }
 
 /// Pages built on one snapshot. Committing to an importing volume gives it its name.

@@ -45,7 +45,7 @@ pub async fn run_exchange(
             record_first_write(context, volume_id, &writes, record_lsn, record_prelude).await?;
         decisions = decide_writes(context, &writer, writes, recording.as_ref(), ticket).await;
         // The device needs the expectations only to explain a refusal, and to retry.
-        if let Some(recording) = recording.filter(|_| decisions.iter().take(1).any(is_contended)) {
+        if let Some(recording) = recording.filter(|_| decisions.iter().take(1).any(is_refused)) {
             context.sink.send_frame(&Frame::Recorded(recording)).await?;
         }
         if let Some((ticket, reserve)) = reservation {
@@ -159,6 +159,9 @@ async fn decide_write(
         (WriteBody::Script(script), None) => Intent::Script(Arc::from(script)),
         (WriteBody::Script(_), Some(Ok(recorded))) => Intent::Script(Arc::new(recorded.to_wire())),
         (WriteBody::Script(_), Some(Err(error))) => Intent::Refused(error.clone()),
+        (WriteBody::Cancel(kind), _) => {
+            Intent::Refused(lazypage_core::Error::new(kind, "a device cancelled this write"))
+        }
     };
     let mut has_refusal = successes.values().any(|is_success| !is_success);
     let after = write.after.into_iter().map(|reference| (reference, false));
@@ -176,6 +179,10 @@ async fn decide_write(
         *follows_refusal = has_refusal;
     }
     writer.decide_write(write.reference, write.digest, &intent, ticket).await
+}
+
+fn is_refused((_, decision): &(TransactionId, Result<Decision>)) -> bool {
+    matches!(decision, Ok(Decision { outcome: Outcome::Refused(_), .. }))
 }
 
 fn is_contended((_, decision): &(TransactionId, Result<Decision>)) -> bool {

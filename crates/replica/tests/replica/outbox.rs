@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use lazypage_core::{ErrorKind, Outcome, TransactionId, error};
+use lazypage_core::{ErrorKind, Outcome, TransactionId, error, wire::WriteBody};
 use lazypage_replica::{MemoryStore, ReplicaState, UploadStep, WriteMode, derive_retry_id};
 
 use crate::support::*;
@@ -25,6 +25,27 @@ fn list_error_kinds(state: &ReplicaState) -> Vec<Option<ErrorKind>> {
     state.get_entries().iter().map(|entry| entry.get_error().map(|error| error.kind)).collect()
 }
 
+/// Sends every undecided entry, and returns the kind of each that is a cancellation.
+fn send_entries(state: &mut ReplicaState) -> Vec<Option<ErrorKind>> {
+    let UploadStep::Send(batch) = state.plan_upload(&HashSet::new(), None) else {
+        panic!("an entry is undecided");
+    };
+    let get_cancellation = |body| match body {
+        WriteBody::Cancel(kind) => Some(kind),
+        _ => None,
+    };
+    state
+        .build_writes(&batch)
+        .unwrap()
+        .into_iter()
+        .map(|write| get_cancellation(write.body))
+        .collect()
+}
+
+fn block_entry(state: &mut ReplicaState, id: TransactionId) {
+    state.apply_outcome(id, Outcome::Refused(error!(Blocked, "cancelled")));
+}
+
 #[test]
 fn later_exchange_names_its_predecessor_and_requirements() {
     let mut state = create_state(&MemoryStore::default());
@@ -39,41 +60,49 @@ fn later_exchange_names_its_predecessor_and_requirements() {
 }
 
 #[test]
-fn refusal_blocks_only_dependent_entries() {
+fn refusal_cancels_only_dependent_entries_and_leaves_them_undecided() {
     let store = MemoryStore::default();
     refuse_entry(&mut create_state(&store), create_id(1));
-    let expected = [Some(ErrorKind::Conflict), None, Some(ErrorKind::Blocked)];
-    assert_eq!(list_error_kinds(&open_state(&store)), expected);
+    let mut state = open_state(&store);
+    assert_eq!(list_error_kinds(&state), [Some(ErrorKind::Conflict), None, None]);
+    assert_eq!(state.iterate_live_entries().count(), 1);
+    assert_eq!(send_entries(&mut state), [None, Some(ErrorKind::Blocked)]);
 }
 
 #[test]
-fn retry_derives_the_id_and_brings_blocked_entries_along() {
-    let mut state = create_state(&MemoryStore::default());
-    refuse_entry(&mut state, create_id(1));
-    let id = state.retry_entry(create_id(1), false).unwrap();
-    assert_eq!(id, derive_retry_id(create_id(1)));
-    assert_eq!(list_ids(&state), [create_id(2), id, create_id(3)]);
-    assert_eq!(list_error_kinds(&state), [None; 3]);
-    assert_eq!(state.get_entries()[2].requires[0].id, id);
+fn retry_derives_the_ids_of_recorded_refusals_and_brings_blocked_entries_along() {
+    for is_blocked in [false, true] {
+        let mut state = create_state(&MemoryStore::default());
+        refuse_entry(&mut state, create_id(1));
+        let mut dependent_id = create_id(3);
+        if is_blocked {
+            block_entry(&mut state, dependent_id);
+            dependent_id = derive_retry_id(dependent_id);
+        }
+        let id = state.retry_entry(create_id(1), false).unwrap();
+        assert_eq!(id, derive_retry_id(create_id(1)));
+        assert_eq!(list_ids(&state), [create_id(2), id, dependent_id]);
+        assert_eq!(send_entries(&mut state), [None; 3]);
+        assert_eq!(state.get_entries()[2].requires[0].id, id);
+    }
 }
 
 #[test]
-fn forced_retry_leaves_dependent_entries_blocked() {
+fn forced_retry_leaves_dependent_entries_cancelled() {
     let mut state = create_state(&MemoryStore::default());
     refuse_entry(&mut state, create_id(1));
     state.retry_entry(create_id(1), true).unwrap();
-    assert_eq!(list_error_kinds(&state), [None, Some(ErrorKind::Blocked), None]);
+    assert_eq!(send_entries(&mut state), [None, Some(ErrorKind::Blocked), None]);
     assert_eq!(state.get_entries()[2].mode, WriteMode::Script);
 }
 
 #[test]
 fn entry_does_not_wait_for_a_refusal_that_the_server_never_recorded() {
     let mut state = create_state(&MemoryStore::default());
-    let UploadStep::Send(batch) = state.plan_upload(&HashSet::new(), None) else { panic!() };
-    state.build_writes(&batch).unwrap();
+    send_entries(&mut state);
     state.apply_outcome(create_id(1), Outcome::Refused(error!(StaleSnapshot, "moved")));
     state.forget_refused_entry(create_id(1));
-    assert_eq!(list_error_kinds(&state), [None, Some(ErrorKind::Blocked)]);
+    assert_eq!(send_entries(&mut state), [None, Some(ErrorKind::Blocked)]);
 }
 
 #[test]
@@ -87,15 +116,22 @@ fn reset_keeps_every_undecided_entry_and_no_page() {
 }
 
 #[test]
-fn entry_in_flight_does_not_wait_for_one_that_was_blocked_and_removed() {
+fn discarded_entry_stays_until_the_server_has_refused_it() {
+    let store = MemoryStore::default();
+    create_state(&store).discard_entry(create_id(1)).unwrap();
+    let mut state = open_state(&store);
+    let cancellation = Some(ErrorKind::Blocked);
+    assert_eq!(send_entries(&mut state), [cancellation, None, cancellation]);
+    block_entry(&mut state, create_id(1));
+    assert_eq!(list_ids(&state), [create_id(2), create_id(3)]);
+}
+
+#[test]
+fn new_entry_does_not_require_one_that_is_being_cancelled() {
     let mut state = create_state(&MemoryStore::default());
-    state.enqueue_entry(create_entry(4, 10), &[], false).unwrap();
-    let UploadStep::Send(batch) = state.plan_upload(&HashSet::new(), None) else { panic!() };
-    state.build_writes(&batch).unwrap();
     refuse_entry(&mut state, create_id(1));
-    state.block_dependents(|entry| entry.get_id() == create_id(3));
-    state.discard_entry(create_id(3)).unwrap();
-    assert_eq!(list_error_kinds(&state)[1..], [None, Some(ErrorKind::Blocked)]);
+    state.enqueue_entry(create_entry(4, 10), &[], true).unwrap();
+    assert_eq!(state.get_entries()[3].requires, [state.get_entries()[1].reference]);
 }
 
 #[test]
@@ -105,14 +141,4 @@ fn chain_of_ordered_entries_names_one_requirement_each() {
         state.enqueue_entry(create_entry(number, number.into()), &[], true).unwrap();
     }
     assert_eq!(state.get_entries()[4].requires, [state.get_entries()[3].reference]);
-}
-
-#[test]
-fn server_decides_a_sent_entry_whose_requirement_it_refused() {
-    let mut state = create_state(&MemoryStore::default());
-    let UploadStep::Send(batch) = state.plan_upload(&HashSet::new(), None) else { panic!() };
-    state.build_writes(&batch).unwrap();
-    refuse_entry(&mut state, create_id(1));
-    state.discard_entry(create_id(1)).unwrap();
-    assert_eq!(list_error_kinds(&state), [None, None], "another copy may have committed entry 3");
 }

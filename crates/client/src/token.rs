@@ -1,0 +1,28 @@
+//! The client's token, and the access level that it states. Only the servers verify it.
+
+use std::sync::Arc;
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use lazypage_core::Access;
+use serde::Deserialize;
+
+pub(crate) struct Token {
+    pub text: Arc<str>,
+    /// Absent if `text` is not a JWT with the claim `acc`.
+    pub access: Option<Access>,
+}
+
+#[derive(Deserialize)]
+struct AccessClaim {
+    #[serde(rename = "acc")]
+    access: Access,
+}
+
+impl Token {
+    pub fn parse(text: &str) -> Self {
+        let payload =
+            text.split('.').nth(1).and_then(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
+        let claim = payload.and_then(|json| serde_json::from_slice::<AccessClaim>(&json).ok());
+        Self { text: text.into(), access: claim.map(|claim| claim.access) }
+    }
+}

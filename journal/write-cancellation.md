@@ -1,0 +1,35 @@
+# Who refuses a write
+
+## Problem
+Campaign seed 32702 reported a write as `Blocked` that another copy of the replica had committed under the same id
+(`results-faults.md`). The device decided refusals itself in five places: the dependents of a refused write, those of a
+discarded one, a failed recording, a rejected first request, and a re-created volume. Each assumed that this copy knows
+whether the write was ever sent. A restored backup or a clone does not.
+
+## Options
+| Option | Verdict |
+| --- | --- |
+| Let the server decide only the dependents that are in flight (`46bf8c1`) | Left the unsent, restarted and retried cases. Removed. |
+| Ask `FindOutcome` before refusing locally, as the recording path did | Not final: another copy can commit the write just after the lookup. One round trip per write. |
+| Send each dependent in full, and let `requires` block it | Uploads bodies that cannot commit. A stale `strict` requirement, or one that was never sent, has no record, so the server would wait for it for ever. |
+| **Send a cancellation under the write's id** | Chosen. The server returns the outcome that the id has, or records a refusal through the usual log entry, which is final for every copy. |
+
+A cancellation has no body, and travels in the batches of the other writes. Its cost is that a dependent which was not in
+the same exchange as its requirement learns its state one exchange later, and not at all while offline. Reads hide it at
+once, and new writes do not depend on it.
+
+## Cases
+- **Discard while offline.** The entry becomes a stub that the application no longer sees, and the next sync cancels it.
+  Without that, a clone could commit the write after the discard, or the original could have committed it unreported.
+- **A refused token.** "This was the first request" was taken to exclude a commit. It does not: the transport repeats and
+  hedges requests, and the token can be revoked between two copies. The write now stays queued. So that a `read` token
+  does not fill the outbox, the device reads the token's access level and refuses an online write before it is queued.
+- **A re-created volume** has no records of the old one, and a forced recovery keeps its content. Every queued write
+  becomes `Unknown`, also one that this copy never sent.
+- **A supplied id** that was refused with `SnapshotExpired` got that record on every repetition, although the error tells
+  the caller to sync and repeat. Not recording the refusal would not be final, since another copy may hold the
+  expectations. Instead the device recognizes a refusal that cannot be about its own attempt, which needs no old
+  snapshot, and continues under the derived id, as `retry_write` does. Doing the same for `Blocked` was tried and
+  dropped: an application that has redone a blocked change under a new id would apply it twice by replaying the old id.
+- **`StaleSnapshot`** stays unrecorded and final for one base. A backup that was taken after any refusal lists it even if
+  the original has retried since. `find_outcome` answered from that entry; it now asks the server.
