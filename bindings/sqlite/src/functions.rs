@@ -102,7 +102,7 @@ fn query_script(call: &Call) -> Result<Json> {
 }
 
 fn prefetch_script(call: &Call) -> Result<Json> {
-    find_replica(call.name_address)?.replica.rehearse_script(&call.parse_script_argument()?)?;
+    find_replica(call.name_address)?.replica.dry_run_script(&call.parse_script_argument()?)?;
     describe_status(call)
 }
 

@@ -25,6 +25,7 @@
 #[allow(missing_docs)]
 pub mod admin;
 mod client;
+mod download;
 mod engine;
 #[cfg(feature = "native")]
 mod file_store;

@@ -1,23 +1,14 @@
-//! Raw pages: transactions without SQL, explicit prefetch and the full download.
+//! Transactions on raw pages, without SQL.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
-use lazypage_core::{PageIndex, PageSet, Result, bail, limits::check_limit, script::Script};
+use lazypage_core::{PageIndex, Result, bail, script::Script};
 use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
-    PendingWrite, Replica, Statistics, ViewInfo, WriteOptions, WriteResult,
-    engine::Retry,
-    reader::{Fetch, PageReader},
-    view::View,
-    write::Submission,
+    PendingWrite, Replica, Statistics, ViewInfo, WriteOptions, WriteResult, reader::PageReader,
+    view::View, write::Submission,
 };
-
-/// The bytes of one request of a prefetch, and the number of requests in flight.
-const BATCH_BYTES: usize = 4 << 20;
-const MAX_IN_FLIGHT_BATCH_COUNT: usize = 2;
-/// A smaller prefetch is urgent, and not sent behind other calls.
-const MIN_BULK_PAGE_COUNT: u64 = 256;
 
 /// Reads and writes pages of one snapshot, plus the device's queued `strict` writes.
 ///
@@ -44,90 +35,6 @@ impl Replica {
         let changes = view.overlay.create_child();
         let reader = PageReader::new(self.engine.clone(), view, true);
         Ok(PageTransaction { reader, changes, start_statistics })
-    }
-
-    /// Makes every page of the snapshot resident, at a lower priority than other calls. Run it on
-    /// a thread of its own, and again after a sync. It resumes where an earlier call stopped.
-    ///
-    /// `on_progress` receives the pages done and the page count, and returns whether to go on.
-    pub fn download_volume(&self, mut on_progress: impl FnMut(u32, u32) -> bool) -> Result<()> {
-        self.engine.ensure_snapshot(&[])?;
-        let view = View::create_confirmed(&mut self.engine.lock_current())?;
-        self.revalidate_cache()?;
-        let page_count = view.snapshot.page_count;
-        let mut pages = PageSet::default();
-        pages.insert_range(0..page_count);
-        let reader = PageReader::new(self.engine.clone(), view, true);
-        reader.prefetch_pages(pages, |missing_count| {
-            on_progress(page_count - missing_count, page_count)
-        })?;
-        self.engine.lock().state.get_cache().sync()
-    }
-}
-
-impl PageReader {
-    /// Makes `missing` resident. `on_progress` receives the number of pages that remain.
-    fn prefetch_pages(
-        &self,
-        mut missing: PageSet,
-        mut on_progress: impl FnMut(u32) -> bool,
-    ) -> Result<()> {
-        let engine = &self.engine;
-        let page_bytes = self.view.snapshot.page_size.as_usize();
-        let byte_count = missing.len() * page_bytes as u64;
-        check_limit(
-            "the bytes to prefetch into the cache",
-            byte_count,
-            engine.options.cache_bytes,
-        )?;
-        let mut retry = Retry::new(engine);
-        while !missing.is_empty() {
-            let missing_count = missing.len();
-            match self.prefetch_once(&mut missing, &mut retry, &mut on_progress) {
-                Ok(false) => break,
-                Ok(true) if missing.len() < missing_count => {}
-                Ok(true) => bail!(Internal, "the server's replies lack {missing_count} pages"),
-                Err(error) => retry.recover_from(engine, error)?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Requests each of `missing` once, and removes those that arrive. Returns `false` if stopped.
-    fn prefetch_once(
-        &self,
-        missing: &mut PageSet,
-        retry: &mut Retry,
-        on_progress: &mut impl FnMut(u32) -> bool,
-    ) -> Result<bool> {
-        let (engine, snapshot) = (&self.engine, self.view.snapshot);
-        let is_bulk = missing.len() >= MIN_BULK_PAGE_COUNT;
-        let mut unrequested = missing.0.clone().into_iter().peekable();
-        let mut batches = VecDeque::<(PageSet, Option<Fetch>)>::new();
-        loop {
-            while batches.len() < MAX_IN_FLIGHT_BATCH_COUNT && unrequested.peek().is_some() {
-                let batch: PageSet = unrequested
-                    .by_ref()
-                    .take(BATCH_BYTES / snapshot.page_size.as_usize())
-                    .collect();
-                let request = engine.lock().state.start_page_fetch(snapshot, batch.iter());
-                batches.push_back((batch, engine.start_fetch(&self.view, request, is_bulk)?));
-            }
-            let Some((batch, fetch)) = batches.pop_front() else { return Ok(true) };
-            if let Some(mut fetch) = fetch {
-                while engine.receive_pages(&mut fetch, retry)?.is_some() {}
-                fetch.transfer.store_error.map_or(Ok(()), Err)?;
-            }
-            let mut shared = engine.lock();
-            let cache = shared.state.get_cache();
-            for index in batch.iter().filter(|&index| cache.contains_page(index, snapshot.id.lsn)) {
-                missing.remove(index);
-            }
-            drop(shared);
-            if !on_progress(missing.len() as u32) {
-                return Ok(false);
-            }
-        }
     }
 }
 

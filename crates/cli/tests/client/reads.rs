@@ -67,6 +67,7 @@ fn pinned_query_survives_eviction_and_a_broken_one_is_reported() {
     device.pin_query("jobs", &parse_script(sql, &[])).unwrap();
     device.pin_query("notes", &parse_script("SELECT * FROM note", &[])).unwrap();
     assert!(device.pin_query("typo", &parse_script("SELECT * FROM nope", &[])).is_err());
+    assert_eq!(Vec::from_iter(device.list_pins().into_iter().map(|pin| pin.0)), ["jobs", "notes"]);
     volume.commit_sql("UPDATE job SET visits = 1; DROP TABLE note");
     let report = device.sync().unwrap();
     assert_eq!(Vec::from_iter(report.failed_pins.iter().map(|(name, _)| name)), ["notes"]);

@@ -13,7 +13,7 @@ impl Replica {
     /// online and otherwise from the next sync. A pinned write is run and rolled back.
     pub fn pin_query(&self, name: &str, script: &Script) -> Result<()> {
         let script = normalize_script(script);
-        match self.rehearse_script(&script) {
+        match self.dry_run_script(&script) {
             Err(error) if !matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {
                 return Err(error);
             }
@@ -34,13 +34,13 @@ impl Replica {
     }
 
     /// Runs `script` and rolls it back, so that its pages are resident and in the working set.
-    pub fn rehearse_script(&self, script: &Script) -> Result<()> {
-        self.rehearse_write(script, WriteMode::Checked)
+    pub fn dry_run_script(&self, script: &Script) -> Result<()> {
+        self.dry_run_write(script, WriteMode::Checked)
     }
 
-    /// Like [`Self::rehearse_script`], for a write that will be sent in `mode`. One in `Script`
+    /// Like [`Self::dry_run_script`], for a write that will be sent in `mode`. One in `Script`
     /// mode needs no pages, so syncs do not refresh them.
-    pub fn rehearse_write(&self, script: &Script, mode: WriteMode) -> Result<()> {
+    pub fn dry_run_write(&self, script: &Script, mode: WriteMode) -> Result<()> {
         self.ensure_snapshot_for(Some(script))?;
         self.engine.refresh_after_writes();
         let script = Arc::new(self.engine.stamp_script(script));

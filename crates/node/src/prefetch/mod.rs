@@ -34,7 +34,7 @@ pub async fn send_prefetch(
     let info = view.get_info();
     let bases = futures::future::try_join_all(held.iter().map(|held| find_changed(view, held)));
     let bases = bases.await?;
-    let (changed, mut all_held) = (unite_pages(&bases), unite_pages(&held));
+    let (changed, mut all_held) = (merge_page_sets(&bases), merge_page_sets(&held));
     let mut known_pages = PageSet(&all_held.0 - &changed.0);
     sink.send_frame(&Frame::Revalidated { changed }).await?;
 
@@ -65,7 +65,7 @@ pub async fn send_prefetch(
     Ok(())
 }
 
-fn unite_pages(groups: &[HeldPages]) -> PageSet {
+fn merge_page_sets(groups: &[HeldPages]) -> PageSet {
     PageSet(groups.iter().fold(Default::default(), |union, group| union | &group.pages.0))
 }
 

@@ -59,7 +59,7 @@ impl Device {
             let result = match transaction.kind {
                 TransactionKind::Read => process.run_read(&transaction, false),
                 TransactionKind::Write => {
-                    process.replica.rehearse_write(&transaction.script, process.mode)
+                    process.replica.dry_run_write(&transaction.script, process.mode)
                 }
             };
             match result {
