@@ -9,17 +9,16 @@ use lazypage_core::{
 };
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{
+    admission::PermitSlot,
     node::Node,
     operations::{Context, cluster::run_shard_part, run_operation},
     request::{AuthorizedRequest, check_claims, get_operation_name},
 };
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// A request that runs longer than this is waiting or streaming, and no longer counts as load.
-const MAX_PERMIT_TIME: Duration = Duration::from_secs(1);
 
 /// Sends the whole reply to `request`.
 pub async fn serve_request(
@@ -30,7 +29,8 @@ pub async fn serve_request(
 ) {
     let AuthorizedRequest { request, claims, is_first_request, .. } = request;
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
-    let context = Context { node, shard, claims: &claims, sink };
+    let permit = &PermitSlot::default();
+    let context = Context { node, shard, claims: &claims, sink, permit };
     let work = async {
         let (volume, operation) = match request {
             Request::Volume { volume, operation } => (volume, operation),
@@ -40,14 +40,12 @@ pub async fn serve_request(
             operation,
             Operation::Subscribe | Operation::Admin(VolumeAdminOperation::CollectGarbage)
         );
-        let mut work = run_operation(&context, &volume, operation).boxed();
-        if !is_exempt {
-            let _permit = node.admission.acquire_permit(&volume.name, is_first_request).await?;
-            if let Ok(result) = timeout(MAX_PERMIT_TIME, &mut work).await {
-                return result;
-            }
+        let work = run_operation(&context, &volume, operation).boxed();
+        if is_exempt {
+            return work.await;
         }
-        work.await
+        let acquired = node.admission.acquire_permit(&volume.name, is_first_request).await?;
+        permit.run_with_permit(acquired, work).await
     };
     let result = keep_alive(node, &claims, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::OptionFuture};
+use futures::future::OptionFuture;
 use lazypage_core::{
     Access, ErrorKind, LeaseId, Lsn, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
     script::Script,
@@ -66,9 +66,11 @@ pub async fn run_exchange(
     });
     let release = start_release(context, volume_id, released_leases);
     send_outcomes(context, decisions).await?;
-    release.await.transpose()?;
+    context.permit.wait_without_permit(release).await.transpose()?;
     match sync.zip(lease) {
-        Some((sync, lease)) => send_sync(context, &lease.await?, sync).await,
+        Some((sync, lease)) => {
+            send_sync(context, &context.permit.wait_without_permit(lease).await?, sync).await
+        }
         None => Ok(()),
     }
 }
@@ -198,7 +200,7 @@ pub async fn send_outcomes(context: &Context<'_>, decisions: Decisions) -> Resul
     for (id, decision) in decisions {
         let outcome = match decision {
             Ok(Decision { outcome, applied }) => {
-                applied.map(|result| result.map(|()| outcome)).await
+                context.permit.wait_without_permit(applied).await.map(|()| outcome)
             }
             Err(error) => Err(error),
         };
@@ -232,7 +234,8 @@ async fn reserve_volume(
     let limit = if is_renewable { MAX_ADMIN_RESERVATION } else { MAX_RESERVATION };
     let duration = Duration::from_millis(reserve.duration_ms.into()).min(limit);
     let request = ReservationRequest { ticket, duration, is_renewable };
-    let duration = writer.sequencer.acquire_reservation(request).await?;
+    let duration =
+        context.permit.wait_without_permit(writer.sequencer.acquire_reservation(request)).await?;
     metrics::counter!("lazypage_reservations_total").increment(1);
     context.sink.send_frame(&Frame::Granted { duration_ms: duration.as_millis() as u32 }).await
 }

@@ -14,6 +14,7 @@ use lazypage_shard::{Shard, SnapshotView};
 use lazypage_transport::{server::FrameSink, token::Claims};
 
 use crate::{
+    admission::PermitSlot,
     blocking::{block_on, run_blocking},
     node::Node,
     prefetch::{record_scripts, send_prefetch},
@@ -25,6 +26,7 @@ pub struct Context<'a> {
     pub shard: &'a Shard,
     pub claims: &'a Claims,
     pub sink: &'a FrameSink,
+    pub permit: &'a PermitSlot,
 }
 
 impl Context<'_> {
@@ -38,7 +40,7 @@ impl Context<'_> {
 
     /// Resolves a name after everything acknowledged so far is applied here.
     async fn resolve_linearizably(&self, volume: &VolumeRef) -> Result<VolumeId> {
-        self.shard.read_barrier().await?;
+        self.permit.wait_without_permit(self.shard.read_barrier()).await?;
         Ok(self.shard.resolve_volume(volume)?.snapshot.volume_id)
     }
 

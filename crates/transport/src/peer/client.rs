@@ -130,7 +130,13 @@ impl PeerChannel {
             call_id
         };
         drop(state);
-        connection.queue.push_frame(self.build_frame(FrameKind::Request, call_id, request));
+        let service = self.0.service as u8;
+        connection.queue.push_frame(Frame {
+            kind: FrameKind::Request,
+            service,
+            call_id,
+            payload: request,
+        });
         Ok(ReplyStream {
             _channel: self.clone(),
             connection,
@@ -139,17 +145,6 @@ impl PeerChannel {
             uncredited_bytes: 0,
             is_complete: false,
         })
-    }
-
-    /// Queues a request that has no reply, in order with calls. `Ok` does not imply delivery.
-    pub fn send_notification(&self, request: Bytes) -> Result<(), PeerError> {
-        let connection = self.open_connection(&mut self.0.state.lock(), &request)?;
-        connection.queue.push_frame(self.build_frame(FrameKind::Notification, 0, request));
-        Ok(())
-    }
-
-    fn build_frame(&self, kind: FrameKind, call_id: u64, payload: Bytes) -> Frame {
-        Frame { kind, service: self.0.service as u8, call_id, payload }
     }
 
     /// Returns a connection that can accept `request`, and starts one if there is none.

@@ -16,33 +16,31 @@ pub(super) enum FrameKind {
     KeepAlive = 0,
     /// Client: starts a call.
     Request = 1,
-    /// Client: a request that has no reply.
-    Notification = 2,
     /// Client: the reply is no longer needed.
-    Cancel = 3,
+    Cancel = 2,
     /// Client: the payload is the count (`u32`) of reply bytes consumed since the last credit.
-    Credit = 4,
+    Credit = 3,
     /// Server: one message of a streamed reply.
-    Message = 5,
+    Message = 4,
     /// Server: the last message of a reply.
-    LastMessage = 6,
+    LastMessage = 5,
     /// Server: the end of a reply, with no message.
-    End = 7,
+    End = 6,
     /// Server: the reply is incomplete.
-    Abort = 8,
+    Abort = 7,
     /// Server: the handler was not called; the payload is the reason.
-    Refusal = 9,
+    Refusal = 8,
 }
 
-const FRAME_KINDS: [FrameKind; 10] = {
+const FRAME_KINDS: [FrameKind; 9] = {
     use FrameKind::*;
-    [KeepAlive, Request, Notification, Cancel, Credit, Message, LastMessage, End, Abort, Refusal]
+    [KeepAlive, Request, Cancel, Credit, Message, LastMessage, End, Abort, Refusal]
 };
 
 #[derive(Debug, PartialEq)]
 pub(super) struct Frame {
     pub kind: FrameKind,
-    /// Zero in all frames but requests and notifications.
+    /// Zero in all frames but requests.
     pub service: u8,
     pub call_id: u64,
     pub payload: Bytes,
@@ -100,7 +98,7 @@ mod tests {
             header[..4].copy_from_slice(&length.to_le_bytes());
             header[4] = kind;
             let decoded = Frame::decode_header(header);
-            prop_assert_eq!(decoded.is_ok(), length < 2000 && kind < 10);
+            prop_assert_eq!(decoded.is_ok(), length < 2000 && kind < 9);
             if let Ok((mut frame, payload_length)) = decoded {
                 frame.payload = vec![0; payload_length].into();
                 prop_assert_eq!(frame.encode_header(), header);

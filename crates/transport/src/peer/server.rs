@@ -115,20 +115,18 @@ fn dispatch_frame(
     frame: Frame,
 ) -> io::Result<()> {
     match frame.kind {
-        FrameKind::Request | FrameKind::Notification => {
+        FrameKind::Request => {
             let handler = handlers.read().get(&frame.service).cloned();
-            match (handler, frame.kind) {
-                (Some(handler), FrameKind::Request) => {
-                    let responder = admit_call(connection, &frame)?;
-                    handler.handle_request(frame.payload, responder);
-                }
-                (Some(handler), _) => handler.handle_request(frame.payload, Responder(None)),
-                (None, FrameKind::Request) => {
-                    let reason = format!("service {} has no handler", frame.service);
-                    let refusal = Frame::new(FrameKind::Refusal, frame.call_id, reason.into());
-                    connection.queue.push_frame(refusal);
-                }
-                (None, _) => {}
+            if let Some(handler) = handler {
+                let responder = admit_call(connection, &frame)?;
+                handler.handle_request(frame.payload, responder);
+            } else {
+                let reason = format!("service {} has no handler", frame.service);
+                connection.queue.push_frame(Frame::new(
+                    FrameKind::Refusal,
+                    frame.call_id,
+                    reason.into(),
+                ));
             }
         }
         FrameKind::Cancel => drop(connection.credit_senders.lock().remove(&frame.call_id)),
@@ -178,7 +176,7 @@ struct Call {
 }
 
 /// The reply to one request. Dropping it before `send_reply` or `finish_stream` gives the caller
-/// [`PeerError::Aborted`]. The responder of a notification behaves as a cancelled one.
+/// [`PeerError::Aborted`].
 pub struct Responder(Option<Call>);
 
 impl Responder {

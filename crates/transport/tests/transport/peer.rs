@@ -44,9 +44,8 @@ async fn requests_arrive_in_order_and_replies_match() {
     };
     let requests: Vec<_> = (0..5000).map(build_request).collect();
     let mut replies = Vec::new();
-    for pair in requests.chunks(2) {
-        channel.send_notification(pair[0].clone()).unwrap();
-        replies.push((channel.start_call(pair[1].clone()).unwrap(), pair[1].clone()));
+    for request in &requests {
+        replies.push((channel.start_call(request.clone()).unwrap(), request.clone()));
     }
     for (mut reply, expected) in replies {
         assert!(reply.receive_message(LONG_TIMEOUT).await == Ok(Some(expected)));

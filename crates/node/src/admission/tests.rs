@@ -68,3 +68,24 @@ fn connections_are_limited_only_during_lasting_saturation() {
     assert_eq!(run_periods(100, Default::default()), 100);
     assert!((0..10_000).all(|_| limits.admit_connection()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn waiting_request_gives_up_its_permit_and_resumes_above_the_limit() {
+    let (admission, slot) = (Admission::new(2), PermitSlot::default());
+    let permit = admission.acquire_permit("busy", false).await.unwrap();
+    let work = async {
+        let _other =
+            slot.wait_without_permit(admission.acquire_permit("busy", false)).await.unwrap();
+        assert_eq!(admission.count_requests(), (2, 0));
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(admission.count_requests(), (1, 0));
+    };
+    slot.run_with_permit(permit, work).await;
+
+    let permit = admission.acquire_permit("busy", false).await.unwrap();
+    let work = async {
+        slot.wait_without_permit(sleep(Duration::from_secs(2))).await;
+        assert_eq!(admission.count_requests(), (0, 0));
+    };
+    slot.run_with_permit(permit, work).await;
+}

@@ -2,7 +2,8 @@
 //!
 //! A free permit goes to a wake that is under way before a new one, and within each class to the
 //! waiting volumes in turn. No volume holds more than half of the permits. While the CPU is
-//! saturated, there are fewer permits, and new connections are limited.
+//! saturated, there are fewer permits, and new connections are limited. A request that waits for
+//! the log or for another request holds no permit.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -18,9 +19,10 @@ use tokio::{
 };
 
 use self::limit::{Limits, Observation, SAMPLE_COUNT, SAMPLE_INTERVAL};
+pub use self::slot::PermitSlot;
 
-#[path = "admission_limit.rs"]
 mod limit;
+mod slot;
 
 /// How long a request waits before it is refused: one under way, and the first of a connection.
 const WAIT_TIMEOUTS: [Duration; 2] = [Duration::from_secs(3), Duration::from_millis(500)];
@@ -228,5 +230,4 @@ impl Drop for Permit {
 }
 
 #[cfg(test)]
-#[path = "admission_tests.rs"]
 mod tests;
