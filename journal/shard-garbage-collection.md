@@ -52,6 +52,24 @@ Every sync attempt makes a lease, so a device can make any number. Evicting its 
 oldest may belong to a clone or a restored backup, and P6 would break silently. The sync is refused instead, at
 10,000 for a device name and volume. The limit is high because tools and tests share one token among many replicas.
 
+## Leases that nobody released
+
+Two tests on real processes sometimes found a snapshot leased that no device needed. They were first relaxed, on the
+assumption that a retried sync simply leaves an extra lease. It should not: the retry releases the lease of the abandoned
+attempt. But the abandoned request, or a hedged copy of any request, can be applied *after* that release. The device has
+then forgotten the id, and the lease holds its snapshot for 45 days. A bad link makes that order common.
+
+| Option | Verdict |
+| --- | --- |
+| Each sync names all leases to keep, and releases the device's others | Frees a clone's lease, which breaks P6 |
+| Ids of (session, sequence), with a high-water mark for each session | The mark must outlive the session's last lease, so it needs a tombstone anyway |
+| The leader remembers released ids in memory | Lost at a change of leader, which is when requests are retried |
+| The state remembers them for 2 to 4 minutes, and refuses the late request | Built first. The transport retries a refused request unchanged until its timeout |
+| **The same, and the late request takes no lease** | Taking and releasing now commute. It costs 10 B of checkpoint for each recent release |
+
+The tests are as strict as at first again, and a new one replays old requests after their release. A lease is still left
+to expire if its device is wiped, or loses power between a sync request and the next fsync of its state.
+
 ## Checks
 
 `tests/replica/random_faults.rs` runs commits, staged commits, truncations, leases and reads on three replicas

@@ -47,11 +47,6 @@ pub(crate) struct LayerStatistics {
 }
 
 impl Layer {
-    /// Returns the lowest LSN that the layer covers.
-    pub fn get_first_lsn(&self) -> Lsn {
-        self.first_lsn
-    }
-
     /// Returns the highest LSN that the layer covers.
     pub fn get_last_lsn(&self) -> Lsn {
         self.last_lsn

@@ -147,34 +147,27 @@ impl LayerStore {
         Some(PageVersion { lsn: location.lsn, page: self.try_read_version(&location)? })
     }
 
-    /// Returns the version of `page` as of `lsn` from memory alone. On `None`, call
-    /// [`Self::get_versions`].
-    pub fn try_get_cached_version(
-        &self,
-        manifest: &Manifest,
-        lsn: Lsn,
-        page: PageIndex,
-    ) -> Option<Lsn> {
-        self.try_locate_version(manifest, lsn, page).map(|location| location.lsn)
-    }
-
     fn try_locate_version<'a>(
         &self,
         manifest: &'a Manifest,
         lsn: Lsn,
         page: PageIndex,
     ) -> Option<VersionLocation<'a>> {
+        let (mut location, mut layer_count) = (VersionLocation::default(), 0);
         for layer in iter_visible_layers(manifest, lsn) {
+            layer_count += 1;
             let root: Arc<Root> =
                 self.get_cached_metadata(&layer.resolve_blob(layer.root).ok()?)?;
             let get_block = |extent: &Extent| self.get_cached_metadata(extent);
             match probe_layer((layer, &root), page, lsn, get_block).ok()? {
-                Probe::Found(location) => return Some(location),
-                Probe::Absent => {}
+                Probe::Found(found) => location = found,
+                Probe::Absent => continue,
                 Probe::NeedsBlock(_) => return None,
             }
+            break;
         }
-        Some(VersionLocation::default())
+        self.record_lookups(1, layer_count);
+        Some(location)
     }
 
     /// Resolves all pages in rounds. Each round loads, in parallel, one index block for each page
@@ -190,6 +183,7 @@ impl LayerStore {
         // The slot of each unresolved page, and the depth of the layer at which it continues.
         let mut unresolved: Vec<_> = (0..pages.len()).map(|slot| (slot, 0)).collect();
         let mut loaded = HashMap::<Extent, Arc<IndexBlock>>::new();
+        let mut layer_count = 0;
         loop {
             let mut missing = Vec::new();
             for (slot, start_depth) in std::mem::take(&mut unresolved) {
@@ -197,7 +191,9 @@ impl LayerStore {
                     let get_block = |extent: &Extent| {
                         self.get_cached_metadata(extent).or_else(|| loaded.get(extent).cloned())
                     };
-                    match probe_layer((layer, root), pages[slot], lsn, get_block)? {
+                    let probe = probe_layer((layer, root), pages[slot], lsn, get_block)?;
+                    layer_count += usize::from(!matches!(probe, Probe::NeedsBlock(_)));
+                    match probe {
                         Probe::Absent => continue,
                         Probe::Found(location) => locations[slot] = location,
                         Probe::NeedsBlock(extent) => {
@@ -209,6 +205,7 @@ impl LayerStore {
                 }
             }
             if unresolved.is_empty() {
+                self.record_lookups(pages.len(), layer_count);
                 return Ok(locations);
             }
             missing.sort_unstable_by_key(|extent| (extent.object, extent.offset));

@@ -28,22 +28,6 @@ impl LayerStore {
         Ok(self.scan_records(layers.collect(), has_lsn, select, 1).await?.pop())
     }
 
-    /// Returns the record of the newest commit whose time is at or before `time_ms`.
-    pub async fn find_commit_at_time(
-        &self,
-        manifest: &Manifest,
-        time_ms: u64,
-    ) -> Result<Option<CommitRecord>> {
-        let has_time =
-            |entry: &RecordBlockEntry| entry.min_time_ms.is_some_and(|min| min <= time_ms);
-        let select = |record: &Record| match record {
-            Record::Commit(commit) if commit.time_ms <= time_ms => Some(*commit),
-            _ => None,
-        };
-        let layers = iter_record_layers(manifest).collect();
-        Ok(self.scan_records(layers, has_time, select, 1).await?.pop())
-    }
-
     /// Returns up to `limit` commits at or before `until_lsn`, newest first, from their outcome
     /// records. The log therefore ends at the record floor.
     pub async fn list_commits(

@@ -31,18 +31,12 @@ pub struct StagedChunk {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StagedLayer {
     layer: Layer,
-    page_limit: u64,
 }
 
 impl StagedChunk {
     /// Iterates over the object ranges that the chunk references.
     pub fn iter_extents(&self) -> impl Iterator<Item = Extent> + '_ {
         self.layer.iter_extents()
-    }
-
-    /// Returns the highest page index plus one, or 0 if the chunk is empty.
-    pub fn get_page_limit(&self) -> u64 {
-        self.page_limit
     }
 
     /// Returns the number of distinct pages.
@@ -55,11 +49,6 @@ impl StagedLayer {
     /// Iterates over the object ranges that the layer references, those of its chunks included.
     pub fn iter_extents(&self) -> impl Iterator<Item = Extent> + '_ {
         self.layer.iter_extents()
-    }
-
-    /// Returns the highest page index plus one. The commit's page count must be at least this.
-    pub fn get_page_limit(&self) -> u64 {
-        self.page_limit
     }
 
     /// Returns the number of distinct pages. It is below the chunks' sum if they share a page.
@@ -140,7 +129,7 @@ impl LayerStore {
         index_chains(&mut writer, overlapping).await?;
         let mut layer = writer.finish_layer().await?;
         sink.finish_uploads().await?.complete_layer(&mut layer);
-        Ok(StagedLayer { layer, page_limit })
+        Ok(StagedLayer { layer })
     }
 
     /// Returns the chains of a chunk that starts at `chunk_offset` of the sealed layer.

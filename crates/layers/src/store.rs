@@ -1,6 +1,7 @@
 //! The node-wide handle, and checksum-verified loading of blobs through its caches.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use object_store::ObjectStore;
@@ -9,7 +10,7 @@ use crate::cache::BlockCache;
 use crate::cache::decoded::DecodedCache;
 use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata, verify_checksum};
-use crate::{CacheOptions, Extent, Layer, LayerError, Result, StorageStatistics};
+use crate::{CacheOptions, Extent, Layer, LayerError, ObjectId, Result, StorageStatistics};
 
 /// Reads and writes layers in one object store, through one cache. Clones share the cache.
 ///
@@ -18,20 +19,41 @@ use crate::{CacheOptions, Extent, Layer, LayerError, Result, StorageStatistics};
 pub struct LayerStore {
     pub(crate) blocks: Arc<BlockCache>,
     pub(crate) decoded: Arc<DecodedCache>,
+    lookup_counts: Arc<LookupCounts>,
+}
+
+#[derive(Default)]
+struct LookupCounts {
+    page_count: AtomicU64,
+    layer_count: AtomicU64,
 }
 
 impl LayerStore {
     /// Creates empty caches in front of `store`.
     pub fn open(store: Arc<dyn ObjectStore>, options: CacheOptions) -> Result<Self> {
         let decoded = Arc::new(DecodedCache::new(options.get_decoded_bytes()));
-        Ok(Self { blocks: Arc::new(BlockCache::new(store, options)?), decoded })
+        let blocks = Arc::new(BlockCache::new(store, options)?);
+        Ok(Self { blocks, decoded, lookup_counts: Arc::default() })
     }
 
     /// Returns the request counters and the cache's memory use.
     pub fn get_statistics(&self) -> StorageStatistics {
         let mut statistics = self.blocks.get_statistics();
         statistics.memory_bytes += self.decoded.get_memory_bytes();
+        statistics.page_lookups = self.lookup_counts.page_count.load(Relaxed);
+        statistics.probed_layers = self.lookup_counts.layer_count.load(Relaxed);
         statistics
+    }
+
+    /// Frees what the caches hold of the objects that satisfy `is_evicted`. It visits every entry.
+    pub fn evict_objects(&self, is_evicted: impl Fn(ObjectId) -> bool) {
+        self.blocks.evict_objects(&is_evicted);
+        self.decoded.evict_objects(&is_evicted);
+    }
+
+    pub(crate) fn record_lookups(&self, page_count: usize, layer_count: usize) {
+        self.lookup_counts.page_count.fetch_add(page_count as u64, Relaxed);
+        self.lookup_counts.layer_count.fetch_add(layer_count as u64, Relaxed);
     }
 
     /// Returns the payload of the blob at each extent.

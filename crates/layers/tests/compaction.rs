@@ -125,9 +125,7 @@ async fn tasks_on_disjoint_layers_apply_in_any_order_and_only_once() {
         manifest.apply_replacement(replacement).unwrap();
         assert_eq!(manifest.apply_replacement(replacement), Err(LayerError::StaleReplacement));
     }
-    let ranges =
-        manifest.get_layers().iter().map(|layer| (layer.get_first_lsn(), layer.get_last_lsn()));
-    assert!(ranges.eq([(1, 4), (5, 8)]));
+    assert!(manifest.get_layers().iter().map(|layer| layer.get_last_lsn()).eq([4, 8]));
     let older_layer = manifest.get_layers()[0].clone();
     assert!(matches!(manifest.append_layer(older_layer), Err(LayerError::InvalidInput(_))));
 }

@@ -161,8 +161,6 @@ impl Model {
             let limit = rng.random_range(0..=lsn + 1 - floor) as usize;
             let log = store.list_commits(manifest, lsn, limit).await.unwrap();
             assert!(log.iter().map(|commit| commit.lsn).eq((floor..=lsn).rev().take(limit)));
-            let found = store.find_commit_at_time(manifest, lsn * 10 + 9).await.unwrap();
-            assert_eq!(found, Some(self.commits[lsn as usize - 1]));
         }
     }
 

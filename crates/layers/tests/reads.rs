@@ -85,6 +85,18 @@ async fn the_disk_tier_serves_what_memory_cannot_hold() {
 }
 
 #[tokio::test]
+async fn evicted_objects_leave_nothing_in_the_caches() {
+    let fixture = create_volume(1000, CacheOptions::default()).await;
+    read_page(&fixture, 0).await.unwrap();
+    let memory_bytes = fixture.store.get_statistics().memory_bytes;
+    fixture.store.evict_objects(|_| false);
+    assert_eq!(fixture.store.get_statistics().memory_bytes, memory_bytes);
+    fixture.store.evict_objects(|_| true);
+    assert_eq!(fixture.store.get_statistics().memory_bytes, 0);
+    assert_eq!(read_page(&fixture, 0).await, Ok(create_page(0)));
+}
+
+#[tokio::test]
 async fn a_missing_object_is_an_error() {
     let mut fixture = create_volume(10, CacheOptions::default()).await;
     let path = fixture.list_objects().await.remove(0).location;
@@ -143,7 +155,7 @@ async fn sealing_writes_only_an_index() {
     let chunk_bytes = store.get_statistics().put_bytes;
     let staged = store.seal_staged_chunks(get_page_size(), &chunks, namer).await.unwrap();
     assert!(store.get_statistics().put_bytes - chunk_bytes < 3000 * 8);
-    assert_eq!((staged.get_page_count(), staged.get_page_limit()), (3000, 3000));
+    assert_eq!(staged.get_page_count(), 3000);
 
     let mut manifest = lazypage_layers::Manifest::default();
     manifest.append_layer(staged.to_layer(42)).unwrap();

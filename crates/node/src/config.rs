@@ -42,6 +42,9 @@ pub struct Tuning {
     /// How long an automatic hourly snapshot is kept. Zero disables them.
     #[serde(with = "humantime_serde")]
     pub hourly_retention: Duration,
+    /// How long outcome records answer retries, if that is longer than `lease`.
+    #[serde(with = "humantime_serde")]
+    pub outcome_retention: Duration,
     /// A shard flushes when its unflushed writes have this size, or this age.
     pub flush_bytes: u64,
     #[serde(with = "humantime_serde")]
@@ -58,6 +61,9 @@ pub struct Tuning {
     /// Added to each object storage request, to emulate S3 in benchmarks.
     #[serde(with = "humantime_serde")]
     pub object_storage_delay: Duration,
+    /// Background compaction starts no task while this file exists. It serves to measure the cost
+    /// of compaction (journal/results-storage.md). Reads slow down as layers accumulate.
+    pub compaction_pause_file: Option<PathBuf>,
     /// For fault tests: a file whose signed milliseconds are added to the wall clock.
     pub clock_offset_file: Option<PathBuf>,
     /// Presented to browsers, which do not trust the cluster's own authority.
@@ -72,11 +78,13 @@ impl Default for Tuning {
             retention: shard.snapshot_retention,
             lease: shard.lease_duration,
             hourly_retention: shard.hourly_retention,
+            outcome_retention: shard.min_outcome_retention,
             flush_bytes: shard.flush_bytes,
             flush_interval: shard.flush_interval,
             checkpoint_interval: shard.checkpoint_interval,
             max_backlog_bytes: shard.max_backlog_bytes,
             max_running_requests: None,
+            compaction_pause_file: None,
             clock_offset_file: None,
             browser_certificate: None,
             placement: PlacementConfig::default(),

@@ -172,6 +172,8 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         snapshot_retention: tuning.retention,
         lease_duration: tuning.lease,
         hourly_retention: tuning.hourly_retention,
+        min_outcome_retention: tuning.outcome_retention,
+        compaction_pause_file: tuning.compaction_pause_file.clone(),
         flush_bytes: tuning.flush_bytes,
         flush_interval: tuning.flush_interval,
         checkpoint_interval: tuning.checkpoint_interval,

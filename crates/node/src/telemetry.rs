@@ -17,6 +17,8 @@ pub fn update_gauges(node: &Node) {
     counter!("lazypage_object_put_requests_total").absolute(storage.put_requests);
     counter!("lazypage_object_put_bytes_total").absolute(storage.put_bytes);
     counter!("lazypage_disk_cache_hits_total").absolute(storage.disk_hits);
+    counter!("lazypage_page_lookups_total").absolute(storage.page_lookups);
+    counter!("lazypage_probed_layers_total").absolute(storage.probed_layers);
     gauge!("lazypage_memory_cache_bytes").set(storage.memory_bytes as f64);
 
     for shard in node.topology.list_shards() {

@@ -160,6 +160,11 @@ impl TailEntry {
     pub fn iter_pages(&self) -> impl Iterator<Item = &(PageIndex, CompressedPage)> {
         self.commit.iter().flat_map(|commit| &commit.pages)
     }
+
+    /// Returns the compressed size of the inline pages.
+    pub fn count_page_bytes(&self) -> usize {
+        self.iter_pages().map(|(_, page)| page.0.len()).sum()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::{
     fmt,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -58,6 +59,8 @@ pub struct ShardConfig {
     pub checkpoint_interval: Duration,
     /// When to compact. The rate limit is node-wide, in the layer store's options.
     pub compaction: CompactionPolicy,
+    /// Background compaction starts no task while this file exists.
+    pub compaction_pause_file: Option<PathBuf>,
     /// How often one plan sets [`CompactionPolicy::assume_worst_case`].
     pub worst_case_interval: Duration,
     /// How long a read waits for the local replica to catch up before it gets `Unavailable`.
@@ -82,6 +85,7 @@ impl Default for ShardConfig {
             checkpoint_log_bytes: 16 * MIB,
             checkpoint_interval: Duration::from_secs(30),
             compaction: CompactionPolicy::default(),
+            compaction_pause_file: None,
             worst_case_interval: DAY,
             catch_up_timeout: Duration::from_secs(2),
             wall_clock: WallClock::default(),

@@ -89,6 +89,10 @@ pub struct ShardStatistics {
     pub log_bytes: u64,
     /// Completed flushes.
     pub flush_count: u64,
+    /// Commits that flushes wrote.
+    pub flushed_commit_count: u64,
+    /// Bytes of the inline pages of those commits, compressed singly.
+    pub flushed_page_bytes: u64,
     /// Bytes that flushes wrote.
     pub flushed_bytes: u64,
     /// Completed compactions.

@@ -1,11 +1,11 @@
 //! Proposing writes, and looking up their outcomes.
 
-use futures::FutureExt;
 use lazypage_core::{
     Outcome, OutcomeRecord, Result, SnapshotId, VolumeId, bail,
     limits::{MAX_PAGE_COUNT, check_limit},
     wire::WriteRef,
 };
+use tokio::time::Instant;
 
 use crate::{
     OutcomeLookup, PageChange, Pending, Shard, WriteProposal,
@@ -77,7 +77,12 @@ impl Shard {
         let operation = Operation::Volume(volume_id, VolumeOperation::Write(Box::new(write)));
         let pending = self.propose_in_term(term, operation);
         drop(reservation);
-        Ok(pending.map(|response| response.map(drop)).boxed())
+        let start_time = Instant::now();
+        Ok(Box::pin(async move {
+            pending.await?;
+            metrics::histogram!("lazypage_commit_seconds").record(start_time.elapsed());
+            Ok(())
+        }))
     }
 
     fn get_retention_periods(&self) -> RetentionPeriods {

@@ -13,8 +13,18 @@ use tokio::net::TcpListener;
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The recorder of the process. `None` if the application has installed another.
-static RECORDER: LazyLock<Option<PrometheusHandle>> =
-    LazyLock::new(|| PrometheusBuilder::new().install_recorder().ok());
+static RECORDER: LazyLock<Option<PrometheusHandle>> = LazyLock::new(|| {
+    // Every histogram is in seconds. Buckets, unlike quantiles, add up over nodes and intervals.
+    let bounds: Vec<_> = (-33..=18).map(|step| (f64::from(step) / 3.0).exp2()).collect();
+    PrometheusBuilder::new().set_buckets(&bounds).ok()?.install_recorder().ok()
+});
+
+fn render_metrics(recorder: &PrometheusHandle) -> String {
+    if let Some(usage) = memory_stats::memory_stats() {
+        metrics::gauge!("process_resident_memory_bytes").set(usage.physical_mem as f64);
+    }
+    recorder.render()
+}
 
 /// Installs the process's metrics recorder, and returns a future that serves `/metrics`,
 /// `/health/live` and `/health/ready` until it is dropped.
@@ -31,10 +41,7 @@ pub fn serve_monitoring(
         })
     };
     let router = Router::new()
-        .route(
-            "/metrics",
-            get(async move || recorder.map(PrometheusHandle::render).unwrap_or_default()),
-        )
+        .route("/metrics", get(async move || recorder.map(render_metrics).unwrap_or_default()))
         .route("/health/live", get(async || StatusCode::OK))
         .route("/health/ready", get(get_readiness));
     let run_upkeep = async move {

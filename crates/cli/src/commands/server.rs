@@ -103,6 +103,7 @@ fn run_server(server: impl Future<Output = Result<()>>) -> Result<Report> {
     if let Err(error) = rlimit::increase_nofile_limit(MAX_OPEN_FILE_COUNT) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    disable_huge_pages();
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(server);
     // Everything acknowledged is durable, so a blocked background task need not delay the exit.
@@ -120,4 +121,14 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()> + Send + use<>> 
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// The kernel keeps merging the ranges that the allocator has returned into huge pages again, so
+/// resident memory grows to three times the heap (journal/node-memory.md).
+fn disable_huge_pages() {
+    // SAFETY: this operation takes only integers, and changes no memory content.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
+    }
 }

@@ -8,5 +8,6 @@ mod outbox;
 mod pages;
 mod reads;
 mod reservations;
+mod retention;
 mod support;
 mod writes;

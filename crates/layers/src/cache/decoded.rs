@@ -4,7 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use quick_cache::Weighter;
-use quick_cache::sync::Cache;
+use quick_cache::sync::{Cache, DefaultLifecycle};
 
 use super::options::build_cache;
 use crate::ObjectId;
@@ -34,7 +34,7 @@ pub(crate) struct DecodedCache(Cache<DecodedKey, Entry, EntryWeighter>);
 
 impl DecodedCache {
     pub fn new(byte_limit: u64) -> Self {
-        Self(build_cache(byte_limit, 4096, EntryWeighter))
+        Self(build_cache(byte_limit, 4096, EntryWeighter, DefaultLifecycle::default()))
     }
 
     pub fn get_value<T: Send + Sync + 'static>(&self, key: DecodedKey) -> Option<Arc<T>> {
@@ -48,6 +48,10 @@ impl DecodedCache {
         memory_bytes: usize,
     ) {
         self.0.insert(key, Entry { value, weight: (memory_bytes + ENTRY_OVERHEAD_BYTES) as u64 });
+    }
+
+    pub fn evict_objects(&self, is_evicted: impl Fn(ObjectId) -> bool) {
+        self.0.retain(|(object, _), _| !is_evicted(*object));
     }
 
     pub fn get_memory_bytes(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! The disk tier of the block cache: one file of fixed-size slots with CLOCK eviction.
 //!
+//! It receives the blocks that the memory tier evicts, so it writes nothing while all fit in memory.
 //! The index exists only in memory, so the tier is empty after a restart and an old disk can never
 //! supply bytes. Every read is verified against the checksum in the index, which also detects a
 //! slot that was reused during the read. Any failure is a cache miss.
@@ -16,10 +17,12 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{BLOCK_SIZE, BlockKey};
+use crate::ObjectId;
 
 /// Blocks that may wait for the writer thread. Further blocks are not cached on disk.
 const WRITE_QUEUE_LENGTH: usize = 2048;
 
+#[derive(Clone)]
 pub(super) struct DiskCache {
     file: Arc<SlotFile>,
     write_queue: SyncSender<(BlockKey, Bytes)>,
@@ -81,6 +84,10 @@ impl DiskCache {
 
     pub fn remove_block(&self, key: &BlockKey) {
         self.file.table.lock().entries.remove(key);
+    }
+
+    pub fn evict_objects(&self, is_evicted: impl Fn(ObjectId) -> bool) {
+        self.file.table.lock().entries.retain(|key, _| !is_evicted(key.object));
     }
 
     /// Reads a block with blocking I/O.

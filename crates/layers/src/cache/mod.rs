@@ -16,8 +16,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{DefaultHashBuilder, Lifecycle, Weighter};
 use tokio::sync::Semaphore;
 
 use self::disk::DiskCache;
@@ -42,6 +42,20 @@ struct BlockWeighter;
 impl Weighter<BlockKey, Bytes> for BlockWeighter {
     fn weight(&self, _: &BlockKey, block: &Bytes) -> u64 {
         block.len() as u64 + 128
+    }
+}
+
+/// Passes the blocks that the memory tier evicts to the disk tier.
+#[derive(Clone)]
+struct BlockLifecycle(Option<DiskCache>);
+
+impl Lifecycle<BlockKey, Bytes> for BlockLifecycle {
+    type RequestState = ();
+
+    fn on_evict(&self, _: &mut (), key: BlockKey, block: Bytes) {
+        if let Some(disk) = &self.0 {
+            disk.insert_block(key, block);
+        }
     }
 }
 
@@ -73,7 +87,7 @@ enum BlockSource {
 pub(crate) struct BlockCache {
     store: Arc<dyn ObjectStore>,
     options: CacheOptions,
-    memory: Cache<BlockKey, Bytes, BlockWeighter>,
+    memory: Cache<BlockKey, Bytes, BlockWeighter, DefaultHashBuilder, BlockLifecycle>,
     disk: Option<DiskCache>,
     pending: Mutex<HashMap<BlockKey, (RunFuture, usize)>>,
     request_permits: Semaphore,
@@ -119,7 +133,12 @@ impl BlockCache {
         let memory_bytes = options.memory_bytes - options.get_decoded_bytes();
         Ok(Self {
             store,
-            memory: options::build_cache(memory_bytes, BLOCK_SIZE, BlockWeighter),
+            memory: options::build_cache(
+                memory_bytes,
+                BLOCK_SIZE,
+                BlockWeighter,
+                BlockLifecycle(disk.clone()),
+            ),
             disk,
             pending: Mutex::default(),
             request_permits: Semaphore::new(options.max_concurrent_requests.max(1)),
@@ -181,6 +200,13 @@ impl BlockCache {
         }
     }
 
+    pub fn evict_objects(&self, is_evicted: impl Fn(ObjectId) -> bool) {
+        self.memory.retain(|key, _| !is_evicted(key.object));
+        if let Some(disk) = &self.disk {
+            disk.evict_objects(is_evicted);
+        }
+    }
+
     /// Stores a new object, then caches its blocks.
     pub async fn write_object(&self, object: ObjectId, data: Bytes) -> Result<()> {
         let path = object.to_path();
@@ -206,9 +232,6 @@ impl BlockCache {
     fn insert_block(&self, key: BlockKey, block: &[u8]) -> Bytes {
         let block = Bytes::copy_from_slice(block);
         self.memory.insert(key, block.clone());
-        if let Some(disk) = &self.disk {
-            disk.insert_block(key, block.clone());
-        }
         block
     }
 

@@ -4,8 +4,8 @@ use std::hash::Hash;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+use quick_cache::sync::Cache;
+use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 
 /// Budgets and request sizes of a [`crate::LayerStore`].
 #[derive(Debug, Clone)]
@@ -68,16 +68,25 @@ pub struct StorageStatistics {
     pub put_bytes: u64,
     /// Blocks read from the disk tier.
     pub disk_hits: u64,
+    /// Searches for the version of a page, and the layers whose bitmap they tested.
+    pub page_lookups: u64,
+    pub probed_layers: u64,
     /// Bytes of the memory budget in use.
     pub memory_bytes: u64,
 }
 
 /// Builds a cache of `byte_limit`. An item must fit one shard, so a shard has 8 MiB or more.
-pub(super) fn build_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+pub(super) fn build_cache<
+    K: Eq + Hash,
+    V: Clone,
+    W: Weighter<K, V> + Clone,
+    L: Lifecycle<K, V> + Clone,
+>(
     byte_limit: u64,
     mean_item_bytes: u64,
     weighter: W,
-) -> Cache<K, V, W> {
+    lifecycle: L,
+) -> Cache<K, V, W, DefaultHashBuilder, L> {
     let options = OptionsBuilder::new()
         .weight_capacity(byte_limit)
         // New blocks share the other half. With the default 3%, blocks that were flushed or read
@@ -87,10 +96,5 @@ pub(super) fn build_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
         .shards(1 << (byte_limit >> 23).clamp(1, 64).ilog2())
         .build()
         .expect("both capacities are set");
-    Cache::with_options(
-        options,
-        weighter,
-        DefaultHashBuilder::default(),
-        DefaultLifecycle::default(),
-    )
+    Cache::with_options(options, weighter, DefaultHashBuilder::default(), lifecycle)
 }

@@ -22,8 +22,6 @@ pub struct CommitRecord {
     pub lsn: Lsn,
     pub hash: SnapshotHash,
     pub page_count: u32,
-    /// Unix time on the leader.
-    pub time_ms: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -47,8 +45,6 @@ pub(crate) struct RecordBlockEntry {
     pub blob: BlobRange,
     pub first_lsn: Lsn,
     pub last_lsn: Lsn,
-    /// The lowest time of the block's commit records.
-    pub min_time_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -66,10 +62,6 @@ impl RecordBlockBuilder {
         }
         self.record_count += 1;
         self.entry.last_lsn = record.get_lsn();
-        if let Record::Commit(commit) = record {
-            let min_time_ms = self.entry.min_time_ms.unwrap_or(u64::MAX);
-            self.entry.min_time_ms = Some(min_time_ms.min(commit.time_ms));
-        }
     }
 
     pub fn is_full(&self) -> bool {

@@ -98,11 +98,11 @@ proptest! {
 
     #[test]
     fn record_block_round_trips(
-        commits in vec(any::<(u64, u32, u64)>(), 1..100),
+        commits in vec(any::<(u64, u32)>(), 1..100),
         mutations in generate_mutations(),
     ) {
-        let create_record = |(lsn, page_count, time_ms)| {
-            Record::Commit(CommitRecord { lsn, page_count, time_ms, ..Default::default() })
+        let create_record = |(lsn, page_count)| {
+            Record::Commit(CommitRecord { lsn, page_count, ..Default::default() })
         };
         let records: Vec<_> = commits.into_iter().map(create_record).collect();
         let mut builder = RecordBlockBuilder::default();

@@ -37,14 +37,13 @@ pub fn create_transaction_id(number: u64) -> TransactionId {
     TransactionId(u128::from(number).to_le_bytes())
 }
 
-/// Returns a commit whose time is ten times its LSN.
 pub fn create_commit(
     lsn: Lsn,
     (previous_page_count, page_count): (u32, u32),
     pages: Vec<(PageIndex, CompressedPage)>,
 ) -> FlushCommit {
     let hash = lazypage_core::SnapshotHash(Digest::hash_bytes(&lsn.to_le_bytes()).0);
-    let record = CommitRecord { lsn, hash, page_count, time_ms: lsn * 10 };
+    let record = CommitRecord { lsn, hash, page_count };
     FlushCommit { record, previous_page_count, pages, staged: None }
 }
 
@@ -55,7 +54,7 @@ pub fn create_outcome(commit: &CommitRecord) -> OutcomeRecord {
         transaction_id: create_transaction_id(commit.lsn),
         digest: Digest::hash_bytes(&commit.hash.0),
         device: format!("tablet-{}", commit.lsn % 300),
-        time_ms: commit.time_ms,
+        time_ms: commit.lsn * 10,
         lsn: commit.lsn,
         outcome: Outcome::Committed { snapshot, rows: Default::default() },
     }

@@ -106,7 +106,9 @@ impl Shard {
             }
             tracker.observe_count(self.lock_state().change_counts.storage, Instant::now());
             let delay = self.get_poll_interval();
-            if tracker.is_due(delay * 2, delay, Instant::now()) {
+            if tracker.is_due(delay * 2, delay, Instant::now())
+                && !self.config.compaction_pause_file.as_ref().is_some_and(|file| file.exists())
+            {
                 let result = self.run_plan(&policy, Some(&mut long_tasks)).await;
                 if self.finish_step("compaction", result).await == Some(false) {
                     tracker.clear_pending();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lazypage_core::{PageSize, Result};
+use lazypage_core::{PageSize, Result, SnapshotId};
 use lazypage_layers::{CommitRecord, FlushCommit, Layer, VolumeFlush};
 use tokio::time::{Instant, timeout};
 
@@ -20,9 +20,9 @@ const MAX_FLUSH_MULTIPLE: u64 = 8;
 pub(crate) fn convert_tail(page_size: PageSize, entries: &[Arc<TailEntry>]) -> VolumeFlush {
     let commits = entries.iter().filter_map(|entry| {
         let commit = entry.commit.as_ref()?;
-        let (lsn, hash, time_ms) = (commit.id.lsn, commit.id.hash, entry.record.time_ms);
+        let SnapshotId { lsn, hash } = commit.id;
         Some(FlushCommit {
-            record: CommitRecord { lsn, hash, page_count: commit.page_count, time_ms },
+            record: CommitRecord { lsn, hash, page_count: commit.page_count },
             previous_page_count: commit.previous_page_count,
             pages: commit.pages.clone(),
             staged: commit.staged.as_deref().cloned(),
@@ -102,6 +102,10 @@ impl Shard {
         let mut counters = self.background.counters.lock();
         counters.flush_count += 1;
         counters.flushed_bytes += flushed_bytes;
+        for entry in selections.iter().flat_map(|(_, _, entries)| entries) {
+            counters.flushed_commit_count += u64::from(entry.commit.is_some());
+            counters.flushed_page_bytes += entry.count_page_bytes() as u64;
+        }
         Ok(())
     }
 }

@@ -4,6 +4,8 @@
 //! one case: a listed object that the checkpoint does not refer to, at or below its watermark.
 //! That proof never becomes false, so a deposed or paused leader may still act on it.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::Result;
 use lazypage_layers::ObjectId;
@@ -64,8 +66,13 @@ impl Shard {
         self.delete_objects(garbage.map(CheckpointId::to_path).collect()).await?;
 
         let objects = list_layer_objects(&*self.object_store, self.id).await?;
-        let garbage = objects.into_iter().filter(|&object| checkpoint.is_garbage_object(object));
-        self.delete_objects(garbage.map(ObjectId::to_path).collect()).await
+        let garbage: BTreeSet<_> =
+            objects.into_iter().filter(|&object| checkpoint.is_garbage_object(object)).collect();
+        if !garbage.is_empty() {
+            self.layer_store
+                .evict_objects(|object| object.shard == self.id && garbage.contains(&object));
+        }
+        self.delete_objects(garbage.into_iter().map(ObjectId::to_path).collect()).await
     }
 
     async fn delete_objects(&self, paths: Vec<Path>) -> Result<()> {

@@ -4,6 +4,7 @@
 //! captures the state by cloning one pointer per volume.
 
 mod floor;
+mod released;
 mod retention;
 mod tail;
 #[cfg(test)]
@@ -16,7 +17,7 @@ use std::{
 };
 
 use lazypage_core::{
-    Error, PageSize, Result, SnapshotId, VolumeId, bail, error,
+    Error, LeaseId, PageSize, Result, SnapshotId, VolumeId, bail, error,
     wire::{SnapshotInfo, VolumeRef},
 };
 use lazypage_layers::ObjectId;
@@ -51,6 +52,7 @@ pub(crate) struct ShardHeader {
     pub generation: Option<Generation>,
     pub watermark: Option<ObjectId>,
     tombstones: VecDeque<VolumeId>,
+    released_leases: released::ReleasedLeases,
 }
 
 /// Counts of applied commands, by which background work detects changes. They are not replicated.
@@ -235,7 +237,7 @@ impl ShardState {
     fn apply_to_volume(
         &mut self,
         id: VolumeId,
-        operation: VolumeOperation,
+        mut operation: VolumeOperation,
     ) -> Result<SnapshotInfo> {
         match &operation {
             VolumeOperation::Write(write) => {
@@ -251,12 +253,23 @@ impl ShardState {
             VolumeOperation::Flush { .. } | VolumeOperation::Compact(_) => {
                 self.change_counts.storage += 1;
             }
+            VolumeOperation::TakeLease { lease_id, released, .. } => {
+                self.record_releases(id, released);
+                if self.header.released_leases.contains_lease(id, *lease_id) {
+                    operation = VolumeOperation::ReleaseLeases(released.clone());
+                }
+            }
+            VolumeOperation::ReleaseLeases(released) => self.record_releases(id, released),
             _ => {}
         }
         let (time, watermark) = (self.header.time, self.header.watermark);
         self.update_volume(id, |volume| {
             volume.apply_operation(operation, time, watermark).map(|()| volume.head.snapshot)
         })?
+    }
+
+    fn record_releases(&mut self, id: VolumeId, lease_ids: &[LeaseId]) {
+        self.header.released_leases.insert_leases(id, lease_ids, self.header.time.clock_ms);
     }
 
     /// Changes a volume and keeps the indexes in step.

@@ -98,6 +98,30 @@ fn a_device_at_its_lease_limit_is_refused_until_it_releases_one() {
     assert_eq!(state.get_volume(ID).unwrap().retention.get_leases().len() as u64, limit + 1);
 }
 
+#[test]
+fn a_request_that_arrives_after_its_release_takes_no_lease() {
+    let mut state = create_state();
+    take_lease(&mut state, "tablet", 1, Vec::new()).unwrap();
+    // The device has abandoned attempt 2, whose request has not arrived.
+    take_lease(&mut state, "tablet", 3, vec![1, 2]).unwrap();
+    let checkpoint = block_on(Checkpoint::capture_state(&state).encode());
+    let Checkpoint { header, volumes } = block_on(Checkpoint::decode(&checkpoint)).unwrap();
+    let mut state = ShardState::restore(header, volumes);
+    let release_lease = |state: &mut ShardState, clock_ms, lease_id| {
+        let operation = Operation::Volume(ID, VolumeOperation::ReleaseLeases(vec![lease_id]));
+        state.apply_command(create_command(clock_ms, operation)).unwrap();
+    };
+    release_lease(&mut state, 3 * MINUTE_MS, 4);
+    for lease_id in [1, 2, 4] {
+        take_lease(&mut state, "tablet", lease_id, Vec::new()).unwrap();
+    }
+    assert!(state.get_volume(ID).unwrap().retention.get_leases().keys().eq([&(3, 0)]));
+
+    release_lease(&mut state, 6 * MINUTE_MS, 5);
+    assert!(!state.header.released_leases.contains_lease(ID, 2));
+    assert!(state.header.released_leases.contains_lease(ID, 4));
+}
+
 #[tokio::test]
 async fn a_new_reference_at_or_below_the_watermark_is_refused() {
     let object_store = Arc::new(object_store::memory::InMemory::new());

@@ -36,21 +36,10 @@ const MAX_QUEUED_PUT_BYTES: usize = 512 << 20;
 
 /// Runs a store until `shutdown` completes.
 pub async fn run_store(config: StoreConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
-    disable_huge_pages();
     let server = StoreServer::start(config).await?;
     shutdown.await;
     server.stop().await;
     Ok(())
-}
-
-/// With transparent huge pages, every buffer that the allocator retains keeps 2 MiB resident, which
-/// tripled a store's memory (journal/object-store.md).
-fn disable_huge_pages() {
-    // SAFETY: this operation takes only integers, and changes no memory content.
-    #[cfg(target_os = "linux")]
-    unsafe {
-        libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
-    }
 }
 
 /// A running store. Dropping it stops it.

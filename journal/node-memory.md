@@ -1,0 +1,33 @@
+# Why a node's memory kept growing
+
+## Problem
+
+In 30 minutes at peak load, nodes with a 2 GB cache grew by about 30 MB a minute, to 5.6 to 6.4 GB.
+
+## Wrong guesses
+
+- **Leases.** 1,300 syncs/s at 382 B a lease is 30 MB a minute, an exact match. But `lease_count` stayed level, at
+  about 1.5 for each device. Reading that code did find a leak of another size (`shard-garbage-collection.md`).
+- **SQLite's connections.** They use the C library's allocator, whose arenas `/proc/PID/smaps` shows apart: 244, 267 and
+  282 MB at minutes 5, 10 and 15 of a full-scale run, beside 1.8, 2.9 and 3.5 GB in mimalloc's.
+
+## Causes
+
+**Transparent huge pages.** mimalloc asks for them, and returns free ranges of 64 KiB to the kernel after a second.
+`khugepaged` then merges any 2 MiB range with one resident page into a huge page again, at a fixed rate. So resident
+memory rises steadily towards all the address space that the heap has ever used, whatever the heap holds.
+
+One run of `soak.toml --scale 0.1` with a 64 MB cache, which was full after 2 minutes, and another setting on each node.
+The machine was busy with other work. The first node also led the hot volume. MB resident in mimalloc's ranges:
+
+| Minute | 3 | 5 | 7 | 11 |
+| --- | --- | --- | --- | --- |
+| Default | 812 | 869 | 996 | 1,367 |
+| No huge pages | 343 | 367 | 392 | 430 |
+| No huge pages, and free ranges returned at once | 336 | 364 | 383 | 415 |
+
+The stores had had the same problem (`object-store.md`), and their fix covered a node only if it shared their process.
+
+**Entries of deleted objects.** Nothing removed them from the cache, so it always filled up. The quarter for decoded
+indexes did so slowly, since most entries are small: in a full-scale run the cache took 11 to 17 minutes to reach its
+limit. A sweep now evicts what it deletes.
