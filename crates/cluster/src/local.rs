@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lazypage_client::admin::Admin;
 use lazypage_core::Access;
 use lazypage_node::NodeConfig;
+use lazypage_store::ObjectStorageConfig;
 use lazypage_transport::{
     ClientConfig, NativeTransport, keys,
     token::{ALL_VOLUMES, TokenIssuer},
@@ -150,6 +151,14 @@ impl LocalCluster {
         let machine = Machine::on_loopback(id, base_port, roles.to_vec());
         deployment.machines.push(machine.clone());
         self.write_machine_configs(&deployment, &machine)?;
+        // A node finds the stores through those in its file, and all earlier ones may be removed.
+        let mut new_stores = deployment.list_store_addresses();
+        new_stores.retain(|store| store.name == machine.get_process_name(Role::Store));
+        self.edit_node_configs(|config| {
+            if let ObjectStorageConfig::Store { stores } = &mut config.object_storage {
+                stores.extend_from_slice(&new_stores);
+            }
+        })?;
         self.save_deployment(&deployment)?;
         let roles = deployment.list_roles(&machine);
         Ok(roles.map(|role| machine.get_process_name(role)).collect())

@@ -1,29 +1,21 @@
 //! Compaction and garbage collection on real processes: they never change what a reader sees.
 
-use std::{
-    fs,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
-    thread,
-    time::Duration,
-};
+use std::{fs, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use lazypage_client::{
-    Client, ErrorKind, MemoryStore, ReadOptions, ReadTransaction, Replica, ReplicaOptions, Result,
-    Value, WriteMode, WriteOptions,
+    ErrorKind, ReadOptions, ReadTransaction, Replica, Result, Value, WriteOptions,
 };
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rusqlite::Connection;
 use serde_json::json;
 use tokio::runtime::Runtime;
 
-use crate::support::{PAGE_SIZE, TestCluster, build_jobs_sql, wait_until};
+use crate::{
+    support::{TestCluster, build_jobs_sql, wait_until},
+    transfer_load::{ACCOUNT_COUNT, INITIAL_BALANCE, TransferLoad, open_replica},
+};
 
-const ACCOUNT_COUNT: i64 = 2000;
-const INITIAL_BALANCE: i64 = 100;
 /// The accounts that one query of a scan sums.
 const RANGE_SIZE: i64 = 200;
 
@@ -111,7 +103,7 @@ fn an_idle_head_and_the_snapshot_of_an_own_commit_survive_collection() {
     restart_all_processes(&cluster);
 
     cli.assert_content_equals("idle", &idle);
-    cli.run("page read jobs 0 --snapshot 0").expect_error(4, "SnapshotExpired");
+    cli.run("page read jobs 0 --snapshot 3").expect_error(4, "SnapshotExpired");
     let read = cli.run_sql("jobs", "sleeper", "--no-sync", "SELECT sum(counter) FROM job");
     let read = read.expect_success();
     assert_eq!((&read["lsn"], &read["rows"]), (&json!(2), &json!([[7]])));
@@ -181,71 +173,6 @@ fn deleting_a_volume_frees_its_objects() {
     wait_until("no layer is stored", || storage.list_layers().is_empty());
 }
 
-/// Opens a replica whose cache holds far fewer pages than the volume has.
-fn open_replica(cluster: &TestCluster, volume: &str) -> Replica {
-    let client = Client::connect(&cluster.get_client_config().unwrap()).unwrap();
-    let options = ReplicaOptions { cache_bytes: 16 * PAGE_SIZE as u64, ..Default::default() };
-    let client = client.with_timeout(Duration::from_secs(120));
-    client.open_replica_in(volume, Arc::new(MemoryStore::default()), options).unwrap()
-}
-
-/// Transfers between distant accounts and collects garbage, both without a pause.
-#[derive(Default)]
-struct BackgroundLoad {
-    transfer_count: AtomicU64,
-    collection_count: AtomicU64,
-    is_stopped: AtomicBool,
-}
-
-/// Stops the load when the test ends, by a panic too.
-struct StopGuard<'a>(&'a BackgroundLoad);
-
-impl Drop for StopGuard<'_> {
-    fn drop(&mut self) {
-        self.0.is_stopped.store(true, Relaxed);
-    }
-}
-
-fn build_transfer_sql(number: u64) -> String {
-    let source = 1 + number * 7919 % ACCOUNT_COUNT as u64;
-    let target = ACCOUNT_COUNT as u64 + 1 - source;
-    format!(
-        "UPDATE account SET balance = balance - {number} WHERE id = {source};
-         UPDATE account SET balance = balance + {number} WHERE id = {target}"
-    )
-}
-
-impl BackgroundLoad {
-    fn run_transfers(&self, cluster: &TestCluster) {
-        let replica = open_replica(cluster, "bank");
-        replica.sync().unwrap();
-        let options = WriteOptions::default().with_mode(WriteMode::Script);
-        while !self.is_stopped.load(Relaxed) {
-            let sql = build_transfer_sql(self.transfer_count.load(Relaxed) + 1);
-            replica.execute(&sql, &[], &options).unwrap();
-            self.transfer_count.fetch_add(1, Relaxed);
-        }
-    }
-
-    fn run_collections(&self, cluster: &TestCluster) {
-        let admin = cluster.connect_admin().unwrap();
-        while !self.is_stopped.load(Relaxed) {
-            match admin.collect_garbage("bank") {
-                Ok(_) => _ = self.collection_count.fetch_add(1, Relaxed),
-                Err(error) => assert!(error.kind.is_transient(), "{error}"),
-            }
-        }
-    }
-
-    /// Waits for more transfers, and then for a collection that began after them.
-    fn wait_for_progress(&self) {
-        for (counter, increase) in [(&self.transfer_count, 5), (&self.collection_count, 2)] {
-            let target = counter.load(Relaxed) + increase;
-            wait_until("the load has progressed", || counter.load(Relaxed) >= target);
-        }
-    }
-}
-
 fn begin_scan(cluster: &TestCluster) -> (Replica, ReadTransaction) {
     let replica = open_replica(cluster, "bank");
     replica.sync().unwrap();
@@ -264,21 +191,12 @@ fn sum_balances(transaction: &mut ReadTransaction, range_index: i64) -> Result<i
 #[test]
 fn a_slow_scan_is_exact_or_reset_while_collection_runs_and_the_leader_restarts() {
     let cluster = start_with_minimal_retention();
-    let accounts_sql = format!(
-        "CREATE TABLE account (id INTEGER PRIMARY KEY, balance INTEGER, padding BLOB);
-         WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {ACCOUNT_COUNT})
-         INSERT INTO account SELECT n, {INITIAL_BALANCE}, randomblob(900) FROM series"
-    );
-    let expected = Connection::open(cluster.cli.import_sql("bank", &accounts_sql)).unwrap();
+    let load = TransferLoad::create_bank(&cluster);
     let admin = cluster.connect_admin().unwrap();
     let (_revoked_replica, mut revoked_scan) = begin_scan(&cluster);
-    let load = BackgroundLoad::default();
+    let revoked_lease_id = admin.list_leases("bank").unwrap()[0].lease_id;
 
-    thread::scope(|scope| {
-        let _stop_guard = StopGuard(&load);
-        scope.spawn(|| load.run_transfers(&cluster));
-        scope.spawn(|| load.run_collections(&cluster));
-        load.wait_for_progress();
+    load.run_during(|| {
         let (_leased_replica, mut leased_scan) = begin_scan(&cluster);
         let mut total = 0;
         for range_index in 0..ACCOUNT_COUNT / RANGE_SIZE {
@@ -297,17 +215,10 @@ fn a_slow_scan_is_exact_or_reset_while_collection_runs_and_the_leader_restarts()
         }
         assert_eq!(total, ACCOUNT_COUNT * INITIAL_BALANCE);
 
-        // A sync that was retried leaves more than one lease.
-        for lease in admin.list_leases("bank").unwrap().iter().filter(|lease| lease.lsn == 1) {
-            admin.revoke_lease("bank", lease.lease_id).unwrap();
-        }
+        admin.revoke_lease("bank", revoked_lease_id).unwrap();
         load.wait_for_progress();
         let error = sum_balances(&mut revoked_scan, 8).unwrap_err();
         assert_eq!(error.kind, ErrorKind::SnapshotExpired, "{error}");
     });
-
-    let transfers: Vec<_> =
-        (1..=load.transfer_count.into_inner()).map(build_transfer_sql).collect();
-    expected.execute_batch(&format!("BEGIN; {}; COMMIT", transfers.join(";"))).unwrap();
-    cluster.cli.assert_content_equals("bank", &expected);
+    load.assert_bank_content();
 }

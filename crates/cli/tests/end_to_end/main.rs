@@ -1,6 +1,7 @@
 //! Tests on clusters of real processes. They form one executable, to keep the link time low.
 
 mod support;
+mod transfer_load;
 
 mod garbage_collection;
 
