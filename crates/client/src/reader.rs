@@ -66,7 +66,7 @@ impl Engine {
         shared.fetched_page_count += pages.len() as u64;
         drop(shared);
         if !pages.is_empty() {
-            retry.note_progress(self);
+            retry.record_progress(self);
         }
         Ok(Some(pages))
     }
@@ -273,7 +273,7 @@ impl PageReader {
         let snapshot = self.view.snapshot;
         let page_limit =
             self.get_byte_limit().min(MAX_WINDOW_BYTES) / snapshot.page_size.as_usize();
-        self.read_ahead.note_pages_read(index, &self.touched);
+        self.read_ahead.record_pages_read(index, &self.touched);
         let range = self.read_ahead.choose_range(index, page_limit as u32);
         let request = self.engine.lock().state.start_page_fetch(snapshot, range.clone());
         let is_bulk = range.len() >= MIN_PIPELINED_PAGE_COUNT;

@@ -70,7 +70,7 @@ impl Subscription {
                     }
                     // A quiet subscription is not a stalled one.
                     if engine.get_time() >= retry.get_deadline() {
-                        retry.note_progress(&engine);
+                        retry.record_progress(&engine);
                     }
                     retry.recover_from(&engine, error)?;
                     if engine.get_time() >= deadline {

@@ -25,7 +25,7 @@ pub struct ReadAhead {
 
 impl ReadAhead {
     /// Starts a run if a miss at `index` continues a scan whose pages came by other means.
-    pub fn note_pages_read(&mut self, index: PageIndex, read_pages: &PageSet) {
+    pub fn record_pages_read(&mut self, index: PageIndex, read_pages: &PageSet) {
         let window = index.saturating_sub(SCAN_PAGE_COUNT)..index;
         let is_scan = read_pages.range_cardinality(window.clone()) >= (SCAN_PAGE_COUNT / 2).into();
         if is_scan && self.windows.is_empty() {

@@ -45,7 +45,7 @@ impl Retry {
     }
 
     /// Restarts the timeout and the backoff.
-    pub fn note_progress(&mut self, engine: &Engine) {
+    pub fn record_progress(&mut self, engine: &Engine) {
         let token = self.token.clone();
         *self = Self { token, ..Self::with_timeout(engine, self.timeout) };
     }

@@ -56,7 +56,7 @@ impl Engine {
             match self.upload_until(retry, Some(wish), |_| handle.get().cloned())? {
                 Err(error) => {
                     if self.lock().progress_count != progress_count {
-                        retry.note_progress(self);
+                        retry.record_progress(self);
                     }
                     retry.recover_from(self, error)?;
                 }

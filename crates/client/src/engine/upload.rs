@@ -118,7 +118,7 @@ impl Engine {
             });
             match event {
                 Some(Event::Done(value)) => return Ok(value),
-                Some(Event::Progress) => retry.note_progress(self),
+                Some(Event::Progress) => retry.record_progress(self),
                 Some(Event::Failure(error)) => retry.recover_from(self, error)?,
                 Some(Event::Preparation(step)) => {
                     let result = self.prepare_entries(step, retry);
@@ -220,7 +220,7 @@ impl Engine {
             let Some(mut call) = calls.pop_front() else { return Ok(()) };
             while self.receive_frame(&mut call, retry)?.is_some() {}
             window = (window + 1).min(MAX_IN_FLIGHT_CHUNK_COUNT);
-            retry.note_progress(self);
+            retry.record_progress(self);
             self.update(|shared| shared.progress_count += 1);
         }
     }
