@@ -33,3 +33,16 @@ once, and new writes do not depend on it.
   dropped: an application that has redone a blocked change under a new id would apply it twice by replaying the old id.
 - **`StaleSnapshot`** stays unrecorded and final for one base. A backup that was taken after any refusal lists it even if
   the original has retried since. `find_outcome` answered from that entry; it now asks the server.
+
+## Why a restored device's write can expire
+The stress run refused some writes of restored devices with `SnapshotExpired`. Only a `checked` write that was queued
+without its pages needs the old snapshot, and only if it was queued after the copy was made: a copy that holds a write
+learns its outcome before it moves on and releases the lease.
+
+| Who releases the shared lease | Decision |
+| --- | --- |
+| The copy | Fixed for directories. Lease ids are masked with the directory's inode, so a copy's release names no lease. This needs no stored state. A restore into a new directory leaves a lease or two to expire. |
+| The original | Kept as a limit. The servers have never seen the copy, so the alternative is to keep every snapshot that any device visited for 45 days. |
+
+Not built: checking such a write on the head when the summary shows that none of the pages it reads has changed. Every
+job update reads the tail of `job_event`, which always has (`hot-volume.md`).

@@ -1,7 +1,7 @@
 //! The methods of the JavaScript `Replica`, in terms of the Rust one.
 
 use lazypage_client::{
-    ReadOptions, ReadToken, Replica, Script, Statistics, WriteOptions, json, parse_script,
+    ReadOptions, ReadToken, Replica, Script, WriteOptions, json, parse_script,
 };
 use lazypage_core::Result;
 use serde::Deserialize;
@@ -64,13 +64,6 @@ pub enum Call {
     FinishWrites,
 }
 
-fn add_statistics(mut json: Json, statistics: Statistics) -> Json {
-    json["pages_fetched"] = statistics.pages_fetched.into();
-    json["bytes_down"] = statistics.bytes_down.into();
-    json["round_trips"] = statistics.round_trips.into();
-    json
-}
-
 pub fn run_call(replica: &Replica, call: Call) -> Result<Json> {
     match call {
         Call::Sync { prefetch } => {
@@ -86,7 +79,7 @@ pub fn run_call(replica: &Replica, call: Call) -> Result<Json> {
             json["lsn"] = result.view.snapshot.id.lsn.into();
             json["included_write_count"] = result.view.included_write_count.into();
             json["missing_write_count"] = result.view.missing_write_count.into();
-            Ok(add_statistics(json, result.statistics))
+            Ok(json::add_statistics(json, result.statistics))
         }
         Call::Execute { source, transaction_id, mode, based_on, retry } => {
             let mut options = WriteOptions {
@@ -103,7 +96,7 @@ pub fn run_call(replica: &Replica, call: Call) -> Result<Json> {
             json["status"] = json::format_write_status(result.status).into();
             json["lsn"] = result.lsn.into();
             json["transaction_id"] = transaction_id.into();
-            Ok(add_statistics(json, result.statistics))
+            Ok(json::add_statistics(json, result.statistics))
         }
         Call::PinQuery { name, source } => {
             replica.pin_query(&name, &source.into_script()?).map(Json::from)
@@ -119,7 +112,7 @@ pub fn run_call(replica: &Replica, call: Call) -> Result<Json> {
         Call::DiscardWrite { transaction_id } => {
             replica.discard_write(transaction_id.parse()?).map(Json::from)
         }
-        Call::GetStatus => Ok(describe_status(replica)),
+        Call::GetStatus => Ok(json::describe_status(replica)),
         Call::FinishWrites => {
             replica.wait_for_own_writes();
             Ok(Json::Null)
@@ -148,18 +141,5 @@ fn sync_replica(replica: &Replica, scripts: &[Script]) -> Result<Json> {
         "reassigned_rowids": reassigned_rowids.collect::<Json>(),
         "was_reset": report.was_reset,
     });
-    Ok(add_statistics(json, report.statistics))
-}
-
-fn describe_status(replica: &Replica) -> Json {
-    let status = replica.get_status();
-    let json = json!({
-        "lsn": status.snapshot.map(|snapshot| snapshot.id.lsn),
-        "page_count": status.snapshot.map(|snapshot| snapshot.page_count),
-        "resident_page_count": status.resident_page_count,
-        "queued_write_count": status.queued_write_count,
-        "refused_write_count": status.refused_write_count,
-        "is_offline": status.is_offline,
-    });
-    add_statistics(json, replica.get_statistics())
+    Ok(json::add_statistics(json, report.statistics))
 }

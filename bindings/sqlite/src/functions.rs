@@ -64,19 +64,7 @@ fn sync_replica(call: &Call) -> Result<Json> {
 }
 
 fn describe_status(call: &Call) -> Result<Json> {
-    let replica = &find_replica(call.name_address)?.replica;
-    let (status, statistics) = (replica.get_status(), replica.get_statistics());
-    Ok(json!({
-        "lsn": status.snapshot.map(|snapshot| snapshot.id.lsn),
-        "page_count": status.snapshot.map(|snapshot| snapshot.page_count),
-        "resident_page_count": status.resident_page_count,
-        "queued_write_count": status.queued_write_count,
-        "refused_write_count": status.refused_write_count,
-        "is_offline": status.is_offline,
-        "pages_fetched": statistics.pages_fetched,
-        "bytes_down": statistics.bytes_down,
-        "round_trips": statistics.round_trips,
-    }))
+    Ok(json::describe_status(&find_replica(call.name_address)?.replica))
 }
 
 fn submit_script(call: &Call) -> Result<Json> {

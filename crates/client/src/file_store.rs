@@ -15,6 +15,8 @@ pub struct FileStore {
     directory: PathBuf,
     lock_file: File,
     process_id: u32,
+    /// That of the directory. The device number is left out, since it can change at a reboot.
+    inode: u64,
 }
 
 impl FileStore {
@@ -31,8 +33,9 @@ impl FileStore {
         let mut parents = directory.ancestors().skip(1).take(new_count);
         parents.try_for_each(sync_directory).map_err(add_path)?;
         let lock_file = open_or_create(&directory.join("lock")).map_err(add_path)?;
+        let inode = std::os::unix::fs::MetadataExt::ino(&directory.metadata().map_err(add_path)?);
         match lock_file.try_lock() {
-            Ok(()) => Ok(Self { directory, lock_file, process_id: std::process::id() }),
+            Ok(()) => Ok(Self { directory, lock_file, inode, process_id: std::process::id() }),
             Err(TryLockError::WouldBlock) => {
                 bail!(ReplicaLocked, "replica {} is already open", directory.display())
             }
@@ -68,6 +71,10 @@ impl DeviceStore for FileStore {
 
     fn get_temporary_directory(&self) -> Option<PathBuf> {
         Some(self.directory.clone())
+    }
+
+    fn get_instance_id(&self) -> u64 {
+        self.inode
     }
 }
 

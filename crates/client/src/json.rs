@@ -10,7 +10,7 @@ use lazypage_core::{
 use serde::Deserialize;
 use serde_json::{Map, Value as Json, json};
 
-use crate::{OutboxWrite, WriteMode, WriteStatus};
+use crate::{OutboxWrite, Replica, Statistics, WriteMode, WriteStatus};
 
 /// Converts a SQLite value.
 pub fn convert_value(value: &Value) -> Json {
@@ -87,6 +87,28 @@ pub fn convert_script(script: &Script) -> Json {
         "foreign_keys": script.foreign_keys,
         "user_version": script.user_version,
     })
+}
+
+/// Adds the network use to the object `json`.
+pub fn add_statistics(mut json: Json, statistics: Statistics) -> Json {
+    json["pages_fetched"] = statistics.pages_fetched.into();
+    json["bytes_down"] = statistics.bytes_down.into();
+    json["round_trips"] = statistics.round_trips.into();
+    json
+}
+
+/// Returns the status of `replica`, with its network use so far.
+pub fn describe_status(replica: &Replica) -> Json {
+    let status = replica.get_status();
+    let json = json!({
+        "lsn": status.snapshot.map(|snapshot| snapshot.id.lsn),
+        "page_count": status.snapshot.map(|snapshot| snapshot.page_count),
+        "resident_page_count": status.resident_page_count,
+        "queued_write_count": status.queued_write_count,
+        "refused_write_count": status.refused_write_count,
+        "is_offline": status.is_offline,
+    });
+    add_statistics(json, replica.get_statistics())
 }
 
 /// Parses `strict`, `checked` or `script`.

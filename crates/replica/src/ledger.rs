@@ -164,7 +164,7 @@ impl Ledger {
     }
 
     /// Applies `change`, which becomes durable with the next commit.
-    pub fn note_change(&mut self, change: Change) {
+    pub fn append_change(&mut self, change: Change) {
         let _ = self.prepare_journal().and_then(|()| self.journal.append(&vec![&change]));
         self.content.apply_change(change);
     }

@@ -106,7 +106,7 @@ impl ReplicaState {
             let earlier_entries = self.get_entries().split(|other| other.get_id() == id).next();
             Self::add_dependencies(earlier_entries.unwrap_or_default(), &mut entry, &[], false);
         }
-        self.ledger.note_change(Change::EntryStored(Box::new(entry)));
+        self.ledger.append_change(Change::EntryStored(Box::new(entry)));
     }
 
     /// Applies the server's final answer for `id`.
@@ -133,7 +133,7 @@ impl ReplicaState {
                 Some(EntryState::Refused { error: error.clone(), is_recorded })
             }
         };
-        self.ledger.note_change(
+        self.ledger.append_change(
             state.map_or(Change::EntryRemoved(id), |state| Change::EntryDecided(id, state)),
         );
         if was_live && matches!(outcome, Outcome::Refused(_)) {
@@ -146,7 +146,7 @@ impl ReplicaState {
     pub fn cancel_entry(&mut self, id: TransactionId, error: Error) -> bool {
         let is_queued = self.find_entry(id).is_some_and(OutboxEntry::is_queued);
         if is_queued {
-            self.ledger.note_change(Change::EntryDecided(id, EntryState::Cancelling(error)));
+            self.ledger.append_change(Change::EntryDecided(id, EntryState::Cancelling(error)));
             self.cancel_dependents();
         }
         is_queued
@@ -170,7 +170,7 @@ impl ReplicaState {
                 failed_ids.insert(entry.get_id());
             }
         }
-        changes.into_iter().for_each(|change| self.ledger.note_change(change));
+        changes.into_iter().for_each(|change| self.ledger.append_change(change));
     }
 
     /// Returns the outcomes since the last call, including those decided on the device.
@@ -223,7 +223,7 @@ impl ReplicaState {
 
     /// Removes a refused entry whose caller has been told. After a crash it may be there again.
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
-        self.ledger.note_change(Change::EntryRemoved(id));
+        self.ledger.append_change(Change::EntryRemoved(id));
     }
 
     /// Removes an entry that waits for the application, or cancels one that has not been sent.

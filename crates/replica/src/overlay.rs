@@ -154,11 +154,4 @@ impl Overlay {
         self.page_count = page_count;
         self.visible_page_count = self.visible_page_count.min(page_count);
     }
-
-    /// Applies the changes of `child`, which was created on this overlay's current content.
-    pub fn merge_child(&mut self, child: &Self) {
-        self.set_page_count(child.visible_page_count);
-        self.page_count = child.page_count;
-        self.pages.extend(child.pages.iter().map(|(&index, page)| (index, page.clone())));
-    }
 }

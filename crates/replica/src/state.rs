@@ -33,6 +33,8 @@ pub struct ReplicaState {
     pub(crate) outcomes: Vec<(TransactionId, Outcome)>,
     /// The leases of the sync attempts in progress.
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
+    /// A lease's id on the wire is the stored one XOR this.
+    pub(crate) lease_mask: u64,
     holds: Vec<Weak<Lsn>>,
     spill_file: Arc<SpillFile>,
     /// No entry, on disk or in memory, refers to the spill file past this length.
@@ -49,6 +51,7 @@ impl ReplicaState {
             ledger,
             outcomes: Vec::new(),
             attempt_leases: Vec::new(),
+            lease_mask: store.get_instance_id(),
             holds: Vec::new(),
             spill_file: SpillFile::new(store.open_file("spill")?)?,
             queued_spill_length: 0,
@@ -110,13 +113,14 @@ impl ReplicaState {
                 || self.attempt_leases.iter().filter_map(Weak::upgrade).any(|other| *other == id)
         };
         let unneeded = self.ledger.other_leases.iter().filter(|&&(id, lsn)| !is_needed(id, lsn));
-        unneeded.map(|&(id, _)| id).take(limits::MAX_RELEASED_LEASES).collect()
+        unneeded.map(|&(id, _)| id ^ self.lease_mask).take(limits::MAX_RELEASED_LEASES).collect()
     }
 
     /// Notes that the server has released `lease_ids`.
-    pub fn confirm_release(&mut self, lease_ids: Vec<LeaseId>) {
+    pub fn confirm_release(&mut self, mut lease_ids: Vec<LeaseId>) {
         if !lease_ids.is_empty() {
-            self.ledger.note_change(Change::LeasesReleased(lease_ids));
+            lease_ids.iter_mut().for_each(|id| *id ^= self.lease_mask);
+            self.ledger.append_change(Change::LeasesReleased(lease_ids));
         }
     }
 
@@ -176,7 +180,7 @@ impl ReplicaState {
 
     /// Notes that the application has been told `VolumeRecreated`.
     pub fn schedule_reset(&mut self) {
-        self.ledger.note_change(Change::ResetDue);
+        self.ledger.append_change(Change::ResetDue);
     }
 
     /// After [`Self::schedule_reset`], drops the snapshot and the cache, and fails the queued

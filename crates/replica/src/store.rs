@@ -20,6 +20,14 @@ pub trait DeviceStore: Send + Sync {
     fn get_temporary_directory(&self) -> Option<std::path::PathBuf> {
         None
     }
+
+    /// Returns a number that stays the same for these files, and differs for a copy of them.
+    ///
+    /// Lease ids are masked with it, so a copy cannot release the leases of its original. If the
+    /// number changes for another reason, those leases are left to expire.
+    fn get_instance_id(&self) -> u64 {
+        0
+    }
 }
 
 /// One file. Until [`Self::sync`] returns, a power loss may drop or tear any write.

@@ -79,11 +79,11 @@ impl ReplicaState {
         let lease_id = Arc::new(lease_id);
         self.attempt_leases.retain(|lease| lease.strong_count() > 0);
         self.attempt_leases.push(Arc::downgrade(&lease_id));
-        self.ledger.note_change(Change::LeaseRequested(*lease_id));
+        self.ledger.append_change(Change::LeaseRequested(*lease_id));
         let transfer = self.start_transfer(&held);
         let request = SyncRequest {
             from: from.map(|snapshot| snapshot.id),
-            lease_id: *lease_id,
+            lease_id: *lease_id ^ self.lease_mask,
             summary_byte_limit: if has_undeclared { SUMMARY_BYTE_LIMIT } else { 0 },
             prefetch: Prefetch { held, pages, prelude: Vec::new(), scripts, byte_limit },
         };

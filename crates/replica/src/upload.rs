@@ -172,9 +172,7 @@ impl ReplicaState {
         }
         Ok(writes)
     }
-}
 
-impl ReplicaState {
     /// Keeps the pages of a committed write that was staged, so that they are not downloaded
     /// again. Those of a small write come back as deltas.
     pub fn cache_staged_pages(&mut self, write: &PageWrite) {

@@ -278,6 +278,28 @@ fn supplied_id_that_was_refused_for_an_expired_snapshot_commits_once_after_a_syn
 }
 
 #[test]
+fn copy_of_a_directory_does_not_release_the_lease_of_its_original() {
+    let volume = Volume::create(JOBS_SQL);
+    let directory = tempfile::tempdir().unwrap();
+    let client = Client::connect(&volume.cluster.get_client_config().unwrap()).unwrap();
+    let open = |name| client.open_replica(&volume.name, directory.path().join(name)).unwrap();
+    let lsn = open("original").sync().unwrap().snapshot.id.lsn;
+    std::fs::create_dir(directory.path().join("copy")).unwrap();
+    for file in std::fs::read_dir(directory.path().join("original")).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), directory.path().join("copy").join(file.file_name())).unwrap();
+    }
+    let options = create_options(WriteMode::Script);
+    let count_leases_after_two_syncs = |name| {
+        (0..2).for_each(|_| _ = open(name).sync().unwrap());
+        let leases = volume.admin.list_leases(&volume.name).unwrap();
+        leases.iter().filter(|lease| lease.lsn == lsn).count()
+    };
+    open("copy").execute(&format_increment(1), &[], &options).unwrap();
+    assert_eq!(count_leases_after_two_syncs("copy"), 1);
+    assert_eq!(count_leases_after_two_syncs("original"), 0);
+}
+
+#[test]
 fn large_commit_resumes_and_a_stale_one_is_refused_before_its_upload() {
     let volume = Volume::create(JOBS_SQL);
     let sql = "INSERT INTO job (detail) VALUES (randomblob(6000000))";

@@ -53,6 +53,8 @@ pub(super) struct ExchangeCall {
     released_leases: Vec<LeaseId>,
     sync: Option<(SyncAttempt, SyncHandle)>,
     has_outcome: bool,
+    /// The reservation is requested only if a write is refused.
+    reserves_on_refusal: bool,
     may_wait_for_grant: bool,
 }
 
@@ -139,7 +141,8 @@ impl Shared {
             record_lsn: batch.record_lsn,
             record_prelude: batch.record_prelude.iter().map(|script| script.to_wire()).collect(),
         };
-        let may_wait_for_grant = exchange.reserve.is_some();
+        let reserves_on_refusal = exchange.reserve.as_ref().is_some_and(|it| it.only_if_refused);
+        let may_wait_for_grant = exchange.reserve.is_some() && !reserves_on_refusal;
         let volume = self.state.get_volume_ref();
         self.in_flight.extend(&batch.ids);
         self.exchanges.push(ExchangeCall {
@@ -148,6 +151,7 @@ impl Shared {
             released_leases,
             sync,
             has_outcome: false,
+            reserves_on_refusal,
             may_wait_for_grant,
         });
         Ok(())
@@ -222,6 +226,8 @@ impl Shared {
             Some(Frame::Outcome { id, outcome }) => {
                 if self.remove_in_flight(call, id) {
                     call.has_outcome = true;
+                    call.may_wait_for_grant |=
+                        call.reserves_on_refusal && matches!(outcome, Outcome::Refused(_));
                     self.apply_outcome(id, outcome);
                 }
             }

@@ -43,7 +43,7 @@ impl Replica {
     pub fn dry_run_write(&self, script: &Script, mode: WriteMode) -> Result<()> {
         self.ensure_snapshot_for(Some(script))?;
         self.engine.refresh_after_writes();
-        let script = Arc::new(self.engine.stamp_script(script));
+        let script = Arc::new(self.engine.pin_script_environment(script));
         let mut session = Session::open_with_writes(&self.engine, true, &[])?;
         let execution = session.run_script(&script, RunOptions::default())?;
         if mode != WriteMode::Script {
@@ -66,7 +66,7 @@ impl Replica {
         session.get_reader().is_pinning = true;
         session.get_connection().start_page_trace();
         let result = scripts.iter().try_for_each(|script| {
-            let script = Arc::new(self.engine.stamp_script(script));
+            let script = Arc::new(self.engine.pin_script_environment(script));
             match session.run_script(&script, RunOptions::default()) {
                 Err(e) if e.kind != ErrorKind::NotResident && !is_terminal_error(&e) => Err(e),
                 _ => Ok(()),

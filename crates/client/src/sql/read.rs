@@ -52,7 +52,7 @@ impl Replica {
     /// Like [`Self::query`], for statements with named parameters and `bind` names.
     pub fn query_script(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
         let start = self.engine.get_statistics();
-        let script = Arc::new(self.engine.stamp_script(script));
+        let script = Arc::new(self.engine.pin_script_environment(script));
         let (mut hidden_ids, mut sent_rowids) = (Vec::new(), SentRowids::Sync);
         loop {
             let mut session = self.open_read_session(Some(&script), options, &hidden_ids)?;

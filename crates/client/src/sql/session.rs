@@ -156,7 +156,7 @@ pub(super) fn copy_changes(changes: &DirtyPages, overlay: &mut Overlay) -> Resul
 
 impl Engine {
     /// Returns a copy of `script` with the current time and a random seed, unless it has its own.
-    pub(super) fn stamp_script(&self, script: &Script) -> Script {
+    pub(super) fn pin_script_environment(&self, script: &Script) -> Script {
         let mut script = script.clone();
         if script.time_ms == 0 {
             script.time_ms = self.client.platform.get_unix_time_ms();

@@ -96,7 +96,7 @@ impl Replica {
     /// Begins a read transaction.
     pub fn begin_read(&self, options: ReadOptions) -> Result<ReadTransaction> {
         let session = self.open_read_session(None, options, &[])?;
-        let script = self.engine.stamp_script(&Script::default());
+        let script = self.engine.pin_script_environment(&Script::default());
         OpenTransaction::begin(session, script, create_read_options()).map(ReadTransaction)
     }
 

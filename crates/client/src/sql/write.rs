@@ -240,7 +240,7 @@ impl Replica {
     }
 
     pub(super) fn prepare_script(&self, script: &Script, options: &WriteOptions) -> Script {
-        let mut script = self.engine.stamp_script(script);
+        let mut script = self.engine.pin_script_environment(script);
         if let Some(read_token) = options.based_on.clone() {
             script.based_on.get_or_insert_default().merge(read_token);
         }
