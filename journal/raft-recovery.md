@@ -47,10 +47,41 @@ a replica that still reported itself healthy. Both now stop the node.
 
 ## Known gaps
 - Two bad disks at once, at least one an older copy, cannot be detected.
-- One bad disk can halt a group if it overlaps a restart. The restarted replica takes its bound from the leader's last entry; if the
-  leader's disk is lost before that entry is copied, no log reaches the bound. The replica cannot know that its own disk was intact,
-  so it waits, and logs nothing. The simulation excludes this overlap from its availability check. The process fault campaign hit it once
-  in about 115 runs: the three logs ended at 2,833, 2,674 and 2,674, and every bound was 2,835.
+- One lost disk can still halt a group that has no leader; see the next section.
+
+## A restart and then one lost disk
+The process fault campaign halted once in about 115 runs (seed 3606), with logs ending at 2,833, 2,674 and 2,674, every bound at 2,835,
+and nothing logged. A restarted replica X had taken its bound from the leader's last entry, and the leader's disk was lost before
+that entry was copied. The simulation had excluded this overlap.
+
+After the loss, two histories leave identical disks: X is intact and 2,835 was never committed; or X was rolled back, and had
+committed 2,835 with the leader. So the evidence must be collected *before* the loss.
+
+| Option | Verdict |
+| --- | --- |
+| Lower the bound when fresh answers show that no log reaches it | Rejected. Fresh answers are the same in both histories, so a rollback and a later wipe would lose a commit silently, where they now halt |
+| Store no bound until the entries are held, and start over if their holder is lost | Rejected. It forgets the same knowledge, for as long as the catch-up takes |
+| **A running leader reports what it has counted** | Chosen. Its memory survives any rollback of X, so it tells the histories apart |
+| **A report carries the entries that the asker lacks** | Chosen for groups without a leader. The bound and its entries are stored by one fsync. Up to 1 MiB, and only if the asker's log is a prefix of the reporter's |
+
+The leader's bound is the later of its last applied entry and the highest acknowledgement that it ever accepted from X.
+- The commit index alone is unsafe: X's acknowledgement may wait for the leader's own fsync, and commit after the report. Test:
+  `bound_covers_an_acknowledgement_that_the_leader_has_not_yet_applied`.
+- An acknowledgement of X's previous process may still be in the network, so the report invalidates all unanswered appends to X.
+- The leader must have applied an entry of its own term, which covers earlier terms. Logs with a later term still count.
+
+Copying entries without a leader is safe because X's log only grows along the log of some past leader, and X acknowledges nothing by it.
+
+The simulation has a new fault model for this (`--fault-model overlapping-restarts`): it restarts one node or all, and damages a disk
+within the next 500 ms, about four times per seed.
+
+| Variant | Seeds of 300 that ended halted |
+| --- | --- |
+| Before | 83 |
+| Both changes | 1 |
+
+What remains is a group without a leader, in which X lacks 1 MiB or more or has a divergent log, and whose only copy of the last
+entries is lost before the next leader replicates them. Replicas then log `the group is halted`, and `cluster status` shows it.
 
 ## Timers
 A follower waits for openraft's leader lease (650 ms) and then 450 to 650 ms. A leader that can send but not receive would

@@ -122,16 +122,6 @@ impl GroupHandle {
         self.replica.applied.index.subscribe()
     }
 
-    /// Waits until the entry at `index` is applied locally. The caller sets the timeout.
-    pub async fn wait_for_applied(&self, index: u64) -> Result<(), Error> {
-        let mut applied_index = self.watch_applied_index();
-        tokio::select! {
-            biased;
-            _ = applied_index.wait_for(|applied_index| *applied_index >= index) => Ok(()),
-            () = self.wait_until_stopped() => Err(Error::Stopped),
-        }
-    }
-
     /// Resolves when the replica is removed, has failed or its host is shut down.
     pub async fn wait_until_stopped(&self) {
         let _ = self.replica.is_stopped.subscribe().wait_for(|is_stopped| *is_stopped).await;

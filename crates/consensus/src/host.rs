@@ -16,7 +16,9 @@ use tokio::time::Instant;
 
 use crate::message::{Message, Reply, Request, decode_batch};
 use crate::pacing::Pacer;
-use crate::raft::{Entry, LogId, Payload, RaftMembership, Vote, build_log_id, get_term};
+use crate::raft::{
+    Entry, ErasedMachine, LogId, Payload, RaftMembership, Vote, build_log_id, get_term,
+};
 use crate::replica::{InboundRequest, Replica};
 use crate::router::Router;
 use crate::wal::{HardState, Record, Wal};
@@ -114,10 +116,23 @@ impl Host {
                 Message::Reply { request_id, reply } => {
                     context.router.deliver_reply(sender, request_id, reply);
                 }
-                Message::Request { request_id, group_id, request: Request::GetReport } => {
+                Message::Request {
+                    request_id,
+                    group_id,
+                    request: Request::GetReport { last_log_id },
+                } => {
                     let context = context.clone();
+                    let replica = replicas.get(&group_id).map(|started| started.replica.clone());
                     tokio::spawn(async move {
-                        let report = recovery::build_report(&context.wal, group_id).await;
+                        let replica = replica.as_deref();
+                        let report = recovery::build_report(
+                            &context,
+                            group_id,
+                            replica,
+                            sender,
+                            last_log_id,
+                        )
+                        .await;
                         let reply = report
                             .map_or(Reply::Unavailable, |report| Reply::Report(report.into()));
                         context.router.send_reply(sender, request_id, reply);
@@ -214,12 +229,23 @@ impl Host {
         state_machine: Arc<S>,
         options: GroupOptions,
     ) -> Result<Group<S>, Error> {
+        let replica = self.start_replica(group_id, state_machine.clone(), options)?;
+        Ok(Group::new(replica, state_machine))
+    }
+
+    /// Not generic, so that only this crate compiles Raft.
+    fn start_replica(
+        &self,
+        group_id: GroupId,
+        machine: Arc<dyn ErasedMachine>,
+        options: GroupOptions,
+    ) -> Result<Arc<Replica>, Error> {
         let mut replicas = self.0.replicas.write();
         if replicas.contains_key(&group_id) {
             return Err(Error::GroupExists(group_id));
         }
         let context = self.0.context.clone();
-        let replica = Arc::new(Replica::new(context, group_id, state_machine.clone(), options));
+        let replica = Arc::new(Replica::new(context, group_id, machine, options));
         let (task_guard, task_ended) = watch::channel(());
         let running = replica.clone().run();
         tokio::spawn(async move {
@@ -227,7 +253,7 @@ impl Host {
             drop(task_guard);
         });
         replicas.insert(group_id, StartedReplica { replica: replica.clone(), task_ended });
-        Ok(Group::new(replica, state_machine))
+        Ok(replica)
     }
 
     /// Returns whether the log of `group_id` on this node holds a snapshot.

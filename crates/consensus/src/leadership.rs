@@ -50,6 +50,7 @@ fn build_status(
             is_joint: membership.get_joint_config().len() > 1,
             is_committed: *metrics.membership_config.log_id() <= applied,
         },
+        recovery_blocker: None,
     }
 }
 
@@ -83,25 +84,27 @@ pub(crate) async fn publish_status(
         let is_in_transition = has_new_vote || !status.is_recovered || status.leader.is_none();
         let is_awaiting_entries = !status.is_recovered || (is_leader && !status.is_serving);
         replica.status.send_if_modified(|published| {
+            let recovery_blocker = published.recovery_blocker.clone();
+            let status = GroupStatus { recovery_blocker, ..status };
             let is_modified = *published != status;
             *published = status;
             is_modified
         });
         let period = if is_leader || is_in_transition { interval } else { interval * 3 };
         tokio::select! {
-                    biased;
-                    () = sleep_until(replica.host.get_next_tick(period)) => has_new_vote = false,
-                    result = vote.changed() => match result {
-        Ok(()) => has_new_vote = true,
-        // A panic in Raft closes its channels and leaves the metrics as they were.
-        Err(_) => {
-        let cause = raft.is_initialized().await.err();
-        return Error::Refused(format!("group {} stopped: {cause:?}", replica.group_id));
-        }
-        },
-                    Ok(()) = server_metrics.changed(), if is_in_transition => {}
-                    Ok(()) = applied_index.changed(), if is_awaiting_entries => {}
+            biased;
+            () = sleep_until(replica.host.get_next_tick(period)) => has_new_vote = false,
+            result = vote.changed() => match result {
+                Ok(()) => has_new_vote = true,
+                // A panic in Raft closes its channels and leaves the metrics as they were.
+                Err(_) => {
+                    let cause = raft.is_initialized().await.err();
+                    return Error::Refused(format!("group {} stopped: {cause:?}", replica.group_id));
                 }
+            },
+            Ok(()) = server_metrics.changed(), if is_in_transition => {}
+            Ok(()) = applied_index.changed(), if is_awaiting_entries => {}
+        }
     }
 }
 

@@ -38,4 +38,6 @@ pub use host::Host;
 pub use network::Network;
 pub use proposer::Proposal;
 pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
-pub use types::{GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId};
+pub use types::{
+    GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId, RecoveryBlocker,
+};

@@ -24,7 +24,10 @@ pub(crate) enum Request {
     /// Asks whether the replica would accept leadership.
     OfferLeadership,
     /// The recovery query. The host answers it whether or not the replica runs.
-    GetReport,
+    GetReport {
+        /// Requests the entries after this one.
+        last_log_id: Option<LogId>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +64,14 @@ impl Request {
 }
 
 impl Reply {
+    /// Returns the approximate size of the log entries in the reply.
+    pub fn estimate_entry_bytes(&self) -> usize {
+        match self {
+            Self::Report(report) => report.estimate_entry_bytes(),
+            _ => 0,
+        }
+    }
+
     pub fn from_append_result(result: AppendResult<Types>) -> Self {
         match result {
             Ok(log_id) => Self::Appended(log_id),

@@ -20,6 +20,7 @@ use crate::raft::{
     AppliedState, ErasedMachine, LogId, LogStore, MachineAdapter, PeerClientFactory, Raft,
     Snapshot, SnapshotData, Types, Vote,
 };
+use crate::recovery::AcknowledgementFence;
 use crate::wal::Record;
 use crate::{
     Error, GroupId, GroupMetrics, GroupOptions, GroupStatus, NodeId, ProposeError, leadership,
@@ -50,6 +51,7 @@ pub(crate) struct Replica {
     pub is_stopped: watch::Sender<bool>,
     /// While set, the replica sends no append request.
     pub is_muted: Arc<AtomicBool>,
+    pub fence: Arc<AcknowledgementFence>,
 }
 
 impl Replica {
@@ -71,6 +73,7 @@ impl Replica {
             snapshot_loads: Semaphore::new(1),
             is_stopped: watch::Sender::new(false),
             is_muted: Arc::default(),
+            fence: Arc::default(),
         }
     }
 
@@ -137,13 +140,16 @@ impl Replica {
     /// Runs the replica until `is_stopped` is set or it fails.
     pub async fn run(self: Arc<Self>) {
         let mut is_stopped = self.is_stopped.subscribe();
+        let serving = AssertUnwindSafe(self.recover_and_serve()).catch_unwind().map(|result| {
+            result.unwrap_or_else(|_| {
+                Err(Error::Refused(format!("group {} panicked", self.group_id)))
+            })
+        });
         let failure = tokio::select! {
-                    biased;
-                    _ = is_stopped.wait_for(|is_stopped| *is_stopped) => None,
-                    result = AssertUnwindSafe(self.recover_and_serve()).catch_unwind() => {
-        result.unwrap_or_else(|_| Err(Error::Refused(format!("group {} panicked", self.group_id)))).err()
-        }
-                };
+            biased;
+            _ = is_stopped.wait_for(|is_stopped| *is_stopped) => None,
+            result = serving => result.err(),
+        };
         self.is_stopped.send_replace(true);
         self.proposals.close();
         self.status.send_modify(|status| {
@@ -169,6 +175,7 @@ impl Replica {
                 wal: host.wal.clone(),
                 group_id,
                 is_muted: self.is_muted.clone(),
+                fence: self.fence.clone(),
             },
             LogStore { wal: host.wal.clone(), group_id },
             MachineAdapter { applied: self.applied.clone(), wal: host.wal.clone() },
@@ -184,6 +191,7 @@ impl Replica {
             leadership::publish_status(self, raft, recovery_target).map(Err).boxed(),
             leadership::balance_leadership(self, raft).map(Ok).boxed(),
             leadership::send_heartbeats(self, raft).map(Ok).boxed(),
+            recovery::monitor_bound(self).then(|()| std::future::pending()).boxed(),
             run_proposer(self, raft).map(Ok).boxed(),
             self.serve_requests(raft, requests).map(Ok).boxed(),
             self.truncate_log_after_snapshots(raft).map(Ok).boxed(),
@@ -195,7 +203,7 @@ impl Replica {
     async fn recover_state(&self) -> Result<(), Error> {
         let (host, group_id) = (&self.host, self.group_id);
         loop {
-            recovery::recover_group(host, group_id, || self.seed_nodes.lock().clone()).await?;
+            recovery::recover_group(self).await?;
             let snapshot = host.wal.read_group(group_id, |log| log.state.snapshot.clone());
             let Some(snapshot) = snapshot else { return Ok(()) };
             match self.applied.load_snapshot(&snapshot).await {

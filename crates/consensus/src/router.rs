@@ -27,7 +27,7 @@ const MAX_QUEUED_MESSAGES: usize = 8192;
 #[derive(Default)]
 struct PeerState {
     control_queue: VecDeque<Message>,
-    /// Append requests, each with its size.
+    /// Messages with log entries, each with its size.
     entry_queue: VecDeque<(usize, Message)>,
     reply_senders: HashMap<u64, oneshot::Sender<Reply>>,
 }
@@ -40,8 +40,8 @@ impl PeerState {
         while entry_bytes < MAX_BATCH_BYTES
             && let Some((byte_count, message)) = self.entry_queue.pop_front()
         {
-            if matches!(&message, Message::Request { request_id, .. }
-                if self.reply_senders.contains_key(request_id))
+            if !matches!(&message, Message::Request { request_id, .. }
+                if !self.reply_senders.contains_key(request_id))
             {
                 entry_bytes += byte_count;
                 messages.push(message);
@@ -124,7 +124,7 @@ impl Router {
         let deadline = Instant::now()
             + match request {
                 Request::InstallSnapshot(..) => SNAPSHOT_TIMEOUT,
-                Request::GetReport => self.config.get_transfer_timeout(MAX_BATCH_BYTES),
+                Request::GetReport { .. } => self.config.get_transfer_timeout(MAX_BATCH_BYTES),
                 _ if entry_bytes > 0 => self.config.get_transfer_timeout(entry_bytes * 8),
                 _ => self.config.get_message_timeout(),
             };
@@ -144,7 +144,8 @@ impl Router {
     }
 
     pub fn send_reply(&self, target: NodeId, request_id: u64, reply: Reply) {
-        self.get_peer(target).enqueue_message(Message::Reply { request_id, reply }, 0);
+        let entry_bytes = reply.estimate_entry_bytes();
+        self.get_peer(target).enqueue_message(Message::Reply { request_id, reply }, entry_bytes);
     }
 
     /// Passes a reply from `sender` to the caller that waits for it, if any.

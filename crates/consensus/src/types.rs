@@ -1,6 +1,7 @@
 //! Identifiers and status values of the public API.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,42 @@ pub struct GroupStatus {
     pub is_recovered: bool,
     /// The newest membership in the local log.
     pub membership: Membership,
+    /// Why recovery has made no progress for several seconds.
+    pub recovery_blocker: Option<RecoveryBlocker>,
+}
+
+/// What keeps a replica from completing its recovery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryBlocker {
+    /// These nodes do not answer, or have lost their logs too.
+    MissingVoters(BTreeSet<NodeId>),
+    /// Every voter answers, and none holds an entry that may have been committed.
+    UnreachableBound {
+        /// The index of that entry.
+        bound_index: u64,
+        /// The voter with the most recent log.
+        newest_node: NodeId,
+        /// The last index in that log.
+        last_log_index: u64,
+    },
+}
+
+impl fmt::Display for RecoveryBlocker {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::MissingVoters(node_ids) => write!(
+                formatter,
+                "recovery is waiting for other voters: nodes {node_ids:?} do not answer or have no \
+                 intact log"
+            ),
+            Self::UnreachableBound { bound_index, newest_node, last_log_index } => write!(
+                formatter,
+                "the group is halted: entry {bound_index} may have been committed, but the most \
+                 recent log, on node {newest_node}, ends at {last_log_index}; restore the lost \
+                 disk, or run `lazypage cluster force` on node {newest_node}"
+            ),
+        }
+    }
 }
 
 /// Counters of the local replica.

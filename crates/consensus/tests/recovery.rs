@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use common::{CommandList, Fixture, GROUP_ID, wait_until};
+use lazypage_consensus::RecoveryBlocker;
 use lazypage_consensus::testing::{DiskImage, TestCluster, wait_for_leader};
 use tokio::time::sleep;
 
@@ -28,8 +29,11 @@ async fn node_with_old_or_empty_disk_does_not_continue_without_a_commit() {
         fixture.cluster.isolate_node(2);
         fixture.restart_with_image(1, if is_wiped { DiskImage::new() } else { old_image }).await;
         fixture.assert_halted(&[1, 3]).await;
+        let blocker = fixture.replicas[&1].get_status().recovery_blocker;
+        assert_eq!(blocker, Some(RecoveryBlocker::MissingVoters([2].into())));
         fixture.cluster.heal_network();
         fixture.wait_for_commands(&[1, 2, 3], &["a", "b"]).await;
+        assert_eq!(fixture.replicas[&1].get_status().recovery_blocker, None);
     }
 }
 
@@ -63,6 +67,8 @@ async fn two_nodes_wiped_in_turn_do_not_continue_without_a_commit() {
         fixture.restart_node(node_id).await;
     }
     fixture.assert_halted(&[1, 2, 3]).await;
+    let blocker = fixture.replicas[&1].get_status().recovery_blocker;
+    assert!(matches!(blocker, Some(RecoveryBlocker::UnreachableBound { newest_node: 3, .. })));
 }
 
 #[tokio::test(start_paused = true)]

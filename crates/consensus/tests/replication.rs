@@ -20,7 +20,7 @@ async fn commands_are_applied_in_call_order_and_share_entries() {
     assert_eq!(join_all(proposals).await, (1..=1000).map(Ok).collect::<Vec<_>>());
     let index = leader.read_barrier().await.unwrap();
     assert!(index < 20, "{index} entries");
-    fixture.replicas[&3].wait_for_applied(index).await.unwrap();
+    wait_until(|| fixture.replicas[&3].get_metrics().applied_index >= index).await;
     assert_eq!(fixture.replicas[&3].get_state_machine().commands.lock().len(), 1000);
 }
 

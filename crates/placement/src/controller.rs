@@ -69,7 +69,7 @@ impl Controller {
         }
         let result = match request.operation {
             Operation::GetStatus => return Outcome::Status(self.build_status()),
-            Operation::GetLeader(_) => return Outcome::Leader(None),
+            Operation::GetReplicaStatus(_) => return Outcome::ReplicaStatus(None),
             Operation::Change(change) => self.apply_change(change).await,
             Operation::Heartbeat(address, replicas) => {
                 self.record_heartbeat(address, request.topology_version, replicas).await

@@ -4,11 +4,12 @@
 //! before the metadata group is available.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use atomic_write_file::AtomicWriteFile;
 use lazypage_consensus::NodeId;
 use tokio::sync::watch;
 
@@ -88,10 +89,7 @@ impl Directory {
 }
 
 fn replace_file(path: &Path, data: &[u8]) -> io::Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let mut file = File::create(&temporary_path)?;
+    let mut file = AtomicWriteFile::open(path)?;
     file.write_all(data)?;
-    file.sync_all()?;
-    fs::rename(&temporary_path, path)?;
-    std::path::absolute(path)?.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+    file.commit()
 }

@@ -52,8 +52,8 @@ pub(crate) enum Operation {
     Heartbeat(NodeAddress, BTreeMap<GroupId, ReplicaReport>),
     Change(Change),
     GetStatus,
-    /// Asks the receiver, not the controller, whom its replica of the group follows.
-    GetLeader(GroupId),
+    /// Asks the receiver, not the controller, for the status of its replica of the group.
+    GetReplicaStatus(GroupId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,8 +68,7 @@ pub(crate) enum Outcome {
     Done,
     Status(ClusterStatus),
     Failed(Error),
-    /// The term and its leader.
-    Leader(Option<(u64, NodeId)>),
+    ReplicaStatus(Option<GroupStatus>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

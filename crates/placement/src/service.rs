@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, Host, Network, NodeId};
+use lazypage_consensus::{
+    BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Network, NodeId,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -16,8 +18,8 @@ use crate::agent::Agent;
 use crate::format::{decode_value, encode_value};
 use crate::protocol::{Operation, Outcome, Reply, Request};
 use crate::{
-    Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, NodeAddress, ReplicaReport,
-    Topology,
+    Assignment, Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, NodeAddress,
+    ReplicaReport, Topology,
 };
 
 /// How long an operator's request is retried while the metadata group has no leader.
@@ -144,12 +146,18 @@ impl Placement {
         self.0.call_with_retries(Operation::Change(change)).await.map(drop)
     }
 
-    /// Returns the controller's view of the cluster.
+    /// Returns the controller's view of the cluster. If there is no controller, the error says
+    /// what blocks the recovery of the metadata group.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus, Error> {
-        match self.0.call_with_retries(Operation::GetStatus).await? {
-            Outcome::Status(status) => Ok(status),
-            other => Err(Error::Unavailable(format!("unexpected reply {other:?}"))),
-        }
+        let error = match self.0.call_with_retries(Operation::GetStatus).await {
+            Ok(Outcome::Status(status)) => return Ok(status),
+            Ok(other) => return Err(Error::Unavailable(format!("unexpected reply {other:?}"))),
+            Err(error) => error,
+        };
+        let duration = self.0.agent.config.heartbeat_interval;
+        let statuses = self.0.query_replicas(METADATA_GROUP_ID, duration).await;
+        let blocker = statuses.into_iter().find_map(|status| status.recovery_blocker);
+        Err(blocker.map(|it| Error::Unavailable(format!("{error}: {it}"))).unwrap_or(error))
     }
 
     /// Returns whether this node is a member, and each replica assigned to it has recovered.
@@ -166,14 +174,8 @@ impl Placement {
     /// Asks the replicas of a group for its leader, and returns that of the highest term among the
     /// answers that arrive within `duration`. It does not need the metadata group.
     pub async fn query_leader(&self, group_id: GroupId, duration: Duration) -> Option<NodeId> {
-        let topology = self.0.agent.directory.get_topology();
-        let queries = topology.groups.get(&group_id)?.list_hosts().into_iter().map(|target| {
-            timeout(duration, self.0.call_node(target, Operation::GetLeader(group_id)))
-        });
-        let leaders = join_all(queries).await.into_iter().filter_map(|outcome| match outcome {
-            Ok(Some(Outcome::Leader(leader))) => leader,
-            _ => None,
-        });
+        let statuses = self.0.query_replicas(group_id, duration).await;
+        let leaders = statuses.iter().filter_map(|status| Some((status.term, status.leader?)));
         leaders.max().map(|(_, leader)| leader)
     }
 
@@ -193,11 +195,9 @@ impl Service {
         let known_version = request.topology_version;
         let controller = self.agent.controller.lock().clone();
         let outcome = match (&request.operation, controller) {
-            (Operation::GetLeader(group_id), _) => {
-                let status =
-                    self.agent.replicas.lock().get(group_id).map(|group| group.get_status());
-                Outcome::Leader(status.and_then(|status| Some((status.term, status.leader?))))
-            }
+            (Operation::GetReplicaStatus(group_id), _) => Outcome::ReplicaStatus(
+                self.agent.replicas.lock().get(group_id).map(GroupHandle::get_status),
+            ),
             (_, Some(controller)) => controller.handle_request(request).await,
             (_, None) => Outcome::NotLeader(self.controller_hint.lock().0),
         };
@@ -228,6 +228,20 @@ impl Service {
         };
         topology.into_iter().for_each(|topology| self.agent.directory.update_topology(topology));
         Some(outcome)
+    }
+
+    /// Returns the status of each replica of a group that answers within `duration`.
+    async fn query_replicas(&self, group_id: GroupId, duration: Duration) -> Vec<GroupStatus> {
+        let topology = self.agent.directory.get_topology();
+        let hosts = topology.groups.get(&group_id).into_iter().flat_map(Assignment::list_hosts);
+        let queries = hosts.map(|target| {
+            timeout(duration, self.call_node(target, Operation::GetReplicaStatus(group_id)))
+        });
+        let statuses = join_all(queries).await.into_iter().filter_map(|outcome| match outcome {
+            Ok(Some(Outcome::ReplicaStatus(status))) => status,
+            _ => None,
+        });
+        statuses.collect()
     }
 
     /// Makes one attempt. It fails with `Unavailable` if another node should be tried.

@@ -1,8 +1,4 @@
 //! Draws faults and operators' changes.
-//!
-//! Most seeds stay within the fault model: a disk goes bad only while all other nodes are up and
-//! recovered, and the cluster must then end up available. The others wipe disks at any time; their
-//! shards may halt, but must never give a wrong answer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,24 +22,49 @@ fn choose_duration<const N: usize>(milliseconds: [u64; N]) -> Duration {
     Duration::from_millis(milliseconds[random_range(0..N)])
 }
 
+/// When a disk may go bad. No model allows a wrong answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum FaultModel {
+    /// While all other nodes run and are recovered. The cluster must end up available.
+    Sequential,
+    /// While no other disk is bad, and often just after a restart. A group may halt only with an
+    /// unreachable bound, which its replicas must report.
+    OverlappingRestarts,
+    /// At any time, but only by wiping. Groups may halt.
+    OverlappingWipes,
+}
+
+impl FaultModel {
+    pub fn draw_model() -> Self {
+        match random_range(0..100) {
+            0..15 => Self::OverlappingWipes,
+            15..40 => Self::OverlappingRestarts,
+            _ => Self::Sequential,
+        }
+    }
+}
+
 pub struct FaultInjector {
     world: Arc<World>,
-    allows_overlapping_wipes: bool,
+    model: FaultModel,
+    /// The node whose disk last went bad, until every node has been seen to be recovered.
+    damaged_node: Option<NodeId>,
     backups: BTreeMap<NodeId, DiskImage>,
     /// The node that the last partition cut off.
     isolated_node: Option<NodeId>,
 }
 
 impl FaultInjector {
-    pub fn new(world: Arc<World>, allows_overlapping_wipes: bool) -> Self {
+    pub fn new(world: Arc<World>, model: FaultModel) -> Self {
         let backups = world.disks.iter().map(|(id, disk)| (*id, disk.get_image())).collect();
-        Self { world, allows_overlapping_wipes, backups, isolated_node: None }
+        Self { world, model, damaged_node: None, backups, isolated_node: None }
     }
 
     /// Injects one fault, and lets some time pass.
     pub async fn inject_fault(&mut self) {
         let world = self.world.clone();
         let node_id = self.choose_node(None);
+        self.damaged_node.take_if(|_| world.is_recovered_except(None));
         for stopped_id in world.disks.keys().filter(|id| world.get_node(**id).is_none()) {
             if random_bool(0.5) {
                 world.start_node(*stopped_id).await;
@@ -108,13 +129,17 @@ impl FaultInjector {
     async fn damage_disk(&mut self) {
         let world = self.world.clone();
         let node_id = self.choose_node(self.isolated_node);
-        if !self.allows_overlapping_wipes && !world.is_recovered_except(Some(node_id)) {
-            return;
+        match self.model {
+            FaultModel::Sequential if !world.is_recovered_except(Some(node_id)) => return,
+            FaultModel::OverlappingRestarts if self.damaged_node.is_some() => return,
+            FaultModel::OverlappingRestarts => self.restart_other_nodes(node_id).await,
+            _ => {}
         }
+        self.damaged_node = Some(node_id);
         world.crash_nodes([node_id]).await;
         let mut image = world.disks[&node_id].get_image();
         let kind = choose_value(["wipes", "rollbacks", "corruptions"]);
-        let kind = kind.filter(|_| !self.allows_overlapping_wipes).unwrap_or("wipes");
+        let kind = kind.filter(|_| self.model != FaultModel::OverlappingWipes).unwrap_or("wipes");
         match kind {
             "wipes" => image.clear(),
             "rollbacks" => image = self.backups[&node_id].clone(),
@@ -130,6 +155,19 @@ impl FaultInjector {
             self.partition_network(self.choose_node(Some(node_id)));
         }
         world.start_node(node_id).await;
+    }
+
+    /// Restarts one node other than `node_id`, or all nodes, and lets their recovery begin.
+    async fn restart_other_nodes(&mut self, node_id: NodeId) {
+        self.world.count_event("overlapping_restarts");
+        match random_bool(0.3) {
+            true => self.world.crash_nodes(self.world.disks.keys().copied()).await,
+            false => self.world.crash_nodes([self.choose_node(Some(node_id))]).await,
+        }
+        sleep(random_range(Duration::ZERO..choose_duration([10, 500]))).await;
+        self.heal_network();
+        self.world.start_stopped_nodes().await;
+        sleep(random_range(Duration::ZERO..choose_duration([100, 500]))).await;
     }
 
     pub fn change_conditions(&self) {

@@ -18,8 +18,10 @@ use std::collections::BTreeMap;
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
+
+use crate::faults::FaultModel;
 
 static START_TIME: std::sync::OnceLock<tokio::time::Instant> = std::sync::OnceLock::new();
 
@@ -38,18 +40,21 @@ struct Arguments {
     /// The number of seeds to run at once. By default, the number of cores.
     #[arg(long)]
     jobs: Option<std::num::NonZeroUsize>,
+    /// When a disk may go bad. By default, each seed draws a model.
+    #[arg(long)]
+    fault_model: Option<FaultModel>,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     match arguments.seed {
-        Some(seed) => run_seed(seed),
+        Some(seed) => run_seed(seed, arguments.fault_model),
         None => run_seeds(&arguments),
     }
 }
 
 /// Prints one `name value` line per counter.
-fn run_seed(seed: u64) -> ExitCode {
+fn run_seed(seed: u64, fault_model: Option<FaultModel>) -> ExitCode {
     initialize_logging();
     entropy::set_seed(seed);
     // Tokio would otherwise catch the panic of a background task.
@@ -58,12 +63,12 @@ fn run_seed(seed: u64) -> ExitCode {
         report_panic(info);
         std::process::exit(1);
     }));
-    let counters = std::thread::spawn(|| {
+    let counters = std::thread::spawn(move || {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_time().start_paused(true).build().expect("runtime");
         let counters = runtime.block_on(async {
             START_TIME.get_or_init(tokio::time::Instant::now);
-            world::run_world().await
+            world::run_world(fault_model).await
         });
         std::mem::forget(runtime);
         counters
@@ -104,6 +109,9 @@ fn run_seeds(arguments: &Arguments) -> ExitCode {
             let seed = arguments.first_seed.wrapping_add(offset).to_string();
             let mut command = Command::new(&program);
             command.args(["--seed", &seed]).env("RUST_BACKTRACE", "0").env_remove("RUST_LOG");
+            if let Some(model) = arguments.fault_model.and_then(|it| it.to_possible_value()) {
+                command.args(["--fault-model", model.get_name()]);
+            }
             let output = command.output().expect("a child process");
             if !output.status.success() {
                 failure_count.fetch_add(1, Ordering::Relaxed);

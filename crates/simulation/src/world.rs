@@ -6,18 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazypage_consensus::testing::{DiskImage, MemoryDisk, MemoryNetwork};
-use lazypage_consensus::{GroupId, NodeId};
+use lazypage_consensus::{GroupId, NodeId, RecoveryBlocker};
 use lazypage_core::{PageSize, Result, VolumeId, bail};
 use lazypage_layers::CompactionPolicy;
 use lazypage_placement::{Directory, NodeAddress, PlacementConfig};
 use lazypage_shard::{Shard, ShardConfig, WallClock};
 use parking_lot::Mutex;
-use rand::{random, random_bool, random_range};
+use rand::{random, random_range};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Client, PAGE_BYTES};
-use crate::faults::FaultInjector;
+use crate::faults::{FaultInjector, FaultModel};
 use crate::model::VolumeModel;
 use crate::node::Node;
 use crate::object_storage::FaultyStorage;
@@ -232,6 +232,14 @@ impl World {
         }
     }
 
+    fn has_unreachable_bound(&self) -> bool {
+        let nodes = self.nodes.lock();
+        let mut reports = nodes.values().flat_map(|it| it.placement.list_local_replicas());
+        reports.any(|(_, it)| {
+            matches!(it.status.recovery_blocker, Some(RecoveryBlocker::UnreachableBound { .. }))
+        })
+    }
+
     fn get_leader(&self, shard_id: GroupId) -> Result<Shard> {
         let mut shards = self.list_replicas(shard_id).into_iter().map(|(_, shard)| shard);
         let Some(leader) = shards.find(|shard| shard.get_status().is_serving) else {
@@ -277,7 +285,7 @@ async fn retry_operation<T>(operation: impl AsyncFn() -> Result<T>) -> Result<T>
 }
 
 /// Runs one simulation, whose randomness the process's seed determines, and returns its counters.
-pub async fn run_world() -> BTreeMap<&'static str, u64> {
+pub async fn run_world(model: Option<FaultModel>) -> BTreeMap<&'static str, u64> {
     let world = Arc::new(World::new());
     for &node_id in world.disks.keys() {
         world.launch_node(node_id, node_id <= world.founding_nodes.len() as NodeId).await;
@@ -298,8 +306,8 @@ pub async fn run_world() -> BTreeMap<&'static str, u64> {
         }
     }
 
-    let allows_overlapping_wipes = random_bool(0.15);
-    let mut injector = FaultInjector::new(world.clone(), allows_overlapping_wipes);
+    let model = model.unwrap_or_else(FaultModel::draw_model);
+    let mut injector = FaultInjector::new(world.clone(), model);
     injector.change_conditions();
     let end_time = Instant::now() + FAULT_DURATION;
     while Instant::now() < end_time {
@@ -311,7 +319,12 @@ pub async fn run_world() -> BTreeMap<&'static str, u64> {
     injector.end_faults().await;
     match retry_operation(async || world.check_final_state(&clients).await).await {
         Ok(()) => world.count_event("final_checks"),
-        Err(_) if allows_overlapping_wipes => world.count_event("halts_after_overlapping_wipes"),
+        Err(_) if model == FaultModel::OverlappingWipes => {
+            world.count_event("halts_after_overlapping_wipes")
+        }
+        Err(_) if model == FaultModel::OverlappingRestarts && world.has_unreachable_bound() => {
+            world.count_event("halts_after_overlapping_restarts")
+        }
         Err(error) => {
             for (node_id, node) in &*world.nodes.lock() {
                 let (topology, replicas) =

@@ -26,6 +26,7 @@ fn seeds_show_no_violation_and_exercise_every_fault() {
         "rollbacks",
         "corruptions",
         "disk_failures",
+        "overlapping_restarts",
         "final_checks",
     ] {
         let value = report.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());

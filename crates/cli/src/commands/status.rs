@@ -37,6 +37,11 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
     ];
     let mut report = Report::from_list("nodes", list_nodes(&status), &node_columns);
     report.append_report(report_shards(&status));
+    let blocked_replicas = list_blocked_replicas(&status);
+    if !blocked_replicas.is_empty() {
+        let columns = ["shard", "node", "reason"];
+        report.append_report(Report::from_list("blocked_replicas", blocked_replicas, &columns));
+    }
     let totals = json!({ "volume_count": volume_count, "stored_bytes": stored_bytes, "unflushed_bytes": unflushed_bytes });
     report.append_report(Report::from_fields(
         totals,
@@ -92,6 +97,21 @@ fn list_nodes(status: &ClusterStatus) -> Vec<Value> {
         })
     });
     nodes.collect()
+}
+
+/// Lists the replicas whose recovery makes no progress.
+fn list_blocked_replicas(status: &ClusterStatus) -> Vec<Value> {
+    let live_nodes = status.nodes.iter().filter(|(_, node)| node.is_live);
+    let replicas = live_nodes.flat_map(|(node_id, node)| {
+        node.replicas.iter().filter_map(|(&group_id, replica)| {
+            Some(json!({
+                "shard": if group_id == METADATA_GROUP_ID { json!("metadata") } else { json!(group_id) },
+                "node": status.topology.nodes.get(node_id)?.address.name,
+                "reason": replica.status.recovery_blocker.as_ref()?.to_string(),
+            }))
+        })
+    });
+    replicas.collect()
 }
 
 /// The JSON has every shard. The text has only those that have no leader or are moving.

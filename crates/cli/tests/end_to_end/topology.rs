@@ -123,6 +123,49 @@ fn forced_survivor_serves_its_commits_under_a_new_volume_id() {
 }
 
 #[test]
+fn replica_without_a_checkpoint_is_not_forced() {
+    // No store has run yet, so no checkpoint exists.
+    let cluster = TestCluster::create_with(|_| {});
+    let command_line = format!(
+        "cluster force node3 --data-dir '{}' --accept-data-loss",
+        cluster.layout().root().display()
+    );
+    let output = cluster.cli.build_command(&command_line).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains("has no checkpoint"), "{message}");
+
+    // A forced group would continue in a term of at least 2^24.
+    cluster.start_all().unwrap();
+    wait_for_placement(&cluster, &[1, 2, 3]);
+    let json = cluster.connect_admin().unwrap().get_cluster_status().unwrap();
+    let status: ClusterStatus = serde_json::from_str(&json).unwrap();
+    assert!(status.nodes[&3].replicas.values().all(|replica| replica.status.term < 1 << 24));
+}
+
+#[test]
+fn status_names_the_voter_that_blocks_a_recovery() {
+    // The metadata group has five replicas, and keeps its leader.
+    let cluster = TestCluster::start_with(|options| options.node_count = 5);
+    let json = cluster.connect_admin().unwrap().get_cluster_status().unwrap();
+    let status: ClusterStatus = serde_json::from_str(&json).unwrap();
+    let replicas = Vec::from_iter(&status.topology.groups[&0].replicas);
+    let [dead_name, restarted_name] = [0, 1].map(|index| format!("node{}", replicas[index]));
+    cluster.kill_process(&dead_name).unwrap();
+    cluster.kill_process(&restarted_name).unwrap();
+    cluster.start_process(&restarted_name).unwrap();
+    let expected_reason = format!("nodes {{{}}} do not answer", replicas[0]);
+    wait_until("the status lists the blocked replica", || {
+        let output = cluster.cli.run("cluster status").json;
+        output["blocked_replicas"].as_array().into_iter().flatten().any(|replica| {
+            replica["shard"] == 0
+                && replica["node"] == restarted_name
+                && replica["reason"].as_str().unwrap().contains(&expected_reason)
+        })
+    });
+    assert!(cluster.read_log_tail(&restarted_name).contains(&expected_reason));
+}
+
+#[test]
 fn rolling_restart_fails_no_call() {
     let cluster = TestCluster::start();
     run_under_load(&cluster, |wait_for_commits| {

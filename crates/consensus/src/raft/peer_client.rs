@@ -19,6 +19,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
 use super::{SnapshotData, Types, Vote, get_term};
 use crate::message::{Reply, Request};
+use crate::recovery::AcknowledgementFence;
 use crate::router::Router;
 use crate::wal::Wal;
 use crate::{GroupId, NodeId};
@@ -36,6 +37,7 @@ pub(crate) struct PeerClientFactory {
     pub wal: Arc<Wal>,
     pub group_id: GroupId,
     pub is_muted: Arc<AtomicBool>,
+    pub fence: Arc<AcknowledgementFence>,
 }
 
 impl RaftNetworkFactory<Types> for PeerClientFactory {
@@ -47,6 +49,7 @@ impl RaftNetworkFactory<Types> for PeerClientFactory {
             wal: self.wal.clone(),
             group_id: self.group_id,
             is_muted: self.is_muted.clone(),
+            fence: self.fence.clone(),
             target,
         }
     }
@@ -57,6 +60,7 @@ pub(crate) struct PeerClient {
     wal: Arc<Wal>,
     group_id: GroupId,
     is_muted: Arc<AtomicBool>,
+    fence: Arc<AcknowledgementFence>,
     target: NodeId,
 }
 
@@ -75,10 +79,17 @@ impl PeerClient {
         request: AppendEntriesRequest<Types>,
     ) -> impl Future<Output = CallResult<AppendResult<Types>>> {
         let is_muted = self.is_muted.load(Ordering::Relaxed);
+        let epoch = self.fence.get_epoch(self.target);
         let reply =
             OptionFuture::from((!is_muted).then(|| self.send_request(Request::Append(request))));
         async move {
-            reply.await.and_then(Reply::into_append_result).ok_or_else(|| self.build_error().into())
+            let reply = reply.await.filter(|reply| match reply {
+                Reply::Appended(log_id) => {
+                    self.fence.admit_acknowledgement(self.target, epoch, *log_id)
+                }
+                _ => true,
+            });
+            reply.and_then(Reply::into_append_result).ok_or_else(|| self.build_error().into())
         }
     }
 

@@ -1,6 +1,6 @@
 //! A replicated list of commands on an in-memory cluster.
 
-#![allow(dead_code)]
+#![allow(dead_code, reason = "each test binary uses a subset of these functions")]
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use lazypage_consensus::{
     BoxError, Group, GroupId, LogPosition, NodeId, SnapshotFuture, StateMachine,
 };
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 
 pub const GROUP_ID: GroupId = 0;
@@ -24,6 +25,8 @@ pub type Checkpoints = Arc<Mutex<BTreeMap<u64, Vec<Bytes>>>>;
 pub struct CommandList {
     pub commands: Mutex<Vec<Bytes>>,
     pub checkpoints: Checkpoints,
+    /// A write guard delays every load of a checkpoint.
+    pub checkpoint_loads: Arc<RwLock<()>>,
 }
 
 #[async_trait]
@@ -45,6 +48,7 @@ impl StateMachine for CommandList {
     }
 
     async fn load_snapshot(&self, snapshot: Bytes) -> Result<Vec<Bytes>, BoxError> {
+        let _guard = self.checkpoint_loads.read().await;
         let index = str::from_utf8(&snapshot)?.parse()?;
         Ok(self.checkpoints.lock().get(&index).ok_or("the checkpoint was deleted")?.clone())
     }
@@ -59,12 +63,19 @@ pub struct Fixture {
     pub cluster: TestCluster,
     pub replicas: BTreeMap<NodeId, Group<CommandList>>,
     pub checkpoints: Checkpoints,
+    /// A write guard delays every load of a checkpoint.
+    pub checkpoint_loads: Arc<RwLock<()>>,
 }
 
 impl Fixture {
     pub async fn start(node_count: u64) -> Self {
         let cluster = TestCluster::start(node_count).await;
-        let mut fixture = Self { cluster, replicas: BTreeMap::new(), checkpoints: Arc::default() };
+        let mut fixture = Self {
+            cluster,
+            replicas: BTreeMap::new(),
+            checkpoints: Arc::default(),
+            checkpoint_loads: Arc::default(),
+        };
         for node_id in 1..=3 {
             let host = fixture.cluster.get_host(node_id);
             host.bootstrap_group(GROUP_ID, [1, 2, 3].into()).await.unwrap();
@@ -75,7 +86,11 @@ impl Fixture {
     }
 
     pub fn start_replica(&mut self, node_id: NodeId) {
-        let machine = CommandList { checkpoints: self.checkpoints.clone(), ..Default::default() };
+        let machine = CommandList {
+            checkpoints: self.checkpoints.clone(),
+            checkpoint_loads: self.checkpoint_loads.clone(),
+            ..Default::default()
+        };
         self.replicas
             .insert(node_id, self.cluster.start_replica(node_id, GROUP_ID, machine.into()));
     }

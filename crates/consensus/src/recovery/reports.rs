@@ -1,90 +1,25 @@
-//! The recovery that precedes every start of a replica.
-//!
-//! A node cannot tell an old disk from a current one. Whatever it acknowledged or voted for, some
-//! other voter knows, so it asks them all before it takes part again. From the answers it adopts:
-//! - a vote that no earlier vote of its own can exceed;
-//! - a bound on the log that it may have acknowledged. Until its log reaches the bound, it does
-//!   not campaign and supports only candidates that reach it;
-//! - the newest snapshot, because the checkpoint of an older one may have been deleted.
-//!
-//! The bound is stored, and reported in place of a shorter log: a replica that is still catching
-//! up never vouches for less than it may have lost. An empty or damaged one vouches for nobody.
+//! Decides from the reports when a recovery is complete, and what it stores. It performs no I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
-
-use crate::host::HostContext;
-use crate::message::{Reply, Request};
-use crate::raft::{LogId, Snapshot, StoredMembership, Vote, get_term};
-use crate::wal::{GroupLog, HardState, LogBound, Record, Wal};
-use crate::{GroupId, NodeId};
-
-/// The bits of a term above these count how often the group was forced on after a lost majority.
-const ERA_SHIFT: u32 = 24;
-
-/// Logs of different eras may disagree on committed entries.
-fn get_era(vote: Option<Vote>) -> u64 {
-    vote.map_or(0, |vote| vote.leader_id.term >> ERA_SHIFT)
-}
-
-/// Refuses a vote of a later era than the local log's. Applied commands cannot be undone, so only
-/// the recovery of a new start can enter that era.
-pub(crate) fn check_era(wal: &Wal, group_id: GroupId, vote: Vote) -> io::Result<()> {
-    let era = get_era(Some(vote));
-    if era > 0 && era > wal.read_group(group_id, |log| get_era(log.state.vote)) {
-        return Err(io::Error::other(format!(
-            "group {group_id} was forced on another node; restart this node"
-        )));
-    }
-    Ok(())
-}
-
-/// Returns the first term of the era after that of `term`.
-pub(crate) fn get_forced_term(term: u64) -> u64 {
-    ((term >> ERA_SHIFT) + 1) << ERA_SHIFT
-}
-
-/// A replica's durable state, as it answers a recovery query.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Report {
-    is_trusted: bool,
-    vote: Option<Vote>,
-    bound: Option<LogBound>,
-    snapshot: Option<Snapshot>,
-    /// The voters before the membership in `bound`, unless a snapshot covers the change.
-    previous_voters: BTreeSet<NodeId>,
-}
-
-impl Report {
-    fn from_log(log: &GroupLog) -> Self {
-        let HardState { is_trusted, vote, snapshot, .. } = log.state.clone();
-        let bound = log.get_upper_bound();
-        let previous_voters =
-            bound.as_ref().map(|it| log.list_previous_voters(&it.membership)).unwrap_or_default();
-        Self { is_trusted, vote, bound, snapshot, previous_voters }
-    }
-}
-
-/// Answers a recovery query. The report is durable, since a bound on an entry that a power loss
-/// then removes from every log could never be reached.
-pub(crate) async fn build_report(wal: &Wal, group_id: GroupId) -> io::Result<Report> {
-    let report = wal.read_group(group_id, Report::from_log);
-    wal.flush().await?;
-    Ok(report)
-}
+use super::Report;
+use super::era::get_era;
+use crate::NodeId;
+use crate::raft::{LogId, StoredMembership, Vote, get_term};
+use crate::wal::{GroupLog, HardState, LogBound, Record};
 
 /// The reports that one recovery has collected, the local one included.
-struct Reports {
+pub(super) struct Reports {
     node_id: NodeId,
     by_node: BTreeMap<NodeId, Report>,
 }
 
 impl Reports {
-    fn is_vouching(&self, node_id: &NodeId) -> bool {
+    pub fn new(node_id: NodeId, own_report: Report) -> Self {
+        Self { node_id, by_node: [(node_id, own_report)].into() }
+    }
+
+    pub fn is_vouching(&self, node_id: &NodeId) -> bool {
         self.by_node.get(node_id).is_some_and(|report| report.is_trusted)
     }
 
@@ -115,7 +50,7 @@ impl Reports {
     }
 
     /// Keeps a node's first trusted report, unless the membership has changed since.
-    fn insert_report(&mut self, node_id: NodeId, report: Report) {
+    pub fn insert_report(&mut self, node_id: NodeId, report: Report) {
         let get_membership_id = |report: &Report| *report.bound.as_ref()?.membership.log_id();
         let is_newer = self.by_node.get(&node_id).is_none_or(|previous| {
             !previous.is_trusted
@@ -134,12 +69,12 @@ impl Reports {
 
     /// Returns the nodes to ask. Those that have answered are asked again, because the membership
     /// may change to one without the voter that this recovery waits for.
-    fn list_peers(&self, seed_nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    pub fn list_peers(&self, seed_nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let nodes = self.list_required_voters().into_iter().chain(seed_nodes.iter().copied());
         nodes.filter(|node_id| *node_id != self.node_id).collect()
     }
 
-    fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         let Some(membership) = self.get_newest_membership() else { return false };
         let voters: BTreeSet<_> = membership.voter_ids().collect();
         if !voters.contains(&self.node_id) {
@@ -172,20 +107,32 @@ impl Reports {
         leader_vote.unwrap_or(Vote::new(term, self.node_id))
     }
 
-    /// Returns the last log id of any voter or leader. A learner's does not count: it may hold an
-    /// uncommitted entry that no voter has, and then no candidate could reach the bound.
-    fn select_bound(&self) -> Option<LogId> {
-        let voters: BTreeSet<_> = self.get_newest_membership()?.voter_ids().collect();
-        let counted = self.by_node.iter().filter(|(node_id, report)| {
+    /// Iterates over the reports of the voters, any leader and this node. A learner's does not
+    /// count: it may hold an uncommitted entry that no voter has, which no candidate could reach.
+    fn iter_counted_reports(&self) -> impl Iterator<Item = (&NodeId, &Report)> {
+        let membership = self.get_newest_membership();
+        let voters: BTreeSet<_> = membership.iter().flat_map(|it| it.voter_ids()).collect();
+        self.by_node.iter().filter(move |(node_id, report)| {
             let is_leader =
                 report.vote.is_some_and(|it| it.committed && it.leader_id.voted_for == **node_id);
             voters.contains(node_id) || is_leader || **node_id == self.node_id
+        })
+    }
+
+    /// Returns the last log id reported. A running leader's bound replaces the peers' log ids up to
+    /// its term, since the only disk with an uncommitted entry may be lost.
+    fn select_bound(&self) -> Option<LogId> {
+        let leader_bound = self.by_node.values().filter_map(|report| report.leader_bound).max();
+        let log_ids = self.iter_counted_reports().filter_map(|(node_id, report)| {
+            let log_id = report.bound.as_ref()?.log_id;
+            let is_replaced = leader_bound.is_some_and(|it| get_term(&log_id) <= get_term(&it));
+            (!is_replaced || *node_id == self.node_id).then_some(log_id)
         });
-        counted.filter_map(|(_, report)| Some(report.bound.as_ref()?.log_id)).max()
+        log_ids.max().max(leader_bound)
     }
 
     /// Returns the records that complete the recovery of `log`.
-    fn build_records(&self, log: &GroupLog) -> Vec<Record> {
+    pub fn build_records(&self, log: &GroupLog) -> [Record; 2] {
         let mut snapshot = None;
         for report in self.by_node.values() {
             report.snapshot.iter().for_each(|reported| reported.merge_into(&mut snapshot));
@@ -194,62 +141,20 @@ impl Reports {
         let log_id = self.select_bound();
         let bound = (log_id.zip(self.get_newest_membership().cloned()))
             .map(|(log_id, membership)| LogBound { log_id, membership });
-        let mut records = Vec::new();
+        let suffixes = self.iter_counted_reports().map(|(_, report)| &report.suffix);
+        let suffix = suffixes.max_by_key(|suffix| suffix.last().map(|entry| entry.log_id));
+        let suffix = suffix.cloned().unwrap_or_default();
+        let has_entry =
+            |log_id| log.contains_log_id(log_id) || suffix.iter().any(|it| it.log_id == log_id);
         // The snapshot is committed, so a log that lacks its last entry has nothing to add to it.
         // Nor has a log of an earlier era.
-        if purged.is_some_and(|log_id| !log.contains_log_id(log_id))
-            || get_era(log.state.vote) < self.get_newest_era()
-        {
-            records.push(Record::TruncateFrom(0));
-        }
+        let is_obsolete = purged.is_some_and(|log_id| !has_entry(log_id))
+            || get_era(log.state.vote) < self.get_newest_era();
+        let entries = if is_obsolete { Record::TruncateFrom(0) } else { Record::Append(suffix) };
         let vote = Some(self.select_vote());
         let state = HardState { vote, purged, snapshot, bound, is_trusted: true };
-        records.push(Record::State(Box::new(state)));
-        records
+        [entries, Record::State(Box::new(state))]
     }
-}
-
-/// Queries peers until the recovery of `group_id` is complete, and stores its result.
-pub(crate) async fn recover_group(
-    host: &HostContext,
-    group_id: GroupId,
-    get_seed_nodes: impl Fn() -> BTreeSet<NodeId>,
-) -> io::Result<()> {
-    let own_report = host.wal.read_group(group_id, Report::from_log);
-    let mut reports =
-        Reports { node_id: host.node_id, by_node: [(host.node_id, own_report)].into() };
-    let mut queries = FuturesUnordered::new();
-    let mut queried_nodes = BTreeSet::new();
-    let mut retry_timer = tokio::time::interval(host.config.heartbeat_interval / 2);
-    retry_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let mut next_warning = tokio::time::Instant::now() + host.config.heartbeat_interval * 50;
-    while !reports.is_complete() {
-        tokio::select! {
-            biased;
-            Some((node_id, reply)) = queries.next() => {
-                queried_nodes.remove(&node_id);
-                if let Reply::Report(report) = reply {
-                    reports.insert_report(node_id, *report);
-                }
-            }
-            now = retry_timer.tick() => {
-                let peers = reports.list_peers(&get_seed_nodes());
-                if now >= next_warning {
-                    next_warning = now + host.config.heartbeat_interval * 300;
-                    let missing_nodes: Vec<_> =
-                        peers.iter().filter(|id| !reports.is_vouching(id)).collect();
-                    tracing::warn!(group_id, ?missing_nodes, "recovery is waiting for other voters");
-                }
-                for node_id in peers.into_iter().filter(|id| queried_nodes.insert(*id)) {
-                    let reply = host.router.send_request(node_id, group_id, Request::GetReport);
-                    queries.push(async move { (node_id, reply.await) });
-                }
-            }
-        }
-    }
-    let records = host.wal.read_group(group_id, |log| reports.build_records(log));
-    host.wal.write_records(group_id, records, None);
-    host.wal.flush().await
 }
 
 #[cfg(test)]
