@@ -221,6 +221,20 @@ impl<S: PageSource + 'static> Connection<S> {
         self.get_overlay().trace.take().unwrap_or_default()
     }
 
+    /// Switches to another volume with the same page size. Only the schema caches are kept.
+    pub(crate) fn replace_source(&mut self, source: S) {
+        self.discard_kept_changes();
+        self.unconfirmed_version = None;
+        self.get_database().invalidate_page_cache();
+        let overlay = self.get_overlay();
+        (overlay.source, overlay.trace) = (source, None);
+    }
+
+    /// Returns whether the schema caches are valid for any volume with the same schema pages.
+    pub(crate) fn has_shareable_schema(&self) -> bool {
+        self.session.has_shareable_schema()
+    }
+
     fn get_database(&mut self) -> &mut Database<Overlay<S>> {
         // SAFETY: see `open`.
         unsafe { self.database.0.as_mut() }

@@ -13,6 +13,7 @@ mod digest;
 mod lexer;
 mod options;
 mod overlay;
+mod pool;
 mod rowids;
 mod schema;
 mod session;
@@ -28,3 +29,4 @@ pub use lexer::{Verb, find_verb, is_complete_sql, may_write, split_statements};
 pub use options::{
     ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };
+pub use pool::{AttachedSource, ConnectionPool, PooledConnection};

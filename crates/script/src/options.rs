@@ -86,6 +86,8 @@ pub struct RunOptions {
     pub deny_writes: bool,
     /// Returns no rows, so that `max_output_bytes` does not apply. For prefetching.
     pub discard_rows: bool,
+    /// Allows a rollback instead of a commit, which keeps SQLite's page cache. For prefetching.
+    pub discard_changes: bool,
     /// Fills in [`Execution::earlier_rows`], except in `RecordScript` mode.
     pub keep_earlier_rows: bool,
     /// Fills in [`Execution::read_token`].

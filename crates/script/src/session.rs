@@ -18,6 +18,9 @@ use crate::sqlite::{CompiledStatement, Failure, Handle};
 const MAX_CACHED_STATEMENT_COUNT: usize = 128;
 const MAX_CACHED_STATEMENT_BYTES: usize = 128 << 10;
 
+const VOLUME_STATE_QUERY: &str = "SELECT 1 FROM main.sqlite_schema
+    WHERE name LIKE 'sqlite_stat%' OR sql LIKE '%virtual%using%' LIMIT 1";
+
 /// A compiled statement, and what is known about it without running it.
 pub struct PreparedStatement {
     pub compiled: CompiledStatement,
@@ -41,6 +44,10 @@ pub struct Session {
     schema: Option<Rc<Schema>>,
     /// The cookie that the caches belong to. `None` after a schema change in this transaction.
     schema_cookie: Option<u32>,
+    /// How many different cookies the connection has had.
+    schema_count: u64,
+    /// Whether SQLite caches more than the schema's pages say: statistics or virtual tables.
+    pub has_volume_state: bool,
     /// `PRAGMA cache_size` needs the schema, so it runs in the first transaction.
     pending_cache_bytes: Option<usize>,
     /// Declared last, so that it is dropped after the statements.
@@ -54,6 +61,8 @@ impl Session {
             statements,
             schema,
             schema_cookie,
+            schema_count: 0,
+            has_volume_state: false,
             pending_cache_bytes: Some(cache_bytes),
             handle,
         };
@@ -78,7 +87,8 @@ impl Session {
         }
         self.invalidate_schema();
         // SQLite notices another schema only when it runs a statement, not when it compiles one.
-        self.handle.query_rows("SELECT 1 FROM sqlite_schema LIMIT 0")?;
+        self.has_volume_state = !self.handle.query_rows(VOLUME_STATE_QUERY)?.is_empty();
+        self.schema_count += 1;
         if let Some(cache_bytes) = self.pending_cache_bytes {
             let sql = format!("PRAGMA cache_size = -{}", cache_bytes.div_ceil(1024).max(1));
             self.run_unauthorized(|handle| handle.query_rows(&sql))?;
@@ -86,6 +96,11 @@ impl Session {
         }
         self.schema_cookie = Some(cookie);
         Ok(())
+    }
+
+    /// Returns whether the caches follow from the pages of the first schema that it loaded.
+    pub fn has_shareable_schema(&self) -> bool {
+        self.schema_cookie.is_some() && self.schema_count == 1 && !self.has_volume_state
     }
 
     pub fn invalidate_schema(&mut self) {

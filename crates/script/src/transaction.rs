@@ -32,6 +32,7 @@ pub struct Transaction {
     mode: RunMode,
     deny_ddl: bool,
     deny_writes: bool,
+    discard_changes: bool,
     is_sandboxed: bool,
     remaining_output_bytes: usize,
     seed: u64,
@@ -90,6 +91,7 @@ impl Transaction {
             mode: options.mode,
             deny_ddl: options.deny_ddl,
             deny_writes: options.deny_writes,
+            discard_changes: options.discard_changes,
             is_sandboxed: sandbox.is_some(),
             remaining_output_bytes: sandbox.map_or(usize::MAX, |sandbox| sandbox.max_output_bytes),
             seed: script.seed,
@@ -125,7 +127,12 @@ impl Transaction {
                     .describe_reassignment(pinned, &self.writes.inserted));
             }
         }
-        self.commit_sqlite_transaction(session)?;
+        // A virtual table touches pages while it commits, which a prefetch needs too.
+        if self.discard_changes && !session.has_volume_state {
+            session.run_command("ROLLBACK")?;
+        } else {
+            self.commit_sqlite_transaction(session)?;
+        }
 
         let TransactionWrites { inserted, copies, mut write_set, inserted_runs } = self.writes;
         write_set.is_unbounded |= self.has_derived_rowids;

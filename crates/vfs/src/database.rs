@@ -73,6 +73,11 @@ impl<S: PageSource + ?Sized> Database<S> {
         }
     }
 
+    /// Makes SQLite drop its page cache at its next transaction.
+    pub fn invalidate_page_cache(&mut self) {
+        self.cached_version = None;
+    }
+
     /// Makes SQLite drop its page cache and reload the schema at its next transaction.
     pub fn invalidate_caches(&mut self) {
         self.cached_version = None;

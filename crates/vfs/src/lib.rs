@@ -22,4 +22,5 @@ pub use environment::{Environment, with_environment};
 pub use ffi::SqliteFunctions;
 pub use memory::MemorySource;
 pub use registration::{DatabaseHandle, OpenRequest, Opener, register_vfs};
+pub use schema_digest::SchemaKey;
 pub use source::{ContentVersion, PageSource, SourceSnapshot};

@@ -2,14 +2,46 @@
 //!
 //! Malformed pages end the traversal without an error: SQLite reports them itself.
 
+use std::ops::Range;
+
 use lazypage_core::{PageIndex, PageSet, Result};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::PageSource;
 use crate::header::{HEADER_BYTES, read_u32};
 
 const INTERIOR_TABLE_PAGE: u8 = 5;
 const LEAF_TABLE_PAGE: u8 = 13;
 const RESERVED_BYTES_OFFSET: usize = 20;
+
+/// The header's page size, reserved bytes, schema cookie and format, and text encoding.
+const SCHEMA_HEADER_FIELDS: [Range<usize>; 4] = [16..18, 20..21, 40..48, 56..60];
+
+/// Equal for two databases only if SQLite parses the same schema from both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SchemaKey([u8; 32]);
+
+impl SchemaKey {
+    /// Reads the key of the current snapshot of `source`. A volume without pages has none.
+    pub fn read_from(source: &mut impl PageSource) -> Result<Option<Self>> {
+        let page_count = source.begin_read()?.page_count;
+        let key = (page_count > 0).then(|| Self::hash_schema(source, page_count)).transpose();
+        source.end_read();
+        key
+    }
+
+    /// The hash is cryptographic, since the two databases may belong to different customers.
+    fn hash_schema(source: &mut impl PageSource, page_count: u32) -> Result<Self> {
+        let mut first_page = vec![0; source.get_page_size().as_usize()];
+        source.read_page(0, &mut first_page)?;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&first_page.len().to_le_bytes());
+        SCHEMA_HEADER_FIELDS.into_iter().for_each(|field| _ = hasher.update(&first_page[field]));
+        let read_page = |index, page: &mut [u8]| source.read_page(index, page);
+        visit_schema_pages(&first_page, page_count, read_page, |bytes| _ = hasher.update(bytes))?;
+        Ok(Self(hasher.finalize().into()))
+    }
+}
 
 /// A one-based page number that is still to be hashed.
 enum Link {
@@ -21,10 +53,23 @@ enum Link {
 pub fn compute_schema_digest(
     first_page: &[u8],
     page_count: u32,
-    mut read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
+    read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
 ) -> Result<u64> {
+    let mut digest = 0;
+    let add_bytes = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
+    visit_schema_pages(first_page, page_count, read_page, add_bytes)?;
+    Ok(digest)
+}
+
+/// Passes each page of the b-tree rooted in `first_page` to `visit_bytes`, without the header.
+fn visit_schema_pages(
+    first_page: &[u8],
+    page_count: u32,
+    mut read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
+    mut visit_bytes: impl FnMut(&[u8]),
+) -> Result<()> {
     let usable_size = first_page.len() - usize::from(first_page[RESERVED_BYTES_OFFSET]);
-    let mut digest = xxh3_64_with_seed(&first_page[HEADER_BYTES..], 0);
+    visit_bytes(&first_page[HEADER_BYTES..]);
     let mut pending = Vec::new();
     collect_links(first_page, HEADER_BYTES, usable_size, &mut pending);
     let mut visited = PageSet::default();
@@ -36,13 +81,13 @@ pub fn compute_schema_digest(
         }
         page.resize(first_page.len(), 0);
         read_page(number - 1, &mut page)?;
-        digest = xxh3_64_with_seed(&page, digest);
+        visit_bytes(&page);
         match link {
             Link::Tree(_) => _ = collect_links(&page, 0, usable_size, &mut pending),
             Link::Overflow(_) => pending.extend(read_u32(&page, 0).map(Link::Overflow)),
         }
     }
-    Ok(digest)
+    Ok(())
 }
 
 /// Appends the children of the b-tree page whose header is at `start`.

@@ -8,7 +8,7 @@ use lazypage_core::{
     wire::SnapshotInfo,
 };
 use lazypage_script::{
-    Connection, ConnectionOptions, PageSource, RunMode, RunOptions, Sandbox, SourceSnapshot,
+    ConnectionPool, PageSource, PooledConnection, RunMode, RunOptions, Sandbox, SourceSnapshot,
     is_terminal_error,
 };
 use lazypage_shard::{PageVersion, SnapshotView};
@@ -76,9 +76,9 @@ impl TracingSource {
         Self { known_pages: Some(known_pages), predicted_indexes, remaining_bytes, ..self }
     }
 
-    fn open_connection(self) -> Result<Connection<Self>> {
-        let options = ConnectionOptions { sandbox: Some(Sandbox::default()), ..Default::default() };
-        Connection::open(self, &options)
+    fn open_connection(self) -> Result<PooledConnection<'static, Self>> {
+        static CONNECTIONS: ConnectionPool<TracingSource> = ConnectionPool::new();
+        CONNECTIONS.acquire_connection(self)
     }
 
     fn find_page(&mut self, index: PageIndex) -> Result<PageVersion> {
@@ -130,10 +130,11 @@ pub fn trace_scripts(
 ) -> Result<Trace> {
     let mut connection = source.open_connection()?;
     let sandbox = Sandbox { max_cpu_time: MAX_PREFETCH_CPU_TIME, ..Sandbox::default() };
-    let options =
+    let mut options =
         RunOptions { sandbox: Some(sandbox), discard_rows: true, ..RunOptions::default() };
     let started_at = std::time::Instant::now();
     for (position, script) in prelude.iter().chain(scripts).enumerate() {
+        options.discard_changes = position >= prelude.len();
         let result = connection.run_script(script, &options);
         let trace = &mut connection.get_source_mut().trace;
         trace.is_truncated |= started_at.elapsed() > MAX_REQUEST_TIME;

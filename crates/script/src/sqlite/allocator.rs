@@ -41,27 +41,20 @@ pub use native::install_allocator;
 #[cfg(target_family = "wasm")]
 pub unsafe fn install_allocator() {}
 
+/// Serves SQLite from Rust's global allocator. Each block starts with its size.
 #[cfg(not(target_family = "wasm"))]
 mod native {
+    use std::alloc::{Layout, alloc, dealloc, realloc};
     use std::ffi::{c_int, c_void};
-    use std::sync::OnceLock;
 
     use libsqlite3_sys::{SQLITE_CONFIG_GETMALLOC, SQLITE_CONFIG_MALLOC, sqlite3_mem_methods};
 
     use super::{REMAINING_BYTES, STACK_FLOOR, get_stack_address};
     use crate::sqlite::ffi;
 
-    struct SystemAllocator {
-        allocate: unsafe extern "C" fn(c_int) -> *mut c_void,
-        free: unsafe extern "C" fn(*mut c_void),
-        reallocate: unsafe extern "C" fn(*mut c_void, c_int) -> *mut c_void,
-        get_size: unsafe extern "C" fn(*mut c_void) -> c_int,
-    }
+    /// Also the alignment that SQLite requires.
+    const HEADER_BYTES: usize = 8;
 
-    static SYSTEM_ALLOCATOR: OnceLock<SystemAllocator> = OnceLock::new();
-
-    /// Wraps SQLite's default allocator.
-    ///
     /// # Safety
     /// Called once, before any other use of SQLite.
     pub unsafe fn install_allocator() {
@@ -69,20 +62,11 @@ mod native {
         unsafe {
             let mut methods: sqlite3_mem_methods = std::mem::zeroed();
             ffi::config(SQLITE_CONFIG_GETMALLOC, &raw mut methods);
-            if let (Some(allocate), Some(free), Some(reallocate), Some(get_size)) =
-                (methods.xMalloc, methods.xFree, methods.xRealloc, methods.xSize)
-            {
-                SYSTEM_ALLOCATOR.get_or_init(|| SystemAllocator {
-                    allocate,
-                    free,
-                    reallocate,
-                    get_size,
-                });
-                methods.xMalloc = Some(allocate_block);
-                methods.xFree = Some(free_block);
-                methods.xRealloc = Some(reallocate_block);
-                ffi::config(SQLITE_CONFIG_MALLOC, &raw const methods);
-            }
+            methods.xMalloc = Some(allocate_block);
+            methods.xFree = Some(free_block);
+            methods.xRealloc = Some(reallocate_block);
+            methods.xSize = Some(get_block_size);
+            ffi::config(SQLITE_CONFIG_MALLOC, &raw const methods);
         }
     }
 
@@ -97,31 +81,58 @@ mod native {
         is_allowed
     }
 
+    /// SQLite requests from 1 to 0x7FFF_FEFF bytes.
+    fn create_layout(size: c_int) -> Layout {
+        Layout::from_size_align(size as usize + HEADER_BYTES, HEADER_BYTES)
+            .expect("SQLite's largest allocation fits an isize")
+    }
+
+    /// Writes the header, and returns the block after it.
+    ///
+    /// # Safety
+    /// `start` is null, or was allocated with the layout for `size`.
+    unsafe fn initialize_block(start: *mut u8, size: c_int) -> *mut c_void {
+        if start.is_null() {
+            return start.cast();
+        }
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            start.cast::<c_int>().write(size);
+            start.add(HEADER_BYTES).cast()
+        }
+    }
+
+    unsafe extern "C" fn get_block_size(block: *mut c_void) -> c_int {
+        // SAFETY: SQLite passes a live block of this allocator.
+        unsafe { block.byte_sub(HEADER_BYTES).cast::<c_int>().read() }
+    }
+
     unsafe extern "C" fn allocate_block(size: c_int) -> *mut c_void {
         if !charge_bytes(size) {
             return std::ptr::null_mut();
         }
-        // SAFETY: the argument is forwarded.
-        unsafe { (SYSTEM_ALLOCATOR.wait().allocate)(size) }
+        // SAFETY: the layout is not empty.
+        unsafe { initialize_block(alloc(create_layout(size)), size) }
     }
 
     unsafe extern "C" fn free_block(block: *mut c_void) {
-        let system = SYSTEM_ALLOCATOR.wait();
         // SAFETY: SQLite passes a live block of this allocator.
         unsafe {
-            charge_bytes(-(system.get_size)(block));
-            (system.free)(block);
+            let size = get_block_size(block);
+            charge_bytes(-size);
+            dealloc(block.byte_sub(HEADER_BYTES).cast(), create_layout(size));
         }
     }
 
     unsafe extern "C" fn reallocate_block(block: *mut c_void, size: c_int) -> *mut c_void {
-        let system = SYSTEM_ALLOCATOR.wait();
         // SAFETY: SQLite passes a live block of this allocator.
         unsafe {
-            if !charge_bytes(size - (system.get_size)(block)) {
+            let old_size = get_block_size(block);
+            if !charge_bytes(size - old_size) {
                 return std::ptr::null_mut();
             }
-            (system.reallocate)(block, size)
+            let (start, layout) = (block.byte_sub(HEADER_BYTES).cast(), create_layout(old_size));
+            initialize_block(realloc(start, layout, create_layout(size).size()), size)
         }
     }
 }

@@ -3,6 +3,7 @@
 mod checked;
 mod decoding;
 mod execution;
+mod pool;
 mod rowids;
 mod sandbox;
 mod schema_changes;

@@ -1,0 +1,87 @@
+//! Connections that move between volumes.
+
+use lazypage_core::{ErrorKind, PageSet, Result, error};
+use lazypage_script::{ConnectionPool, MemorySource, RunOptions};
+
+use crate::support::{Volume, create_script, format_rows};
+
+const SCHEMA: &str =
+    "CREATE TABLE job (id INTEGER PRIMARY KEY, name); CREATE INDEX i ON job (name);";
+
+fn query_pooled(pool: &ConnectionPool<MemorySource>, volume: &Volume, sql: &str) -> Result<String> {
+    let mut connection = pool.acquire_connection(volume.source.clone())?;
+    Ok(format_rows(&connection.run_script(&create_script(sql), &RunOptions::default())?.rows))
+}
+
+fn create_volumes(sql: &str) -> [Volume; 2] {
+    ["a", "b"]
+        .map(|name| Volume::create(&format!("{sql} INSERT INTO job (name) VALUES ('{name}')")))
+}
+
+#[test]
+fn connection_is_shared_between_equal_schemas_and_keeps_no_data() {
+    let (pool, [first, second]) = (ConnectionPool::new(), create_volumes(SCHEMA));
+    let mut connection = pool.acquire_connection(first.source.clone()).unwrap();
+    let insert = create_script("INSERT INTO job (name) VALUES ('kept')");
+    let changes = connection.run_script(&insert, &RunOptions::default()).unwrap().changes;
+    connection.keep_changes(changes.unwrap()).unwrap();
+    connection.begin_transaction(&insert, &RunOptions::default()).unwrap();
+    drop(connection);
+    let sql = "SELECT name, last_insert_rowid(), changes() FROM job";
+    for (volume, expected) in [(&first, "'a'|0|0"), (&second, "'b'|0|0"), (&first, "'a'|0|0")] {
+        assert_eq!(query_pooled(&pool, volume, sql).unwrap(), expected);
+        assert_eq!(pool.count_idle_connections(), 1);
+    }
+    // The same snapshot is read from the source again, which a prefetch relies on.
+    first.source.inject_read_error(1, error!(NotResident, "page 1"));
+    let error = query_pooled(&pool, &first, "SELECT * FROM job NOT INDEXED").unwrap_err();
+    assert_eq!(error.kind, ErrorKind::NotResident);
+}
+
+#[test]
+fn connection_is_not_shared_between_different_schemas() {
+    let pool = ConnectionPool::new();
+    let prefixes = ["", "PRAGMA encoding = 'UTF-16le';", "CREATE TABLE other (a);"];
+    for (index, prefix) in prefixes.iter().enumerate() {
+        let mut volume = Volume::open(MemorySource::new(Default::default(), &[]), None);
+        volume.query(&format!("{prefix} {SCHEMA} INSERT INTO job (name) VALUES ('{index}')"));
+        assert_eq!(
+            query_pooled(&pool, &volume, "SELECT name FROM job").unwrap(),
+            format!("'{index}'")
+        );
+        assert_eq!(pool.count_idle_connections(), index + 1);
+    }
+}
+
+#[test]
+fn connection_with_state_of_its_volume_is_closed() {
+    let cases = [
+        (format!("{SCHEMA} ANALYZE;"), "SELECT 1"),
+        (format!("{SCHEMA} CREATE VIRTUAL TABLE text USING fts5(body);"), "SELECT 1"),
+        (SCHEMA.to_owned(), "ALTER TABLE job ADD COLUMN added"),
+    ];
+    for (schema, sql) in cases {
+        let pool = ConnectionPool::new();
+        query_pooled(&pool, &create_volumes(&schema)[0], sql).unwrap();
+        assert_eq!(pool.count_idle_connections(), 0, "{schema} {sql}");
+    }
+}
+
+#[test]
+fn discarded_changes_leave_the_page_cache_and_trace_the_same_pages() {
+    let trace_pages = |discard_changes| -> PageSet {
+        let [mut volume, _] = create_volumes(SCHEMA);
+        let options = RunOptions { discard_changes, ..RunOptions::default() };
+        let script = create_script("UPDATE job SET name = 'changed'");
+        volume.connection.start_page_trace();
+        let changes = volume.connection.run_script(&script, &options).unwrap().changes;
+        assert_eq!(changes.is_none(), discard_changes);
+        let pages = volume.connection.take_page_trace();
+        volume.source.inject_read_error(1, error!(NotResident, "page 1"));
+        let result = volume.run_sql("SELECT name FROM job NOT INDEXED");
+        let expected = discard_changes.then(|| "'a'".to_owned());
+        assert_eq!(result.ok().map(|execution| format_rows(&execution.rows)), expected);
+        pages
+    };
+    assert_eq!(trace_pages(true), trace_pages(false));
+}
