@@ -11,5 +11,6 @@ mod support;
 
 mod cache_misses;
 mod edge_cases;
+mod pipelining;
 mod sandbox;
 mod serializability;

@@ -41,7 +41,7 @@ const MIGRATION_SANDBOX: Sandbox = Sandbox {
 
 /// What a write asks for.
 pub enum Intent {
-    /// With `follows_refusal`, a base past the head is a refused write's and will never exist.
+    /// With `follows_refusal`, a base that no earlier write has made will never exist.
     Pages {
         commit: PageCommit,
         follows_refusal: bool,
@@ -199,15 +199,16 @@ impl<'a> Writer<'a> {
             Intent::Restore { base_lsn, .. } => (*base_lsn, None),
         };
         if base_lsn > base.id.lsn {
-            if base_hash.is_some() && matches!(intent, Intent::Pages { follows_refusal: true, .. })
-            {
-                return Err(error!(StaleSnapshot, "base {base_lsn} belongs to a refused write"));
-            }
             // The base may be a pending commit of the same device.
             self.sequencer.wait_until_applied(self.sequencer.get_outcome_count()).await?;
             shard.read_barrier().await?;
             if shard.get_head(self.volume_id)?.snapshot != base {
                 return Ok(None);
+            }
+            // Every earlier write of the device has its final outcome, and none made this base.
+            if base_hash.is_some() && matches!(intent, Intent::Pages { follows_refusal: true, .. })
+            {
+                return Err(error!(StaleSnapshot, "base {base_lsn} belongs to a refused write"));
             }
         }
         check_base(base, base_lsn, base_hash)?;
