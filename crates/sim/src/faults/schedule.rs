@@ -106,14 +106,27 @@ pub fn list_run_faults(workload: &Workload, variations: &Variations) -> Vec<Faul
     if let Some(interval_s) = variations.process_fault_interval_s {
         let node_count = variations.node_count.unwrap_or(ClusterOptions::default().node_count);
         let mut drawn_faults = draw_faults(workload.seed, interval_s, duration_s, node_count);
-        // The workload's own wipe may be on another process.
-        if faults.iter().any(|fault| fault.action == Action::Wipe) {
-            drawn_faults.retain(|fault| !matches!(fault.action, Action::Wipe | Action::Rollback));
-        }
+        retarget_data_loss(&mut drawn_faults, &faults, node_count);
         faults.extend(drawn_faults);
     }
     faults.sort_by(|first, second| first.at_s.total_cmp(&second.at_s));
     faults
+}
+
+/// Moves the drawn wipes and rollbacks of nodes to the node that the workload wipes. They are
+/// dropped if that node is not known in advance.
+fn retarget_data_loss(drawn_faults: &mut Vec<Fault>, workload_faults: &[Fault], node_count: usize) {
+    let Some(wipe) = workload_faults.iter().find(|fault| fault.action == Action::Wipe) else {
+        return;
+    };
+    drawn_faults.retain_mut(|fault| {
+        let is_on_node = matches!(fault.target, Target::Process(index) if index < node_count);
+        if !is_on_node || !matches!(fault.action, Action::Wipe | Action::Rollback) {
+            return true;
+        }
+        fault.target = wipe.target;
+        wipe.target != Target::Primary
+    });
 }
 
 /// Draws faults at a mean interval of `mean_interval_s`, for a cluster of `node_count` nodes and
