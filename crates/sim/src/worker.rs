@@ -20,7 +20,7 @@ use crate::worker_pool::{WorkerCommand, WorkerSetup};
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Warming mostly waits for the cluster.
-const WARM_THREADS_PER_CORE: usize = 4;
+const WARM_THREADS_PER_CORE: usize = 8;
 /// A connection over a slow link only waits.
 const CONNECT_THREADS_PER_CORE: usize = 64;
 
