@@ -46,3 +46,17 @@ learns its outcome before it moves on and releases the lease.
 
 Not built: checking such a write on the head when the summary shows that none of the pages it reads has changed. Every
 job update reads the tail of `job_event`, which always has (`hot-volume.md`).
+
+## Writes that name a provisional rowid
+The stress workload `references` found notes that pointed at another device's job. Their only protection was the guard that a
+recording adds, and that exists only if the insert was replayed beneath the note. It was not when the insert had been refused a
+moment before, had no recording (`strict` online), no longer replayed with its pinned rowid, or when the note lacked pages.
+
+| Option | Verdict |
+| --- | --- |
+| Fail the call that names a refused insert's rowid | Covers one case, and makes a coincidence an error that cannot be queued. |
+| Store the list of named inserts in each entry | Correct, but can be derived: the pins and the SQL are both in the outbox. |
+| **Compare a write's integers with the pins of every entry** | Chosen (`replica/src/rowids.rs`). It needs no page. |
+
+The cost falls on coincidences: a write that contains the same number for another reason is blocked with the insert, and one
+without a guard waits a round trip for the insert's outcome. Online `strict` writes are now recorded too, except VACUUM.

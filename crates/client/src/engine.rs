@@ -23,7 +23,6 @@ use std::{
 use futures::StreamExt;
 use lazypage_core::{
     Error, Result, TransactionId, error,
-    script::RowidRange,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
@@ -58,8 +57,6 @@ pub(crate) struct Shared {
     /// Whether anything has been read since the last sync began.
     pub has_read_since_sync: bool,
     pub fetched_page_count: u64,
-    /// Rowids that the application has seen and that the server assigned differently.
-    pub reassigned_rowids: Vec<(TransactionId, RowidRange)>,
     exchanges: Vec<ExchangeCall>,
     watchers: HashMap<TransactionId, Weak<Watcher>>,
     in_flight: HashSet<TransactionId>,
@@ -112,7 +109,6 @@ impl Engine {
             cached_view: None,
             has_read_since_sync: true,
             fetched_page_count: 0,
-            reassigned_rowids: Vec::new(),
             exchanges: Vec::new(),
             watchers: HashMap::new(),
             in_flight: HashSet::new(),

@@ -163,7 +163,7 @@ impl Replica {
             });
         let mut refused = self.list_outbox();
         refused.retain(|write| write.state != WriteState::Queued);
-        let reassigned_rowids = std::mem::take(&mut engine.lock().reassigned_rowids);
+        let reassigned_rowids = engine.lock().state.take_reassigned_rowids();
         Ok(SyncReport {
             snapshot,
             committed: committed.collect(),

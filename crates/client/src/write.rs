@@ -237,7 +237,12 @@ impl PendingWrite {
     /// Returns the result so far, without using the network: a write has the status `Queued`.
     pub fn get_local_result(&self) -> WriteResult {
         let statistics = self.engine.get_statistics().subtract_earlier(self.local.statistics);
-        WriteResult { statistics, ..self.local.clone() }
+        let mut result = WriteResult { statistics, ..self.local.clone() };
+        if result.status == WriteStatus::Queued {
+            // They are provisional, and only those that a statement returned are pinned.
+            result.rows.inserted_rowids.clear();
+        }
+        result
     }
 
     /// Returns whether [`Self::wait`] would return at once.
@@ -277,9 +282,7 @@ impl PendingWrite {
                 return Err(error.clone());
             }
         };
-        if !self.is_strict {
-            result.rows = rows.clone();
-        }
+        result.rows = if self.is_strict { &self.local.rows } else { rows }.clone();
         Ok(result)
     }
 

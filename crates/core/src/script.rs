@@ -8,6 +8,7 @@ mod conflict;
 mod expectation;
 mod read_token;
 mod rowids;
+pub mod tokens;
 mod value;
 
 pub use conflict::{Conflict, ConflictKind};

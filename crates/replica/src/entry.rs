@@ -139,16 +139,20 @@ impl OutboxEntry {
         self.is_queued() && self.mode == WriteMode::Checked && !self.is_recorded
     }
 
-    /// Returns whether this entry may build on `earlier`.
+    /// Returns whether its pages were built on those of `earlier`.
+    pub(crate) fn is_chained_to(&self, earlier: &Self) -> bool {
+        (self.pages.as_ref().zip(earlier.pages.as_ref()))
+            .is_some_and(|(own, pages)| own.base == pages.derive_snapshot(earlier.get_id()))
+    }
+
+    /// Returns whether this entry may build on the rows or pages of `earlier`.
     pub(crate) fn depends_on(&self, earlier: &Self) -> bool {
-        let is_chained = (self.pages.as_ref().zip(earlier.pages.as_ref()))
-            .is_some_and(|(own, pages)| own.base == pages.derive_snapshot(earlier.get_id()));
         match (&self.script, &earlier.script) {
-            _ if is_chained => true,
+            _ if self.is_chained_to(earlier) => true,
             _ if earlier.mode == WriteMode::Strict && !earlier.is_recorded => true,
             (Some(script), Some(earlier)) if self.is_recorded => script.depends_on(earlier),
-            // Without a recording, any rowid that the application has seen may be in the SQL.
-            (_, Some(earlier)) => !self.needs_recording() && !earlier.rowids.pinned.is_empty(),
+            (None, Some(_)) => !earlier.get_pinned_rowids().is_empty(),
+            (Some(_), Some(_)) => false,
             (_, None) => true,
         }
     }
@@ -185,6 +189,15 @@ impl OutboxEntry {
             (_, None) => error,
         };
         error.with_transaction_id(self.get_id())
+    }
+
+    /// Adds `earlier` to the requirements.
+    pub(crate) fn add_requirement(&mut self, earlier: &Self) {
+        if !self.requires_id(earlier.get_id()) {
+            // Requirements are transitive, so a chain of edits names one predecessor each.
+            self.requires.retain(|required| !earlier.requires_id(required.id));
+            self.requires.push(earlier.reference);
+        }
     }
 
     pub(crate) fn requires_id(&self, id: TransactionId) -> bool {

@@ -12,6 +12,7 @@ mod outbox;
 mod overlay;
 mod page_write;
 mod read_ahead;
+mod rowids;
 mod state;
 mod store;
 mod sync;

@@ -51,14 +51,15 @@ impl ReplicaState {
         candidates: &[TransactionId],
         requires_all: bool,
     ) {
+        let sources = entry.find_rowid_sources(earlier_entries.iter());
+        let mut sources = sources.into_iter().peekable();
         for earlier in earlier_entries {
             let is_candidate = earlier.is_queued() || candidates.contains(&earlier.get_id());
-            let is_required = (requires_all && earlier.is_queued())
-                || (is_candidate && entry.depends_on(earlier));
-            if is_required && !entry.requires_id(earlier.get_id()) {
-                // Requirements are transitive, so a chain of edits names one predecessor each.
-                entry.requires.retain(|required| !earlier.requires_id(required.id));
-                entry.requires.push(earlier.reference);
+            if sources.next_if(|source| source.get_id() == earlier.get_id()).is_some()
+                || (requires_all && earlier.is_queued())
+                || (is_candidate && entry.depends_on(earlier))
+            {
+                entry.add_requirement(earlier);
             }
         }
     }
@@ -93,20 +94,29 @@ impl ReplicaState {
         if entry.pages.as_ref().is_some_and(|pages| pages.is_spilled()) {
             self.retain_spilled_pages();
         }
+        let id = entry.get_id();
         self.ledger.commit_changes(vec![Change::EntryStored(Box::new(entry))])?;
+        self.check_reassigned_rowids(id);
         self.cancel_dependents();
         Ok(())
     }
 
     /// Replaces the script of `id` with a recording of it, or one with pinned rowids.
-    pub fn amend_script(&mut self, id: TransactionId, script: Script) {
-        let Some(entry) = self.find_entry(id) else { return };
+    pub fn amend_script(&mut self, id: TransactionId, mut script: Script) {
+        let Some(entry) = self.find_entry(id).filter(|entry| entry.is_live()) else { return };
+        // Another thread may have pinned rowids since `script` was recorded.
+        for range in entry.get_pinned_rowids() {
+            if !script.rowids.pinned.contains(range) {
+                script.rowids.pinned.push(range.clone());
+            }
+        }
         let mut entry = OutboxEntry { script: Some(Arc::new(script)), ..entry.clone() };
         if !std::mem::replace(&mut entry.is_recorded, true) && !entry.is_sent {
             let earlier_entries = self.get_entries().split(|other| other.get_id() == id).next();
             Self::add_dependencies(earlier_entries.unwrap_or_default(), &mut entry, &[], false);
         }
         self.ledger.append_change(Change::EntryStored(Box::new(entry)));
+        self.cancel_dependents();
     }
 
     /// Applies the server's final answer for `id`.
@@ -118,6 +128,10 @@ impl ReplicaState {
         let outcome = match outcome {
             Outcome::Refused(error) => Outcome::Refused(entry.explain_refusal(error)),
             success => success,
+        };
+        let moved_rowids = match (&outcome, &entry.script, &entry.pages) {
+            (Outcome::Committed { rows, .. }, Some(script), None) => script.find_moved_rowids(rows),
+            _ => Vec::new(),
         };
         let state = match &outcome {
             Outcome::Committed { snapshot, rows } => Some(EntryState::Committed {
@@ -139,6 +153,7 @@ impl ReplicaState {
         if was_live && matches!(outcome, Outcome::Refused(_)) {
             self.cancel_dependents();
         }
+        self.reassign_rowids(id, moved_rowids);
         self.outcomes.push((id, outcome));
     }
 
@@ -199,7 +214,11 @@ impl ReplicaState {
             }
         }
         let renamed: Vec<_> = retries.iter().map(|(id, retry)| (*id, retry.reference)).collect();
-        let mut changes = Vec::new();
+        let mut changes = if is_forced { self.revoke_pinned_rowids(id) } else { Vec::new() };
+        let is_kept = |entry: &&OutboxEntry| {
+            !is_forced && renamed.iter().all(|(id, _)| *id != entry.get_id())
+        };
+        let mut requeued = Vec::<OutboxEntry>::new();
         for (previous_id, mut retry) in retries {
             retry.requires = (retry.requires.iter())
                 .filter_map(|required| {
@@ -210,6 +229,11 @@ impl ReplicaState {
                     renamed.map(|(_, reference)| *reference).or(kept.map(|entry| entry.reference))
                 })
                 .collect();
+            let earlier = self.get_entries().iter().filter(is_kept).chain(&requeued);
+            for source in retry.find_rowid_sources(earlier) {
+                retry.add_requirement(source);
+            }
+            requeued.push(retry.clone());
             // An earlier retry of a write with the same supplied id may still be in the outbox.
             let removed_ids = [previous_id, retry.get_id()];
             retry.is_sent |= self.find_entry(retry.get_id()).is_some_and(|entry| entry.is_sent);
@@ -223,21 +247,25 @@ impl ReplicaState {
 
     /// Removes a refused entry whose caller has been told. After a crash it may be there again.
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
-        self.ledger.append_change(Change::EntryRemoved(id));
+        let changes = self.revoke_pinned_rowids(id).into_iter().chain([Change::EntryRemoved(id)]);
+        changes.for_each(|change| self.ledger.append_change(change));
     }
 
     /// Removes an entry that waits for the application, or cancels one that has not been sent.
     pub fn discard_entry(&mut self, id: TransactionId) -> Result<()> {
         let entry = self.get_entry(id)?;
-        if entry.get_error().is_some() {
-            return self.ledger.commit_changes(vec![Change::EntryRemoved(id)]);
-        }
         if entry.is_sent && entry.is_live() {
             bail!(InvalidArgument, "write {id} has been sent: sync to learn its outcome");
         }
         let stub = OutboxEntry::new(entry.reference, entry.digest, entry.mode);
         let stub = OutboxEntry { is_sent: entry.is_sent, state: EntryState::Discarding, ..stub };
-        self.ledger.commit_changes(vec![Change::EntryStored(Box::new(stub))])?;
+        let removal = match entry.get_error() {
+            Some(_) => Change::EntryRemoved(id),
+            None => Change::EntryStored(Box::new(stub)),
+        };
+        let mut changes = self.revoke_pinned_rowids(id);
+        changes.push(removal);
+        self.ledger.commit_changes(changes)?;
         self.cancel_dependents();
         Ok(())
     }

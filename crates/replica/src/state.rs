@@ -7,7 +7,7 @@ use std::{
 
 use lazypage_core::{
     LeaseId, Lsn, Outcome, Result, TransactionId, limits,
-    script::Script,
+    script::{RowidRange, Script},
     wire::{SnapshotInfo, VolumeRef},
 };
 
@@ -31,6 +31,7 @@ pub struct ReplicaState {
     pub(crate) ledger: Ledger,
     pub(crate) cache: PageCache,
     pub(crate) outcomes: Vec<(TransactionId, Outcome)>,
+    pub(crate) reassigned_rowids: Vec<(TransactionId, RowidRange)>,
     /// The leases of the sync attempts in progress.
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
     /// A lease's id on the wire is the stored one XOR this.
@@ -50,6 +51,7 @@ impl ReplicaState {
             cache: PageCache::open(store, ledger.identity, cache_bytes)?,
             ledger,
             outcomes: Vec::new(),
+            reassigned_rowids: Vec::new(),
             attempt_leases: Vec::new(),
             lease_mask: store.get_instance_id(),
             holds: Vec::new(),

@@ -51,6 +51,23 @@ pub struct Batch {
     after: Option<WriteRef>,
 }
 
+/// Returns whether the server could apply `entry` although it depends on one of the undecided
+/// entries `earlier` that is refused, or that receives other rowids.
+fn needs_earlier_outcome(entry: &OutboxEntry, earlier: &[&OutboxEntry]) -> bool {
+    // The server checks a strict write's base, which covers the entries that it is chained to.
+    let has_unchained_requirement = || {
+        let Some(oldest) = earlier.iter().position(|other| entry.requires_id(other.get_id()))
+        else {
+            return false;
+        };
+        let successors = earlier[oldest + 1..].iter().chain([&entry]);
+        !successors.zip(&earlier[oldest..]).all(|(next, previous)| next.is_chained_to(previous))
+    };
+    entry.is_queued()
+        && (entry.has_unguarded_rowid(earlier)
+            || (entry.pages.is_some() && has_unchained_requirement()))
+}
+
 fn count_upload_bytes(entry: &OutboxEntry) -> usize {
     if entry.is_queued() { entry.byte_count } else { CANCELLATION_BYTES }
 }
@@ -87,20 +104,26 @@ impl ReplicaState {
             .last()
             .is_some_and(|previous| previous.mode == WriteMode::Strict || needs_staging(first));
         let in_flight_bytes: usize = earlier.iter().map(|entry| count_upload_bytes(entry)).sum();
-        if must_wait || in_flight_bytes > MAX_IN_FLIGHT_BYTES {
+        if must_wait
+            || needs_earlier_outcome(first, earlier)
+            || in_flight_bytes > MAX_IN_FLIGHT_BYTES
+        {
             return UploadStep::Wait;
         }
         if let Some(pages) = first.pages.clone().filter(|_| needs_staging(first)) {
             return UploadStep::Stage(first.get_id(), pages);
         }
         let mut byte_count = 0;
-        let batch = unsent.iter().take(limits::MAX_WRITES_PER_EXCHANGE).take_while(|entry| {
-            let is_first = byte_count == 0;
-            byte_count += count_upload_bytes(entry).max(1);
-            let fits = is_first || byte_count <= MAX_BATCH_BYTES;
-            fits && !is_in_flight(entry) && !needs_staging(entry)
+        let indexed = (start..).zip(unsent).take(limits::MAX_WRITES_PER_EXCHANGE);
+        let batch = indexed.take_while(|&(index, entry)| {
+            byte_count += count_upload_bytes(entry);
+            index == start
+                || (byte_count <= MAX_BATCH_BYTES
+                    && !is_in_flight(entry)
+                    && !needs_staging(entry)
+                    && !needs_earlier_outcome(entry, &queued[..index]))
         });
-        let ids: Vec<TransactionId> = batch.map(|entry| entry.get_id()).collect();
+        let ids: Vec<TransactionId> = batch.map(|(_, entry)| entry.get_id()).collect();
         let is_last = unsent[ids.len()..].iter().all(|entry| is_in_flight(entry));
         UploadStep::Send(Batch {
             ids,

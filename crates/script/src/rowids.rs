@@ -4,9 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use lazypage_core::script::{RowidCopy, RowidRange, Value};
+use lazypage_core::script::{RowidCopy, RowidRange, Value, tokens::add_value_integers};
 
-use crate::lexer::find_integers;
 use crate::schema::Schema;
 use crate::session::PreparedStatement;
 use crate::sqlite::ValueRef;
@@ -72,14 +71,7 @@ pub fn find_named_integers<'a>(
     parameters: impl Iterator<Item = &'a Value>,
 ) -> BTreeSet<i64> {
     let mut integers: BTreeSet<i64> = statement.integer_literals.iter().copied().collect();
-    for parameter in parameters {
-        match parameter {
-            Value::Integer(integer) => _ = integers.insert(*integer),
-            Value::Real(real) if real.fract() == 0.0 => _ = integers.insert(*real as i64),
-            Value::Text(text) => integers.extend(find_integers(text)),
-            _ => {}
-        }
-    }
+    add_value_integers(&mut integers, parameters);
     integers
 }
 

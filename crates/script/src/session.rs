@@ -6,12 +6,13 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
+use lazypage_core::script::tokens::find_integer_literals;
 use lazypage_core::script::{ColumnTag, Value};
 use lazypage_core::{Result, bail};
 
 use crate::authorizer::Accesses;
 use crate::budget::CpuMeter;
-use crate::lexer::{Verb, find_integer_literals, find_verb, has_order_by};
+use crate::lexer::{Verb, find_verb, has_order_by};
 use crate::schema::Schema;
 use crate::sqlite::{CompiledStatement, Failure, Handle};
 

@@ -9,5 +9,6 @@ mod pages;
 mod reads;
 mod reservations;
 mod retention;
+mod rowids;
 mod support;
 mod writes;

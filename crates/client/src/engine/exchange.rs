@@ -25,7 +25,6 @@ use crate::Client;
 const MAX_UNSYNCED_WRITE_COUNT: usize = 16;
 /// A burst of writes needs no sync for each of them.
 const MAX_IMPLICIT_SYNC_COUNT: usize = 2;
-const MAX_REASSIGNED_ROWID_COUNT: usize = 1024;
 
 /// The new snapshot and the pinned queries that failed, once the sync has ended.
 pub(crate) type SyncHandle = Arc<OnceLock<Result<(SnapshotInfo, Vec<(String, Error)>)>>>;
@@ -269,18 +268,14 @@ impl Shared {
     fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
         self.progress_count += 1;
         self.staged_id.take_if(|staged_id| *staged_id == id);
-        if let (Some(entry), Outcome::Committed { snapshot, rows }) =
+        if let (Some(entry), Outcome::Committed { snapshot, .. }) =
             (self.state.find_entry(id), &outcome)
         {
             match (entry.pages.clone(), &entry.script) {
                 (Some(pages), _) if pages.derive_snapshot(id) == *snapshot => {
                     self.state.cache_staged_pages(&pages);
                 }
-                (None, Some(script)) => {
-                    let moved = script.find_moved_rowids(rows).into_iter().map(|range| (id, range));
-                    self.reassigned_rowids.extend(moved);
-                    self.reassigned_rowids.truncate(MAX_REASSIGNED_ROWID_COUNT);
-                }
+                (None, Some(_)) => {}
                 _ => self.cached_view = None,
             }
         }

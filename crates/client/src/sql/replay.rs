@@ -157,9 +157,7 @@ impl Session {
                 Some((entry, _)) if entry.pages.is_some() && entry.get_commit().is_some() => {}
                 Some((_, EntryState::Committed { rowids, .. }))
                     if new_script.rowids.pinned.iter().all(|range| rowids.contains(range)) => {}
-                Some((entry, _))
-                    if sent != SentRowids::Pin && entry.is_sent && entry.pages.is_none() =>
-                {
+                Some((entry, _)) if sent != SentRowids::Pin && entry.is_sent => {
                     if sent == SentRowids::Sync {
                         return Ok(RowidCheck::NeedsSync);
                     }

@@ -7,7 +7,7 @@ use lazypage_core::{
     script::{ReadToken, Rows, Script, Statement, Value},
 };
 use lazypage_replica::WriteMode;
-use lazypage_script::{RunMode, RunOptions, may_write};
+use lazypage_script::{RunOptions, may_write};
 
 use super::{
     ReadOptions,
@@ -111,7 +111,7 @@ impl Replica {
         let session = Session::open_with_writes(&self.engine, attempt.is_online, &[])?;
         let script = self.prepare_script(&Script::default(), options);
         // Only a recording has each statement's own named parameters, which a retry needs.
-        let run_options = RunOptions { mode: RunMode::RecordChecked, ..attempt.get_run_options() };
+        let run_options = attempt.get_run_options(&script);
         Ok(WriteTransaction {
             open: OpenTransaction::begin(session, script, run_options)?,
             replica: self.clone(),

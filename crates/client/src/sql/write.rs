@@ -8,7 +8,9 @@ use lazypage_core::{
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_replica::{OutboxEntry, WriteMode, derive_retry_id};
-use lazypage_script::{Execution, RunMode, RunOptions, is_terminal_error, may_write};
+use lazypage_script::{
+    Execution, RunMode, RunOptions, Verb, find_verb, is_terminal_error, may_write,
+};
 
 use super::{
     ReadOptions, parse_script,
@@ -47,10 +49,12 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    pub fn get_run_options(&self) -> RunOptions {
+    pub fn get_run_options(&self, script: &Script) -> RunOptions {
+        let has_vacuum = || script.statements.iter().any(|it| find_verb(&it.sql) == Verb::Vacuum);
         let mode = match self.mode {
-            WriteMode::Strict if self.is_online => RunMode::Plain,
-            // The recording of a queued strict write lets `retry_write` send it as a checked one.
+            WriteMode::Strict if self.is_online && has_vacuum() => RunMode::Plain,
+            // The recording of a strict write has the rowids that reads may show before it commits,
+            // and lets `retry_write` send it as a checked one.
             WriteMode::Strict | WriteMode::Checked => RunMode::RecordChecked,
             WriteMode::Script => RunMode::RecordScript,
         };
@@ -266,7 +270,8 @@ impl Replica {
             Session::open_with_writes(&self.engine, may_fetch && !is_recordable, &[])?;
         let lacks_write =
             session.get_reader().view.needs_pages && attempt.mode != WriteMode::Strict;
-        let result = (!lacks_write).then(|| session.run_script(script, attempt.get_run_options()));
+        let result =
+            (!lacks_write).then(|| session.run_script(script, attempt.get_run_options(script)));
         let is_miss =
             |result: &Result<_>| result.as_ref().is_err_and(|e| e.kind == ErrorKind::NotResident);
         if attempt.mode == WriteMode::Checked && result.as_ref().is_none_or(is_miss) {
@@ -366,10 +371,12 @@ impl Replica {
         attempt: &Attempt,
     ) -> Result<PendingWrite> {
         let Execution { mut rows, is_write, changes, observed_rowids, .. } = execution;
-        // The rows of a write that is sent at once come from the server.
-        let are_rows_shown = !is_write || !attempt.is_online;
+        // The rows of a script that is sent at once come from the server.
+        let are_rows_shown = !is_write || !attempt.is_online || attempt.mode == WriteMode::Strict;
         if are_rows_shown
             && !matches!(session.pin_rowids(&observed_rowids, SentRowids::Pin)?, RowidCheck::Passed)
+            // A strict write commits only with the rowids that it was built on.
+            && !(is_write && attempt.mode == WriteMode::Strict)
         {
             rows.rows.clear();
         }
@@ -383,10 +390,6 @@ impl Replica {
         }
         if attempt.is_online && attempt.mode != WriteMode::Strict {
             rows = Default::default();
-        }
-        if attempt.mode != WriteMode::Strict || !attempt.is_online {
-            // They are provisional, and only those that a statement returned are pinned.
-            rows.inserted_rowids.clear();
         }
         let seen_ids = reader.view.list_included_ids();
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);

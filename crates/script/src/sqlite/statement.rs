@@ -3,13 +3,13 @@
 use std::ffi::c_int;
 
 use lazypage_core::script::Value;
+use lazypage_core::script::tokens::tokenize;
 use lazypage_core::{Result, bail};
 use libsqlite3_sys::{
     SQLITE_DONE, SQLITE_NOMEM, SQLITE_ROW, SQLITE_STMTSTATUS_MEMUSED, SQLITE_UTF8,
 };
 
 use super::{Failure, Handle, ValueRef, ffi, read_c_string};
-use crate::lexer::tokenize;
 
 /// One compiled statement. SQLite keeps its connection allocated until it is dropped.
 pub struct CompiledStatement {
