@@ -1,4 +1,4 @@
-//! Decodes a request, and checks its token and its limits.
+//! Checks the token and the limits of a request.
 
 use std::sync::Arc;
 
@@ -9,10 +9,13 @@ use lazypage_core::{
     script::Script,
     wire::{
         ClusterOperation, Envelope, Exchange, Operation, Prefetch, Request, VolumeAdminOperation,
-        WriteBody, decode_envelope,
+        WriteBody,
     },
 };
-use lazypage_transport::token::{ALL_VOLUMES, Claims};
+use lazypage_transport::{
+    server::DeviceRequest,
+    token::{ALL_VOLUMES, Claims},
+};
 
 use crate::node::Node;
 
@@ -21,19 +24,20 @@ use crate::node::Node;
 pub struct AuthorizedRequest {
     /// The envelope as received, for forwarding.
     pub encoded: Bytes,
+    pub token: String,
     pub request: Request,
     pub claims: Arc<Claims>,
     /// The request opens a connection, so it does not belong to a wake that is under way.
     pub is_first_request: bool,
 }
 
-/// Decodes and checks the envelope `encoded`.
+/// Checks the token and the limits of a request.
 pub fn authorize_request(
     node: &Node,
-    encoded: Bytes,
+    DeviceRequest { envelope, encoded }: DeviceRequest,
     is_first_request: bool,
 ) -> Result<AuthorizedRequest> {
-    let Envelope { token, request } = decode_envelope(&encoded)?;
+    let Envelope { token, request } = envelope;
     let claims = node.token_verifier.verify_token(&token, node.clock.read_time())?;
     check_claims(node, &claims)?;
     match &request {
@@ -52,7 +56,7 @@ pub fn authorize_request(
             }
         }
     }
-    Ok(AuthorizedRequest { encoded, request, claims, is_first_request })
+    Ok(AuthorizedRequest { encoded, token, request, claims, is_first_request })
 }
 
 /// Fails if the device is revoked. Long calls repeat this check.

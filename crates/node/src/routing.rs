@@ -1,25 +1,25 @@
 //! Brings a request to the node that can serve it: the leader of its shard, or for a read at a
 //! known snapshot, any replica. A request is forwarded at most once.
 //!
-//! A forwarded message is the shard id (`u32`, little-endian), one byte that is 1 for the first
-//! request of a connection, and the envelope. Its reply is the frames, or no message at all if the
-//! receiver does not lead the shard.
+//! A forwarded message is a [`ForwardHeader`] in postcard, then the envelope as the device sent it.
+//! Its reply is the frames, or no message at all if the receiver does not lead the shard.
 
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures::StreamExt;
 use lazypage_core::{
     Result, bail, error,
     page::compute_checksum,
-    wire::{Frame, Operation, Request},
+    wire::{Envelope, Frame, Operation, Request, decode_envelope},
 };
 use lazypage_shard::Shard;
 use lazypage_transport::{
     peer::{Responder, Service},
-    server::{FrameSink, RequestContext, RequestHandler},
+    server::{DeviceRequest, FrameSink, RequestContext, RequestHandler},
 };
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -40,6 +40,14 @@ const FORWARD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Larger requests use their own connection, so that they do not delay small ones.
 const MAX_URGENT_REQUEST_BYTES: usize = 64 << 10;
 
+#[derive(Serialize, Deserialize)]
+struct ForwardHeader {
+    shard_id: u32,
+    is_first_request: bool,
+    /// The envelope lacks it if the device's connection has kept it.
+    token: String,
+}
+
 /// Returns the shard that owns the volume name. This mapping is part of the stored format.
 pub fn find_shard_id(volume_name: &str, shard_count: u32) -> u32 {
     (compute_checksum(volume_name.as_bytes()) % u64::from(shard_count)) as u32
@@ -51,10 +59,15 @@ impl RequestHandler for Node {
         self.admission.admit_connection()
     }
 
-    async fn handle_request(&self, encoded: Bytes, context: RequestContext, sink: FrameSink) {
+    async fn handle_request(
+        &self,
+        request: DeviceRequest,
+        context: RequestContext,
+        sink: FrameSink,
+    ) {
         let _in_flight = self.track_request();
         let result = async {
-            let request = authorize_request(self, encoded, context.is_first_request)?;
+            let request = authorize_request(self, request, context.is_first_request)?;
             match &request.request {
                 Request::Volume { volume, .. } => {
                     let shard_id = find_shard_id(&volume.name, self.topology.get_shard_count());
@@ -126,8 +139,12 @@ async fn forward_request(
 ) -> Result<bool> {
     let lane = u8::from(request.encoded.len() > MAX_URGENT_REQUEST_BYTES);
     let channel = node.peers.get_channel(&leader.peer_address, Service::Forward, lane);
-    let flags = [u8::from(request.is_first_request)];
-    let message = [&shard_id.to_le_bytes()[..], &flags, &request.encoded].concat();
+    let AuthorizedRequest { is_first_request, token, .. } = request;
+    let header =
+        ForwardHeader { shard_id, is_first_request: *is_first_request, token: token.clone() };
+    let mut message = postcard::to_stdvec(&header)
+        .map_err(|error| error!(Internal, "cannot encode a forwarded request: {error}"))?;
+    message.extend_from_slice(&request.encoded);
     let Ok(mut replies) = channel.start_call(message.into()) else { return Ok(false) };
     metrics::counter!("lazypage_forwarded_requests_total").increment(1);
     let initial_leader = node.topology.find_leader(shard_id);
@@ -167,19 +184,19 @@ async fn forward_request(
 }
 
 /// Serves a request that another node forwarded.
-pub async fn handle_forwarded_request(
-    node: Arc<Node>,
-    mut message: Bytes,
-    mut responder: Responder,
-) {
-    let (Ok(shard_id), Ok(flags)) = (message.try_get_u32_le(), message.try_get_u8()) else {
-        return;
-    };
+pub async fn handle_forwarded_request(node: Arc<Node>, message: Bytes, mut responder: Responder) {
+    let Ok((header, encoded)) = postcard::take_from_bytes(&message) else { return };
+    let ForwardHeader { shard_id, is_first_request, token } = header;
+    let encoded = message.slice_ref(encoded);
     let _in_flight = node.track_request();
     let (sink, mut frames) = FrameSink::create_channel();
     let serve = async {
         let sink = sink;
-        match authorize_request(&node, message, flags == 1) {
+        let request = decode_envelope(&encoded).and_then(|envelope| {
+            let request = DeviceRequest { envelope: Envelope { token, ..envelope }, encoded };
+            authorize_request(&node, request, is_first_request)
+        });
+        match request {
             Ok(request) => {
                 if let Some(shard) = find_serving_shard(&node, shard_id, &request.request) {
                     serve_request(&node, &shard, request, &sink).await;

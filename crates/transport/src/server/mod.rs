@@ -19,7 +19,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use request::RequestService;
-pub use request::{FrameSink, RequestContext, RequestHandler};
+pub use request::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
 
 use crate::QuicTuning;
 use crate::keys::{DEVICE_SERVER_FILE, load_certified_key, read_key_file};

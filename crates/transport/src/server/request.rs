@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use lazypage_core::limits::{MAX_MESSAGE_BYTES, check_limit};
-use lazypage_core::wire::{Frame, encode_frame};
+use lazypage_core::wire::{Envelope, Frame, decode_envelope, encode_frame};
 use lazypage_core::{Error, Result, error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -34,6 +34,14 @@ pub struct RequestContext {
     pub rtt: Option<Duration>,
 }
 
+/// A request as a device sent it.
+pub struct DeviceRequest {
+    /// Has the connection's token, if the device omitted it.
+    pub envelope: Envelope,
+    /// The envelope as received, possibly without its token.
+    pub encoded: Bytes,
+}
+
 /// Answers the requests of devices.
 #[async_trait]
 pub trait RequestHandler: Send + Sync + 'static {
@@ -43,12 +51,17 @@ pub trait RequestHandler: Send + Sync + 'static {
         true
     }
 
-    /// Handles the encoded envelope `request`. The last frame that it sends must be
+    /// Handles `request`. The last frame that it sends must be
     /// `Frame::Done` or `Frame::Error`.
     ///
     /// The future always runs to completion. When the client cancels or disconnects, `sink` starts
     /// to fail, and [`FrameSink::wait_for_cancellation`] completes.
-    async fn handle_request(&self, request: Bytes, context: RequestContext, sink: FrameSink);
+    async fn handle_request(
+        &self,
+        request: DeviceRequest,
+        context: RequestContext,
+        sink: FrameSink,
+    );
 }
 
 /// Takes the frames of one reply, and waits while the client is slower than the handler.
@@ -148,10 +161,11 @@ impl RequestService {
     ) {
         let result = async {
             let RequestBuffer { bytes, flags, permit: _permit } = upload?;
-            let request = match &sink.session {
-                Some(session) => session.exchange_token(flags, bytes.into())?,
-                None => bytes.into(),
-            };
+            let mut envelope = decode_envelope(&bytes)?;
+            if let Some(session) = &sink.session {
+                session.exchange_token(flags, &mut envelope)?;
+            }
+            let request = DeviceRequest { envelope, encoded: bytes.into() };
             let handle_request = self.handler.handle_request(request, context, sink.clone());
             let result = AssertUnwindSafe(handle_request).catch_unwind().await;
             result.map_err(|_| error!(Internal, "the request handler panicked"))

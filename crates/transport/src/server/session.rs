@@ -3,8 +3,7 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use bytes::Bytes;
-use lazypage_core::wire::{Frame, FrameDecoder, decode_envelope, encode_envelope};
+use lazypage_core::wire::{Envelope, Frame, FrameDecoder};
 use lazypage_core::{Result, error};
 
 use crate::quic::{FLAG_KEEP_TOKEN, FLAG_TOKEN_OMITTED};
@@ -37,21 +36,15 @@ impl Session {
         }
     }
 
-    /// Keeps the token of `request`, or puts the kept one into it, as `flags` ask.
-    pub fn exchange_token(&self, flags: u8, request: Bytes) -> Result<Bytes> {
-        if flags & (FLAG_KEEP_TOKEN | FLAG_TOKEN_OMITTED) == 0 {
-            return Ok(request);
+    /// Keeps the token of `envelope`, or puts the kept one into it, as `flags` ask.
+    pub fn exchange_token(&self, flags: u8, envelope: &mut Envelope) -> Result<()> {
+        if flags & FLAG_TOKEN_OMITTED != 0 {
+            let token = (self.token.get())
+                .ok_or_else(|| error!(Unavailable, "this connection has no token"))?;
+            envelope.token.clone_from(token);
+        } else if flags & FLAG_KEEP_TOKEN != 0 && envelope.token.len() <= MAX_TOKEN_BYTES {
+            let _ = self.token.set(envelope.token.clone());
         }
-        let mut envelope = decode_envelope(&request)?;
-        if flags & FLAG_TOKEN_OMITTED == 0 {
-            if envelope.token.len() <= MAX_TOKEN_BYTES {
-                let _ = self.token.set(envelope.token);
-            }
-            return Ok(request);
-        }
-        let token =
-            self.token.get().ok_or_else(|| error!(Unavailable, "this connection has no token"))?;
-        envelope.token.clone_from(token);
-        encode_envelope(&envelope)
+        Ok(())
     }
 }

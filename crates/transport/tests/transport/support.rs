@@ -9,15 +9,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use lazypage_core::transport::{CallOptions, FrameStream, Transport};
-use lazypage_core::wire::{
-    Chunk, Envelope, FetchedPage, Frame, Operation, Request, VolumeRef, decode_envelope,
-};
+use lazypage_core::wire::{Chunk, Envelope, FetchedPage, Frame, Operation, Request, VolumeRef};
 use lazypage_core::{CompressedPage, Error, PageContent, Result};
 use lazypage_link::Link;
 use lazypage_transport::keys::{generate_keys, read_device_roots};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::server::{
-    DeviceServer, DeviceServerConfig, FrameSink, RequestContext, RequestHandler,
+    DeviceRequest, DeviceServer, DeviceServerConfig, FrameSink, RequestContext, RequestHandler,
 };
 use lazypage_transport::{ClientConfig, Protocol, SocketFactory, TransportOptions};
 use parking_lot::Mutex;
@@ -62,7 +60,12 @@ pub struct ScriptedHandler {
 
 #[async_trait]
 impl RequestHandler for ScriptedHandler {
-    async fn handle_request(&self, request: Bytes, context: RequestContext, sink: FrameSink) {
+    async fn handle_request(
+        &self,
+        request: DeviceRequest,
+        context: RequestContext,
+        sink: FrameSink,
+    ) {
         self.started_count.fetch_add(1, SeqCst);
         if let Err(error) = self.send_reply(request, context, &sink).await {
             let _ = sink.send_frame(&Frame::Error(error)).await;
@@ -74,11 +77,11 @@ impl RequestHandler for ScriptedHandler {
 impl ScriptedHandler {
     async fn send_reply(
         &self,
-        request: Bytes,
+        request: DeviceRequest,
         context: RequestContext,
         sink: &FrameSink,
     ) -> Result<()> {
-        let Envelope { token, request } = decode_envelope(&request)?;
+        let Envelope { token, request } = request.envelope;
         *self.latest_request.lock() = (token, context.is_first_request);
         let Request::Volume { operation: Operation::Stage(chunk), .. } = request else {
             panic!("the request is not from build_envelope")
