@@ -5,7 +5,8 @@ Devices need the shortest wake on a bad link; browsers and some networks allow o
 messages and some very large ones. The question was which protocol serves each, and what it costs.
 
 ## QUIC against HTTPS on the bad link
-Kernel TCP cannot run over the UDP link emulator, so `crates/transport/examples/tun_link.py` applies the same link to IP
+Kernel TCP cannot run over the UDP link emulator, so `crates/transport/examples/tun_link.py` (in commit `973d585`; since
+replaced by `benchmarks/peers/link.py`) applied the same link to IP
 packets through a TUN device. 2,000 warm wakes (see [lossy-links](lossy-links.md)), 100 at once, one run on a busy machine:
 
 | | p50 ms | p90 | p99 |

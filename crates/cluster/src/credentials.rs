@@ -14,7 +14,7 @@ use lazypage_transport::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Deployment, write_file};
+use crate::Deployment;
 
 pub(crate) const ADMIN_TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
@@ -53,5 +53,5 @@ pub fn write_admin_config(path: &Path, deployment: &Deployment) -> Result<()> {
         key_dir: Some(std::path::absolute(key_directory)?),
         stores: deployment.list_store_addresses(),
     };
-    write_file(&std::path::absolute(path)?, &(config.encode_toml()? + &toml::to_string(&settings)?))
+    Ok(keys::write_private_file(path, &(config.encode_toml()? + &toml::to_string(&settings)?))?)
 }

@@ -1,7 +1,6 @@
 //! Where a local cluster keeps its files.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -68,16 +67,4 @@ impl Layout {
         let lock_file = || File::create(&path).and_then(|file| file.lock().map(|()| file));
         lock_file().with_context(|| format!("cannot lock {}", path.display()))
     }
-}
-
-/// Replaces `path` atomically with a file that only its owner can read.
-pub fn write_file(path: &Path, text: &str) -> Result<()> {
-    let replace_file = || -> std::io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(Path::new(".")))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        Ok(())
-    };
-    replace_file().with_context(|| format!("cannot write {}", path.display()))
 }

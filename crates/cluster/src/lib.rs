@@ -25,7 +25,7 @@ mod process;
 pub use control::ProcessStatus;
 pub use credentials::{AdminSettings, issue_token, write_admin_config};
 pub use deployment::{Deployment, Machine, Role, read_toml_file};
-pub use layout::{Layout, write_file};
+pub use layout::Layout;
 pub use lazypage_node::{NodeConfig, Tuning};
 pub use lazypage_store::{ObjectStorageConfig, S3Config, StoreConfig, StoreTuning};
 pub use local::{LocalCluster, bootstrap_node, find_lazypage_binary};

@@ -26,7 +26,6 @@ use crate::{
     ClusterOptions, Deployment, Layout, Machine, Role,
     credentials::{ADMIN_TOKEN_LIFETIME, issue_token, write_admin_config},
     deployment::PORTS_PER_MACHINE,
-    layout::write_file,
     options::plan_deployment,
     ports::PortAllocator,
     read_toml_file,
@@ -179,7 +178,7 @@ impl LocalCluster {
 
     fn save_deployment(&self, deployment: &Deployment) -> Result<()> {
         deployment.validate()?;
-        write_file(&self.layout.settings_file(), &toml::to_string(deployment)?)?;
+        keys::write_private_file(&self.layout.settings_file(), &toml::to_string(deployment)?)?;
         self.write_client_config()
     }
 
@@ -242,7 +241,7 @@ impl LocalCluster {
     pub fn edit_node_config(&self, name: &str, edit: impl FnOnce(&mut NodeConfig)) -> Result<()> {
         let mut config = self.read_node_config(name)?;
         edit(&mut config);
-        write_file(&self.layout.config_file(name), &toml::to_string(&config)?)
+        Ok(keys::write_private_file(&self.layout.config_file(name), &toml::to_string(&config)?)?)
     }
 
     /// Changes the saved configuration of every node, for its next start.
@@ -262,7 +261,7 @@ impl LocalCluster {
                 Role::Store => toml::to_string(&deployment.build_store_config(machine))?,
             };
             fs::create_dir_all(self.layout.data_directory(&name))?;
-            write_file(&self.layout.config_file(&name), &text)?;
+            keys::write_private_file(&self.layout.config_file(&name), &text)?;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use lazypage_transport::keys::write_private_file;
 
 pub(crate) const KILL_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -42,7 +43,7 @@ impl ProcessIdentity {
     }
 
     pub fn write_pid_file(&self, pid_file: &Path) -> Result<()> {
-        crate::layout::write_file(pid_file, &format!("{}\n{}", self.pid, self.start_time))
+        Ok(write_private_file(pid_file, &format!("{}\n{}", self.pid, self.start_time))?)
     }
 
     pub fn is_running(&self) -> bool {

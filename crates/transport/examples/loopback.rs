@@ -1,7 +1,6 @@
 //! Measures QUIC, HTTPS and the peer RPC on loopback: latency, throughput and the server's CPU time.
 //!
-//! `cargo run --release -p lazypage-transport --example loopback [-- wakes]`. With `wakes`, it
-//! only times wakes, between the addresses that `tun_link.py` provides.
+//! `cargo run --release -p lazypage-transport --example loopback`
 
 #[allow(dead_code)]
 #[path = "../tests/transport/support.rs"]
@@ -56,23 +55,14 @@ async fn measure_operations(
 
 #[tokio::main(worker_threads = 4)]
 async fn main() {
-    let is_wakes_only = std::env::args().nth(1).is_some_and(|argument| argument == "wakes");
     let runtime = Builder::new_multi_thread()
         .worker_threads(4)
         .thread_name(SERVER_THREAD_NAME)
         .enable_all()
         .build()
         .unwrap();
-    let start_cluster = TestCluster::start_with(1, move |config| {
-        config.socket_count = 4;
-        if is_wakes_only {
-            config.listen_address = ([10, 0, 0, 1], 7400).into();
-        }
-    });
-    let mut cluster = runtime.spawn(start_cluster).await.unwrap();
-    if is_wakes_only {
-        cluster.endpoints = vec!["10.0.0.2:7400".into()];
-    }
+    let start_cluster = TestCluster::start_with(1, |config| config.socket_count = 4);
+    let cluster = runtime.spawn(start_cluster).await.unwrap();
     println!("| Operation | Per second | p50 ms | p90 | p99 | Server CPU us |");
     for protocol in [Protocol::Quic, Protocol::Https] {
         let config = cluster.build_config(protocol);
@@ -83,9 +73,6 @@ async fn main() {
             }
         };
         measure_operations(format!("{protocol:?} wake"), 2000, 100, run_wake).await;
-        if is_wakes_only {
-            continue;
-        }
         let transport = NativeTransport::new(&config).unwrap();
         let cases = [
             (5000, 1, 1000, 1000),
@@ -99,30 +86,26 @@ async fn main() {
             measure_operations(label, count, concurrency, run_call).await;
         }
     }
-    if !is_wakes_only {
-        let identity = PeerIdentity::load(cluster.key_directory.path()).unwrap();
-        let client = PeerClient::new(&identity);
-        let bind_server =
-            async move { PeerServer::bind(([127, 0, 0, 1], 0).into(), &identity).await };
-        let server = runtime.spawn(bind_server).await.unwrap().unwrap();
-        server.register_handler(
-            Service::Raft,
-            Arc::new(|request, responder: Responder| responder.send_reply(request)),
-        );
-        let channel = client.get_channel(&server.get_local_address().to_string(), Service::Raft, 0);
-        for (count, concurrency, length) in
-            [(20_000, 1, 200), (1_000_000, 256, 200), (1000, 4, 1_000_000)]
-        {
-            let request = Bytes::from(vec![1; length]);
-            let run_call = async || {
-                assert_eq!(
-                    channel.call_unary(request.clone(), LONG_TIMEOUT).await.unwrap().len(),
-                    length
-                )
-            };
-            measure_operations(format!("Peer echo of {length} B"), count, concurrency, run_call)
-                .await;
-        }
+    let identity = PeerIdentity::load(cluster.key_directory.path()).unwrap();
+    let client = PeerClient::new(&identity);
+    let bind_server = async move { PeerServer::bind(([127, 0, 0, 1], 0).into(), &identity).await };
+    let server = runtime.spawn(bind_server).await.unwrap().unwrap();
+    server.register_handler(
+        Service::Raft,
+        Arc::new(|request, responder: Responder| responder.send_reply(request)),
+    );
+    let channel = client.get_channel(&server.get_local_address().to_string(), Service::Raft, 0);
+    for (count, concurrency, length) in
+        [(20_000, 1, 200), (1_000_000, 256, 200), (1000, 4, 1_000_000)]
+    {
+        let request = Bytes::from(vec![1; length]);
+        let run_call = async || {
+            assert_eq!(
+                channel.call_unary(request.clone(), LONG_TIMEOUT).await.unwrap().len(),
+                length
+            )
+        };
+        measure_operations(format!("Peer echo of {length} B"), count, concurrency, run_call).await;
     }
     runtime.shutdown_background();
 }

@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
+use atomic_write_file::AtomicWriteFile;
 use lazypage_core::Access;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
@@ -74,8 +75,8 @@ pub fn generate_keys(key_directory: &Path) -> io::Result<()> {
         let (roots_file, identity_file, _) = role.get_names();
         if !key_directory.join(identity_file).exists() {
             let (root, identity) = generate_certificate(role).map_err(io::Error::other)?;
-            write_key_file(&key_directory.join(roots_file), &root)?;
-            write_key_file(&key_directory.join(identity_file), &identity)?;
+            write_private_file(&key_directory.join(roots_file), &root)?;
+            write_private_file(&key_directory.join(identity_file), &identity)?;
         }
     }
     if !key_directory.join(TOKEN_KEYS_FILE).exists() {
@@ -113,9 +114,9 @@ pub fn rotate_certificate(
     match step {
         RotationStep::Stage => {
             let (root, identity) = generate_certificate(role).map_err(io::Error::other)?;
-            write_key_file(&roots_path, &(read_key_file(&roots_path)? + &root))?;
-            write_key_file(&next_identity_path, &identity)?;
-            write_key_file(&next_root_path, &root)
+            write_private_file(&roots_path, &(read_key_file(&roots_path)? + &root))?;
+            write_private_file(&next_identity_path, &identity)?;
+            write_private_file(&next_root_path, &root)
         }
         RotationStep::Activate => std::fs::rename(next_identity_path, identity_path),
         RotationStep::Retire => std::fs::rename(next_root_path, roots_path),
@@ -205,18 +206,17 @@ pub(crate) fn read_key_file(path: &Path) -> io::Result<String> {
 }
 
 /// Replaces `path` atomically and durably with a file that only its owner can read.
-pub(crate) fn write_key_file(path: &Path, content: &str) -> io::Result<()> {
+pub fn write_private_file(path: &Path, content: &str) -> io::Result<()> {
     let write_file = || {
-        let temporary_path = path.with_added_extension(format!("{:x}.tmp", rand::random::<u32>()));
-        let mut options = std::fs::OpenOptions::new();
+        let mut options = AtomicWriteFile::options();
         #[cfg(unix)]
-        std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-        let mut file = options.write(true).create_new(true).open(&temporary_path)?;
+        {
+            use atomic_write_file::unix::OpenOptionsExt;
+            std::os::unix::fs::OpenOptionsExt::mode(options.preserve_mode(false), 0o600);
+        }
+        let mut file = options.open(path)?;
         file.write_all(content.as_bytes())?;
-        file.sync_all()?;
-        std::fs::rename(&temporary_path, path)?;
-        let absolute_path = std::path::absolute(path)?;
-        absolute_path.parent().map_or(Ok(()), |parent| std::fs::File::open(parent)?.sync_all())
+        file.commit()
     };
     write_file().map_err(|error| add_path(path, error))
 }

@@ -18,7 +18,9 @@ use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{TOKEN_ISSUER_FILE, TOKEN_KEYS_FILE, add_path, read_key_file, write_key_file};
+use crate::keys::{
+    TOKEN_ISSUER_FILE, TOKEN_KEYS_FILE, add_path, read_key_file, write_private_file,
+};
 
 /// The entry of [`Claims::volumes`] that matches every volume.
 pub const ALL_VOLUMES: &str = "*";
@@ -97,7 +99,7 @@ pub fn list_token_keys(key_directory: &Path) -> io::Result<Vec<TokenKey>> {
 fn write_token_keys(key_directory: &Path, keys: Vec<TokenKey>) -> io::Result<()> {
     let file = TokenKeysFile { version: TOKEN_KEYS_VERSION, keys };
     let text = toml::to_string(&file).map_err(io::Error::other)?;
-    write_key_file(&key_directory.join(TOKEN_KEYS_FILE), &text)
+    write_private_file(&key_directory.join(TOKEN_KEYS_FILE), &text)
 }
 
 /// Generates an issuer key, writes it to `private_key_path` as PKCS#8 PEM, and trusts it up to
@@ -116,7 +118,7 @@ pub fn add_token_key(
     let document = key_pair.to_pkcs8v1().map_err(io::Error::other)?;
     let body = base64::prelude::BASE64_STANDARD.encode(document);
     let pem = format!("-----BEGIN PRIVATE KEY-----\n{body}\n-----END PRIVATE KEY-----\n");
-    write_key_file(private_key_path, &pem)?;
+    write_private_file(private_key_path, &pem)?;
     let (id, public_key) = encode_public_key(&key_pair);
     keys.push(TokenKey { id: id.clone(), public_key, max_access });
     write_token_keys(key_directory, keys)?;

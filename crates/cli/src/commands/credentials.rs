@@ -97,7 +97,7 @@ pub fn run_token_command(global: &GlobalArguments, command: TokenCommand) -> Res
     let token = issue_token(&issuer, &device, &volumes, access, expires)?;
     if let Some(path) = write_config {
         let config = ClientConfig { token: token.clone(), ..global.load_client_config()? };
-        lazypage_cluster::write_file(&std::path::absolute(path)?, &config.encode_toml()?)?;
+        keys::write_private_file(&path, &config.encode_toml()?)?;
     }
     Ok(Report::new(json!({ "token": token, "device": device }), token))
 }

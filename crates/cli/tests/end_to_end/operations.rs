@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::PermissionsExt,
     process::{Child, Stdio},
     sync::atomic::{AtomicBool, Ordering},
 };
@@ -117,6 +118,10 @@ fn one_file_and_one_command_per_machine_run_a_cluster() {
     fs::write(cli.get_path("cluster.toml"), file).unwrap();
     cli.run_ok("cluster init --config cluster.toml");
     cli.run("cluster status --config cluster.toml").expect_error(2, "Usage");
+    let key_files = fs::read_dir(cli.get_path("keys")).unwrap().map(|it| it.unwrap().path());
+    for path in key_files.chain([cli.get_path("client.toml")]) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{path:?}");
+    }
     let start_machine = |id: u32, flags: &str| {
         let mut command =
             cli.build_command(&format!("serve --config cluster.toml --machine {id} {flags}"));
