@@ -34,7 +34,19 @@ import a database that it has open itself.
 
 The volume is created without a name, and one commit names it. A deterministic id (from the name and the file) would let
 a repeated import resume, but a volume that is deleted and imported again would then get its old id, and old replicas
-would trust their cached pages. So the id is random and a repeat starts over.
+would trust their cached pages. So the id is random.
+
+## Resuming
+
+| Option | Why not |
+| --- | --- |
+| The server finds the hidden volume by its name | Two concurrent imports would share it, overwrite each other's chunks, and one's cleanup could delete the volume that the other had just published |
+| Print an id, and take `--resume ID` | A killed import prints nothing, and a script that retries would have to parse it |
+| **A locked file in the user's cache directory holds the id** | Chosen: repeating the command resumes, and the protocol is unchanged |
+
+The file is a hint only. The id in it is looked up and never created, so a published and deleted id cannot return. The
+source is read again in full, and a chunk is skipped only if the server's digest equals that of the pages just read, so a
+source that changed in between needs no special case. The commit checks the sum of all digests, as it always did.
 
 ## Speed
 

@@ -1,12 +1,14 @@
 //! Calls that need no replica: volumes, raw pages, history, leases, import and export.
 //!
-//! None of them takes a lease or keeps state on the device. All block the calling thread.
+//! None of them takes a lease. All block the calling thread.
 
 #[cfg(unix)]
 mod export;
 #[cfg(unix)]
 mod import;
 mod pages;
+#[cfg(unix)]
+mod resume_file;
 #[cfg(unix)]
 mod sqlite_file;
 #[cfg(unix)]

@@ -1,14 +1,14 @@
 //! `import` and `export`, with a progress bar when standard error is a terminal.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use lazypage_client::admin::{Admin, Progress};
-use lazypage_core::{Lsn, wire::SnapshotInfo};
+use lazypage_core::{Digest, Lsn, wire::SnapshotInfo};
 use serde_json::json;
 
 use crate::output::Report;
@@ -17,7 +17,19 @@ const PROGRESS_TEMPLATE: &str = "{msg} [{wide_bar}] {decimal_bytes}/{decimal_tot
     ({decimal_bytes_per_sec}, {eta} left)";
 
 pub fn run_import_command(admin: &Admin, file: &Path, volume: &str) -> Result<Report> {
-    report_transfer("import", |on_progress| admin.import_file(file, volume, on_progress))
+    let resume_path = get_resume_path(file, volume);
+    report_transfer("import", |on_progress| {
+        admin.import_file_resumably(file, volume, resume_path.as_deref(), on_progress)
+    })
+}
+
+/// Returns a path in the user's cache directory that a repetition of the command also gets.
+fn get_resume_path(file: &Path, volume: &str) -> Option<PathBuf> {
+    let variable = std::env::var_os("XDG_CACHE_HOME").filter(|path| !path.is_empty());
+    let cache_directory =
+        variable.map(PathBuf::from).or_else(|| Some(std::env::home_dir()?.join(".cache")))?;
+    let key = Digest::hash_bytes(format!("{volume:?} {:?}", file.canonicalize().ok()?).as_bytes());
+    Some(cache_directory.join("lazypage/imports").join(key.to_string()))
 }
 
 pub fn run_export_command(

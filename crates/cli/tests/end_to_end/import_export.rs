@@ -4,10 +4,13 @@ use std::{
     fs,
     os::unix::fs::PermissionsExt,
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
 };
 
-use lazypage_client::admin::Progress;
-use lazypage_core::ErrorKind;
+use lazypage_client::admin::{Admin, Progress};
+use lazypage_core::{ErrorKind, transport::Transport};
+use lazypage_transport::NativeTransport;
 use rusqlite::Connection;
 use serde_json::json;
 
@@ -153,6 +156,43 @@ fn an_interrupted_import_is_invisible_and_can_be_repeated() {
         "{results:?}"
     );
     cluster.cli.assert_content_equals("v", &Connection::open(path).unwrap());
+}
+
+#[test]
+fn a_resumed_import_sends_only_what_is_missing_and_never_reuses_a_published_id() {
+    let cluster = TestCluster::start();
+    let (path, resume_path) = (cluster.cli.get_path("large.db"), cluster.cli.get_path("resume"));
+    let execute_sql = |sql: &str| Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+    execute_sql(&build_jobs_sql(100_000));
+    let config = cluster.get_client_config().unwrap();
+    // Returns the new volume's id unless `is_interrupted`, and the bytes sent.
+    let run_import = |is_interrupted: bool| {
+        let transport = Arc::new(NativeTransport::new(&config).unwrap());
+        let admin = Admin::new(transport.clone(), config.token.clone(), Duration::from_secs(60));
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            admin.import_file_resumably(&path, "v", Some(&resume_path), |progress| {
+                if is_interrupted && progress.completed_bytes == progress.total_bytes {
+                    std::panic::resume_unwind(Box::new("interrupted"));
+                }
+            })
+        }));
+        (result.ok().map(|it| it.unwrap().volume_id), transport.get_counters().bytes_up)
+    };
+    let (_, full_bytes) = run_import(true);
+    let resume_text = fs::read_to_string(&resume_path).unwrap();
+
+    execute_sql("UPDATE job SET counter = 1 WHERE id = 50000");
+    let (first_id, resumed_bytes) = run_import(false);
+    assert!(resumed_bytes < full_bytes / 2, "{resumed_bytes} of {full_bytes} bytes");
+    assert!(resume_text.ends_with(&first_id.unwrap().to_string()) && !resume_path.exists());
+    cluster.cli.run_ok("export v copy.db");
+    assert!(fs::read(cluster.cli.get_path("copy.db")).unwrap() == fs::read(&path).unwrap());
+
+    for text in [&resume_text, "1 4096 damaged"] {
+        cluster.cli.run_ok("volume delete v");
+        fs::write(&resume_path, text).unwrap();
+        assert_ne!(run_import(false).0.unwrap(), first_id.unwrap());
+    }
 }
 
 #[test]

@@ -78,6 +78,7 @@ impl Cli {
         command.args(shlex::split(command_line).expect("the quotes are balanced"));
         command.current_dir(self.directory.path());
         command.env("LAZYPAGE_CONFIG", &self.config_file).env_remove("LAZYPAGE_TOKEN");
+        command.env("XDG_CACHE_HOME", self.get_path("cache"));
         command
     }
 

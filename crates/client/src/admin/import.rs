@@ -1,24 +1,25 @@
 //! Creates a volume from a SQLite file.
 //!
 //! The volume has no name while its chunks are staged, and one commit publishes it at LSN 1. An
-//! interrupted import therefore leaves nothing visible, and the servers sweep its chunks.
+//! interrupted import therefore leaves nothing visible, and the servers sweep its chunks. Until
+//! they do, an import with the same resume file stages only the chunks that are absent or differ.
 
-use std::{
-    ops::Range,
-    path::Path,
-    sync::{Mutex, PoisonError},
-    time::Duration,
-};
+use std::{collections::HashMap, ops::Range, path::Path, time::Duration};
 
 use lazypage_core::{
     CompressedPage, ContentDigest, Error, ErrorKind, PageIndex, PageSize, Result, SnapshotId,
     TransactionId, VolumeId, bail,
     limits::{MAX_CHUNK_BYTES, MAX_CHUNK_COUNT, check_limit},
-    wire::{Chunk, Operation, PageCommit, SnapshotInfo, VolumeAdminOperation, VolumeRef, WriteRef},
+    wire::{
+        Chunk, Frame, Operation, PageCommit, SnapshotInfo, VolumeAdminOperation, VolumeRef,
+        WriteRef,
+    },
 };
+use parking_lot::Mutex;
 
 use super::{
-    Admin, Progress, generate_id_bytes, reference_by_name,
+    Admin, Progress, find_frame, generate_id_bytes, reference_by_name,
+    resume_file::ResumeFile,
     sqlite_file::{SourceError, SqliteFile},
     transfer::TransferPlan,
 };
@@ -42,6 +43,21 @@ impl Admin {
         name: &str,
         on_progress: impl FnMut(Progress) + Send,
     ) -> Result<SnapshotInfo> {
+        self.import_file_resumably(path, name, None, on_progress)
+    }
+
+    /// Like [`Self::import_file`], but continues an interrupted call with the same `resume_path`.
+    ///
+    /// The source may have changed meanwhile. The import creates the file `resume_path`, and
+    /// deletes it once nothing is left to resume. If another import has that file, or it cannot be
+    /// created, this one starts from the beginning.
+    pub fn import_file_resumably(
+        &self,
+        path: &Path,
+        name: &str,
+        resume_path: Option<&Path>,
+        on_progress: impl FnMut(Progress) + Send,
+    ) -> Result<SnapshotInfo> {
         let source = SqliteFile::open(path, LOCK_TIMEOUT.min(self.timeout));
         let source = source.map_err(|error| convert_source_error(path, error))?;
         let plan = plan_chunks(PageSize::new(source.page_size())?, source.page_count())?;
@@ -51,23 +67,35 @@ impl Admin {
             Err(error) => return Err(error),
         }
 
-        let (volume_id, page_size) = (VolumeId(generate_id_bytes()), plan.page_size);
-        let create = VolumeAdminOperation::Create { id: volume_id, page_size, is_importing: true };
-        self.send_operation(&reference_by_name(name), Operation::Admin(create), false)?;
-        let import = Import {
+        let (page_size, resume_file) =
+            (plan.page_size, resume_path.and_then(ResumeFile::lock_file));
+        let previous_id = resume_file.as_ref().and_then(|file| file.read_volume_id(page_size));
+        let mut import = Import {
             admin: self,
             path,
             source,
-            volume: VolumeRef { name: name.to_owned(), id: Some(volume_id) },
-            transaction_id: TransactionId(generate_id_bytes()),
+            name,
+            volume_id: previous_id.unwrap_or_default(),
+            resumed_chunks: None,
         };
-        let content = import.stage_chunks(&plan, on_progress).inspect_err(|error| {
+        if previous_id.is_some() {
+            import.resumed_chunks = import.list_staged_chunks()?;
+        }
+        if import.resumed_chunks.is_none() {
+            import.create_hidden_volume(page_size)?;
+            resume_file.iter().for_each(|file| file.write_volume_id(import.volume_id, page_size));
+        }
+        let staged = import.stage_chunks(&plan, on_progress).inspect_err(|error| {
             if !error.kind.is_transient() {
                 import.delete_hidden_volume();
             }
-        })?;
-        let id = import.commit_chunks(&plan, content)?;
-        Ok(SnapshotInfo { volume_id, id, page_size, page_count: plan.page_count })
+        });
+        let result = staged.and_then(|content| import.commit_chunks(&plan, content));
+        if !result.as_ref().is_err_and(|error| error.kind.is_transient()) {
+            resume_file.into_iter().for_each(ResumeFile::delete_file);
+        }
+        let (volume_id, page_count) = (import.volume_id, plan.page_count);
+        Ok(SnapshotInfo { volume_id, id: result?, page_size, page_count })
     }
 }
 
@@ -75,11 +103,46 @@ struct Import<'a> {
     admin: &'a Admin,
     path: &'a Path,
     source: SqliteFile,
-    volume: VolumeRef,
-    transaction_id: TransactionId,
+    name: &'a str,
+    volume_id: VolumeId,
+    /// The digest of each chunk that an earlier call staged, if this one continues it.
+    resumed_chunks: Option<HashMap<u32, ContentDigest>>,
 }
 
 impl Import<'_> {
+    fn get_volume(&self) -> VolumeRef {
+        VolumeRef { name: self.name.to_owned(), id: Some(self.volume_id) }
+    }
+
+    /// A hidden volume gets one commit, so its id also serves as that commit's.
+    fn get_transaction_id(&self) -> TransactionId {
+        TransactionId(self.volume_id.0)
+    }
+
+    /// The id is always new. A previous one may have been published and deleted, and replicas of
+    /// that volume would trust their cached pages.
+    fn create_hidden_volume(&mut self, page_size: PageSize) -> Result<()> {
+        self.volume_id = VolumeId(generate_id_bytes());
+        let create =
+            VolumeAdminOperation::Create { id: self.volume_id, page_size, is_importing: true };
+        let volume = reference_by_name(self.name);
+        self.admin.send_operation(&volume, Operation::Admin(create), false).map(drop)
+    }
+
+    /// Returns `None` if the hidden volume no longer exists.
+    fn list_staged_chunks(&self) -> Result<Option<HashMap<u32, ContentDigest>>> {
+        let transaction_id = self.get_transaction_id();
+        let operation = Operation::ListStagedChunks { transaction_id, base_lsn: 0 };
+        match self.admin.send_operation(&self.get_volume(), operation, false) {
+            Ok(frames) => find_frame(frames, "StagedChunks", |frame| match frame {
+                Frame::StagedChunks(chunks) => Some(Some(chunks.into_iter().collect())),
+                _ => None,
+            }),
+            Err(error) if error.kind.is_transient() => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
     fn stage_chunks(
         &self,
         plan: &TransferPlan,
@@ -87,36 +150,50 @@ impl Import<'_> {
     ) -> Result<ContentDigest> {
         let content = Mutex::new(ContentDigest::default());
         plan.run_transfer(on_progress, |index, indexes| {
-            let compressed = self.compress_pages(indexes);
-            let (pages, digest) = compressed.map_err(|it| convert_source_error(self.path, it))?;
-            let chunk = Chunk { transaction_id: self.transaction_id, base_lsn: 0, index, pages };
-            self.admin.send_operation(&self.volume, Operation::Stage(chunk), true)?;
-            content.lock().unwrap_or_else(PoisonError::into_inner).add_digest(digest);
+            let digest = self.stage_chunk(index, indexes)?;
+            content.lock().add_digest(digest);
             Ok(())
         })?;
-        Ok(content.into_inner().unwrap_or_else(PoisonError::into_inner))
+        Ok(content.into_inner())
     }
 
-    fn compress_pages(
+    fn stage_chunk(&self, index: u32, indexes: Range<PageIndex>) -> Result<ContentDigest> {
+        if let Some(&digest) = self.resumed_chunks.as_ref().and_then(|chunks| chunks.get(&index))
+            && digest == self.read_pages(indexes.clone(), |_, _| {})?
+        {
+            return Ok(digest);
+        }
+        let mut pages = Vec::with_capacity(indexes.len());
+        let digest = self.read_pages(indexes, |index, page| {
+            pages.push((index, CompressedPage::compress(page)))
+        })?;
+        let chunk = Chunk { transaction_id: self.get_transaction_id(), base_lsn: 0, index, pages };
+        self.admin.send_operation(&self.get_volume(), Operation::Stage(chunk), true)?;
+        Ok(digest)
+    }
+
+    /// Passes each page to `visit_page`, and returns the digest of all.
+    fn read_pages(
         &self,
         indexes: Range<PageIndex>,
-    ) -> Result<(Vec<(PageIndex, CompressedPage)>, ContentDigest), SourceError> {
+        mut visit_page: impl FnMut(PageIndex, &[u8]),
+    ) -> Result<ContentDigest> {
+        let convert_error = |error| convert_source_error(self.path, error);
         let page_size = self.source.page_size() as usize;
         let pages_per_read = READ_BUFFER_BYTES / page_size;
         let mut buffer = vec![0; READ_BUFFER_BYTES];
-        let mut pages = Vec::with_capacity(indexes.len());
         let mut digest = ContentDigest::default();
         for first_index in indexes.clone().step_by(pages_per_read) {
             let page_count = pages_per_read.min((indexes.end - first_index) as usize);
             let buffer = &mut buffer[..page_count * page_size];
-            self.source.read_pages(first_index, buffer)?;
+            self.source.read_pages(first_index, buffer).map_err(convert_error)?;
             for (page, index) in buffer.chunks_exact(page_size).zip(first_index..) {
                 digest.add_page(index, page);
-                pages.push((index, CompressedPage::compress(page)));
+                visit_page(index, page);
             }
         }
-        self.source.verify_unchanged()?;
-        Ok((pages, digest))
+        self.source.verify_unchanged().map_err(convert_error)?;
+        Ok(digest)
     }
 
     fn commit_chunks(&self, plan: &TransferPlan, content: ContentDigest) -> Result<SnapshotId> {
@@ -126,8 +203,8 @@ impl Import<'_> {
             ..Default::default()
         };
         let reference =
-            WriteRef { id: self.transaction_id, created_lsn: Some(0), is_supplied: false };
-        let result = self.admin.send_page_commit(&self.volume, reference, content, commit);
+            WriteRef { id: self.get_transaction_id(), created_lsn: Some(0), is_supplied: false };
+        let result = self.admin.send_page_commit(&self.get_volume(), reference, content, commit);
         // After any other error the commit may yet be applied.
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::VolumeExists) {
             self.delete_hidden_volume();
@@ -137,7 +214,10 @@ impl Import<'_> {
 
     /// Frees the chunks early. If this fails, the servers sweep them later.
     fn delete_hidden_volume(&self) {
-        let _ = self.admin.delete_volume_by_id(&self.volume);
+        // The delayed commit of an earlier call may have published a resumed volume.
+        if self.resumed_chunks.is_none() {
+            let _ = self.admin.delete_volume_by_id(&self.get_volume());
+        }
     }
 }
 

@@ -1,0 +1,49 @@
+//! The file in which an import remembers its hidden volume: `VERSION PAGE_SIZE VOLUME_ID`.
+//!
+//! It only saves time, so every failure to use it is ignored, and other content counts as none.
+//! Its lock keeps two imports from sharing a hidden volume.
+
+use std::{
+    fs::{self, File},
+    io::Read,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use lazypage_core::{PageSize, VolumeId};
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_FILE_BYTES: u64 = 100;
+
+pub(super) struct ResumeFile<'a> {
+    path: &'a Path,
+    file: File,
+}
+
+impl<'a> ResumeFile<'a> {
+    /// Opens or creates `path`. Returns `None` if that fails, or another import has the file.
+    pub fn lock_file(path: &'a Path) -> Option<Self> {
+        fs::create_dir_all(path.parent()?).ok()?;
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+        Some(Self { path, file: file.ok().filter(|file| file.try_lock().is_ok())? })
+    }
+
+    /// Returns the remembered volume, if it has `page_size`.
+    pub fn read_volume_id(&self, page_size: PageSize) -> Option<VolumeId> {
+        let text = std::io::read_to_string((&self.file).take(MAX_FILE_BYTES)).ok()?;
+        text.strip_prefix(&format_prefix(page_size))?.parse().ok()
+    }
+
+    pub fn write_volume_id(&self, volume_id: VolumeId, page_size: PageSize) {
+        let text = format!("{}{volume_id}", format_prefix(page_size));
+        let _ = self.file.set_len(0).and_then(|()| self.file.write_all_at(text.as_bytes(), 0));
+    }
+
+    pub fn delete_file(self) {
+        let _ = fs::remove_file(self.path);
+    }
+}
+
+fn format_prefix(page_size: PageSize) -> String {
+    format!("{FORMAT_VERSION} {} ", page_size.as_usize())
+}
