@@ -30,13 +30,13 @@ TUNSETIFF, IFF_TUN, IFF_NO_PI, CLONE_NEWNET = 0x400454CA, 0x0001, 0x1000, 0x4000
 class Direction:
     """A drop-tail queue before a link of fixed rate, delay and independent loss."""
 
-    def __init__(self, destination, bits_per_s):
+    def __init__(self, destination: int, bits_per_s: int) -> None:
         self.destination, self.bits_per_s = destination, bits_per_s
-        self.packets = collections.deque()
+        self.packets: collections.deque[tuple[float, bytes]] = collections.deque()
         self.idle_at = 0.0
         self.byte_count = 0
 
-    def submit_packet(self, packet, now):
+    def submit_packet(self, packet: bytes, now: float) -> None:
         self.byte_count += len(packet)
         if self.idle_at - now > MAX_QUEUE_DELAY_S:
             return
@@ -44,12 +44,12 @@ class Direction:
         if random.random() >= LOSS_RATIO:
             self.packets.append((self.idle_at + ONE_WAY_DELAY_S, packet))
 
-    def deliver_packets(self, now):
+    def deliver_packets(self, now: float) -> None:
         while self.packets and self.packets[0][0] <= now:
             os.write(self.destination, self.packets.popleft()[1])
 
 
-def create_interface(name, local_address, peer_address):
+def create_interface(name: str, local_address: str, peer_address: str) -> int:
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN | IFF_NO_PI))
     commands = (
@@ -60,9 +60,9 @@ def create_interface(name, local_address, peer_address):
     return descriptor
 
 
-def main():
+def main() -> None:
     device_index, command = int(sys.argv[1]), sys.argv[2:]
-    device_address = ipaddress.ip_address("10.1.0.1") + device_index
+    device_address = str(ipaddress.ip_address("10.1.0.1") + device_index)
     server_end = create_interface(f"device{device_index}", SERVER_ADDRESS, device_address)
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "cannot create a network namespace")
