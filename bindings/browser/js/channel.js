@@ -16,7 +16,11 @@ export class OwnerChannel {
 
   /** `state` has `token` and `isOffline`. `onChange` receives the owner's status. */
   constructor({ name, settings, state, callTimeoutMs, onChange }) {
-    Object.assign(this, { name, settings, state, callTimeoutMs, onChange });
+    this.name = name;
+    this.settings = settings;
+    this.state = state;
+    this.callTimeoutMs = callTimeoutMs;
+    this.onChange = onChange;
     this.#broadcasts = new BroadcastChannel(`lazypage:${name}`);
     this.#broadcasts.onmessage = ({ data }) => this.#handleBroadcast(data);
     this.#replies = new BroadcastChannel(`lazypage-tab:${this.#tabId}`);
@@ -103,7 +107,7 @@ export class OwnerChannel {
     if (this.#epoch) this.#broadcasts.postMessage({ ...address, ...this.#calls.get(callId).message });
   }
 
-  #settleCall({ callId, result, error }) {
+  #settleCall({ callId, result = undefined, error }) {
     const call = this.#calls.get(callId);
     if (!call) return;
     this.#calls.delete(callId);

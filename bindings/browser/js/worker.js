@@ -22,7 +22,9 @@ class Owner {
   #lastStatus;
 
   constructor(engine, channel, state) {
-    Object.assign(this, { engine, channel, state });
+    this.engine = engine;
+    this.channel = channel;
+    this.state = state;
   }
 
   announceOwnership() {

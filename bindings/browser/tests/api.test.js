@@ -115,7 +115,11 @@ test("an expired token is refreshed within the call", async (context) => {
   const token = createToken("expiry", "--expires", "1s");
   await tab.page.evaluate(([token, freshToken]) => {
     replica.setToken(token);
-    Object.defineProperty(globalThis, "freshToken", { get: () => (globalThis.wasRefreshed = true) && freshToken });
+    const getFreshToken = () => {
+      globalThis.wasRefreshed = true;
+      return freshToken;
+    };
+    Object.defineProperty(globalThis, "freshToken", { get: getFreshToken });
   }, [token, createToken("expiry")]);
   let commitCount = 0;
   while (!(await tab.page.evaluate(() => globalThis.wasRefreshed))) {

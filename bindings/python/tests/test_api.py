@@ -8,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-import lazypage
 import pytest
+
+import lazypage
 from lazypage.dbapi import Mode
 
 MODES = ["strict", "checked", "script"]

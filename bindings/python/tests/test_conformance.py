@@ -6,8 +6,9 @@ import time
 from pathlib import Path
 from typing import Any
 
-import lazypage
 import pytest
+
+import lazypage
 
 VOLUME = "conformance"
 LIST_JOBS = "SELECT id, status FROM job WHERE technician_id = ? ORDER BY id"

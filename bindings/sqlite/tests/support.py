@@ -8,19 +8,20 @@ import sqlite3
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Any
 
 BUILD_DIRECTORY = Path(os.environ["LAZYPAGE_BUILD_DIRECTORY"])
 EXTENSION = BUILD_DIRECTORY / "liblazypage_sqlite.so"
 
 
-def run_lazypage(*arguments):
+def run_lazypage(*arguments: object) -> Any:
     """Runs a command with --json, and returns its output, which for a failure has `error`."""
-    command = [BUILD_DIRECTORY / "lazypage", *map(str, arguments), "--json"]
+    command = [str(BUILD_DIRECTORY / "lazypage"), *map(str, arguments), "--json"]
     return json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
 
 
 @functools.cache
-def start_cluster():
+def start_cluster() -> Path:
     """Starts the cluster once, sets LAZYPAGE_CONFIG, and returns a temporary directory."""
     temporary_directory = tempfile.TemporaryDirectory()
     atexit.register(temporary_directory.cleanup)
@@ -33,7 +34,7 @@ def start_cluster():
 
 
 @functools.cache
-def load_extension():
+def load_extension() -> sqlite3.Connection:
     """Returns the in-memory connection that loaded the extension."""
     loader = sqlite3.connect(":memory:")
     loader.enable_load_extension(True)
@@ -44,34 +45,37 @@ def load_extension():
 class Volume:
     """An imported volume of `row_count` jobs. `plain` is the file that it came from."""
 
-    def __init__(self, name, row_count=20_000):
+    def __init__(self, name: str, row_count: int = 20_000) -> None:
         self.name = name
         self.directory = start_cluster() / name
         self.directory.mkdir()
         self.plain = sqlite3.connect(self.directory / "plain.db", isolation_level=None)
         self.plain.executescript(f"""
             CREATE TABLE job (id INTEGER PRIMARY KEY, counter INTEGER, note TEXT);
-            WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT {row_count})
+            WITH RECURSIVE series(n) AS
+                (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT {row_count})
             INSERT INTO job SELECT n, 0, hex(randomblob(140)) FROM series;
         """)
         assert run_lazypage("import", self.directory / "plain.db", name)["lsn"] == 1
 
-    def build_uri(self, replica, parameters=""):
+    def build_uri(self, replica: str, parameters: str = "") -> str:
         return f"file:{self.name}?vfs=lazypage&replica={self.directory / replica}{parameters}"
 
-    def connect(self, replica, parameters=""):
+    def connect(self, replica: str, parameters: str = "") -> sqlite3.Connection:
         load_extension()
         return sqlite3.connect(self.build_uri(replica, parameters), uri=True, isolation_level=None)
 
-    def run_sql(self, sql, replica="command-line"):
+    def run_sql(self, sql: str, replica: str = "command-line") -> Any:
         return run_lazypage("sql", self.name, sql, "--replica", self.directory / replica)
 
 
-def query_value(connection, sql, *parameters):
+def query_value(connection: sqlite3.Connection, sql: str, *parameters: object) -> Any:
     return connection.execute(sql, parameters).fetchall()[0][0]
 
 
-def call_function(connection, name, *arguments):
+def call_function(connection: sqlite3.Connection, name: str, *arguments: object) -> Any:
     """Calls lazypage_NAME, and parses its result."""
     placeholders = ", ".join("?" * len(arguments))
-    return json.loads(query_value(connection, f"SELECT lazypage_{name}({placeholders})", *arguments))
+    return json.loads(
+        query_value(connection, f"SELECT lazypage_{name}({placeholders})", *arguments)
+    )

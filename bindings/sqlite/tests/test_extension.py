@@ -16,10 +16,10 @@ READ_COUNTER = "SELECT counter FROM job WHERE id = 1"
 
 
 class VolumeTest(unittest.TestCase):
-    def setUp(self):
+    def setUp(self) -> None:
         self.volume = Volume(self.id().rsplit(".", 1)[1])
 
-    def assert_content(self, *statements):
+    def assert_content(self, *statements: str) -> None:
         """Compares a new replica with plain SQLite after `statements`."""
         for statement in statements:
             self.volume.plain.execute(statement)
@@ -27,27 +27,27 @@ class VolumeTest(unittest.TestCase):
         self.assertEqual(query_value(connection, "PRAGMA integrity_check"), "ok")
         self.assertTrue(list(connection.iterdump()) == list(self.volume.plain.iterdump()))
 
-    def assert_fails(self, kind, connection, sql):
+    def assert_fails(self, kind: str, connection: sqlite3.Connection, sql: str) -> sqlite3.Error:
         with self.assertRaises(sqlite3.Error) as failure:
             connection.execute(sql).fetchall()
         self.assertEqual(call_function(connection, "last_error")["error"], kind)
         return failure.exception
 
-    def run_shell(self, replica, *commands):
+    def run_shell(self, replica: str, *commands: str) -> subprocess.CompletedProcess[str]:
         setup = [f".load {EXTENSION}", f".open {self.volume.build_uri(replica)}"]
         script = "\n".join([*setup, *commands])
         return subprocess.run(["sqlite3"], input=script, text=True, capture_output=True)
 
 
 class PythonTest(VolumeTest):
-    def test_reads_lazily(self):
+    def test_reads_lazily(self) -> None:
         connection = self.volume.connect("tablet")
         sql = "SELECT note FROM job WHERE id = 12345"
         self.assertEqual(query_value(connection, sql), query_value(self.volume.plain, sql))
         status = call_function(connection, "status")
         self.assertLess(status["pages_fetched"], status["page_count"] / 20)
 
-    def test_query_fetches_its_scattered_pages_in_one_round_trip(self):
+    def test_query_fetches_its_scattered_pages_in_one_round_trip(self) -> None:
         connection = self.volume.connect("tablet")
         query_value(connection, READ_COUNTER)
         sql = "SELECT count(note) FROM job WHERE id IN (SELECT value * ? FROM json_each(?))"
@@ -59,7 +59,7 @@ class PythonTest(VolumeTest):
         sql = sql.replace("value *", "local_only(value) *")
         self.assertEqual(query_value(connection, sql, 777, str(list(range(1, 21)))), 20)
 
-    def test_prefetch_makes_a_query_readable_offline(self):
+    def test_prefetch_makes_a_query_readable_offline(self) -> None:
         connection = self.volume.connect("tablet")
         sql = "SELECT count(note) FROM job WHERE id % 2 AND id BETWEEN 5001 AND 6000"
         call_function(connection, "prefetch", sql)
@@ -67,7 +67,7 @@ class PythonTest(VolumeTest):
         self.assertEqual(query_value(connection, sql), 500)
         self.assert_fails("NotResident", connection, "SELECT note FROM job WHERE id = 15000")
 
-    def test_stale_commit_is_busy_snapshot_and_a_retry_succeeds(self):
+    def test_stale_commit_is_busy_snapshot_and_a_retry_succeeds(self) -> None:
         first, second = self.volume.connect("first"), self.volume.connect("second")
         first.execute(INCREMENT)
         error = self.assert_fails("StaleSnapshot", second, INCREMENT)
@@ -78,7 +78,7 @@ class PythonTest(VolumeTest):
         self.assertEqual(query_value(first, READ_COUNTER), 2)
         self.assert_content(INCREMENT, INCREMENT)
 
-    def test_transaction_keeps_its_snapshot_across_a_sync(self):
+    def test_transaction_keeps_its_snapshot_across_a_sync(self) -> None:
         connection = self.volume.connect("tablet")
         connection.execute("BEGIN")
         self.assertEqual(query_value(connection, READ_COUNTER), 0)
@@ -88,14 +88,14 @@ class PythonTest(VolumeTest):
         connection.execute("COMMIT")
         self.assertEqual(query_value(connection, "SELECT sum(counter) FROM job"), 5)
 
-    def test_commits_while_a_cursor_is_open(self):
+    def test_commits_while_a_cursor_is_open(self) -> None:
         connection = self.volume.connect("tablet")
         connection.execute("PRAGMA cache_size = 5")
         for (job_id,) in connection.execute("SELECT id FROM job WHERE id % 4000 = 0"):
             connection.execute("UPDATE job SET counter = 1 WHERE id = ?", [job_id])
         self.assert_content("UPDATE job SET counter = 1 WHERE id % 4000 = 0")
 
-    def test_offline_write_survives_reopening(self):
+    def test_offline_write_survives_reopening(self) -> None:
         connection = self.volume.connect("tablet")
         query_value(connection, READ_COUNTER)
         call_function(connection, "set_offline", 1)
@@ -109,7 +109,7 @@ class PythonTest(VolumeTest):
         self.volume.connect("tablet")
         self.assert_content(INCREMENT, INCREMENT)
 
-    def test_stale_offline_write_is_reported_and_kept(self):
+    def test_stale_offline_write_is_reported_and_kept(self) -> None:
         connection = self.volume.connect("tablet")
         query_value(connection, READ_COUNTER)
         call_function(connection, "set_offline", 1)
@@ -121,7 +121,7 @@ class PythonTest(VolumeTest):
         self.assertEqual(query_value(connection, READ_COUNTER), 0)
         self.assert_content("DELETE FROM job WHERE id = 2")
 
-    def test_submits_scripts_with_a_read_token(self):
+    def test_submits_scripts_with_a_read_token(self) -> None:
         connection = self.volume.connect("tablet")
         token = call_function(connection, "query", READ_COUNTER)["read_token"]
         self.volume.run_sql(INCREMENT)
@@ -131,7 +131,7 @@ class PythonTest(VolumeTest):
         self.assertEqual((result["status"], result["rows"]), ("committed", [[2]]))
         self.assertEqual(query_value(connection, READ_COUNTER), 2)
 
-    def test_recreated_volume_is_an_error_and_then_a_reset(self):
+    def test_recreated_volume_is_an_error_and_then_a_reset(self) -> None:
         connection = self.volume.connect("tablet")
         connection.execute(INCREMENT)
         run_lazypage("volume", "delete", self.volume.name)
@@ -140,7 +140,7 @@ class PythonTest(VolumeTest):
         call_function(connection, "sync")
         self.assertEqual(query_value(connection, READ_COUNTER), 0)
 
-    def test_wal_and_exclusive_locking_pragmas_lose_no_commit(self):
+    def test_wal_and_exclusive_locking_pragmas_lose_no_commit(self) -> None:
         connection = self.volume.connect("tablet")
         self.assertEqual(query_value(connection, "PRAGMA locking_mode = EXCLUSIVE"), "normal")
         self.assertEqual(query_value(connection, "PRAGMA journal_mode = WAL"), "delete")
@@ -149,7 +149,7 @@ class PythonTest(VolumeTest):
             connection.execute(statement)
         self.assert_content(*statements)
 
-    def test_new_volume_takes_its_page_size(self):
+    def test_new_volume_takes_its_page_size(self) -> None:
         for page_size in [512, 65536]:
             self.volume.name, replica = f"page_size_{page_size}", str(page_size)
             run_lazypage("volume", "create", self.volume.name, "--page-size", page_size)
@@ -160,7 +160,7 @@ class PythonTest(VolumeTest):
             result = self.volume.run_sql("SELECT * FROM item, pragma_page_size", f"other-{replica}")
             self.assertEqual(result["rows"], [[7, page_size]])
 
-    def test_names_the_cause_of_a_failed_open(self):
+    def test_names_the_cause_of_a_failed_open(self) -> None:
         for uri, kind in [
             (f"file:{self.volume.name}?vfs=lazypage", "InvalidArgument"),
             (f"file:absent?vfs=lazypage&replica={self.volume.directory}/absent", "VolumeNotFound"),
@@ -172,8 +172,8 @@ class PythonTest(VolumeTest):
 
 
 class SecondOpenerTest(VolumeTest):
-    def test_connections_of_one_process_share_a_replica(self):
-        def increment_counter(commit_count):
+    def test_connections_of_one_process_share_a_replica(self) -> None:
+        def increment_counter(commit_count: int) -> None:
             connection = self.volume.connect("tablet")
             while commit_count > 0:
                 try:
@@ -187,7 +187,7 @@ class SecondOpenerTest(VolumeTest):
             list(pool.map(increment_counter, [10] * 4))
         self.assert_content(*[INCREMENT] * 40)
 
-    def test_other_processes_get_a_lock_error_until_the_writer_is_killed(self):
+    def test_other_processes_get_a_lock_error_until_the_writer_is_killed(self) -> None:
         program = f"""
 import sqlite3, support
 support.load_extension()
@@ -197,13 +197,18 @@ while True:
     print(support.call_function(connection, "sync")["lsn"], flush=True)
 """
         with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE) as writer:
+            assert writer.stdout is not None
             try:
                 self.assertEqual(int(writer.stdout.readline()), 2)
                 with self.assertRaisesRegex(sqlite3.OperationalError, "locked"):
                     self.volume.connect("tablet")
-                self.assertEqual(call_function(load_extension(), "last_error")["error"], "ReplicaLocked")
+                self.assertEqual(
+                    call_function(load_extension(), "last_error")["error"], "ReplicaLocked"
+                )
                 self.assertIn("locked", self.run_shell("tablet").stderr)
-                self.assertEqual(self.volume.run_sql("SELECT 1", "tablet")["error"], "ReplicaLocked")
+                self.assertEqual(
+                    self.volume.run_sql("SELECT 1", "tablet")["error"], "ReplicaLocked"
+                )
             finally:
                 writer.kill()
             acknowledged_lsn = max([2, *map(int, writer.stdout)])
@@ -213,13 +218,13 @@ while True:
 
 
 class OtherHostTest(VolumeTest):
-    def test_shell(self):
+    def test_shell(self) -> None:
         commands = [f"{INCREMENT};", f"{READ_COUNTER};", "SELECT lazypage_sync() ->> 'lsn';"]
         result = self.run_shell("tablet", *commands)
         self.assertEqual((result.stdout, result.stderr), ("1\n2\n", ""))
         self.assert_content(INCREMENT)
 
-    def test_better_sqlite3(self):
+    def test_better_sqlite3(self) -> None:
         program = Path(__file__).with_name("better_sqlite3.js")
         uris = [self.volume.build_uri(replica) for replica in ["first", "second"]]
         environment = {**os.environ, "SQLITE_USE_URI": "1"}

@@ -4,6 +4,7 @@ on a plain file. Runs on the cluster of bindings/conformance/time-clients."""
 import sqlite3
 import statistics
 import time
+from collections.abc import Callable
 
 from support import load_extension, run_lazypage
 
@@ -12,7 +13,7 @@ SCAN_JOBS = "SELECT count(*), sum(length(note)) FROM job"
 UPDATE_JOB = "UPDATE job SET status = hex(randomblob(4)) WHERE id = 0"
 
 
-def measure_median_ms(count, run):
+def measure_median_ms(count: int, run: Callable[[int], object]) -> float:
     durations = []
     for index in range(count):
         started_at = time.perf_counter()
@@ -21,35 +22,38 @@ def measure_median_ms(count, run):
     return statistics.median(durations) * 1e3
 
 
-def connect_replica(directory):
+def connect_replica(directory: str) -> sqlite3.Connection:
     uri = f"file:timings?vfs=lazypage&replica={directory}"
     return sqlite3.connect(uri, uri=True, isolation_level=None)
 
 
-def list_jobs(connection, technician_id):
+def list_jobs(connection: sqlite3.Connection, technician_id: int) -> None:
     assert len(connection.execute(LIST_JOBS, (technician_id,)).fetchall()) == 8
 
 
-def scan_jobs(connection):
+def scan_jobs(connection: sqlite3.Connection) -> None:
     assert connection.execute(SCAN_JOBS).fetchall() == [(310_000, 86_800_000)]
 
 
-def scan_replica(index):
+def scan_replica(index: int) -> None:
     connection = connect_replica(f"timings-scan{index}")
     scan_jobs(connection)
     connection.close()
 
 
-def measure_resident_queries(connection):
-    """Returns the times of one repeated query, of queries that miss SQLite's cache, and of a scan."""
+def measure_resident_queries(connection: sqlite3.Connection) -> str:
+    """Times one repeated query, queries that miss SQLite's cache, and a scan."""
     scan_jobs(connection)
     measure_median_ms(38_750, lambda index: list_jobs(connection, index))
     repeated_us = measure_median_ms(50_000, lambda _: list_jobs(connection, 0)) * 1e3
-    scattered_us = measure_median_ms(50_000, lambda i: list_jobs(connection, i * 7919 % 38_750)) * 1e3
-    return f"{repeated_us:.1f} us, {scattered_us:.1f} us, {measure_median_ms(5, lambda _: scan_jobs(connection)):.0f} ms"
+    scattered_us = (
+        measure_median_ms(50_000, lambda i: list_jobs(connection, i * 7919 % 38_750)) * 1e3
+    )
+    scan_ms = measure_median_ms(5, lambda _: scan_jobs(connection))
+    return f"{repeated_us:.1f} us, {scattered_us:.1f} us, {scan_ms:.0f} ms"
 
 
-def main():
+def main() -> None:
     load_extension()
     connection = connect_replica("timings-queries")
     cold_query_ms = measure_median_ms(200, lambda index: list_jobs(connection, index * 190))

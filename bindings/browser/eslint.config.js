@@ -1,0 +1,13 @@
+// Runs in `bindings`, so that it also covers the SQLite extension's test.
+
+import js from "@eslint/js";
+import globals from "globals";
+
+export default [
+  { ignores: ["browser/wasm", "*/target"] },
+  js.configs.recommended,
+  { files: ["browser/**"], languageOptions: { globals: globals.browser } },
+  { files: ["browser/example/serve.js", "*/tests/**"], languageOptions: { globals: globals.node } },
+  // The functions that tests evaluate in a tab use its global replica.
+  { files: ["browser/tests/**"], languageOptions: { globals: { replica: "readonly" } } },
+];
