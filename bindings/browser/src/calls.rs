@@ -1,8 +1,6 @@
 //! The methods of the JavaScript `Replica`, in terms of the Rust one.
 
-use lazypage_client::{
-    ReadOptions, ReadToken, Replica, Script, WriteOptions, json, parse_script,
-};
+use lazypage_client::{ReadOptions, ReadToken, Replica, Script, WriteOptions, json, parse_script};
 use lazypage_core::Result;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
