@@ -6,7 +6,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use lazypage_core::{Digest, Lsn, PageSize};
+use lazypage_core::{Digest, Lsn, PageIndex, PageSize};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::format::BlobRange;
@@ -44,6 +45,30 @@ pub(crate) struct LayerStatistics {
     pub record_bytes: u64,
     /// The record floor when the layer was written.
     pub record_floor: Lsn,
+    pub page_filter: PageFilter,
+}
+
+/// The changed pages of a layer, modulo 256. Most layers change few pages, so most reads skip them
+/// without their roots.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PageFilter([u8; 32]);
+
+impl PageFilter {
+    /// Above this many pages, nearly every bit would be set.
+    const MAX_PAGE_COUNT: u64 = 2048;
+
+    pub fn from_pages(pages: &RoaringBitmap) -> Self {
+        if pages.len() > Self::MAX_PAGE_COUNT {
+            return Self([u8::MAX; 32]);
+        }
+        let mut bits = [0; 32];
+        pages.iter().for_each(|page| bits[usize::from(page as u8 / 8)] |= 1 << (page % 8));
+        Self(bits)
+    }
+
+    pub fn may_contain_page(&self, page: PageIndex) -> bool {
+        self.0[usize::from(page as u8 / 8)] & 1 << (page % 8) != 0
+    }
 }
 
 impl Layer {

@@ -55,10 +55,17 @@ enum Probe<'a> {
     NeedsBlock(Extent),
 }
 
-/// Iterates over the layers that can hold a version at or before `lsn`, newest first.
-fn iter_visible_layers(manifest: &Manifest, lsn: Lsn) -> impl Iterator<Item = &Layer> {
-    (manifest.get_layers().iter().rev())
-        .filter(move |layer| layer.first_lsn <= lsn && layer.statistics.changed_page_count > 0)
+/// Iterates over the layers that can hold a version of one of `pages` at or before `lsn`, newest
+/// first.
+fn iter_visible_layers<'a>(
+    manifest: &'a Manifest,
+    lsn: Lsn,
+    pages: &[PageIndex],
+) -> impl Iterator<Item = &'a Layer> {
+    manifest.get_layers().iter().rev().filter(move |layer| {
+        layer.first_lsn <= lsn
+            && pages.iter().any(|&page| layer.statistics.page_filter.may_contain_page(page))
+    })
 }
 
 fn probe_layer<'a>(
@@ -154,7 +161,7 @@ impl LayerStore {
         page: PageIndex,
     ) -> Option<VersionLocation<'a>> {
         let (mut location, mut layer_count) = (VersionLocation::default(), 0);
-        for layer in iter_visible_layers(manifest, lsn) {
+        for layer in iter_visible_layers(manifest, lsn, &[page]) {
             layer_count += 1;
             let root: Arc<Root> =
                 self.get_cached_metadata(&layer.resolve_blob(layer.root).ok()?)?;
@@ -178,7 +185,7 @@ impl LayerStore {
         lsn: Lsn,
         pages: &[PageIndex],
     ) -> Result<Vec<VersionLocation<'a>>> {
-        let layers = self.open_layers(iter_visible_layers(manifest, lsn).collect()).await?;
+        let layers = self.open_layers(iter_visible_layers(manifest, lsn, pages).collect()).await?;
         let mut locations = vec![VersionLocation::default(); pages.len()];
         // The slot of each unresolved page, and the depth of the layer at which it continues.
         let mut unresolved: Vec<_> = (0..pages.len()).map(|slot| (slot, 0)).collect();
@@ -188,6 +195,9 @@ impl LayerStore {
             let mut missing = Vec::new();
             for (slot, start_depth) in std::mem::take(&mut unresolved) {
                 for (depth, (layer, root)) in layers.iter().enumerate().skip(start_depth) {
+                    if !layer.statistics.page_filter.may_contain_page(pages[slot]) {
+                        continue;
+                    }
                     let get_block = |extent: &Extent| {
                         self.get_cached_metadata(extent).or_else(|| loaded.get(extent).cloned())
                     };

@@ -12,6 +12,9 @@ use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata, verify_checksum};
 use crate::{CacheOptions, Extent, Layer, LayerError, ObjectId, Result, StorageStatistics};
 
+/// With a shorter step, neighbouring random reads would pass for a scan.
+const MIN_READ_AHEAD_STEP: u64 = 128 << 10;
+
 /// Reads and writes layers in one object store, through one cache. Clones share the cache.
 ///
 /// Its async methods need a tokio runtime. They complete without yielding if all is in memory.
@@ -73,7 +76,8 @@ impl LayerStore {
     /// a scan. The window is four times the resident length, so it needs no state for each reader.
     pub(crate) fn read_ahead(&self, layer: &Layer, offset: u64) {
         let options = self.blocks.get_options();
-        let (step, limit) = (options.min_fetch_bytes.max(1), options.get_read_ahead_limit());
+        let limit = options.get_read_ahead_limit();
+        let step = options.min_fetch_bytes.max(MIN_READ_AHEAD_STEP.min(limit / 16)).max(1);
         let is_resident = |offset: u64| {
             layer.resolve_range(offset..offset + 1).any(|extent| self.blocks.is_resident(&extent))
         };

@@ -12,7 +12,7 @@ use crate::format::index::IndexBlockBuilder;
 use crate::format::records::{BLOCKS_PER_FILTER, OutcomeFilter, Record, RecordBlockBuilder};
 use crate::format::root::{Root, Truncations};
 use crate::format::{BlobRange, append_checksum};
-use crate::manifest::LayerStatistics;
+use crate::manifest::{LayerStatistics, PageFilter};
 use crate::sink::ObjectSink;
 use crate::{Extent, Layer, Result};
 
@@ -160,6 +160,7 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         let changed = &self.root.pages.0 | self.root.truncations.get_pages();
         let root = self.write_blob(self.root.encode_payload()).await?;
         let LayerHeader { first_lsn, last_lsn, page_size, mut statistics, .. } = self.header;
+        statistics.page_filter = PageFilter::from_pages(&changed);
         statistics.changed_page_count = changed.len() as u32;
         statistics.overwritten_page_count =
             changed.range_cardinality(0..statistics.base_page_count) as u32;

@@ -8,6 +8,7 @@
 #![recursion_limit = "256"]
 
 mod admission;
+mod background;
 mod blocking;
 mod clock;
 mod config;

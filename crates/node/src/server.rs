@@ -9,7 +9,7 @@ use lazypage_consensus::{FileDisk, GroupId, Host, HostConfig};
 use lazypage_layers::{CacheOptions, LayerStore};
 use lazypage_placement::{Directory, METADATA_GROUP_ID, Placement, bootstrap_cluster};
 use lazypage_shard::{ShardConfig, WallClock, encode_forced_recovery_command};
-use lazypage_store::{open_object_storage, serve_monitoring};
+use lazypage_store::{ObjectStorageConfig, open_object_storage, serve_monitoring};
 use lazypage_transport::{
     keys::PeerIdentity,
     peer::{PeerClient, PeerServer, Responder, Service},
@@ -25,6 +25,7 @@ use tokio::{net::TcpListener, time::sleep};
 use crate::{
     NodeConfig,
     admission::Admission,
+    background::get_background_runtime,
     clock::Clock,
     node::Node,
     routing::handle_forwarded_request,
@@ -163,7 +164,12 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         memory_bytes: tuning.memory_cache_bytes,
         disk_directory: (tuning.disk_cache_bytes > 0).then_some(cache_directory),
         disk_bytes: tuning.disk_cache_bytes,
-        ..CacheOptions::default()
+        ..match config.object_storage {
+            ObjectStorageConfig::Store { .. } if tuning.object_storage_delay.is_zero() => {
+                CacheOptions::for_low_latency()
+            }
+            _ => CacheOptions::default(),
+        }
     };
     let layer_store = LayerStore::open(object_store.clone(), cache_options)?;
     let shard_clock = clock.clone();
@@ -178,6 +184,7 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         flush_interval: tuning.flush_interval,
         checkpoint_interval: tuning.checkpoint_interval,
         max_backlog_bytes: tuning.max_backlog_bytes,
+        background_runtime: Some(get_background_runtime()),
         wall_clock: WallClock(Arc::new(move || shard_clock.read_time_ms())),
         ..ShardConfig::default()
     };

@@ -8,6 +8,7 @@ use std::{
 };
 
 use lazypage_layers::CompactionPolicy;
+use tokio::runtime::Handle;
 
 const MIB: u64 = 1 << 20;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -46,7 +47,7 @@ pub struct ShardConfig {
     pub upload_timeout: Duration,
     /// The tails are flushed when they hold this many bytes.
     pub flush_bytes: u64,
-    /// The tails are flushed at most this long after a write.
+    /// The tails are flushed at most this long after a write. Each checkpoint flushes too.
     pub flush_interval: Duration,
     /// After this long without a change, the shard flushes and writes a checkpoint.
     pub idle_delay: Duration,
@@ -65,6 +66,8 @@ pub struct ShardConfig {
     pub worst_case_interval: Duration,
     /// How long a read waits for the local replica to catch up before it gets `Unavailable`.
     pub catch_up_timeout: Duration,
+    /// Runs flushes, compactions and sweeps. By default, the runtime that opens the shard.
+    pub background_runtime: Option<Handle>,
     /// The source of displayed times. Durations are measured with `tokio::time`.
     pub wall_clock: WallClock,
 }
@@ -78,8 +81,8 @@ impl Default for ShardConfig {
             hourly_retention: 7 * DAY,
             min_outcome_retention: 45 * DAY,
             upload_timeout: DAY,
-            flush_bytes: 8 * MIB,
-            flush_interval: Duration::from_secs(10),
+            flush_bytes: 32 * MIB,
+            flush_interval: Duration::from_secs(60),
             idle_delay: Duration::from_secs(2),
             max_backlog_bytes: 256 * MIB,
             checkpoint_log_bytes: 16 * MIB,
@@ -88,6 +91,7 @@ impl Default for ShardConfig {
             compaction_pause_file: None,
             worst_case_interval: DAY,
             catch_up_timeout: Duration::from_secs(2),
+            background_runtime: None,
             wall_clock: WallClock::default(),
         }
     }

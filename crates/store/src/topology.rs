@@ -12,6 +12,7 @@ use lazypage_core::{Error, Result, bail, error};
 use lazypage_transport::keys::PeerIdentity;
 use lazypage_transport::peer::{PeerClient, Service};
 use parking_lot::{Mutex, RwLock};
+use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::watch;
 
 use crate::membership::{Member, Membership, rank_stores};
@@ -45,6 +46,7 @@ struct Health {
     unreachable_since: Option<Instant>,
     /// Set when a read was hedged, and cleared by any reply.
     is_slow: bool,
+    is_local: bool,
     status: Option<StoreStatus>,
 }
 
@@ -107,6 +109,22 @@ impl StoreHandle {
 
     pub fn is_slow(&self) -> bool {
         self.health.lock().is_slow
+    }
+
+    /// Whether the store runs on this machine.
+    pub fn is_local(&self) -> bool {
+        self.health.lock().is_local
+    }
+
+    /// An address is this machine's if it is its own source address. No packet is sent.
+    async fn detect_locality(&self) -> std::io::Result<()> {
+        for address in lookup_host(&self.address).await? {
+            let any_address = if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" };
+            let socket = UdpSocket::bind(any_address).await?;
+            socket.connect(address).await?;
+            self.health.lock().is_local |= socket.local_addr()?.ip() == address.ip();
+        }
+        Ok(())
     }
 
     pub fn is_reachable(&self) -> bool {
@@ -178,6 +196,8 @@ impl Topology {
                 let (name, address, peers) = (name.clone(), address.clone(), self.peers.clone());
                 let handle =
                     Arc::new(StoreHandle { name, address, peers, health: Mutex::default() });
+                let store = handle.clone();
+                tokio::spawn(async move { store.detect_locality().await });
                 tokio::spawn(run_gossip(Arc::downgrade(self), Arc::downgrade(&handle)));
                 view.handles.insert(handle.name.clone(), handle);
             }

@@ -103,7 +103,7 @@ fn run_server(server: impl Future<Output = Result<()>>) -> Result<Report> {
     if let Err(error) = rlimit::increase_nofile_limit(MAX_OPEN_FILE_COUNT) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    disable_huge_pages();
+    configure_allocator();
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(server);
     // Everything acknowledged is durable, so a blocked background task need not delay the exit.
@@ -123,12 +123,17 @@ pub fn listen_for_shutdown() -> Result<impl Future<Output = ()> + Send + use<>> 
     })
 }
 
-/// The kernel keeps merging the ranges that the allocator has returned into huge pages again, so
-/// resident memory grows to three times the heap (journal/node-memory.md).
-fn disable_huge_pages() {
-    // SAFETY: this operation takes only integers, and changes no memory content.
-    #[cfg(target_os = "linux")]
+/// Keeps resident memory near the size of the heap, with few page faults (journal/node-memory.md).
+fn configure_allocator() {
+    /// `mi_option_purge_delay` of mimalloc.h, which the bindings do not name.
+    const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+    /// Memory that a flush frees is used again before it is returned to the kernel.
+    const PURGE_DELAY_MS: libc::c_long = 10_000;
+    // SAFETY: these operations take only integers, and no other thread has been started.
     unsafe {
+        libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS);
+        // The kernel would keep merging the returned ranges into huge pages again.
+        #[cfg(target_os = "linux")]
         libc::prctl(libc::PR_SET_THP_DISABLE, 1usize, 0usize, 0usize, 0usize);
     }
 }

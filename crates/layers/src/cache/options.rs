@@ -50,6 +50,12 @@ impl Default for CacheOptions {
 }
 
 impl CacheOptions {
+    /// Returns the options for storage that answers within a millisecond, where the bytes of a
+    /// request cost more than its round trip (journal/layer-reads.md).
+    pub fn for_low_latency() -> Self {
+        Self { min_fetch_bytes: 32 << 10, whole_layer_bytes: 128 << 10, ..Self::default() }
+    }
+
     pub(crate) fn get_decoded_bytes(&self) -> u64 {
         self.memory_bytes / 4
     }

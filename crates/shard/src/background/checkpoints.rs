@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use lazypage_core::{Result, error};
 use tokio::time::{Instant, sleep};
 
-use super::schedule::ChangeTracker;
+use super::schedule::{ChangeTracker, StaggeredPeriods};
 use crate::{Shard, command::Operation, machine::CheckpointSummary};
 
 /// A checkpoint that the log's size calls for is at most this fraction of that size.
@@ -23,6 +23,7 @@ impl Shard {
             }
         };
         let mut tracker = ChangeTracker::default();
+        let periods = StaggeredPeriods::new(self.id, Instant::now(), config.checkpoint_interval);
         let (mut previous_time, mut previous_bytes) = (Instant::now(), 0);
         loop {
             sleep(self.get_poll_interval()).await;
@@ -37,9 +38,10 @@ impl Shard {
                 .min(config.max_backlog_bytes);
             let min_interval =
                 Duration::from_secs_f64(previous_bytes as f64 / TIMED_BYTES_PER_SECOND);
+            let max_delay = periods.get_remaining_time(tracker.get_oldest_time().unwrap_or(now));
             // The idle delay is longer than the flush's, so that the checkpoint follows the flush.
             let is_timed = now - previous_time >= min_interval
-                && tracker.is_due(config.checkpoint_interval, config.idle_delay * 3 / 2, now);
+                && tracker.is_due(max_delay, config.idle_delay * 3 / 2, now);
             if is_timed || self.group.get_metrics().log_bytes >= log_limit {
                 let result = self.write_checkpoint().await;
                 if let Some(checkpoint) = self.finish_step("checkpoint", result).await {

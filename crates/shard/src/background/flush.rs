@@ -1,6 +1,6 @@
 //! Moves the tails of all volumes into layers in one shared object.
 
-use std::sync::Arc;
+use std::{mem::replace, sync::Arc};
 
 use lazypage_core::{PageSize, Result, SnapshotId};
 use lazypage_layers::{CommitRecord, FlushCommit, Layer, VolumeFlush};
@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// One background flush takes at most this many times the flush size, so a backlog drains in steps.
-const MAX_FLUSH_MULTIPLE: u64 = 8;
+const MAX_FLUSH_MULTIPLE: u64 = 4;
 
 /// Converts consecutive entries of a tail to the input of the layer writer.
 pub(crate) fn convert_tail(page_size: PageSize, entries: &[Arc<TailEntry>]) -> VolumeFlush {
@@ -50,8 +50,14 @@ fn select_entries(volume: &Volume, share: f64) -> Vec<Arc<TailEntry>> {
 impl Shard {
     pub(super) async fn run_flush_loop(&self) {
         let config = &self.config;
-        let mut tracker = ChangeTracker::default();
+        let (mut tracker, mut flush_count) = (ChangeTracker::default(), 0);
         loop {
+            // A checkpoint's flush covers the older writes as well.
+            let previous_count =
+                replace(&mut flush_count, self.background.counters.lock().flush_count);
+            if flush_count != previous_count {
+                tracker.restart_max_delay();
+            }
             let (write_count, unflushed_bytes) = {
                 let state = self.lock_state();
                 (state.change_counts.writes, state.get_unflushed_bytes())

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use shared_step::SharedStep;
 pub(crate) use sweep::list_layer_objects;
 use tokio::{
+    runtime::Handle,
     sync::{Notify, watch},
     task::AbortHandle,
     time::sleep,
@@ -62,7 +63,8 @@ pub(crate) struct Background {
 
 impl Shard {
     pub(crate) fn start_background_tasks(&self) {
-        let supervisor = tokio::spawn(self.clone().supervise_terms());
+        let runtime = self.config.background_runtime.clone().unwrap_or_else(Handle::current);
+        let supervisor = runtime.spawn(self.clone().supervise_terms());
         self.background.supervisor.get_or_init(|| supervisor.abort_handle());
     }
 

@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use lazypage_core::Result;
 
 use super::StoreClient;
+use crate::membership::COPY_COUNT;
 use crate::protocol::{ByteRange, MAX_BATCH_LENGTH, ObjectInfo, Reply, Request, encode_message};
 use crate::topology::{Lane, StoreHandle};
 
@@ -55,6 +56,9 @@ impl StoreClient {
             encode_message(&Request::Get { key: key.to_owned(), range: range.clone() }, []);
 
         let mut stores = self.topology.rank_stores(key);
+        // A copy on this machine costs no network traffic.
+        let placement_count = COPY_COUNT.min(stores.len());
+        stores[..placement_count].sort_by_cached_key(|store| !store.0.is_local());
         stores.sort_by_cached_key(|store| (!store.0.is_reachable(), store.0.is_slow()));
         let mut required_stores = self.topology.list_required_stores();
         let mut stores = stores.into_iter().map(|store| store.0);

@@ -18,8 +18,14 @@ use crate::protocol::{ByteRange, CopyState, ObjectInfo, Reply, Request, encode_m
 use crate::topology::{Lane, StoreHandle};
 
 const MAX_CONCURRENT_COPIES: usize = 4;
-/// A loop that has nothing to fix pauses for this many times the duration of its last pass.
-const IDLE_PAUSE_FACTOR: u32 = 20;
+/// After a round that found nothing to fix, repair pauses for this many times its duration.
+const IDLE_PAUSE_FACTOR: u32 = 200;
+/// The same after any other round.
+const BUSY_PAUSE_FACTOR: u32 = 20;
+/// The scan of all copies reads 350 GB a day. A read verifies its own blocks in any case.
+const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
+/// What opening a file costs, in bytes read.
+const SCRUB_FILE_OVERHEAD_BYTES: u64 = 16 << 10;
 
 type Placements = Vec<Arc<StoreHandle>>;
 
@@ -39,7 +45,8 @@ impl Store {
                 .set(status.corrupt_object_count as f64);
             metrics::gauge!("lazypage_store_unconfirmed_objects").set(unconfirmed_count as f64);
 
-            let idle_pause = start_time.elapsed() * IDLE_PAUSE_FACTOR;
+            let factor = if unconfirmed_count == 0 { IDLE_PAUSE_FACTOR } else { BUSY_PAUSE_FACTOR };
+            let idle_pause = start_time.elapsed() * factor;
             sleep(self.tuning.repair_interval).await;
             let _ = timeout(idle_pause.min(self.tuning.dead_timeout), changes.changed()).await;
         }
@@ -197,21 +204,18 @@ impl Store {
 
     pub(super) async fn run_scrub(self: Arc<Self>) {
         loop {
-            let mut busy_duration = Duration::ZERO;
             let mut after = String::new();
             while let objects = self.disk.list_objects("", &after)
                 && !objects.is_empty()
             {
                 for info in objects {
                     after.clone_from(&info.key);
-                    let start_time = Instant::now();
+                    let byte_count = info.size + SCRUB_FILE_OVERHEAD_BYTES;
                     // `verify_object` logs and marks a corrupt copy.
                     let _ =
                         self.access_disk(move |store| store.disk.verify_object(&info.key)).await;
-                    busy_duration += start_time.elapsed();
-                    if busy_duration >= Duration::from_millis(50) {
-                        sleep(std::mem::take(&mut busy_duration) * IDLE_PAUSE_FACTOR).await;
-                    }
+                    sleep(Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND))
+                        .await;
                 }
             }
             sleep(self.tuning.scrub_interval).await;
