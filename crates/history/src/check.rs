@@ -80,7 +80,7 @@ fn check_volume(events: &[Event], lease_duration_ns: u64, findings: &mut Finding
     findings.add_coverage("volumes", 1);
     findings.add_coverage("events", events.len());
     findings.add_coverage("calls", calls.len());
-    let snapshots = Snapshots::collect_snapshots(events, findings);
+    let mut snapshots = Snapshots::collect_snapshots(events, findings);
     snapshots.check_calls(&calls, findings);
     let writes = Writes::collect_writes(&calls, findings);
     writes.check_writes(&calls, &snapshots, findings);

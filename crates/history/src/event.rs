@@ -177,4 +177,6 @@ pub enum ReplicaEvent {
     Outbox(Vec<TransactionId>),
     /// The replica was replaced by an older copy.
     Restored,
+    /// The application queued a refused write again under the same id.
+    Retried(TransactionId),
 }

@@ -46,7 +46,7 @@ impl HistoryWriter {
 }
 
 /// Passes each event of each file in `directory` to `visit_event`.
-pub(crate) fn read_events(directory: &Path, mut visit_event: impl FnMut(Event)) -> Result<()> {
+pub fn read_events(directory: &Path, mut visit_event: impl FnMut(Event)) -> Result<()> {
     let entries = fs::read_dir(directory);
     let mut file_count = 0;
     for entry in entries.with_context(|| format!("cannot list {}", directory.display()))? {

@@ -18,5 +18,6 @@ mod translate;
 
 pub use auditor::Auditor;
 pub use check::{check_events, check_history};
+pub use file::read_events;
 pub use recorder::{Recorder, ReplicaRecorder, read_clock};
 pub use report::{Coverage, Report, Violation, ViolationKind};

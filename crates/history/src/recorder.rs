@@ -155,6 +155,11 @@ impl ReplicaRecorder {
         self.record_event(ReplicaEvent::Refused(id));
     }
 
+    /// Records that the refused write `id` was queued again under the same id.
+    pub fn record_retried(&self, id: TransactionId) {
+        self.record_event(ReplicaEvent::Retried(id));
+    }
+
     /// Records the writes that remain in the outbox at the end.
     pub fn record_outbox(&self, ids: impl IntoIterator<Item = TransactionId>) {
         self.record_event(ReplicaEvent::Outbox(ids.into_iter().collect()));

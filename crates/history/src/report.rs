@@ -24,7 +24,7 @@ pub enum ViolationKind {
     UnexplainedCommit,
     /// A write has two different final outcomes, or was applied after it was refused.
     OutcomeNotFinal,
-    /// A write was refused for reusing an id that no other write has.
+    /// A write was refused for reusing an id that no other write has, or as stale on the head.
     UnfoundedRefusal,
     /// A write was applied before its predecessor, or without a write that it requires.
     WrongOrder,

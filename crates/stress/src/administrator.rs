@@ -1,13 +1,18 @@
-//! Collects garbage without a break, reads old snapshots and summaries, and restores the volume.
+//! Collects garbage without a break, reads old and named snapshots and summaries, and restores the
+//! volume.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
-use lazypage_client::{ErrorKind, Result, admin::Admin};
+use lazypage_client::{ErrorKind, Lsn, Result, admin::Admin};
 use rand::{Rng, rngs::StdRng};
 
 use crate::{device::LOAD_TIMEOUT, run::Context};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_NAMED_SNAPSHOT_COUNT: usize = 4;
 
 pub fn run_administrator(
     context: &Context,
@@ -17,9 +22,24 @@ pub fn run_administrator(
     end: Instant,
 ) -> anyhow::Result<()> {
     let admin = context.create_client()?.with_timeout(LOAD_TIMEOUT).get_admin();
+    let mut named_snapshots = VecDeque::new();
     while Instant::now() < end {
         use ErrorKind::*;
-        match run_step(&admin, volume, may_restore, &mut random) {
+        let result = match random.random_range(0..40) {
+            0 => rotate_named_snapshots(&admin, volume, &mut named_snapshots),
+            1..8 if !named_snapshots.is_empty() => {
+                let (name, lsn) = &named_snapshots[random.random_range(0..named_snapshots.len())];
+                read_snapshot(&admin, volume, *lsn, &mut random)
+                    .map(|()| "named_snapshot_reads")
+                    .inspect_err(|error| {
+                        if error.kind == SnapshotExpired {
+                            context.add_violation(format!("snapshot {name} of {volume}: {error}"));
+                        }
+                    })
+            }
+            _ => run_step(&admin, volume, may_restore, &mut random),
+        };
+        match result {
             Ok(name) => context.increment_count(name),
             Err(error)
                 if matches!(
@@ -52,11 +72,30 @@ fn run_step(
             let since = recent_lsn - random.random_range(0..=distance);
             admin.get_changes(volume, since, Some(recent_lsn)).map(|_| "summaries")
         }
-        _ => {
-            let snapshot = admin.get_snapshot_info(volume, Some(recent_lsn))?;
-            let start = random.random_range(0..=snapshot.page_count);
-            let indexes = start..snapshot.page_count.min(start + 16);
-            admin.read_page_range(volume, &snapshot, indexes).map(|_| "old_snapshot_reads")
-        }
+        _ => read_snapshot(admin, volume, recent_lsn, random).map(|()| "old_snapshot_reads"),
     }
+}
+
+fn read_snapshot(admin: &Admin, volume: &str, lsn: Lsn, random: &mut StdRng) -> Result<()> {
+    let snapshot = admin.get_snapshot_info(volume, Some(lsn))?;
+    let start = random.random_range(0..=snapshot.page_count);
+    let indexes = start..snapshot.page_count.min(start + 16);
+    admin.read_page_range(volume, &snapshot, indexes).map(drop)
+}
+
+/// Names the head, and deletes the oldest of `named_snapshots` if there are too many.
+fn rotate_named_snapshots(
+    admin: &Admin,
+    volume: &str,
+    named_snapshots: &mut VecDeque<(String, Lsn)>,
+) -> Result<&'static str> {
+    let name = format!("snapshot-{:016x}", rand::random::<u64>());
+    let lsn = admin.create_snapshot(volume, &name, None)?.lsn;
+    named_snapshots.push_back((name, lsn));
+    if named_snapshots.len() > MAX_NAMED_SNAPSHOT_COUNT
+        && let Some((name, _)) = named_snapshots.pop_front()
+    {
+        admin.delete_snapshot(volume, &name)?;
+    }
+    Ok("named_snapshots")
 }

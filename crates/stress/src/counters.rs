@@ -3,19 +3,17 @@
 //! Each write also appends a row with its own key and the value that it wrote. No constraint
 //! guards either, so a lost update repeats a value, and a write that is applied twice repeats a key.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::ensure;
-use lazypage_client::{
-    PendingWrite, Result, Rows, Script, Statement, TransactionId, Value, WriteMode, WriteOptions,
-    params,
-};
-use parking_lot::Mutex;
-use rand::{Rng, seq::IndexedRandom};
+use lazypage_client::{PendingWrite, Result, Script, WriteMode, WriteOptions, params};
+use rand::Rng;
 
 use crate::{
     device::{Device, Workload, open_new_replica},
+    ledger::generate_key,
     run::Context,
+    sql::{FinalSnapshot, create_script, read_scalar},
 };
 
 const COUNTER_COUNT: i64 = 6;
@@ -31,39 +29,9 @@ const INSERT_ROW: &str = "INSERT INTO increment VALUES (?3, ?1, ?2, randomblob(4
 const READ_LAST_VALUES: &str = "
     SELECT value, coalesce((SELECT max(value) FROM increment WHERE counter_id = counter.id), 0)
     FROM counter";
+const ADD_ONE: &str = "UPDATE counter SET value = value + 1 WHERE id = ?";
 
-#[derive(Default)]
-pub struct Counters {
-    keys: Mutex<HashMap<TransactionId, i64>>,
-    /// Each id, and whether a device was told that it was applied.
-    reports: Mutex<HashSet<(TransactionId, bool)>>,
-}
-
-fn read_integer(row: &[Value], column: usize) -> i64 {
-    match row.get(column) {
-        Some(&Value::Integer(value)) => value,
-        _ => -1,
-    }
-}
-
-fn read_scalar(rows: &Rows) -> i64 {
-    rows.rows.first().map_or(-1, |row| read_integer(row, 0))
-}
-
-fn create_script(statements: &[(&str, &[Value])]) -> Script {
-    let create_statement = |(sql, parameters): &(&str, &[Value])| Statement {
-        parameters: parameters.to_vec(),
-        ..Statement::new(*sql)
-    };
-    Script { statements: statements.iter().map(create_statement).collect(), ..Script::default() }
-}
-
-fn submit_script(device: &Device, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
-    match device.replica.get_status().is_offline {
-        true => device.replica.queue_script(script, options),
-        false => device.replica.submit_script(script, options),
-    }
-}
+pub struct Counters;
 
 /// Reads a screen, perhaps syncs, and saves. Only the read token guards the write.
 fn increment_from_screen(
@@ -71,14 +39,14 @@ fn increment_from_screen(
     counter_id: i64,
     key: i64,
     options: WriteOptions,
-) -> Result<PendingWrite> {
+) -> Result<()> {
     let screen = device.replica.query(READ_VALUE, params![counter_id])?;
     if device.random.random_bool(0.2) {
         device.sync_replica()?;
     }
-    let parameters = params![counter_id, read_scalar(&screen.rows) + 1, key];
+    let parameters = params![counter_id, read_scalar(&screen.rows).unwrap_or(-1) + 1, key];
     let script = create_script(&[(SET_VALUE, &parameters[..2]), (INSERT_ROW, parameters)]);
-    submit_script(device, &script, &WriteOptions { based_on: Some(screen.read_token), ..options })
+    device.start_script(&script, WriteOptions { based_on: Some(screen.read_token), ..options })
 }
 
 /// Reads and writes in one transaction. Only the write mode guards the write.
@@ -89,25 +57,18 @@ fn increment_in_transaction(
     options: WriteOptions,
 ) -> Result<PendingWrite> {
     let mut transaction = device.replica.begin_write(&options)?;
-    let value = read_scalar(&transaction.execute(READ_VALUE, params![counter_id])?) + 1;
+    let rows = transaction.execute(READ_VALUE, params![counter_id])?;
+    let value = read_scalar(&rows).unwrap_or(-1) + 1;
     transaction.execute(SET_VALUE, params![counter_id, value])?;
     transaction.execute(INSERT_ROW, params![counter_id, value, key])?;
     transaction.submit()
 }
 
 /// Computes the value in SQL, so the write can be queued without any resident page.
-fn increment_in_sql(
-    device: &Device,
-    counter_id: i64,
-    key: i64,
-    options: WriteOptions,
-) -> Result<PendingWrite> {
-    let update = "UPDATE counter SET value = value + 1 WHERE id = ?";
+fn create_sql_increment(counter_id: i64, key: i64) -> Script {
     let insert =
         "INSERT INTO increment SELECT ?, id, value, randomblob(40) FROM counter WHERE id = ?";
-    let script =
-        create_script(&[(update, params![counter_id]), (insert, params![key, counter_id])]);
-    submit_script(device, &script, &options)
+    create_script(&[(ADD_ONE, params![counter_id]), (insert, params![key, counter_id])])
 }
 
 /// Compares pages of the table and of the index, which differ if a read mixes snapshots.
@@ -128,59 +89,41 @@ impl Workload for Counters {
     }
 
     fn run_step(&self, device: &mut Device) -> Result<()> {
-        let modes = [WriteMode::Strict, WriteMode::Checked, WriteMode::Script];
-        let mode = *modes.choose(&mut device.random).expect("there are modes");
-        let options = device.draw_write_options().with_mode(mode);
-        let (counter_id, key) = (device.random.random_range(0..COUNTER_COUNT), rand::random());
-        let write = match device.random.random_range(0..4) {
-            0 => return check_last_values(device),
-            1 => increment_from_screen(device, counter_id, key, options)?,
-            2 if mode != WriteMode::Script => {
-                increment_in_transaction(device, counter_id, key, options)?
+        if device.random.random_bool(0.25) {
+            return check_last_values(device);
+        }
+        let options = device.draw_sql_options();
+        let (counter_id, key) = (device.random.random_range(0..COUNTER_COUNT), generate_key());
+        match device.random.random_range(0..3) {
+            0 => increment_from_screen(device, counter_id, key, options),
+            1 if options.mode != Some(WriteMode::Script) => {
+                let write = increment_in_transaction(device, counter_id, key, options);
+                device.track_write(Some(key), write)
             }
-            _ => increment_in_sql(device, counter_id, key, options)?,
-        };
-        device.context.increment_count(format!("{mode:?}_increments").to_lowercase());
-        self.keys.lock().extend(write.get_transaction_id().map(|id| (id, key)));
-        device.track_write(write);
-        Ok(())
+            _ => device.start_script(&create_sql_increment(counter_id, key), options),
+        }
     }
 
-    fn note_outcome(&self, id: TransactionId, is_applied: bool) {
-        self.reports.lock().insert((id, is_applied));
+    fn permits_force(&self, script: &Script) -> bool {
+        script.statements.first().is_some_and(|statement| statement.sql == ADD_ONE)
     }
 
-    fn permits_restore(&self) -> bool {
-        false
-    }
-
-    fn check_volume(&self, context: &Context, volume: &str) -> anyhow::Result<()> {
-        let replica = open_new_replica(context, volume)?;
-        let query_rows = |sql| replica.query(sql, &[]).map(|result| result.rows.rows);
-        let integrity = query_rows("PRAGMA integrity_check")?;
-        ensure!(integrity == [[Value::from("ok")]], "integrity_check returned {integrity:?}");
-        let (mut applied_keys, mut values) = (HashSet::new(), HashMap::new());
-        for row in query_rows("SELECT key, counter_id, value FROM increment ORDER BY 2, 3")? {
-            let [key, counter_id, value] = [0, 1, 2].map(|column| read_integer(&row, column));
-            ensure!(applied_keys.insert(key), "the write with key {key} was applied twice");
+    fn check_volume(&self, context: &Context, volume: &str) -> anyhow::Result<Vec<i64>> {
+        let snapshot = FinalSnapshot::open_head(context, volume)?;
+        let rows = snapshot
+            .query_integers("SELECT key, counter_id, value FROM increment ORDER BY 2, 3, 1")?;
+        let mut values = HashMap::new();
+        for &[key, counter_id, value] in &rows {
             let expected = values.insert(counter_id, value).unwrap_or(0) + 1;
             ensure!(
                 value == expected,
-                "counter {counter_id} was set to {value}, expected {expected}"
+                "the write with key {key} set counter {counter_id} to {value}, expected {expected}"
             );
         }
-        for row in query_rows("SELECT id, value FROM counter")? {
-            let expected = values.get(&read_integer(&row, 0)).copied().unwrap_or(0);
-            ensure!(read_integer(&row, 1) == expected, "counter {row:?} had {expected} increments");
+        for [id, value] in snapshot.query_integers("SELECT id, value FROM counter")? {
+            let expected = values.get(&id).copied().unwrap_or(0);
+            ensure!(value == expected, "counter {id} is {value} after {expected} increments");
         }
-        let keys = self.keys.lock();
-        for (id, is_applied) in self.reports.lock().iter() {
-            let has_row = keys.get(id).is_some_and(|key| applied_keys.contains(key));
-            ensure!(
-                has_row == *is_applied,
-                "write {id}: is_applied is {is_applied}, has_row is {has_row}"
-            );
-        }
-        Ok(())
+        Ok(rows.iter().map(|[key, ..]| *key).collect())
     }
 }

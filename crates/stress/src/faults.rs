@@ -1,4 +1,4 @@
-//! The run's own cluster, and its process faults. The simulator injects more kinds.
+//! The run's own cluster, its process faults and its changes of topology. The simulator injects more kinds.
 
 use std::{
     path::Path,
@@ -7,16 +7,18 @@ use std::{
 
 use anyhow::Result;
 use lazypage_cluster::{ClusterOptions, LocalCluster};
+use lazypage_placement::Change;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::run::Context;
 
 /// Only these lose their disks: two lost disks can lose data.
 const WIPED_PROCESS_NAMES: [&str; 2] = ["node2", "store3"];
+const MAX_TOPOLOGY_INTERVAL: Duration = Duration::from_secs(6);
 
 /// Starts a cluster that flushes, expires snapshots and evicts cached pages all the time.
-pub fn start_cluster(directory: &Path) -> Result<LocalCluster> {
-    let mut options = ClusterOptions::for_tests();
+pub fn start_cluster(directory: &Path, node_count: usize) -> Result<LocalCluster> {
+    let mut options = ClusterOptions { node_count, ..ClusterOptions::for_tests() };
     options.tuning.retention = Duration::from_secs(1);
     options.tuning.flush_interval = Duration::from_millis(300);
     options.tuning.checkpoint_interval = Duration::from_secs(1);
@@ -56,4 +58,24 @@ pub fn inject_faults(
         std::thread::sleep(duration);
         if kind == "pause" { cluster.resume_process(name)? } else { cluster.start_all()? }
     }
+}
+
+/// Drains and activates one of `node_count` nodes at a time until `end`, without waiting for the
+/// replicas to move.
+pub fn rebalance_nodes(
+    context: &Context,
+    node_count: usize,
+    mut random: StdRng,
+    end: Instant,
+) -> Result<()> {
+    let admin = context.create_client()?.get_admin();
+    while Instant::now() < end {
+        let node_id = random.random_range(1..=node_count as u64);
+        for change in [Change::DrainNode(node_id), Change::ActivateNode(node_id)] {
+            admin.change_topology(serde_json::to_string(&change)?)?;
+            context.increment_count("topology_changes");
+            std::thread::sleep(MAX_TOPOLOGY_INTERVAL.mul_f64(random.random()));
+        }
+    }
+    Ok(())
 }

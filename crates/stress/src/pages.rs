@@ -84,9 +84,8 @@ impl Workload for Pages {
             0..200 => read_pages(&mut transaction, &mut device.random),
             _ => {
                 change_pages(&mut transaction, &mut device.random)?;
-                let write = transaction.submit(&device.draw_write_options())?;
-                device.track_write(write);
-                Ok(())
+                let write = transaction.submit(&device.draw_write_options());
+                device.track_write(None, write)
             }
         }
     }
@@ -95,9 +94,10 @@ impl Workload for Pages {
         true
     }
 
-    fn check_volume(&self, context: &Context, volume: &str) -> anyhow::Result<()> {
+    fn check_volume(&self, context: &Context, volume: &str) -> anyhow::Result<Vec<i64>> {
         let mut transaction = open_new_replica(context, volume)?.begin_pages()?;
-        Ok((0..transaction.get_page_count())
-            .try_for_each(|index| transaction.read_page(index).map(drop))?)
+        (0..transaction.get_page_count())
+            .try_for_each(|index| transaction.read_page(index).map(drop))?;
+        Ok(Vec::new())
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -12,6 +12,10 @@ use clap::Parser;
 use lazypage_client::{Client, ClientConfig};
 use lazypage_core::{PageSize, transport::Transport};
 use lazypage_history::{Auditor, Recorder, check_history};
+use lazypage_sim::{
+    faults::messages::{CallState, DeviceTransport, MessageFaults},
+    random::create_stream,
+};
 use lazypage_transport::NativeTransport;
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
@@ -21,8 +25,10 @@ use crate::{
     administrator::run_administrator,
     counters::Counters,
     device::{Device, Workload},
-    faults::{inject_faults, start_cluster},
+    faults::{inject_faults, rebalance_nodes, start_cluster},
+    ledger::Ledger,
     pages::Pages,
+    references::References,
     sleepers::run_sleepers,
 };
 
@@ -48,6 +54,13 @@ pub struct Options {
     /// The mean time between two faults in the run's own cluster.
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     pub fault_interval: Duration,
+    /// The number of nodes in the run's own cluster. With more than three, they are drained and
+    /// activated in turn.
+    #[arg(long = "nodes", value_name = "COUNT", default_value_t = 3)]
+    pub node_count: usize,
+    /// The share of the devices' calls that are lost, late or duplicated.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub message_fault_percent: u8,
     /// The number of volumes of each workload.
     #[arg(long, default_value_t = 3)]
     pub volume_count: usize,
@@ -77,6 +90,9 @@ pub(crate) struct Context {
     pub recorder: Recorder,
     config: ClientConfig,
     seed: u64,
+    message_fault_percent: u8,
+    /// Sends late and duplicated requests.
+    runtime: tokio::runtime::Runtime,
     violations: Mutex<Vec<String>>,
     counts: Mutex<BTreeMap<String, u64>>,
 }
@@ -85,6 +101,21 @@ impl Context {
     /// Returns a recorded client with a connection of its own.
     pub fn create_client(&self) -> Result<Client> {
         Ok(Client::new(self.create_transport()?, &self.config.token).with_timeout(SETTLING_TIMEOUT))
+    }
+
+    /// Like [`Self::create_client`], with the message faults of device `index`.
+    pub fn create_faulty_client(&self, index: usize) -> Result<Client> {
+        let faults = MessageFaults {
+            probability: f64::from(self.message_fault_percent) / 100.0,
+            random: create_stream(self.seed, "message faults", "", index as u64).into(),
+            stray_transport: self.create_transport()?,
+            runtime: self.runtime.handle().clone(),
+            is_enabled: Arc::new(AtomicBool::new(true)),
+        };
+        let calls = CallState { faults: Some(faults), counters: Mutex::default() };
+        let transport = DeviceTransport::new(self.create_transport()?, Arc::new(calls));
+        transport.set_online(true);
+        Ok(Client::new(Arc::new(transport), &self.config.token))
     }
 
     fn create_transport(&self) -> Result<Arc<dyn Transport>> {
@@ -108,12 +139,14 @@ impl Context {
     }
 }
 
-struct Volume {
-    name: String,
-    workload: Box<dyn Workload>,
+/// One volume under one workload.
+pub(crate) struct Volume {
+    pub name: String,
+    pub workload: Box<dyn Workload>,
+    pub ledger: Ledger,
 }
 
-/// Runs both workloads. An error means that they could not be run; violations are in the report.
+/// Runs all workloads. An error means that they could not be run; violations are in the report.
 pub fn run_stress(options: &Options) -> Result<Report> {
     let temporary_directory = tempfile::tempdir()?;
     let directory = options.work_directory.as_deref().unwrap_or(temporary_directory.path());
@@ -121,7 +154,7 @@ pub fn run_stress(options: &Options) -> Result<Report> {
     let (cluster, config) = match &options.config {
         Some(path) => (None, ClientConfig::load(path)?),
         None => {
-            let cluster = start_cluster(&directory.join("cluster"))?;
+            let cluster = start_cluster(&directory.join("cluster"), options.node_count)?;
             let config = ClientConfig::load(&cluster.layout().client_config_file())?;
             (Some(cluster), config)
         }
@@ -130,6 +163,11 @@ pub fn run_stress(options: &Options) -> Result<Report> {
         recorder: Recorder::open(Some(&history_directory))?,
         config,
         seed: options.seed,
+        message_fault_percent: options.message_fault_percent,
+        runtime: tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_time()
+            .build()?,
         violations: Mutex::default(),
         counts: Mutex::default(),
     };
@@ -139,9 +177,9 @@ pub fn run_stress(options: &Options) -> Result<Report> {
     let end = Instant::now() + options.duration;
     std::thread::scope(|scope| {
         let (context, mut threads) = (&context, Vec::new());
-        for Volume { name, workload } in &volumes {
+        for volume @ Volume { name, workload, .. } in &volumes {
             for _ in 0..options.device_count {
-                let device = Device::open_device(context, name, threads.len(), &**workload)?;
+                let device = Device::open_device(context, volume, threads.len())?;
                 threads.push(scope.spawn(move || device.run_steps(end)));
             }
             let (random, may_restore) =
@@ -157,6 +195,11 @@ pub fn run_stress(options: &Options) -> Result<Report> {
             let random = context.create_random(threads.len());
             threads
                 .push(scope.spawn(move || inject_faults(context, cluster, interval, random, end)));
+            if options.node_count > 3 {
+                let random = context.create_random(threads.len());
+                let count = options.node_count;
+                threads.push(scope.spawn(move || rebalance_nodes(context, count, random, end)));
+            }
         }
         while !threads.iter().all(|thread| thread.is_finished()) {
             auditor.audit_new_commits();
@@ -169,8 +212,8 @@ pub fn run_stress(options: &Options) -> Result<Report> {
         anyhow::Ok(())
     })?;
     auditor.finish_audit().unwrap_or_else(|error| context.add_violation(format!("audit: {error}")));
-    for Volume { name, workload } in &volumes {
-        let result = workload.check_volume(&context, name);
+    for Volume { name, workload, ledger } in &volumes {
+        let result = workload.check_volume(&context, name).and_then(|keys| ledger.check_keys(keys));
         result.unwrap_or_else(|error| context.add_violation(format!("{name}: {error:#}")));
     }
     context.recorder.flush()?;
@@ -188,14 +231,17 @@ fn create_volumes(context: &Context, volume_count: usize) -> Result<Vec<Volume>>
     let (client, run_id) = (context.create_client()?, rand::random::<u32>());
     let mut volumes = Vec::new();
     for index in 0..volume_count {
-        let workloads: [(_, Box<dyn Workload>); 2] =
-            [("pages", Box::new(Pages)), ("counters", Box::new(Counters::default()))];
+        let workloads: [(_, Box<dyn Workload>); 3] = [
+            ("pages", Box::new(Pages)),
+            ("counters", Box::new(Counters)),
+            ("references", Box::new(References)),
+        ];
         for (kind, workload) in workloads {
             let name = format!("stress-{run_id:08x}-{kind}-{index}");
             let page_size = PageSize::new([4096, 512][index % 2])?;
             client.get_admin().create_volume(&name, page_size)?;
             workload.prepare_volume(context, &name).with_context(|| format!("volume {name}"))?;
-            volumes.push(Volume { name, workload });
+            volumes.push(Volume { name, workload, ledger: Ledger::default() });
         }
     }
     Ok(volumes)

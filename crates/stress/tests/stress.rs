@@ -1,4 +1,4 @@
-//! A short run of both workloads, with process faults.
+//! A short run of all workloads, with process faults.
 
 use clap::Parser;
 use lazypage_stress::{Options, run_stress};

@@ -36,6 +36,8 @@ pub struct Snapshots {
     pub page_counts: BTreeMap<Lsn, u32>,
     /// The newest snapshot that any client had seen, over time.
     pub seen: RunningMaximum,
+    /// For each LSN, the start of the last call that read it as the head.
+    pub head_read_times: BTreeMap<Lsn, Timestamp>,
 }
 
 /// Returns the LSN that `reply` shows to be committed.
@@ -101,7 +103,7 @@ impl Snapshots {
     }
 
     /// Checks that each call describes the right snapshot, and denies none that exists.
-    pub fn check_calls(&self, calls: &[Call], findings: &mut Findings) {
+    pub fn check_calls(&mut self, calls: &[Call], findings: &mut Findings) {
         for call in calls {
             let seen_lsn = self.seen.find_maximum_before(call.start);
             let mut min_lsn = seen_lsn.unwrap_or(0);
@@ -110,6 +112,8 @@ impl Snapshots {
                 match (reply, call.request.target) {
                     (Reply::Snapshot(_) | Reply::Changes(..), Target::Head) => {
                         findings.add_coverage("linearizable_reads", 1);
+                        let read_time = self.head_read_times.entry(lsn).or_default();
+                        *read_time = call.start.max(*read_time);
                         if lsn < min_lsn {
                             let start = call.start;
                             report_violation!(

@@ -144,8 +144,8 @@ impl<'a> Writes<'a> {
         }
         self.check_commit_count(first_lsn, snapshots.get_last_lsn(), findings);
         for call in calls {
-            for (_, reply) in &call.replies {
-                self.check_denial(call, reply, snapshots, findings);
+            for &(time, reply) in &call.replies {
+                self.check_denial(call, (time, reply), snapshots, findings);
             }
         }
     }
@@ -205,7 +205,7 @@ impl<'a> Writes<'a> {
     fn check_denial(
         &self,
         call: &Call,
-        reply: &Reply,
+        (reply_time, reply): (Timestamp, &Reply),
         snapshots: &Snapshots,
         findings: &mut Findings,
     ) {
@@ -235,7 +235,7 @@ impl<'a> Writes<'a> {
             Reply::Outcome(id, Outcome::Refused(ErrorKind::StaleSnapshot)) => {
                 let write = call.request.writes.iter().find(|write| write.id == id);
                 if let Some(commit) = write.and_then(|write| write.commit.as_ref()) {
-                    self.check_stale_refusal(id, commit, snapshots, findings);
+                    self.check_stale_refusal(id, commit, reply_time, snapshots, findings);
                 }
             }
             _ => {}
@@ -246,6 +246,7 @@ impl<'a> Writes<'a> {
         &self,
         id: TransactionId,
         commit: &PageCommit,
+        reply_time: Timestamp,
         snapshots: &Snapshots,
         findings: &mut Findings,
     ) {
@@ -253,6 +254,13 @@ impl<'a> Writes<'a> {
         let base_lsn = commit.base_lsn;
         if commit.base_hash.is_some_and(|hash| snapshots.hashes.get(&base_lsn) != Some(&hash)) {
             return;
+        }
+        if snapshots.head_read_times.get(&base_lsn).is_some_and(|start| *start > reply_time) {
+            report_violation!(
+                findings,
+                UnfoundedRefusal,
+                "write {id} was stale on LSN {base_lsn}, which was the head afterwards"
+            );
         }
         if self.ids_by_lsn.get(&(base_lsn + 1)) == Some(&id) {
             report_violation!(

@@ -274,3 +274,37 @@ fn application_must_be_told_the_true_outcome() {
         assert_violations(expected, |history| history.add_replica_event(event));
     }
 }
+
+#[test]
+fn later_attempt_does_not_excuse_a_refusal_of_an_earlier_commit() {
+    assert_violations(&[MisreportedOutcome], |history| {
+        history.add_replica_event(ReplicaEvent::Refused(create_id(3)));
+        history.add_write(create_script(3), Outcome::Committed(history.snapshots[3].id, 0));
+    });
+}
+
+#[test]
+fn retry_excuses_only_a_refusal_that_was_pending_before_its_commit() {
+    for (is_queued_again, expected) in [(false, &[][..]), (true, &[MisreportedOutcome])] {
+        assert_violations(expected, |history| {
+            history.add_replica_event(ReplicaEvent::Queued(create_id(4)));
+            history.add_replica_event(ReplicaEvent::Retried(create_id(4)));
+            history.add_commit(create_script(4), 0);
+            if is_queued_again {
+                history.add_replica_event(ReplicaEvent::Queued(create_id(4)));
+            }
+            history.add_replica_event(ReplicaEvent::Refused(create_id(4)));
+        });
+    }
+}
+
+#[test]
+fn stale_refusal_needs_a_newer_commit() {
+    for (base_lsn, expected) in [(2, &[][..]), (3, &[UnfoundedRefusal])] {
+        assert_violations(expected, |history| {
+            let refusal = Outcome::Refused(ErrorKind::StaleSnapshot);
+            history.add_write(create_strict_write(4, base_lsn, 0), refusal);
+            history.add_call(create_read(Target::Head), [history.describe_snapshot(3)]);
+        });
+    }
+}
