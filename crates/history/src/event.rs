@@ -100,6 +100,8 @@ pub struct Write {
     pub requires: Vec<TransactionId>,
     /// Absent if the server builds the pages.
     pub commit: Option<PageCommit>,
+    /// Whether it only asks for a refusal, and so cannot make a snapshot.
+    pub is_cancellation: bool,
 }
 
 /// The body of a `strict` write.

@@ -65,7 +65,9 @@ fn translate_write(write: &wire::Write) -> Write {
         }),
     };
     let requires = write.requires.iter().map(|required| required.id).collect();
-    Write { id: write.reference.id, digest: write.digest, predecessor: None, requires, commit }
+    let is_cancellation = matches!(write.body, WriteBody::Cancel(_));
+    let (id, digest) = (write.reference.id, write.digest);
+    Write { id, digest, predecessor: None, requires, commit, is_cancellation }
 }
 
 pub(crate) fn translate_error(error: &Error) -> Reply {

@@ -1,8 +1,8 @@
 //! Writes: each has one final outcome, is applied at most once, on its base and in order (P2).
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use lazypage_core::{ErrorKind, Lsn, PageIndex, TransactionId};
+use lazypage_core::{Digest, ErrorKind, Lsn, PageIndex, TransactionId};
 
 use super::{calls::Call, report_violation, snapshots::Snapshots};
 use crate::{
@@ -13,8 +13,10 @@ use crate::{
 /// Everything that is known about one transaction id.
 #[derive(Default)]
 pub struct Transaction<'a> {
-    /// In the order of their start.
+    /// In the order of their start, without cancellations.
     pub attempts: Vec<(Timestamp, &'a Write)>,
+    /// Those of its attempts and cancellations.
+    digests: HashSet<Digest>,
     /// The recorded outcome, and when it was first seen.
     pub outcome: Option<(Timestamp, Outcome)>,
     /// The snapshot that it made, according to an outcome or the log.
@@ -49,7 +51,11 @@ impl<'a> Writes<'a> {
         let mut writes = Self::default();
         for call in calls {
             for write in &call.request.writes {
-                writes.transactions.entry(write.id).or_default().attempts.push((call.start, write));
+                let transaction = writes.transactions.entry(write.id).or_default();
+                transaction.digests.insert(write.digest);
+                transaction
+                    .attempts
+                    .extend((!write.is_cancellation).then_some((call.start, write)));
             }
             if let Some(chunk) = &call.request.chunk {
                 writes.chunks.insert(chunk.key, &chunk.pages);
@@ -222,15 +228,10 @@ impl<'a> Writes<'a> {
                     );
                 }
             }
-            Reply::Outcome(id, Outcome::Refused(ErrorKind::TransactionIdReused)) => {
-                let attempts = self.transactions.get(&id).map_or(&[][..], |it| &it.attempts);
-                if attempts.windows(2).all(|pair| pair[0].1.digest == pair[1].1.digest) {
-                    report_violation!(
-                        findings,
-                        UnfoundedRefusal,
-                        "the id {id} has only one digest"
-                    );
-                }
+            Reply::Outcome(id, Outcome::Refused(ErrorKind::TransactionIdReused))
+                if self.transactions.get(&id).is_none_or(|it| it.digests.len() < 2) =>
+            {
+                report_violation!(findings, UnfoundedRefusal, "the id {id} has only one digest");
             }
             Reply::Outcome(id, Outcome::Refused(ErrorKind::StaleSnapshot)) => {
                 let write = call.request.writes.iter().find(|write| write.id == id);

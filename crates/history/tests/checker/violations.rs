@@ -308,3 +308,10 @@ fn stale_refusal_needs_a_newer_commit() {
         });
     }
 }
+
+#[test]
+fn cancellation_does_not_explain_a_commit() {
+    assert_violations(&[UnexplainedCommit], |history| {
+        history.add_commit(Write { is_cancellation: true, ..create_script(4) }, 0);
+    });
+}
