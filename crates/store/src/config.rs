@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,6 +58,8 @@ pub struct StoreTuning {
     /// The shortest pause between two repair rounds, and the age at which an object enters them.
     #[serde(with = "humantime_serde")]
     pub repair_interval: Duration,
+    /// The rate at which this store sends copies to others.
+    pub repair_bytes_per_second: NonZeroU64,
     /// The shortest pause between two checksum scans of all local objects.
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Duration,
@@ -65,8 +68,10 @@ pub struct StoreTuning {
 impl Default for StoreTuning {
     fn default() -> Self {
         Self {
-            dead_timeout: Duration::from_secs(30),
+            // Later than the nodes' own replacement, which uses the same disks.
+            dead_timeout: Duration::from_secs(45),
             repair_interval: Duration::from_secs(2),
+            repair_bytes_per_second: NonZeroU64::new(25_000_000).expect("it is not zero"),
             scrub_interval: Duration::from_secs(10),
         }
     }

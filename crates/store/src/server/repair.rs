@@ -17,7 +17,9 @@ use crate::membership::{COPY_COUNT, rank_stores};
 use crate::protocol::{ByteRange, CopyState, ObjectInfo, Reply, Request, encode_message};
 use crate::topology::{Lane, StoreHandle};
 
-const MAX_CONCURRENT_COPIES: usize = 4;
+const MAX_CONCURRENT_COPIES: usize = 2;
+/// What the fsyncs of one copy cost, in bytes written. They delay the log of a node on that disk.
+const COPY_OVERHEAD_BYTES: u64 = 512 << 10;
 /// After a round that found nothing to fix, repair pauses for this many times its duration.
 const IDLE_PAUSE_FACTOR: u32 = 200;
 /// The same after any other round.
@@ -140,11 +142,12 @@ impl Store {
         let result = match action {
             Action::Keep | Action::Wait => Ok(()),
             Action::Copy(indexes) => {
-                self.send_copies(
-                    key.clone(),
-                    indexes.iter().map(|&index| &placements[index]).collect(),
-                )
-                .await
+                let byte_count = (info.size + COPY_OVERHEAD_BYTES) * indexes.len() as u64;
+                let rate = self.tuning.repair_bytes_per_second.get() as f64;
+                let min_duration_s = byte_count as f64 * MAX_CONCURRENT_COPIES as f64 / rate;
+                let destinations = indexes.iter().map(|&index| &placements[index]).collect();
+                let pause = sleep(Duration::from_secs_f64(min_duration_s));
+                tokio::join!(self.send_copies(key.clone(), destinations), pause).0
             }
             Action::Delete => {
                 self.access_disk(move |store| {

@@ -1,5 +1,6 @@
 //! A set of stores in this process, each behind a proxy.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +58,12 @@ async fn create_store(directory: &TempDir, index: usize, dead_timeout: Duration)
         listen: ([127, 0, 0, 1], 0).into(),
         metrics_listen: None,
         stores: vec![StoreAddress { name: name.clone(), address: proxy.address.to_string() }],
-        tuning: StoreTuning { dead_timeout, repair_interval: interval, scrub_interval: interval },
+        tuning: StoreTuning {
+            dead_timeout,
+            repair_interval: interval,
+            scrub_interval: interval,
+            repair_bytes_per_second: NonZeroU64::MAX,
+        },
         name,
     };
     TestStore { proxy, config, server: None }
