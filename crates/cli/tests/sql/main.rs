@@ -13,4 +13,5 @@ mod cache_misses;
 mod edge_cases;
 mod pipelining;
 mod sandbox;
+mod schema_versions;
 mod serializability;
