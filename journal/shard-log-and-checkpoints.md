@@ -26,28 +26,6 @@ checks in constant time. The 15-minute floor is a queue of at most 17 (deadline,
 rate, and lease deadlines are rounded to 1/256 of their duration, so that one scan of a volume's leases expires a
 batch. An hourly snapshot is made by the first commit of the hour, not by a timer.
 
-## Deltas in the log
-
-A job update is 6 KB of compressed pages in the log, and each replica writes and fsyncs it. Applying an entry may
-not read object storage, so a delta's base must be in the tail.
-
-`lazypage-storage-benchmark deltas` replays two minutes of one shard's peak traffic, and encodes each page against
-the tail's version if there is one:
-
-| For each commit (one run, 8-core VM) | Whole pages | With deltas | Encoding | Applying, on each replica |
-| --- | --- | --- | --- | --- |
-| The hot volume | 6,628 B | 1,439 B | 26 µs | 105 µs |
-| All other volumes | 5,976 B | 3,248 B | 14 µs | 61 µs |
-
-Deltas would cut the log of the whole cluster from 18 to 9 MB/s at 3,000 commits/s, since 87% of commits go to
-volumes whose pages have mostly been flushed by their next write. They would add CPU on the serial apply path of all
-three replicas, because a replica must compress the result again in order to serve it. At peak the nodes run out of
-CPU first, and 18 MB/s is far below what a disk or a network carries. So log entries hold whole pages, and the design
-was measured but not built. It would pay where replicas are in different regions and traffic is billed.
-
-Keeping the deltas undecoded in the tail would move that cost to reads of the head, which are the most frequent.
-The saving in *stored* bytes does not depend on this: a flush makes delta chains (`layer-deltas.md`).
-
 ## Summaries after a forced merge
 
 `lazypage gc` merges the import and its history into one layer. On the 20 GB volume, a summary then took 31 to 33 ms

@@ -19,6 +19,7 @@ pub struct FlushCommit {
     /// The page count before the commit. The pages from `record.page_count` up to it are truncated.
     pub previous_page_count: u32,
     /// Written pages in any order, all below `record.page_count`. The last duplicate wins.
+    /// The flush compresses those that are uncompressed.
     pub pages: Vec<(PageIndex, CompressedPage)>,
     /// The pages of a large commit. They become a layer of their own and are not rewritten.
     pub staged: Option<StagedLayer>,
@@ -106,7 +107,11 @@ async fn write_layer(
         writer.add_record(record).await?;
     }
     for (page, lsn, content) in sort_versions(commits) {
-        writer.add_version(page, lsn, PageBytes::Compressed(content.clone())).await?;
+        let content = match content.0.len() == page_size.as_usize() {
+            true => PageBytes::Raw(content.0.clone()),
+            false => PageBytes::Compressed(content.clone()),
+        };
+        writer.add_version(page, lsn, content).await?;
     }
     writer.finish_layer().await.map(Some)
 }

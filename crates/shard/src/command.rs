@@ -11,6 +11,7 @@ use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    deltas::LoggedDelta,
     format::{append_value, decode_value},
     state::Volume,
 };
@@ -42,13 +43,8 @@ pub(crate) struct Command {
 
 impl Command {
     pub fn encode(&self) -> Bytes {
-        let page_bytes = match &self.operation {
-            Operation::Volume(_, VolumeOperation::Write(write)) => {
-                write.entry.iter_pages().map(|(_, page)| page.0.len() + 8).sum()
-            }
-            _ => 0,
-        };
-        let mut output = Vec::with_capacity(256 + page_bytes);
+        let byte_count = postcard::experimental::serialized_size(self).unwrap_or(0);
+        let mut output = Vec::with_capacity(1 + byte_count);
         output.push(COMMAND_VERSION);
         append_value(output, self).into()
     }
@@ -156,25 +152,34 @@ pub(crate) struct TailEntry {
 }
 
 impl TailEntry {
-    /// Returns the inline pages.
-    pub fn iter_pages(&self) -> impl Iterator<Item = &(PageIndex, CompressedPage)> {
-        self.commit.iter().flat_map(|commit| &commit.pages)
-    }
-
-    /// Returns the compressed size of the inline pages.
+    /// Returns the compressed size of the inline pages. A delta counts as at least half a page,
+    /// which covers the memory of its resolved form.
     pub fn count_page_bytes(&self) -> usize {
-        self.iter_pages().map(|(_, page)| page.0.len()).sum()
+        let Some(commit) = &self.commit else { return 0 };
+        let min_bytes = commit.page_size.as_usize() / 2;
+        let deltas = commit.deltas.iter().map(|(_, it)| it.delta.frame.len().max(min_bytes));
+        commit.pages.iter().map(|(_, page)| page.0.len()).chain(deltas).sum()
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TailCommit {
     pub id: SnapshotId,
     /// Set when the write is applied.
     pub previous_page_count: u32,
+    /// Set when the write is applied.
+    pub page_size: PageSize,
     pub page_count: u32,
     pub pages: Vec<(PageIndex, CompressedPage)>,
+    pub deltas: Vec<(PageIndex, Arc<LoggedDelta>)>,
     pub staged: Option<Box<StagedLayer>>,
+}
+
+impl TailCommit {
+    /// Returns the indexes of the inline pages, in no particular order.
+    pub fn iter_indexes(&self) -> impl Iterator<Item = PageIndex> {
+        self.pages.iter().map(|page| page.0).chain(self.deltas.iter().map(|delta| delta.0))
+    }
 }
 
 /// Identifies the chunks of one attempt at a large commit.

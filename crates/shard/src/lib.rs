@@ -20,6 +20,7 @@ mod checkpoint;
 mod clock;
 mod command;
 mod config;
+mod deltas;
 mod format;
 mod history;
 mod machine;

@@ -11,7 +11,7 @@ use lazypage_core::{Result, bail, error};
 
 use crate::{
     RebuildReport, RebuiltVolume, Shard,
-    background::{convert_tail, list_layer_objects},
+    background::{convert_tail, list_layer_objects, read_bases},
     checkpoint::{Checkpoint, list_checkpoints},
     command::Operation,
     naming::{NameReservation, extract_generation},
@@ -132,7 +132,9 @@ impl Shard {
     ) -> Result<()> {
         let tail = std::mem::take(&mut volume.tail);
         if !tail.get_entries().is_empty() {
-            let flush = convert_tail(volume.head.snapshot.page_size, tail.get_entries());
+            let (entries, manifest) = (tail.get_entries(), volume.manifest.clone());
+            let bases = read_bases(&self.layer_store, manifest, entries).await?;
+            let flush = convert_tail(volume.head.snapshot.page_size, entries, bases)?;
             for layer in self.layer_store.write_flush(vec![flush], names).await?.concat() {
                 volume.manifest.append_layer(layer)?;
             }

@@ -173,7 +173,7 @@ impl Shard {
                 indexes.into_iter().zip(versions.into_iter().map(|v| v.page)).collect();
             if is_inline {
                 let content = compute_content_digest(page_size, &pages).await?;
-                return Ok(PageChange { page_count, content, pages, staged: None });
+                return Ok(PageChange { page_count, content, pages, ..PageChange::default() });
             }
             if pages.is_empty() {
                 break;
@@ -186,8 +186,8 @@ impl Shard {
         Ok(PageChange {
             page_count,
             content: staged.content,
-            pages: Vec::new(),
             staged: Some(staged),
+            ..PageChange::default()
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Plain values of the public API.
 
 use lazypage_core::{
-    CompressedPage, ContentDigest, Lsn, OutcomeRecord, PageIndex, SnapshotId, VolumeId,
+    CompressedPage, ContentDigest, Lsn, OutcomeRecord, PageDelta, PageIndex, SnapshotId, VolumeId,
     wire::SnapshotInfo,
 };
 use serde::{Deserialize, Serialize};
@@ -44,10 +44,13 @@ pub struct WriteProposal {
 pub struct PageChange {
     /// The page count of the new snapshot.
     pub page_count: u32,
-    /// The digest of `pages` plus that of `staged`.
+    /// The digest of all pages: whole, as deltas and staged.
     pub content: ContentDigest,
     /// In ascending order, below `page_count`.
     pub pages: Vec<(PageIndex, CompressedPage)>,
+    /// Further pages, in ascending order, as deltas against the base snapshot. They are allowed
+    /// only without `staged`, and if [`crate::Shard::accepts_deltas`].
+    pub deltas: Vec<(PageIndex, PageDelta)>,
     /// The result of [`crate::Shard::seal_chunks`], disjoint from `pages`.
     pub staged: Option<StagedPages>,
 }
@@ -91,7 +94,7 @@ pub struct ShardStatistics {
     pub flush_count: u64,
     /// Commits that flushes wrote.
     pub flushed_commit_count: u64,
-    /// Bytes of the inline pages of those commits, compressed singly.
+    /// Bytes of the inline pages of those commits, compressed singly. A delta counts as half a page.
     pub flushed_page_bytes: u64,
     /// Bytes that flushes wrote.
     pub flushed_bytes: u64,

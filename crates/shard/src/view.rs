@@ -4,10 +4,15 @@
 //! applied state, so it returns the snapshot's exact bytes or `SnapshotExpired`.
 
 use lazypage_core::{
-    Lsn, PageIndex, PageSet, Result, SnapshotId, VolumeId, bail, error, wire::SnapshotInfo,
+    Lsn, PageIndex, PageSet, PageSize, Result, SnapshotId, VolumeId, bail, error,
+    wire::SnapshotInfo,
 };
 
-use crate::{PageVersion, Shard, state::Volume};
+use crate::{
+    PageVersion, Shard,
+    deltas::resolve_deltas,
+    state::{TailPage, Volume},
+};
 
 /// Reads of one snapshot. Each call gets `SnapshotExpired` once the expiry is logged.
 #[derive(Clone)]
@@ -16,49 +21,47 @@ pub struct SnapshotView {
     pub(crate) info: SnapshotInfo,
 }
 
-/// What the tail knows about some pages.
-struct TailLookup {
-    /// The newest version of each page in the tail, or the default.
-    versions: Vec<PageVersion>,
-    /// The offsets in `versions` of the pages for which a layer may hold a newer version.
-    unresolved_offsets: Vec<usize>,
-    unresolved_indexes: Vec<PageIndex>,
-}
-
-/// Returns the version of a page in the tail, and whether no layer can hold a newer one.
-fn find_in_tail(volume: &Volume, index: PageIndex, lsn: Lsn) -> (PageVersion, bool) {
-    let Some(page) = volume.tail.find_page(index, lsn) else {
-        return (PageVersion::default(), false);
-    };
+/// Returns whether a staged commit in the tail lies in (`version`, `lsn`].
+fn has_staged_after(volume: &Volume, version: Lsn, lsn: Lsn) -> bool {
     let mut staged_lsns = volume.tail.get_staged_layers().iter().map(|(lsn, _)| *lsn);
-    let is_final = !staged_lsns.any(|staged_lsn| page.version < staged_lsn && staged_lsn <= lsn);
-    (page, is_final)
+    staged_lsns.any(|staged_lsn| version < staged_lsn && staged_lsn <= lsn)
 }
 
-impl TailLookup {
-    fn search_tail(volume: &Volume, indexes: &[PageIndex], lsn: Lsn) -> Self {
-        let mut lookup = Self {
-            versions: Vec::with_capacity(indexes.len()),
-            unresolved_offsets: Vec::new(),
-            unresolved_indexes: Vec::new(),
-        };
-        for (offset, &index) in indexes.iter().enumerate() {
-            let (page, is_final) = find_in_tail(volume, index, lsn);
-            lookup.versions.push(page);
-            if !is_final {
-                lookup.unresolved_offsets.push(offset);
-                lookup.unresolved_indexes.push(index);
-            }
-        }
-        lookup
-    }
+/// Returns what the tail has of a page, and whether the layers must be read too.
+fn find_in_tail(volume: &Volume, index: PageIndex, lsn: Lsn) -> (TailPage, bool) {
+    let page = volume.tail.find_page(index, lsn);
+    let needs_layers = page.base.is_none() || has_staged_after(volume, page.version, lsn);
+    (page, needs_layers)
 }
 
-fn select_newer(in_tail: PageVersion, in_layer: lazypage_layers::PageVersion) -> PageVersion {
+/// Returns the newer of the two versions. An older one in a layer may be the base of the other.
+fn merge_versions(
+    in_tail: TailPage,
+    in_layer: lazypage_layers::PageVersion,
+    page_size: PageSize,
+) -> Result<PageVersion> {
     if in_layer.lsn > in_tail.version {
-        return PageVersion { version: in_layer.lsn, page: in_layer.page };
+        return Ok(PageVersion { version: in_layer.lsn, page: in_layer.page });
     }
-    in_tail
+    let page = resolve_deltas(in_tail.base.unwrap_or(in_layer.page), &in_tail.deltas, page_size)?;
+    Ok(PageVersion { version: in_tail.version, page })
+}
+
+/// Returns those of `indexes` whose lookup in the tail needs the layers too.
+fn list_layer_indexes<T>(indexes: &[PageIndex], lookups: &[(T, bool)]) -> Vec<PageIndex> {
+    let pairs = indexes.iter().zip(lookups);
+    pairs.filter(|(_, (_, needs_layers))| *needs_layers).map(|(index, _)| *index).collect()
+}
+
+/// Pairs each lookup in the tail with its result from the layers, or with the default.
+fn pair_with_layers<T, L: Default>(
+    lookups: Vec<(T, bool)>,
+    in_layers: Vec<L>,
+) -> impl Iterator<Item = (T, L)> {
+    let mut in_layers = in_layers.into_iter();
+    lookups.into_iter().map(move |(in_tail, needs_layers)| {
+        (in_tail, needs_layers.then(|| in_layers.next()).flatten().unwrap_or_default())
+    })
 }
 
 impl Shard {
@@ -140,21 +143,21 @@ impl SnapshotView {
         let (layer_store, lsn) = (&self.shard.layer_store, self.info.id.lsn);
         let read = self.shard.read_volume(self.info.volume_id, |volume| {
             volume.check_readable(lsn)?;
-            let TailLookup { mut versions, unresolved_offsets, unresolved_indexes } =
-                TailLookup::search_tail(volume, indexes, lsn);
+            let lookups: Vec<_> =
+                indexes.iter().map(|&index| find_in_tail(volume, index, lsn)).collect();
             let manifest = volume.get_read_manifest(lsn)?;
             Ok(async move {
-                if !unresolved_indexes.is_empty() {
-                    let pages = layer_store.read_pages(&manifest, lsn, &unresolved_indexes).await?;
-                    for (offset, page) in unresolved_offsets.into_iter().zip(pages) {
-                        versions[offset] =
-                            select_newer(std::mem::take(&mut versions[offset]), page);
-                    }
-                }
-                Ok(versions)
+                let in_layers = match &list_layer_indexes(indexes, &lookups)[..] {
+                    [] => Vec::new(),
+                    indexes => layer_store.read_pages(&manifest, lsn, indexes).await?,
+                };
+                Ok(pair_with_layers(lookups, in_layers))
             })
         });
-        read.await
+        let page_size = self.info.page_size;
+        read.await?
+            .map(|(in_tail, in_layer)| merge_versions(in_tail, in_layer, page_size))
+            .collect()
     }
 
     /// Returns a page if it is in memory, without waiting.
@@ -164,14 +167,14 @@ impl SnapshotView {
         let state = self.shard.lock_state();
         let volume = state.get_volume(self.info.volume_id)?;
         volume.check_readable(lsn)?;
-        let (in_tail, is_final) = find_in_tail(volume, index, lsn);
-        if is_final {
-            return Ok(Some(in_tail));
-        }
-        let manifest = volume.get_read_manifest(lsn)?;
+        let (in_tail, needs_layers) = find_in_tail(volume, index, lsn);
+        let manifest = needs_layers.then(|| volume.get_read_manifest(lsn)).transpose()?;
         drop(state);
-        let in_layer = self.shard.layer_store.try_read_cached_page(&manifest, lsn, index);
-        Ok(in_layer.map(|in_layer| select_newer(in_tail, in_layer)))
+        let in_layer = match manifest {
+            Some(manifest) => self.shard.layer_store.try_read_cached_page(&manifest, lsn, index),
+            None => Some(Default::default()),
+        };
+        in_layer.map(|in_layer| merge_versions(in_tail, in_layer, self.info.page_size)).transpose()
     }
 
     /// Returns versions in the order of `indexes`, which may be past the end. It reads no page.
@@ -189,19 +192,19 @@ impl SnapshotView {
         let (layer_store, lsn) = (&self.shard.layer_store, self.info.id.lsn);
         let read = self.shard.read_volume(self.info.volume_id, |volume| {
             volume.check_readable(lsn)?;
-            let lookup = TailLookup::search_tail(volume, indexes, lsn);
+            let find_version = |&index: &PageIndex| match volume.tail.find_version(index, lsn) {
+                Some(version) => (version, has_staged_after(volume, version, lsn)),
+                None => (0, true),
+            };
+            let lookups: Vec<_> = indexes.iter().map(find_version).collect();
             let manifest = volume.get_read_manifest(lsn)?;
             Ok(async move {
-                let mut versions: Vec<_> =
-                    lookup.versions.iter().map(|page| page.version).collect();
-                if !lookup.unresolved_indexes.is_empty() {
-                    let found =
-                        layer_store.get_versions(&manifest, lsn, &lookup.unresolved_indexes);
-                    for (offset, version) in lookup.unresolved_offsets.iter().zip(found.await?) {
-                        versions[*offset] = versions[*offset].max(version);
-                    }
-                }
-                Ok(versions)
+                let in_layers = match &list_layer_indexes(indexes, &lookups)[..] {
+                    [] => Vec::new(),
+                    indexes => layer_store.get_versions(&manifest, lsn, indexes).await?,
+                };
+                let pairs = pair_with_layers(lookups, in_layers);
+                Ok(pairs.map(|(in_tail, in_layer)| in_tail.max(in_layer)).collect())
             })
         });
         read.await

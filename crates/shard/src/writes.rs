@@ -1,5 +1,7 @@
 //! Proposing writes, and looking up their outcomes.
 
+use std::sync::Arc;
+
 use lazypage_core::{
     Outcome, OutcomeRecord, Result, SnapshotId, VolumeId, bail,
     limits::{MAX_PAGE_COUNT, check_limit},
@@ -15,14 +17,21 @@ use crate::{
 
 /// Refuses pages that are out of order, repeated or past the end of the new snapshot.
 fn check_change(change: &PageChange) -> Result<()> {
-    let PageChange { page_count, pages, staged, .. } = change;
+    let PageChange { page_count, pages, deltas, staged, .. } = change;
     check_limit("the page count", *page_count, MAX_PAGE_COUNT)?;
     let staged_pages = staged.as_ref().map(|staged| staged.get_page_set());
     let is_staged = |index| staged_pages.is_some_and(|staged| staged.contains(index));
     if !pages.is_sorted_by(|left, right| left.0 < right.0) || pages.iter().any(|p| is_staged(p.0)) {
         bail!(InvalidArgument, "the pages of a commit are repeated or not in ascending order");
     }
-    let last_index = pages.last().map(|page| page.0).max(staged_pages.and_then(|set| set.max()));
+    let is_whole = |index| pages.binary_search_by_key(&index, |page| page.0).is_ok();
+    if !deltas.is_sorted_by(|left, right| left.0 < right.0)
+        || deltas.iter().any(|delta| staged.is_some() || is_whole(delta.0))
+    {
+        bail!(InvalidArgument, "the deltas of a commit are repeated, unordered or beside chunks");
+    }
+    let last_index = pages.last().map(|page| page.0).max(deltas.last().map(|delta| delta.0));
+    let last_index = last_index.max(staged_pages.and_then(|set| set.max()));
     if let Some(index) = last_index.filter(|index| index >= page_count) {
         bail!(PageOutOfRange, "page {index} is not below the commit's page count {page_count}");
     }
@@ -62,12 +71,20 @@ impl Shard {
         let (mut commit, mut reservation) = (None, None);
         if let Some(change) = change {
             check_change(&change)?;
-            let PageChange { page_count, content, pages, staged } = change;
+            let PageChange { page_count, content, pages, deltas, staged } = change;
             let id = base.derive_next(record.transaction_id, page_count, content);
             let layer;
             (layer, reservation) = staged.map(|staged| (staged.layer, staged.reservation)).unzip();
-            commit =
-                Some(TailCommit { id, previous_page_count: 0, page_count, pages, staged: layer });
+            let deltas = deltas.into_iter().map(|(index, delta)| (index, Arc::new(delta.into())));
+            let deltas = deltas.collect();
+            commit = Some(TailCommit {
+                id,
+                page_count,
+                pages,
+                deltas,
+                staged: layer,
+                ..TailCommit::default()
+            });
         }
         check_record(&record, commit.as_ref().map_or(base, |commit| commit.id), commit.is_some())?;
 
@@ -83,6 +100,11 @@ impl Shard {
             metrics::histogram!("lazypage_commit_seconds").record(start_time.elapsed());
             Ok(())
         }))
+    }
+
+    /// Returns whether a commit on the applied head, or on inline commits after it, may have deltas.
+    pub fn accepts_deltas(&self, volume_id: VolumeId) -> bool {
+        self.lock_state().get_volume(volume_id).is_ok_and(|volume| volume.accepts_deltas())
     }
 
     fn get_retention_periods(&self) -> RetentionPeriods {

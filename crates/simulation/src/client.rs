@@ -40,7 +40,7 @@ fn draw_change(mut image: Image) -> (Image, PageChange) {
         pages.push((index as PageIndex, CompressedPage::compress(&build_page(value))));
     }
     let page_count = image.len() as u32;
-    (image, PageChange { page_count, content, pages, staged: None })
+    (image, PageChange { page_count, content, pages, ..PageChange::default() })
 }
 
 pub struct Client {

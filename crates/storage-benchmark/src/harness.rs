@@ -171,13 +171,16 @@ impl VolumeWriter {
             index += 1;
         }
         let staged = Some(shard.seal_chunks(self.id, transaction_id, base_lsn, index).await?);
-        let change = PageChange { page_count, content, pages: Vec::new(), staged };
+        let change = PageChange { page_count, content, staged, ..PageChange::default() };
         Ok(self.propose_change(shard, change)?.await?)
     }
 
     pub fn propose_commit(&mut self, shard: &Shard, batch: PageBatch) -> Result<Pending<()>> {
         let PageBatch { page_count, content, pages } = batch;
-        self.propose_change(shard, PageChange { page_count, content, pages, staged: None })
+        self.propose_change(
+            shard,
+            PageChange { page_count, content, pages, ..PageChange::default() },
+        )
     }
 
     fn propose_change(&mut self, shard: &Shard, change: PageChange) -> Result<Pending<()>> {

@@ -8,7 +8,6 @@
 //! cargo run --release -p lazypage-storage-benchmark --features benchmark -- history
 //! ```
 
-mod deltas;
 mod harness;
 mod history;
 mod latency;
@@ -58,8 +57,6 @@ enum Benchmark {
         #[arg(long, default_value_t = 400_000)]
         lease_count: u64,
     },
-    /// What encoding the log's pages as deltas would save and cost.
-    Deltas,
 }
 
 fn main() -> Result<()> {
@@ -77,6 +74,5 @@ fn main() -> Result<()> {
         Benchmark::State { volume_count, lease_count } => {
             simulated.block_on(state::run_benchmark(volume_count, lease_count))
         }
-        Benchmark::Deltas => deltas::run_benchmark(directory),
     }
 }

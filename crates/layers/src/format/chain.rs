@@ -13,6 +13,7 @@ use crate::{LayerError, Result};
 pub(crate) const MAX_CHAIN_LENGTH: usize = 32;
 
 /// One version of a page, in the form in which it is at hand.
+#[derive(Clone)]
 pub(crate) enum PageBytes {
     Compressed(CompressedPage),
     Raw(Bytes),
@@ -45,17 +46,11 @@ pub(crate) struct ChainBuilder {
 
 impl ChainBuilder {
     pub fn new(page: PageIndex, lsn: Lsn, content: PageBytes) -> Self {
-        let newest = content.into_compressed();
+        let newest = content.clone().into_compressed();
         let mut payload = Vec::with_capacity(newest.0.len() + 8);
         append_value(&mut payload, &newest);
         let newest_length = newest.0.len();
-        Self {
-            page,
-            lsns: vec![lsn],
-            payload,
-            newest_length,
-            oldest: PageBytes::Compressed(newest),
-        }
+        Self { page, lsns: vec![lsn], payload, newest_length, oldest: content }
     }
 
     /// Appends an older version as a delta. Returns false if it must start a new chain: this one

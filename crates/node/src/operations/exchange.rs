@@ -55,9 +55,6 @@ pub async fn run_exchange(
                 reserve_volume(context, &writer, ticket, &reserve).await?;
             }
         }
-        if sync.is_some() {
-            writer.sequencer.wait_until_proposed().await;
-        }
     }
 
     // The lease follows the writes in the log, so they can share an fsync.

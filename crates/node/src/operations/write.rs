@@ -101,8 +101,8 @@ impl<'a> Writer<'a> {
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => return Ok(false),
             result => result?,
         };
-        let decision = self.sequencer.wait_for_decision(reference.id).await;
-        decision.ok_or_else(|| {
+        let decision = self.sequencer.wait_for_decision(reference.id);
+        self.context.permit.wait_without_permit(decision).await.ok_or_else(|| {
             error!(Unavailable, "the earlier write {} has not arrived", reference.id)
         })
     }
@@ -151,12 +151,13 @@ impl<'a> Writer<'a> {
             };
             let searched_count = lookup.outcome_count;
             let submission = Submission { identity, searched_count, ticket, action };
-            match (self.sequencer.submit_write(submission).await?, intent) {
+            let verdict = self.sequencer.submit_write(submission);
+            match (self.context.permit.wait_without_permit(verdict).await?, intent) {
                 (Verdict::Decided { outcome, applied }, _) => {
                     return Ok(Decision { outcome, applied });
                 }
                 (Verdict::Superseded { outcome_count }, _) => {
-                    self.sequencer.wait_until_applied(outcome_count).await?;
+                    self.wait_until_applied(outcome_count).await?;
                     self.check_sequencer_is_current()?;
                 }
                 (Verdict::PageMiss, Intent::Script(script)) => {
@@ -166,6 +167,11 @@ impl<'a> Writer<'a> {
                 (Verdict::PageMiss, _) => return Err(error!(Internal, "a page commit missed")),
             }
         }
+    }
+
+    async fn wait_until_applied(&self, outcome_count: u64) -> Result<()> {
+        let applied = self.sequencer.wait_until_applied(outcome_count);
+        self.context.permit.wait_without_permit(applied).await
     }
 
     /// Fails if another leader has written the volume, since retrying here could then never end.
@@ -200,7 +206,7 @@ impl<'a> Writer<'a> {
         };
         if base_lsn > base.id.lsn {
             // The base may be a pending commit of the same device.
-            self.sequencer.wait_until_applied(self.sequencer.get_outcome_count()).await?;
+            self.wait_until_applied(self.sequencer.get_outcome_count()).await?;
             shard.read_barrier().await?;
             if shard.get_head(self.volume_id)?.snapshot != base {
                 return Ok(None);

@@ -8,20 +8,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture};
 use lazypage_core::{
-    Digest, Error, ErrorKind, Lsn, Outcome, OutcomeRecord, PageIndex, Result, SnapshotHash,
-    TransactionId, error,
+    CompressedPage, Digest, Error, ErrorKind, Lsn, Outcome, OutcomeRecord, PageDelta, PageIndex,
+    Result, SnapshotHash, TransactionId, error,
     limits::MAX_INLINE_COMMIT_BYTES,
     script::{Rows, Script},
     wire::{Chunk, SnapshotInfo},
 };
 use lazypage_script::{
-    Connection, ConnectionOptions, DirtyPages, RunOptions, Sandbox, is_terminal_error,
+    ConnectionPool, DirtyPages, PooledConnection, RunOptions, is_terminal_error,
 };
 use lazypage_shard::{PageChange, Shard, VolumeHead, WriteProposal};
+use parking_lot::Mutex;
 
 use super::{
     overlay::{HeadSource, Overlay},
-    pipeline::{Pipeline, compress_pages},
+    pipeline::Pipeline,
 };
 use crate::{
     blocking::{block_on, run_blocking},
@@ -30,9 +31,11 @@ use crate::{
 
 /// The engine waits for the log while pending commits hold more uncompressed bytes than this.
 const MAX_PENDING_BYTES: usize = 64 << 20;
-/// SQLite's page cache for one volume. It grows only as pages are touched.
-const SQLITE_CACHE_BYTES: usize = 16 << 20;
 const CHUNKS_IN_FLIGHT: usize = 8;
+/// One page version in this many is logged whole, which bounds the deltas that a read applies.
+const WHOLE_PAGE_PERIOD: u8 = 32;
+
+static CONNECTIONS: ConnectionPool<HeadSource> = ConnectionPool::new();
 
 /// Validated pages built on one snapshot.
 pub struct PreparedPages {
@@ -97,15 +100,16 @@ pub struct Engine {
     shard: Shard,
     term: u64,
     head: VolumeHead,
-    overlay: Overlay,
+    overlay: Arc<Mutex<Overlay>>,
     pipeline: Pipeline,
-    connection: Option<Connection<HeadSource>>,
+    /// Held while writes are queued.
+    connection: Option<PooledConnection<'static, HeadSource>>,
 }
 
 impl Engine {
     /// Starts from the applied `head` of a shard that this node leads in `term`.
     pub fn new(shard: Shard, term: u64, head: VolumeHead, pipeline: Pipeline) -> Self {
-        Self { shard, term, head, overlay: Overlay::default(), pipeline, connection: None }
+        Self { shard, term, head, overlay: Arc::default(), pipeline, connection: None }
     }
 
     /// Returns the number of writes decided so far, pending ones included.
@@ -113,21 +117,24 @@ impl Engine {
         self.head.outcome_count
     }
 
+    /// Returns the SQLite connection to the pool.
+    pub fn release_connection(&mut self) {
+        self.connection = None;
+    }
+
     /// Decides one write. After an error, nothing was proposed.
     pub fn decide_write(&mut self, identity: WriteIdentity, action: Action) -> Result<Verdict> {
-        self.overlay.prune_pages(self.pipeline.get_applied_count()?);
+        self.overlay.lock().prune_pages(self.pipeline.get_applied_count()?);
         let head = self.head.snapshot.id;
         match action {
-            Action::Refuse(error) => {
-                Ok(self.propose_write(identity, Outcome::Refused(error), None))
-            }
+            Action::Refuse(error) => self.propose_write(identity, Outcome::Refused(error), None),
             Action::CommitPages(pages) => {
                 let PreparedPages { base_lsn, base_hash, change, uncompressed } = *pages;
                 if base_lsn != head.lsn || base_hash.is_some_and(|hash| hash != head.hash) {
                     return Ok(Verdict::Superseded { outcome_count: self.head.outcome_count });
                 }
                 let commit = Commit { change, uncompressed, rows: Rows::default() };
-                Ok(self.propose_commit(identity, commit))
+                self.propose_commit(identity, commit)
             }
             Action::RunScript { script, options, may_fetch } => {
                 self.decide_script(identity, &script, &options, may_fetch)
@@ -145,7 +152,8 @@ impl Engine {
         let outcome = match self.run_script(script, options, may_fetch) {
             Ok((rows, Some(pages))) => {
                 let (change, uncompressed) = self.build_change(identity.transaction_id, &pages)?;
-                let verdict = self.propose_commit(identity, Commit { change, uncompressed, rows });
+                let verdict =
+                    self.propose_commit(identity, Commit { change, uncompressed, rows })?;
                 if let Some(connection) = &mut self.connection {
                     connection.confirm_changes(describe_snapshot(&self.head.snapshot).version);
                 }
@@ -156,7 +164,7 @@ impl Engine {
             Err(error) if is_terminal_error(&error) => Outcome::Refused(error),
             Err(error) => return Err(error),
         };
-        Ok(self.propose_write(identity, outcome, None))
+        self.propose_write(identity, outcome, None)
     }
 
     fn run_script(
@@ -168,24 +176,35 @@ impl Engine {
         let connection = match &mut self.connection {
             Some(connection) => connection,
             empty => {
-                let source = HeadSource::new(self.shard.clone(), self.head.snapshot);
-                let options = ConnectionOptions {
-                    cache_bytes: SQLITE_CACHE_BYTES,
-                    sandbox: Some(Sandbox::default()),
-                    ..ConnectionOptions::default()
-                };
-                empty.insert(Connection::open(source, &options)?)
+                let (shard, overlay) = (self.shard.clone(), self.overlay.clone());
+                let source = HeadSource::new(shard, self.head.snapshot, overlay);
+                empty.insert(CONNECTIONS.acquire_connection(source)?)
             }
         };
         let source = connection.get_source_mut();
         (source.head, source.may_fetch) = (self.head.snapshot, may_fetch);
-        std::mem::swap(&mut source.overlay, &mut self.overlay);
-        let result = connection.run_script(script, options);
-        std::mem::swap(&mut connection.get_source_mut().overlay, &mut self.overlay);
-        result.map(|execution| (execution.rows, execution.changes))
+        connection.run_script(script, options).map(|execution| (execution.rows, execution.changes))
     }
 
-    /// Returns a change whose pages the pipeline compresses, or a staged one if it is large.
+    /// Adds each of `pages` to `change`: as a delta against the head if that is small, or whole.
+    fn encode_pages(&self, change: &mut PageChange, pages: &[(PageIndex, Bytes)]) {
+        let head = self.head.snapshot;
+        let (accepts_deltas, mut overlay) =
+            (self.shard.accepts_deltas(head.volume_id), self.overlay.lock());
+        for (index, page) in pages {
+            // The hash picks the whole versions at random, so no state is needed.
+            let is_whole = (head.id.hash.0[0] ^ *index as u8).is_multiple_of(WHOLE_PAGE_PERIOD);
+            let base = overlay.find_page(*index).filter(|_| accepts_deltas && !is_whole);
+            match base.and_then(|base| PageDelta::encode(&base, page)) {
+                Some(delta) if delta.frame.len() < page.len() / 2 => {
+                    change.deltas.push((*index, delta))
+                }
+                _ => change.pages.push((*index, CompressedPage::compress(page))),
+            }
+        }
+    }
+
+    /// Returns an inline change with its uncompressed pages, or a staged one if it is large.
     fn build_change(
         &self,
         transaction_id: TransactionId,
@@ -196,6 +215,7 @@ impl Engine {
         if pages.len() <= pages_per_chunk {
             let uncompressed: Vec<_> = pages.iter().collect::<Result<_>>()?;
             uncompressed.iter().for_each(|(index, page)| change.content.add_page(*index, page));
+            self.encode_pages(&mut change, &uncompressed);
             return Ok((change, uncompressed));
         }
         // Two executions of one script may differ, so each uploads under its own id.
@@ -205,7 +225,11 @@ impl Engine {
         let uploads = futures::stream::iter(pages.iter()).chunks(pages_per_chunk).enumerate().map(
             |(index, pages)| async move {
                 let pages: Vec<_> = pages.into_iter().collect::<Result<_>>()?;
-                let pages = run_blocking(move || Ok(compress_pages(&pages))).await?;
+                let compress_page =
+                    |(index, page): (_, Bytes)| (index, CompressedPage::compress(&page));
+                let pages =
+                    run_blocking(move || Ok(pages.into_iter().map(compress_page).collect()))
+                        .await?;
                 let chunk =
                     Chunk { transaction_id: upload_id, base_lsn, index: index as u32, pages };
                 self.shard.stage_chunk(volume_id, chunk).await
@@ -222,32 +246,35 @@ impl Engine {
         Ok((PageChange { content, staged: Some(staged), ..change }, Vec::new()))
     }
 
-    fn propose_commit(&mut self, identity: WriteIdentity, commit: Commit) -> Verdict {
+    fn propose_commit(&mut self, identity: WriteIdentity, commit: Commit) -> Result<Verdict> {
         let Commit { change, uncompressed, rows } = commit;
         let (head, page_count) = (self.head.snapshot, change.page_count);
         let snapshot = head.id.derive_next(identity.transaction_id, page_count, change.content);
         // The overlay represents neither staged pages nor truncations.
         let is_in_overlay = change.staged.is_none() && page_count >= head.page_count;
-        self.overlay.insert_pages(self.head.outcome_count + 1, &uncompressed);
-        let to_compress = if change.pages.is_empty() { uncompressed } else { Vec::new() };
         let outcome = Outcome::Committed { snapshot, rows };
-        let verdict = self.propose_write(identity, outcome, Some((change, to_compress)));
+        let verdict = self.propose_write(identity, outcome, Some(change))?;
         (self.head.snapshot.id, self.head.snapshot.page_count) = (snapshot, page_count);
-        if !is_in_overlay || self.overlay.get_pending_bytes() > MAX_PENDING_BYTES {
+        let mut overlay = self.overlay.lock();
+        if is_in_overlay {
+            overlay.insert_pages(self.head.outcome_count, uncompressed);
+        } else {
+            *overlay = Overlay::default();
+        }
+        if !is_in_overlay || overlay.get_pending_bytes() > MAX_PENDING_BYTES {
             // A failure reaches this write through its verdict, and all later ones directly.
             let _ = block_on(self.pipeline.wait_until_applied(self.head.outcome_count));
         }
-        verdict
+        Ok(verdict)
     }
 
     fn propose_write(
         &mut self,
         identity: WriteIdentity,
         outcome: Outcome,
-        change: Option<(PageChange, Vec<(PageIndex, Bytes)>)>,
-    ) -> Verdict {
+        change: Option<PageChange>,
+    ) -> Result<Verdict> {
         let WriteIdentity { transaction_id, digest, device, time_ms } = identity;
-        let (change, to_compress) = change.unzip();
         let base = self.head.snapshot.id;
         let lsn = base.lsn + u64::from(change.is_some());
         let record = OutcomeRecord {
@@ -266,8 +293,8 @@ impl Engine {
             record,
             change,
         };
+        let applied = self.pipeline.propose_write(&self.shard, proposal)?;
         self.head.outcome_count += 1;
-        let applied = self.pipeline.push_write(proposal, to_compress.unwrap_or_default());
-        Verdict::Decided { outcome, applied }
+        Ok(Verdict::Decided { outcome, applied })
     }
 }

@@ -2,8 +2,7 @@
 //!
 //! Requests queue their writes in the [`schedule`]. One blocking thread at a time takes them to the
 //! [`engine`], whose decisions the [`pipeline`] proposes in order. A sequencer belongs to one term
-//! and one chain of decisions: after any rejected entry it is replaced, with its overlay and its
-//! SQLite connection.
+//! and one chain of decisions: after any rejected entry it is replaced, with its overlay.
 
 mod engine;
 mod overlay;
@@ -38,9 +37,6 @@ use self::{
 const MAX_ADMITTED_WRITES: usize = 4096;
 /// How long a write waits for a predecessor that has not arrived.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
-/// Waiters hold admission permits, which their predecessors may need. So many wait only briefly.
-const CROWDED_DECISION_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_UNCROWDED_WAITER_COUNT: usize = 32;
 
 /// A write for the serial path.
 pub struct Submission {
@@ -76,7 +72,7 @@ pub struct Sequencer {
 
 impl Sequencer {
     fn start(shard: &Shard, term: u64, head: VolumeHead) -> Self {
-        let pipeline = Pipeline::start(shard.clone(), head.outcome_count);
+        let pipeline = Pipeline::start(head.outcome_count);
         let state = State {
             schedule: Schedule::default(),
             recent: RecentDecisions::new(head.outcome_count),
@@ -126,17 +122,11 @@ impl Sequencer {
         self.state.lock().recent.get_outcome_count()
     }
 
-    /// Waits until [`Self::find_decision`] has an answer, or returns `None` after a timeout.
+    /// Waits until [`Self::find_decision`] has an answer, or returns `None` after a timeout, or
+    /// at once if too many writes wait.
     pub async fn wait_for_decision(&self, id: TransactionId) -> Option<bool> {
-        let (decision, waiter_count) = self.state.lock().recent.watch_decision(id);
-        let is_crowded = waiter_count > MAX_UNCROWDED_WAITER_COUNT;
-        let timeout = if is_crowded { CROWDED_DECISION_TIMEOUT } else { DECISION_TIMEOUT };
-        tokio::time::timeout(timeout, decision).await.ok()?.ok()
-    }
-
-    /// Waits until a command proposed next will follow every write decided so far.
-    pub async fn wait_until_proposed(&self) {
-        self.pipeline.wait_until_proposed().await;
+        let decision = self.state.lock().recent.watch_decision(id)?;
+        tokio::time::timeout(DECISION_TIMEOUT, decision).await.ok()?.ok()
     }
 
     /// Waits until the volume's first `outcome_count` writes are applied.
@@ -187,6 +177,9 @@ impl Sequencer {
             if catch_unwind(AssertUnwindSafe(|| self.run_job(&mut engine, job))).is_err() {
                 // The engine's state is unknown. Restarting the node costs time, never an answer.
                 std::process::abort();
+            }
+            if !self.state.lock().schedule.has_jobs() {
+                engine.release_connection();
             }
             next = self.take_job(&mut self.state.lock(), engine);
         }

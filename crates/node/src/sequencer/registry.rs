@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::Sequencer;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Above this many sequencers, each of which has a SQLite connection, all idle ones are dropped.
+/// Above this many sequencers, each of which has a page cache, all idle ones are dropped.
 const MAX_RETAINED_SEQUENCERS: usize = 2048;
 
 struct Entry {
@@ -67,7 +67,7 @@ impl Sequencers {
                     && is_quiescent(sequencer, now)
             })
             .collect();
-        // Closing SQLite connections takes time, so it happens outside the lock.
+        // Freeing page caches takes time, so it happens outside the lock.
         drop(entries);
         drop(dropped);
     }

@@ -71,6 +71,11 @@ impl<J> Schedule<J> {
         self.jobs.push_back((ticket, job));
     }
 
+    /// Returns whether a write is queued.
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
     /// Queues a ticket, or rejoins it. The receiver gets the duration of the grant.
     pub fn request_reservation(
         &mut self,

@@ -2,35 +2,67 @@
 
 use std::{mem::replace, sync::Arc};
 
-use lazypage_core::{PageSize, Result, SnapshotId};
-use lazypage_layers::{CommitRecord, FlushCommit, Layer, VolumeFlush};
+use futures::{StreamExt, stream};
+use lazypage_core::{PageSize, Result, SnapshotId, wire::SnapshotInfo};
+use lazypage_layers::{
+    CommitRecord, FlushCommit, Layer, LayerError, LayerStore, Manifest, VolumeFlush,
+};
 use tokio::time::{Instant, timeout};
 
 use super::schedule::ChangeTracker;
 use crate::{
     Shard,
-    command::{Operation, TailEntry, VolumeOperation},
+    command::{Operation, TailCommit, TailEntry, VolumeOperation},
+    deltas::{CommitResolver, list_base_indexes},
     state::Volume,
 };
 
 /// One background flush takes at most this many times the flush size, so a backlog drains in steps.
 const MAX_FLUSH_MULTIPLE: u64 = 4;
 
-/// Converts consecutive entries of a tail to the input of the layer writer.
-pub(crate) fn convert_tail(page_size: PageSize, entries: &[Arc<TailEntry>]) -> VolumeFlush {
-    let commits = entries.iter().filter_map(|entry| {
-        let commit = entry.commit.as_ref()?;
+/// Volumes whose bases are read at a time.
+const VOLUMES_IN_FLIGHT: usize = 16;
+
+fn iter_commits(entries: &[Arc<TailEntry>]) -> impl Iterator<Item = &TailCommit> {
+    entries.iter().filter_map(|entry| entry.commit.as_ref())
+}
+
+/// Reads from `manifest` the bases of the deltas in `entries`, which are the oldest of its tail.
+pub(crate) async fn read_bases(
+    layer_store: &LayerStore,
+    manifest: Manifest,
+    entries: &[Arc<TailEntry>],
+) -> Result<CommitResolver, LayerError> {
+    let indexes = list_base_indexes(iter_commits(entries));
+    let pages = match iter_commits(entries).next().filter(|_| !indexes.is_empty()) {
+        Some(first) => layer_store.read_pages(&manifest, first.id.lsn - 1, &indexes).await?,
+        None => Vec::new(),
+    };
+    let pages = pages.into_iter().map(|version| version.page);
+    Ok(CommitResolver { latest_pages: indexes.into_iter().zip(pages).collect() })
+}
+
+/// Converts the oldest entries of a tail to the input of the layer writer.
+pub(crate) fn convert_tail(
+    page_size: PageSize,
+    entries: &[Arc<TailEntry>],
+    mut resolver: CommitResolver,
+) -> Result<VolumeFlush> {
+    let commits = iter_commits(entries).map(|commit| {
         let SnapshotId { lsn, hash } = commit.id;
-        Some(FlushCommit {
+        Ok(FlushCommit {
             record: CommitRecord { lsn, hash, page_count: commit.page_count },
             previous_page_count: commit.previous_page_count,
-            pages: commit.pages.clone(),
+            pages: resolver.resolve_commit(commit)?,
             staged: commit.staged.as_deref().cloned(),
         })
     });
     let outcomes = entries.iter().map(|entry| entry.record.clone()).collect();
-    VolumeFlush { page_size, commits: commits.collect(), outcomes }
+    Ok(VolumeFlush { page_size, commits: commits.collect::<Result<_>>()?, outcomes })
 }
+
+/// The head of a volume, the outcome count before its tail, and the entries to flush.
+type Selection = (SnapshotInfo, u64, Vec<Arc<TailEntry>>);
 
 /// Returns the oldest entries of a tail that make up `share` of its bytes, and at least one.
 fn select_entries(volume: &Volume, share: f64) -> Vec<Arc<TailEntry>> {
@@ -78,6 +110,31 @@ impl Shard {
         }
     }
 
+    /// Leaves out each volume whose bases cannot be read, unless that leaves none.
+    async fn convert_selections(
+        &self,
+        selections: Vec<Selection>,
+    ) -> Result<(Vec<Selection>, Vec<VolumeFlush>)> {
+        let convert_selection = |selection: Selection| async move {
+            let (head, _, entries) = &selection;
+            let read = self.read_volume(head.volume_id, |volume| {
+                Ok(read_bases(&self.layer_store, volume.manifest.clone(), entries))
+            });
+            let flush = read.await.and_then(|bases| convert_tail(head.page_size, entries, bases));
+            if let Err(error) = &flush {
+                tracing::warn!(shard = self.id, volume = %head.volume_id, %error, "cannot flush");
+                self.background.counters.lock().background_error_count += 1;
+            }
+            flush.map(|flush| (selection, flush))
+        };
+        let results = stream::iter(selections).map(convert_selection).buffered(VOLUMES_IN_FLIGHT);
+        let mut results: Vec<Result<_>> = results.collect().await;
+        if results.iter().any(Result::is_ok) {
+            results.retain(Result::is_ok);
+        }
+        results.into_iter().collect()
+    }
+
     /// Flushes the applied writes. Above `byte_limit`, it takes an equal share of each tail.
     pub(super) async fn flush_tails(&self, byte_limit: u64) -> Result<()> {
         let _flush_guard = self.background.flush_lock.lock().await;
@@ -94,9 +151,8 @@ impl Shard {
             return Ok(());
         }
         let names = self.reserve_names().await?;
-        let flushes =
-            selections.iter().map(|(head, _, entries)| convert_tail(head.page_size, entries));
-        let layers = self.layer_store.write_flush(flushes.collect(), &names).await?;
+        let (selections, flushes) = self.convert_selections(selections).await?;
+        let layers = self.layer_store.write_flush(flushes, &names).await?;
 
         let flushed_bytes =
             names.count_new_bytes(layers.iter().flatten().flat_map(Layer::iter_extents));

@@ -19,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use flush::convert_tail;
+pub(crate) use flush::{convert_tail, read_bases};
 use lazypage_core::{Result, VolumeId};
 use parking_lot::Mutex;
 use shared_step::SharedStep;

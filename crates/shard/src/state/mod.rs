@@ -11,6 +11,8 @@ mod tail;
 mod tests;
 mod volume;
 
+pub(crate) use tail::TailPage;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,

@@ -9,8 +9,8 @@ use lazypage_layers::StagedLayer;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    PageVersion,
     command::{TailCommit, TailEntry},
+    deltas::LoggedDelta,
 };
 
 /// An estimate of the memory of one entry and of one page, without their payloads.
@@ -21,9 +21,26 @@ impl TailEntry {
     /// Returns an estimate of the entry's memory.
     pub fn get_byte_count(&self) -> u64 {
         let record_bytes = postcard::experimental::serialized_size(&self.record).unwrap_or(0);
-        let page_bytes = self.iter_pages().map(|(_, page)| page.0.len() + PAGE_OVERHEAD_BYTES);
-        (ENTRY_OVERHEAD_BYTES + record_bytes + page_bytes.sum::<usize>()) as u64
+        let page_count = self.commit.iter().flat_map(TailCommit::iter_indexes).count();
+        let page_bytes = self.count_page_bytes() + page_count * PAGE_OVERHEAD_BYTES;
+        (ENTRY_OVERHEAD_BYTES + record_bytes + page_bytes) as u64
     }
+}
+
+#[derive(Clone, Debug)]
+enum StoredPage {
+    Whole(CompressedPage),
+    Delta(Arc<LoggedDelta>),
+}
+
+/// What the tail holds of one page version. The default means that it holds nothing.
+#[derive(Default)]
+pub(crate) struct TailPage {
+    pub version: Lsn,
+    /// The content that `deltas` apply to. `None` stands for the newest version in the manifest.
+    pub base: Option<CompressedPage>,
+    /// Newest first.
+    pub deltas: Vec<Arc<LoggedDelta>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -32,7 +49,7 @@ pub(crate) struct Tail {
     /// In the order applied, so ascending by `record.lsn`.
     entries: Vec<Arc<TailEntry>>,
     byte_count: u64,
-    pages: BTreeMap<(PageIndex, Lsn), CompressedPage>,
+    pages: BTreeMap<(PageIndex, Lsn), StoredPage>,
     entry_indexes: BTreeMap<TransactionId, usize>,
     /// The pages that each shrinking commit removed, ascending by LSN.
     truncations: Vec<(Lsn, Range<PageIndex>)>,
@@ -70,8 +87,12 @@ impl Tail {
     pub fn push_entry(&mut self, entry: Arc<TailEntry>) {
         if let Some(commit) = &entry.commit {
             let lsn = commit.id.lsn;
-            self.pages
-                .extend(commit.pages.iter().map(|(index, page)| ((*index, lsn), page.clone())));
+            for (index, page) in &commit.pages {
+                self.pages.insert((*index, lsn), StoredPage::Whole(page.clone()));
+            }
+            for (index, delta) in &commit.deltas {
+                self.pages.insert((*index, lsn), StoredPage::Delta(delta.clone()));
+            }
             if commit.page_count < commit.previous_page_count {
                 self.truncations.push((lsn, commit.page_count..commit.previous_page_count));
             }
@@ -103,24 +124,44 @@ impl Tail {
         entries.filter_map(|entry| Some((&entry.record, entry.commit.as_ref()?)))
     }
 
-    /// Returns the newest inline or truncated version of a page at or below `lsn`.
-    pub fn find_page(&self, index: PageIndex, lsn: Lsn) -> Option<PageVersion> {
+    fn find_truncation(&self, index: PageIndex, lsn: Lsn) -> Option<Lsn> {
+        let mut truncations = self.truncations.iter();
+        let found = truncations.rfind(|(version, range)| *version <= lsn && range.contains(&index));
+        found.map(|(version, _)| *version)
+    }
+
+    /// Returns the LSN of the newest inline or truncated version of a page at or below `lsn`.
+    pub fn find_version(&self, index: PageIndex, lsn: Lsn) -> Option<Lsn> {
         let written = self.pages.range((index, 0)..=(index, lsn)).next_back();
-        let written =
-            written.map(|(&(_, version), page)| PageVersion { version, page: page.clone() });
-        let truncated = self
-            .truncations
-            .iter()
-            .rfind(|(version, range)| *version <= lsn && range.contains(&index))
-            .map(|&(version, _)| PageVersion { version, page: CompressedPage::default() });
-        written.into_iter().chain(truncated).max_by_key(|page| page.version)
+        written.map(|((_, version), _)| *version).max(self.find_truncation(index, lsn))
+    }
+
+    /// Returns the newest inline or truncated version of a page at or below `lsn`.
+    pub fn find_page(&self, index: PageIndex, lsn: Lsn) -> TailPage {
+        let truncation = self.find_truncation(index, lsn);
+        let version = truncation.unwrap_or(0);
+        let base = truncation.map(|_| CompressedPage::default());
+        let mut page = TailPage { version, base, deltas: Vec::new() };
+        for ((_, version), stored) in self.pages.range((index, version)..=(index, lsn)).rev() {
+            page.version = page.version.max(*version);
+            let whole = match stored {
+                StoredPage::Whole(whole) => whole,
+                StoredPage::Delta(delta) if let Some(whole) = delta.resolved.get() => whole,
+                StoredPage::Delta(delta) => {
+                    page.deltas.push(delta.clone());
+                    continue;
+                }
+            };
+            return TailPage { base: Some(whole.clone()), ..page };
+        }
+        page
     }
 
     /// Returns the inline and truncated pages of the commits in (`since`, `until`].
     pub fn summarize_changes(&self, since: Lsn, until: Lsn) -> PageSet {
         let mut changed = PageSet::default();
         for (_, commit) in self.iter_commits(since, until) {
-            changed.extend(commit.pages.iter().map(|&(index, _)| index));
+            changed.extend(commit.iter_indexes());
             changed.insert_range(commit.page_count..commit.previous_page_count);
         }
         changed

@@ -44,8 +44,7 @@ fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
         outcome: Outcome::Committed { snapshot: id, rows: Default::default() },
     };
     let pages = vec![(0, CompressedPage::compress(&[7; 4096]))];
-    let commit =
-        Some(TailCommit { id, previous_page_count: 0, page_count: 1, pages, staged: None });
+    let commit = Some(TailCommit { id, page_count: 1, pages, ..TailCommit::default() });
     let entry = TailEntry { record, commit };
     let write = Write { base, base_outcome_count: head.outcome_count, periods: PERIODS, entry };
     create_command(clock_ms, Operation::Volume(ID, VolumeOperation::Write(write.into())))

@@ -189,6 +189,11 @@ impl Volume {
         Ok(())
     }
 
+    /// Returns whether the next commit may have deltas.
+    pub fn accepts_deltas(&self) -> bool {
+        self.tail.get_staged_layers().is_empty()
+    }
+
     /// Refuses a write whose base is not the head.
     pub fn check_base(&self, write: &Write) -> Result<()> {
         let (head, outcome_count) = (self.head.snapshot.id, self.head.outcome_count);
@@ -215,8 +220,12 @@ impl Volume {
         let mut entry = write.entry;
         if let Some(commit) = &mut entry.commit {
             self.check_extents(commit.staged.iter().flat_map(|l| l.iter_extents()), watermark)?;
+            if !commit.deltas.is_empty() && !self.accepts_deltas() {
+                bail!(Unavailable, "a commit has deltas, but a staged commit is not yet flushed");
+            }
             let previous = self.head.snapshot;
             commit.previous_page_count = previous.page_count;
+            commit.page_size = previous.page_size;
             self.retention.record_commit(previous, time, write.periods);
             self.head.snapshot =
                 SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };

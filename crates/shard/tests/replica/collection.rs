@@ -255,6 +255,7 @@ async fn a_missing_object_fails_reads_on_every_replica() {
 
     // Compaction reports the lost layer once, and goes on merging the layers after it.
     let error_count = shard.get_statistics().background_error_count;
+    model.uses_deltas = false;
     for _ in 0..30 {
         model.commit_pages(&shard, 4, [0]).await;
         sleep_seconds(4).await;
@@ -262,6 +263,15 @@ async fn a_missing_object_fails_reads_on_every_replica() {
     let statistics = shard.get_statistics();
     assert_eq!(statistics.background_error_count, error_count + 1);
     assert!(statistics.layer_count < 20, "{statistics:?}");
+
+    // A delta whose base is lost stays in the tail, and other volumes are still flushed.
+    model.uses_deltas = true;
+    model.commit_pages(&shard, 4, 1..4).await;
+    let unflushed_bytes = shard.get_statistics().unflushed_bytes;
+    VolumeModel::create_volume(&shard, 2).await.commit_pages(&shard, 4, 0..4).await;
+    sleep_seconds(60).await;
+    assert_eq!(shard.get_statistics().unflushed_bytes, unflushed_bytes);
+    assert_error(model.verify_snapshot(&shard, model.get_lsn()).await, Corrupt);
 }
 
 #[tokio::test(start_paused = true)]

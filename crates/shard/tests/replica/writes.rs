@@ -176,3 +176,35 @@ async fn a_follower_serves_an_lsn_only_after_applying_it() {
     cluster.cluster.heal_network();
     model.verify_snapshot(follower, 1).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn deltas_resolve_across_flushes_truncations_staged_commits_and_restarts() {
+    let mut cluster = TestShard::start(ShardConfig::default()).await;
+    let mut shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    model.commit_pages(&shard, 12, 0..12).await;
+    sleep_seconds(10).await;
+    for page_count in [12, 12, 3, 12, 12] {
+        model.commit_pages(&shard, page_count, 1..page_count - 1).await;
+    }
+    let staged = model.prepare_write(12, 4..8);
+    model.propose_write(&shard, &staged, Some(2)).await.unwrap();
+    model.apply_write(&staged);
+    let write = model.prepare_write(12, 0..12);
+    let change = Some(model.encode_deltas(&write));
+    let proposal = model.build_proposal(&shard, write.reference.id, change);
+    assert_error(shard.propose_write(proposal).unwrap().await, Unavailable);
+
+    // Newest first, so that no read finds a resolved base. The flush after the restart finds none.
+    for lsn in (0..=model.get_lsn()).rev() {
+        model.verify_snapshot(&shard, lsn).await.unwrap();
+    }
+    assert!(shard.get_statistics().unflushed_bytes > 0);
+    cluster.crash_all_nodes().await;
+    shard = cluster.restart_all_nodes().await;
+    sleep_seconds(10).await;
+    assert_eq!(shard.get_statistics().unflushed_bytes, 0);
+    for lsn in 0..=model.get_lsn() {
+        model.verify_snapshot(&shard, lsn).await.unwrap();
+    }
+}

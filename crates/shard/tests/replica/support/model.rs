@@ -1,8 +1,8 @@
 //! A brute-force model of one volume, which keeps every snapshot in full.
 
 use lazypage_core::{
-    CompressedPage, ContentDigest, Digest, Lsn, Outcome, OutcomeRecord, PageIndex, PageSet,
-    PageSize, Result, SnapshotId, TransactionId, VolumeId,
+    CompressedPage, ContentDigest, Digest, Lsn, Outcome, OutcomeRecord, PageDelta, PageIndex,
+    PageSet, PageSize, Result, SnapshotId, TransactionId, VolumeId,
     wire::{Chunk, WriteRef},
 };
 use lazypage_shard::{PageChange, Shard, SnapshotView, WriteProposal};
@@ -59,7 +59,7 @@ impl ModelWrite {
             page_count: self.page_count,
             content: self.compute_content(),
             pages,
-            staged: None,
+            ..PageChange::default()
         }
     }
 
@@ -80,6 +80,8 @@ pub struct VolumeModel {
     pub id: VolumeId,
     pub snapshots: Vec<ModelSnapshot>,
     pub outcome_count: u64,
+    /// Whether inline commits have deltas, as those of a writer that has read its base pages.
+    pub uses_deltas: bool,
     last_seed: u64,
 }
 
@@ -87,7 +89,7 @@ impl VolumeModel {
     pub fn new(number: u8) -> Self {
         let id = VolumeId([number; 16]);
         let initial = ModelSnapshot { id: SnapshotId::create_initial(id), ..Default::default() };
-        Self { id, snapshots: vec![initial], outcome_count: 0, last_seed: u64::from(number) << 32 }
+        Self { id, snapshots: vec![initial], outcome_count: 0, uses_deltas: true, last_seed: u64::from(number) << 32 }
     }
 
     /// Creates the volume `volume-{number}` on `shard`.
@@ -165,6 +167,18 @@ impl VolumeModel {
         self.outcome_count += 1;
     }
 
+    /// Returns the change with four pages in five as deltas against the model's head.
+    pub fn encode_deltas(&self, write: &ModelWrite) -> PageChange {
+        let (whole, others): (Vec<_>, Vec<_>) =
+            write.seeds.iter().partition(|(_, seed)| seed % 5 == 0);
+        let encode_delta = |(index, seed): (PageIndex, u64)| {
+            let base_seed = self.get_head().pages.get(index as usize).map_or(0, |page| page.1);
+            (index, PageDelta::encode(&generate_page(base_seed), &generate_page(seed)).unwrap())
+        };
+        let deltas = others.into_iter().map(encode_delta).collect();
+        PageChange { pages: ModelWrite::compress_pages(&whole), deltas, ..write.to_change() }
+    }
+
     /// Proposes `write` with its pages inline, or staged in chunks of `chunk_size`.
     pub async fn propose_write(
         &self,
@@ -183,6 +197,8 @@ impl VolumeModel {
                 shard.seal_chunks(self.id, write.reference.id, self.get_lsn(), chunk_count).await?;
             assert_eq!(staged.get_content_digest(), change.content);
             change = PageChange { pages: Vec::new(), staged: Some(staged), ..change };
+        } else if self.uses_deltas && shard.accepts_deltas(self.id) {
+            change = self.encode_deltas(write);
         }
         shard.propose_write(self.build_proposal(shard, write.reference.id, Some(change)))?.await
     }
