@@ -106,6 +106,12 @@ impl ResultDigest {
         Self::new(&tags, None, false)
     }
 
+    /// Leaves out the columns with `tag`. Call it before the first row.
+    pub fn exclude_column(&mut self, tag: ColumnTag) {
+        let pairs = self.tags.iter().copied().zip(self.projection.iter().copied());
+        (self.tags, self.projection) = pairs.filter(|(other, _)| *other != tag).unzip();
+    }
+
     pub fn add_row(&mut self, row: &[ValueRef<'_>]) {
         let seed = if self.is_ordered { self.digest } else { 0 };
         self.digest = self.digest.wrapping_add(hash_row(&self.projection, row, seed));

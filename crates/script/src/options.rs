@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lazypage_core::script::{ReadToken, RowidRange, RowidUsage, Rows, Script, Value};
+use lazypage_core::script::{ReadToken, RowidRange, RowidUsage, Rows, Script};
 use lazypage_core::{Error, ErrorKind, limits::MAX_OUTCOME_ROWS_BYTES};
 use lazypage_vfs::DirtyPages;
 
@@ -121,9 +121,6 @@ pub struct Execution {
     pub rows: Rows,
     /// The rows of each statement before the last, if requested.
     pub earlier_rows: Vec<Rows>,
-    /// The values of all `bind` names, sorted by name. Empty in `RecordScript` mode, where the
-    /// server computes them anew.
-    pub bindings: Vec<(String, Value)>,
     /// Whether any statement could write, even if none changed a page.
     pub is_write: bool,
     /// The changed pages, if any. The source does not have them: drop them to discard them, or

@@ -56,6 +56,12 @@ pub struct Table {
 }
 
 impl Table {
+    /// Iterates over the tags that the rowid can have as a result column.
+    pub fn iter_rowid_tags(&self) -> impl Iterator<Item = ColumnTag> {
+        let name = self.has_rowid.then(|| self.rowid_alias.as_deref().unwrap_or("rowid"));
+        name.into_iter().map(ColumnTag::from_name)
+    }
+
     /// Returns whether the authorizer reports the rowid as `column`.
     pub fn is_rowid_column(&self, column: &str) -> bool {
         column == "ROWID" || self.rowid_alias.as_deref() == Some(column)

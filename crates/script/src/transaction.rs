@@ -158,11 +158,9 @@ impl Transaction {
                 RowidUsage { inserted: inserted.clone(), pinned, copies, sparse_tables };
             script.write_set = write_set;
         }
-        let has_bindings = self.mode != RunMode::RecordScript;
         Ok(Execution {
             rows: Rows { inserted_rowids: inserted, ..Rows::default() },
             earlier_rows: Vec::new(),
-            bindings: if has_bindings { self.variables.into_bindings() } else { Vec::new() },
             is_write: self.is_write,
             changes: None,
             script: self.recorded_script,

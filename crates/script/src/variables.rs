@@ -95,13 +95,6 @@ impl Variables {
             self.max_bound_byte_count,
         )
     }
-
-    /// Returns the bindings, sorted by name.
-    pub fn into_bindings(self) -> Vec<(String, Value)> {
-        let mut bindings: Vec<_> = self.bindings.into_iter().collect();
-        bindings.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-        bindings
-    }
 }
 
 /// Copies the leading values of `row` for the `bind` names.

@@ -116,16 +116,30 @@ impl Transaction {
     fn create_sink<'a>(&self, step: &Step<'a>, notes: &StepNotes, row_use: RowUse) -> RowSink<'a> {
         let Step { statement, prepared, .. } = step;
         let has_digest = self.computes_digests(step) || notes.token_arguments.is_some();
-        let returns_bindings = !statement.bind.is_empty() && self.mode != RunMode::RecordScript;
+        let create_digest = || {
+            let mut digest = create_result_digest(prepared, statement);
+            // An inserted rowid that only later statements see follows the server's, like any copy.
+            if row_use == RowUse::Discard
+                && statement.expect.is_none()
+                && prepared.verb == Verb::Insert
+            {
+                let tables = prepared.accesses.written_tables.iter();
+                let tables = tables.filter_map(|name| step.schema.as_ref()?.tables.get(name));
+                tables
+                    .flat_map(|table| table.iter_rowid_tags())
+                    .for_each(|tag| digest.exclude_column(tag));
+            }
+            digest
+        };
         let observed = step.schema.as_ref().zip(notes.readable_tables.as_ref());
         RowSink {
             bind_names: &statement.bind,
             bound_values: None,
             rows: (row_use == RowUse::Return).then(Vec::new),
             remaining_output_bytes: self.remaining_output_bytes,
-            digest: has_digest.then(|| create_result_digest(prepared, statement)),
+            digest: has_digest.then(create_digest),
             observer: observed
-                .filter(|_| row_use == RowUse::Return || returns_bindings)
+                .filter(|_| row_use == RowUse::Return)
                 .map(|(schema, tables)| Observer::new(prepared, schema, tables.clone())),
         }
     }

@@ -283,7 +283,8 @@ fn script_mode_reads_the_head_and_applies_its_guards() {
     script.statements[0].bind = vec!["count".into()];
     script.parameters = vec![("limit".into(), 3.into())];
     server.submit_script(&script).unwrap();
-    assert_eq!(server.submit_script(&script).unwrap().bindings, [("count".into(), 1.into())]);
+    server.submit_script(&script).unwrap();
+    assert_eq!(server.query("SELECT count FROM total"), "2");
 
     server.query("UPDATE job SET status = 'done'");
     let conflict = expect_conflict(server.submit_script(&script));

@@ -3,7 +3,7 @@
 use lazypage_core::script::ConflictKind;
 use lazypage_script::RunMode;
 
-use crate::support::{Device, Volume, expect_conflict};
+use crate::support::{Device, Volume, create_script, expect_conflict};
 
 const MODES: [RunMode; 2] = [RunMode::RecordChecked, RunMode::RecordScript];
 const INSERT_JOB: &str = "INSERT INTO job (name) VALUES ('mine')";
@@ -241,5 +241,22 @@ fn stored_value_that_cannot_derive_from_a_rowid_pins_nothing() {
     ];
     for (mode, (writes, query)) in MODES.into_iter().flat_map(|mode| cases.map(|it| (mode, it))) {
         assert_eq!(race_for_derived_value("", writes, query, mode), [false; 2], "{writes:?}");
+    }
+}
+
+#[test]
+fn rowid_that_is_only_bound_follows_the_server_until_it_is_read() {
+    let mut script =
+        create_script(&format!("{INSERT_JOB} RETURNING id; INSERT INTO note VALUES (:id, 'a')"));
+    script.statements[0].bind = vec!["id".into()];
+    for (mode, is_read) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        let (conflicts, mut server) = race_for_rowid(|device| {
+            device.run_script(&script, mode).unwrap();
+            if is_read {
+                assert_eq!(device.read_rows("SELECT job_id FROM note").0, "101");
+            }
+        });
+        assert_eq!(conflicts, [is_read.then_some(ConflictKind::RowidReassigned)], "{mode:?}");
+        assert_eq!(server.query(LIST_NOTES), if is_read { "" } else { "'mine'|'a'" });
     }
 }

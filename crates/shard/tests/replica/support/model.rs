@@ -89,7 +89,13 @@ impl VolumeModel {
     pub fn new(number: u8) -> Self {
         let id = VolumeId([number; 16]);
         let initial = ModelSnapshot { id: SnapshotId::create_initial(id), ..Default::default() };
-        Self { id, snapshots: vec![initial], outcome_count: 0, uses_deltas: true, last_seed: u64::from(number) << 32 }
+        Self {
+            id,
+            snapshots: vec![initial],
+            outcome_count: 0,
+            uses_deltas: true,
+            last_seed: u64::from(number) << 32,
+        }
     }
 
     /// Creates the volume `volume-{number}` on `shard`.
