@@ -117,6 +117,11 @@ fn check_operation(operation: &Operation) -> Result<()> {
 
 fn check_exchange(exchange: &Exchange) -> Result<()> {
     check_limit("the number of writes", exchange.writes.len(), MAX_WRITES_PER_EXCHANGE)?;
+    check_limit(
+        "the number of writes to record",
+        exchange.record_indexes.len(),
+        MAX_WRITES_PER_EXCHANGE,
+    )?;
     let prelude_count = exchange.record_prelude.len();
     check_limit("the number of scripts", prelude_count, MAX_SCRIPTS_PER_REQUEST)?;
     let lease_count = exchange.released_leases.len();

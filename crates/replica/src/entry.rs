@@ -139,6 +139,16 @@ impl OutboxEntry {
         self.is_queued() && self.mode == WriteMode::Checked && !self.is_recorded
     }
 
+    /// Returns whether it is a `Checked` write with neither expectations nor a failing guard, which
+    /// a recording would replace.
+    pub fn lacks_expectations(&self) -> bool {
+        let has_no_guard =
+            |script: &Arc<Script>| script.statements.iter().all(|it| it.rowid_guards.is_empty());
+        self.mode == WriteMode::Checked
+            && !self.is_recorded
+            && self.script.as_ref().is_some_and(has_no_guard)
+    }
+
     /// Returns whether its pages were built on those of `earlier`.
     pub(crate) fn is_chained_to(&self, earlier: &Self) -> bool {
         (self.pages.as_ref().zip(earlier.pages.as_ref()))

@@ -101,9 +101,13 @@ impl ReplicaState {
         Ok(())
     }
 
-    /// Replaces the script of `id` with a recording of it, or one with pinned rowids.
-    pub fn amend_script(&mut self, id: TransactionId, mut script: Script) {
-        let Some(entry) = self.find_entry(id).filter(|entry| entry.is_live()) else { return };
+    /// Replaces the script of `id` with a recording of it, or one with pinned rowids. `seen` are
+    /// the entries that a first recording ran on, unless they are still queued.
+    pub fn amend_script(&mut self, id: TransactionId, mut script: Script, seen: &[TransactionId]) {
+        let Some(entry) = self.find_entry(id) else { return };
+        if !(entry.is_live() || entry.lacks_expectations()) {
+            return;
+        }
         // Another thread may have pinned rowids since `script` was recorded.
         for range in entry.get_pinned_rowids() {
             if !script.rowids.pinned.contains(range) {
@@ -111,9 +115,9 @@ impl ReplicaState {
             }
         }
         let mut entry = OutboxEntry { script: Some(Arc::new(script)), ..entry.clone() };
-        if !std::mem::replace(&mut entry.is_recorded, true) && !entry.is_sent {
+        if !std::mem::replace(&mut entry.is_recorded, true) {
             let earlier_entries = self.get_entries().split(|other| other.get_id() == id).next();
-            Self::add_dependencies(earlier_entries.unwrap_or_default(), &mut entry, &[], false);
+            Self::add_dependencies(earlier_entries.unwrap_or_default(), &mut entry, seen, false);
         }
         self.ledger.append_change(Change::EntryStored(Box::new(entry)));
         self.cancel_dependents();

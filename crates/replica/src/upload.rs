@@ -18,8 +18,8 @@ const MAX_IN_FLIGHT_BYTES: usize = 256 << 10;
 const CANCELLATION_BYTES: usize = 48;
 
 /// The earlier writes that are uploaded again so that a write can be recorded in its own exchange.
-const MAX_PRELUDE_COUNT: usize = 8;
-const MAX_PRELUDE_BYTES: usize = 32 << 10;
+const MAX_PRELUDE_COUNT: usize = 64;
+const MAX_PRELUDE_BYTES: usize = 128 << 10;
 
 /// The next step towards an empty outbox.
 #[derive(Debug)]
@@ -37,6 +37,9 @@ pub enum UploadStep {
     Send(Batch),
 }
 
+/// The scripts of live entries, each with its reference if it has no outcome.
+type Prelude = Vec<(Option<WriteRef>, Arc<Script>)>;
+
 /// Consecutive queued entries.
 #[derive(Debug, Default)]
 pub struct Batch {
@@ -44,10 +47,10 @@ pub struct Batch {
     pub ids: Vec<TransactionId>,
     /// Whether no unsent entry follows.
     pub is_last: bool,
-    /// The snapshot from which the server derives the expectations of the first entry.
-    pub record_lsn: Option<Lsn>,
-    /// The live entries before it.
-    pub record_prelude: Vec<Arc<Script>>,
+    /// The positions in `ids` of the entries whose expectations the server derives.
+    pub record_indexes: Vec<u16>,
+    /// If there are any, the live entries before the batch.
+    pub record_prelude: Prelude,
     after: Option<WriteRef>,
 }
 
@@ -87,17 +90,24 @@ impl ReplicaState {
         };
         let (earlier, unsent) = queued.split_at(start);
         let first = unsent[0];
-        // After a short prelude, an entry is recorded by the exchange that carries it.
-        let prelude = first.needs_recording().then(|| self.collect_prelude(Some(first.get_id())));
-        let record_lsn = self.get_lsn().filter(|_| matches!(prelude, Some(Some(_))));
-        if unsent.iter().skip(record_lsn.iter().len()).any(|entry| entry.needs_recording()) {
-            // One exchange records them all, while the entries before them are still in the outbox
-            // whatever their outcome will be.
-            return self.plan_recording();
-        }
         let needs_staging = |entry: &OutboxEntry| {
             let has_chunks = entry.pages.as_ref().is_some_and(|pages| pages.get_chunk_count() > 0);
             has_chunks && entry.is_queued() && staged != Some(entry.get_id())
+        };
+        let mut byte_count = 0;
+        let indexed = (start..).zip(unsent).take(limits::MAX_WRITES_PER_EXCHANGE);
+        let batch = indexed.take_while(|&(index, entry)| {
+            byte_count += count_upload_bytes(entry);
+            index == start
+                || (byte_count <= MAX_BATCH_BYTES
+                    && !is_in_flight(entry)
+                    && !needs_staging(entry)
+                    && !needs_earlier_outcome(entry, &queued[..index]))
+        });
+        let batch: Vec<&OutboxEntry> = batch.map(|(_, entry)| *entry).collect();
+        let Some((record_indexes, record_prelude)) = self.plan_inline_recording(&batch, unsent)
+        else {
+            return self.plan_recording();
         };
         // `StaleSnapshot` leaves no record that a later request could wait for.
         let must_wait = earlier
@@ -113,35 +123,47 @@ impl ReplicaState {
         if let Some(pages) = first.pages.clone().filter(|_| needs_staging(first)) {
             return UploadStep::Stage(first.get_id(), pages);
         }
-        let mut byte_count = 0;
-        let indexed = (start..).zip(unsent).take(limits::MAX_WRITES_PER_EXCHANGE);
-        let batch = indexed.take_while(|&(index, entry)| {
-            byte_count += count_upload_bytes(entry);
-            index == start
-                || (byte_count <= MAX_BATCH_BYTES
-                    && !is_in_flight(entry)
-                    && !needs_staging(entry)
-                    && !needs_earlier_outcome(entry, &queued[..index]))
-        });
-        let ids: Vec<TransactionId> = batch.map(|(_, entry)| entry.get_id()).collect();
-        let is_last = unsent[ids.len()..].iter().all(|entry| is_in_flight(entry));
         UploadStep::Send(Batch {
-            ids,
-            is_last,
-            record_lsn,
-            record_prelude: prelude.flatten().unwrap_or_default(),
+            ids: batch.iter().map(|entry| entry.get_id()).collect(),
+            is_last: unsent[batch.len()..].iter().all(|entry| is_in_flight(entry)),
+            record_indexes,
+            record_prelude,
             after: earlier.last().map(|entry| entry.reference),
         })
     }
 
+    /// Returns the positions and the prelude with which the exchange of `batch`, the start of
+    /// `unsent`, records its own entries. That must be all that need it, so that each is recorded
+    /// while the entries before it are in the outbox, whatever their outcome will be.
+    fn plan_inline_recording(
+        &self,
+        batch: &[&OutboxEntry],
+        unsent: &[&OutboxEntry],
+    ) -> Option<(Vec<u16>, Prelude)> {
+        let Some(last_index) = unsent.iter().rposition(|entry| entry.needs_recording()) else {
+            return Some(Default::default());
+        };
+        let recorded = batch.get(..=last_index)?;
+        if recorded.iter().any(|entry| entry.is_queued() && entry.pages.is_some()) {
+            return None;
+        }
+        let indexes = (0..).zip(recorded).filter(|(_, entry)| entry.needs_recording());
+        let prelude = self.collect_prelude(Some(batch[0].get_id()))?;
+        Some((indexes.map(|(index, _)| index).collect(), prelude))
+    }
+
     /// Returns the scripts of the live entries before `id`, or of all, unless they are too many to
     /// upload again.
-    pub fn collect_prelude(&self, id: Option<TransactionId>) -> Option<Vec<Arc<Script>>> {
-        let earlier = self.iterate_live_entries().take_while(|entry| Some(entry.get_id()) != id);
-        let earlier: Vec<&OutboxEntry> = earlier.take(MAX_PRELUDE_COUNT + 1).collect();
+    pub fn collect_prelude(&self, id: Option<TransactionId>) -> Option<Prelude> {
+        let earlier = self.get_entries().iter().take_while(|entry| Some(entry.get_id()) != id);
+        let earlier: Vec<&OutboxEntry> =
+            earlier.filter(|entry| entry.is_live()).take(MAX_PRELUDE_COUNT + 1).collect();
         let byte_count: usize = earlier.iter().map(|entry| entry.byte_count).sum();
         let is_short = earlier.len() <= MAX_PRELUDE_COUNT && byte_count <= MAX_PRELUDE_BYTES;
-        is_short.then(|| earlier.iter().map(|entry| entry.script.clone()).collect())?
+        let describe = |entry: &OutboxEntry| {
+            Some((entry.is_queued().then_some(entry.reference), entry.script.clone()?))
+        };
+        is_short.then(|| earlier.into_iter().map(describe).collect())?
     }
 
     fn plan_recording(&self) -> UploadStep {

@@ -139,9 +139,35 @@ fn write_without_resident_pages_is_checked_against_the_snapshot_it_was_queued_on
     let device = volume.copy_device(&device);
     assert_eq!(device.sync().unwrap().committed.len(), 2);
     let operations = device.link.take_operations();
-    assert!(matches!(operations[..], [Operation::Record { lsn: 1, .. }, Operation::Exchange(_)]));
+    assert!(matches!(operations[..], [Operation::Exchange(_)]), "one exchange records them too");
     assert_eq!(device.list_states(), [WriteState::Refused]);
     assert_eq!(volume.read_verified("SELECT sum(visits) FROM job"), 3.into());
+}
+
+#[test]
+fn writes_without_resident_pages_block_their_dependents_and_can_be_retried() {
+    // The longer outbox does not fit one exchange, and is recorded before it is sent.
+    for filler_count in [0, 300] {
+        let volume = Volume::create(JOBS_SQL);
+        let device = volume.create_device();
+        let id = device.queue_sql(&format_increment(1000), WriteMode::Checked);
+        (0..=filler_count)
+            .for_each(|_| _ = device.queue_sql(&format_increment(2000), WriteMode::Checked));
+        device.queue_sql(&format_increment(1000), WriteMode::Checked);
+        volume.commit_sql(&format_increment(1000));
+        assert_eq!(device.sync().unwrap().committed.len(), filler_count + 1);
+        assert_eq!(device.list_states(), [WriteState::Refused, WriteState::Blocked]);
+        let operations = device.link.take_operations();
+        assert_eq!(
+            operations.iter().any(|it| matches!(it, Operation::Record { .. })),
+            filler_count > 0
+        );
+
+        volume.commit_sql("UPDATE job SET visits = 0 WHERE id = 1000");
+        device.retry_write(id).unwrap();
+        assert_eq!(device.sync().unwrap().committed.len(), 2);
+        assert_eq!(volume.read_verified(&format_visits_query(1000)), 2.into());
+    }
 }
 
 #[test]

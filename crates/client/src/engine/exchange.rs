@@ -13,7 +13,7 @@ use futures::StreamExt;
 use lazypage_core::{
     Error, ErrorKind, LeaseId, Outcome, Result, TransactionId, error,
     transport::FrameStream,
-    wire::{Exchange, Frame, Operation, Reserve, SnapshotInfo},
+    wire::{Exchange, Frame, Operation, Reserve, SnapshotInfo, WriteBody},
 };
 use lazypage_replica::{Batch, SyncAttempt, WriteMode};
 use parking_lot::Mutex;
@@ -48,6 +48,8 @@ pub(crate) struct Watcher {
 pub(super) struct ExchangeCall {
     /// Absent once the reply is complete.
     stream: Option<FrameStream>,
+    /// The writes without an outcome that its recordings run on.
+    queued_ids: Vec<TransactionId>,
     undecided_ids: Vec<TransactionId>,
     released_leases: Vec<LeaseId>,
     sync: Option<(SyncAttempt, SyncHandle)>,
@@ -114,6 +116,10 @@ impl Shared {
         wish: Option<SyncWish>,
     ) -> Result<()> {
         let writes = self.state.build_writes(batch)?;
+        let queued = writes.iter().filter(|write| !matches!(write.body, WriteBody::Cancel(_)));
+        let prelude = batch.record_prelude.iter();
+        let queued = prelude.clone().filter_map(|it| it.0).chain(queued.map(|it| it.reference));
+        let queued_ids = queued.map(|reference| reference.id).collect();
         let watchers: Vec<_> = batch.ids.iter().filter_map(|&id| self.find_watcher(id)).collect();
         let ticket = wish.as_ref().and_then(|wish| wish.ticket.clone());
         let ticket = ticket.or_else(|| watchers.iter().find_map(|watcher| watcher.ticket.clone()));
@@ -137,8 +143,11 @@ impl Shared {
             reserve: ticket.and_then(|ticket| ticket.reserve),
             sync: request,
             released_leases: released_leases.clone(),
-            record_lsn: batch.record_lsn,
-            record_prelude: batch.record_prelude.iter().map(|script| script.to_wire()).collect(),
+            record_indexes: batch.record_indexes.clone(),
+            record_lsn: self.state.get_lsn().unwrap_or(0),
+            record_prelude: prelude
+                .map(|(reference, script)| (*reference, script.to_wire()))
+                .collect(),
         };
         let reserves_on_refusal = exchange.reserve.as_ref().is_some_and(|it| it.only_if_refused);
         let may_wait_for_grant = exchange.reserve.is_some() && !reserves_on_refusal;
@@ -146,6 +155,7 @@ impl Shared {
         self.in_flight.extend(&batch.ids);
         self.exchanges.push(ExchangeCall {
             stream: Some(client.start_call(volume, Operation::Exchange(exchange), false)),
+            queued_ids,
             undecided_ids: batch.ids.clone(),
             released_leases,
             sync,
@@ -238,9 +248,9 @@ impl Shared {
             Some(Frame::Recorded(recording)) => {
                 let entry = call.undecided_ids.first().and_then(|&id| self.state.find_entry(id));
                 if let (Some(entry), Ok(script)) =
-                    (entry.filter(|e| e.needs_recording()), recording)
+                    (entry.filter(|e| e.lacks_expectations()), recording)
                 {
-                    self.state.amend_script(entry.get_id(), *script);
+                    self.state.amend_script(entry.get_id(), *script, &call.queued_ids);
                 }
             }
             Some(Frame::Granted { duration_ms }) => {

@@ -171,7 +171,7 @@ impl Engine {
                     shared.progress_count += 1;
                     shared.cached_view = None;
                     if shared.state.find_entry(id).is_some_and(OutboxEntry::needs_recording) {
-                        shared.state.amend_script(id, *script);
+                        shared.state.amend_script(id, *script, &[]);
                     }
                 }),
                 (Ok(Some(Frame::Recorded(Err(error)))), Some(id)) => failures.push((id, error)),

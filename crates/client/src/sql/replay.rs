@@ -103,7 +103,7 @@ impl Session {
         // On a newer snapshot, the inserts receive other rowids than when they were recorded.
         let amended = execution.script.filter(|new| !entry.is_recorded || new != &**script);
         if let Some(amended) = &amended {
-            self.get_reader().engine.lock().state.amend_script(id, amended.clone());
+            self.get_reader().engine.lock().state.amend_script(id, amended.clone(), &[]);
         }
         let script = amended.map_or_else(|| script.clone(), Arc::new);
         self.include_write(id, script, execution.changes.as_ref())
@@ -173,7 +173,7 @@ impl Session {
         }
         for (id, script, new_script) in pinned {
             *script = Arc::new(new_script.clone());
-            shared.state.amend_script(id, new_script);
+            shared.state.amend_script(id, new_script, &[]);
             shared.cached_view = None;
         }
         shared.state.sync_outbox()?;

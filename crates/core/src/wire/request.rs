@@ -81,11 +81,15 @@ pub struct Exchange {
     pub sync: Option<SyncRequest>,
     /// Leases that the device no longer needs.
     pub released_leases: Vec<LeaseId>,
-    /// The first write is a `checked` script whose expectations are derived from this snapshot, as
-    /// by `Record`. If it is refused, a `Recorded` precedes its outcome.
-    pub record_lsn: Option<Lsn>,
-    /// The device's earlier writes that `record_lsn` lacks, which the recording sees.
-    pub record_prelude: Vec<Script>,
+    /// The positions in `writes` of the `checked` scripts whose expectations are derived as by
+    /// `Record`. If one is refused, a `Recorded` precedes its outcome.
+    pub record_indexes: Vec<u16>,
+    /// The snapshot on which `record_prelude` and then the scripts in `writes` run for that.
+    pub record_lsn: Lsn,
+    /// The device's earlier writes that `record_lsn` lacks, which the recording sees. Those
+    /// without an outcome have their reference, and a recorded write requires them if it uses their
+    /// rows.
+    pub record_prelude: Vec<(Option<WriteRef>, Script)>,
 }
 
 /// Queues `Exchange::ticket` for a reservation, which delays all other writers of the volume.

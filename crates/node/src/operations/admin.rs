@@ -42,7 +42,7 @@ pub async fn run_admin_operation(
                 (Writer::open(context, volume_id)?, Intent::Restore { to_lsn, base_lsn });
             let reference = WriteRef { id, created_lsn: None, is_supplied: true };
             let decision = writer.decide_write(reference, digest, &intent, None).await;
-            return send_outcomes(context, vec![(id, decision)]).await;
+            return send_outcomes(context, vec![(id, decision)], &mut Default::default()).await;
         }
         CreateSnapshot { name, lsn } => {
             check_name(&name)?;

@@ -4,19 +4,18 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
 use lazypage_core::{
-    Access, ErrorKind, LeaseId, Lsn, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
-    script::Script,
+    Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
     wire::{Exchange, Frame, Reserve, SyncRequest, Write, WriteBody},
 };
 use lazypage_shard::SnapshotView;
 
 use super::{
     Context,
+    recording::{Recording, Recordings, record_writes},
     write::{Decision, Intent, Writer},
 };
 use crate::{
-    blocking::run_blocking,
-    prefetch::{record_scripts, send_prefetch},
+    prefetch::send_prefetch,
     sequencer::{ReservationRequest, TicketUse},
 };
 
@@ -25,7 +24,6 @@ const MAX_RESERVATION: Duration = Duration::from_secs(3);
 /// The longest reservation of an administrator, who can also renew it.
 const MAX_ADMIN_RESERVATION: Duration = Duration::from_secs(60);
 
-type Recording = Result<Box<Script>>;
 type Decisions = Vec<(TransactionId, Result<Decision>)>;
 
 /// Serves `exchange`.
@@ -34,24 +32,35 @@ pub async fn run_exchange(
     volume_id: VolumeId,
     exchange: Exchange,
 ) -> Result<()> {
-    let Exchange { writes, ticket, reserve, sync, mut released_leases, record_lsn, record_prelude } =
-        exchange;
+    let Exchange {
+        mut writes,
+        ticket,
+        reserve,
+        sync,
+        mut released_leases,
+        record_indexes,
+        record_lsn,
+        record_prelude,
+    } = exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
-    let mut decisions = Vec::new();
+    let (mut decisions, mut recordings) = (Vec::new(), Recordings::new());
     if !writes.is_empty() || reservation.is_some() {
         let writer = Writer::open(context, volume_id)?;
-        let recording =
-            record_first_write(context, volume_id, &writes, record_lsn, record_prelude).await?;
-        decisions = decide_writes(context, &writer, writes, recording.as_ref(), ticket).await;
-        // The device needs the expectations only to explain a refusal, and to retry.
-        if let Some(recording) = recording.filter(|_| decisions.iter().take(1).any(is_refused)) {
-            context.sink.send_frame(&Frame::Recorded(recording)).await?;
-        }
+        recordings = record_writes(
+            context,
+            volume_id,
+            &mut writes,
+            &record_indexes,
+            record_lsn,
+            record_prelude,
+        )
+        .await?;
+        decisions = decide_writes(context, &writer, writes, &recordings, ticket).await;
         if let Some((ticket, reserve)) = reservation {
             let is_needed = !reserve.only_if_refused || decisions.iter().any(is_contended);
             if is_needed {
-                send_outcomes(context, std::mem::take(&mut decisions)).await?;
+                send_outcomes(context, std::mem::take(&mut decisions), &mut recordings).await?;
                 reserve_volume(context, &writer, ticket, &reserve).await?;
             }
         }
@@ -62,7 +71,7 @@ pub async fn run_exchange(
         shard.take_lease(volume_id, device, sync.lease_id, std::mem::take(&mut released_leases))
     });
     let release = start_release(context, volume_id, released_leases);
-    send_outcomes(context, decisions).await?;
+    send_outcomes(context, decisions, &mut recordings).await?;
     context.permit.wait_without_permit(release).await.transpose()?;
     match sync.zip(lease) {
         Some((sync, lease)) => {
@@ -80,44 +89,12 @@ fn start_release(
     (!lease_ids.is_empty()).then(|| context.shard.release_leases(volume_id, lease_ids)).into()
 }
 
-/// Derives the expectations of the first write from the snapshot `lsn` with `scripts` applied.
-/// The inner error is final.
-async fn record_first_write(
-    context: &Context<'_>,
-    volume_id: VolumeId,
-    writes: &[Write],
-    lsn: Option<Lsn>,
-    mut scripts: Vec<Script>,
-) -> Result<Option<Recording>> {
-    let (Some(lsn), Some(WriteBody::Script(script))) = (lsn, writes.first().map(|it| &it.body))
-    else {
-        return Ok(None);
-    };
-    scripts.push(Script::clone(script));
-    let record = async {
-        let view = context.shard.open_snapshot(volume_id, lsn).await?;
-        run_blocking(move || {
-            let mut recording = None;
-            record_scripts(view, &scripts, |result| {
-                recording = Some(result);
-                Ok(())
-            })?;
-            Ok(recording)
-        })
-        .await
-    };
-    match record.await {
-        Err(error) if error.kind == ErrorKind::SnapshotExpired => Ok(Some(Err(error))),
-        result => result,
-    }
-}
-
 /// Decides `writes` in order, without waiting for the log between them.
 async fn decide_writes(
     context: &Context<'_>,
     writer: &Writer<'_>,
     writes: Vec<Write>,
-    mut recording: Option<&Recording>,
+    recordings: &Recordings,
     ticket: Option<u64>,
 ) -> Decisions {
     let mut decisions: Decisions = Vec::with_capacity(writes.len());
@@ -133,7 +110,7 @@ async fn decide_writes(
                     if error.kind.is_transient() { error.kind } else { ErrorKind::Unavailable };
                 Err(lazypage_core::Error { kind, ..error.clone() })
             }
-            _ => decide_write(writer, write, recording.take(), ticket, &successes).await,
+            _ => decide_write(writer, write, recordings.get(&id), ticket, &successes).await,
         };
         if context.sink.is_cancelled() {
             break;
@@ -180,10 +157,6 @@ async fn decide_write(
     writer.decide_write(write.reference, write.digest, &intent, ticket).await
 }
 
-fn is_refused((_, decision): &(TransactionId, Result<Decision>)) -> bool {
-    matches!(decision, Ok(Decision { outcome: Outcome::Refused(_), .. }))
-}
-
 fn is_contended((_, decision): &(TransactionId, Result<Decision>)) -> bool {
     matches!(
         decision,
@@ -192,8 +165,13 @@ fn is_contended((_, decision): &(TransactionId, Result<Decision>)) -> bool {
     )
 }
 
-/// Sends each outcome once it is final.
-pub async fn send_outcomes(context: &Context<'_>, decisions: Decisions) -> Result<()> {
+/// Sends each outcome once it is final. A refusal follows its write's recording, which the device
+/// needs to explain it and to retry.
+pub async fn send_outcomes(
+    context: &Context<'_>,
+    decisions: Decisions,
+    recordings: &mut Recordings,
+) -> Result<()> {
     for (id, decision) in decisions {
         let outcome = match decision {
             Ok(Decision { outcome, applied }) => {
@@ -208,6 +186,9 @@ pub async fn send_outcomes(context: &Context<'_>, decisions: Decisions) -> Resul
             Err(_) => "undecided",
         };
         metrics::counter!("lazypage_writes_total", "result" => result).increment(1);
+        if let (Ok(Outcome::Refused(_)), Some(recording)) = (&outcome, recordings.remove(&id)) {
+            context.sink.send_frame(&Frame::Recorded(recording)).await?;
+        }
         let frame = match outcome {
             Ok(outcome) => Frame::Outcome { id, outcome },
             Err(error) => Frame::Undecided { id, error },

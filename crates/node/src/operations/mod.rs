@@ -4,6 +4,7 @@ mod admin;
 pub mod cluster;
 mod exchange;
 mod pages;
+mod recording;
 mod write;
 
 use lazypage_core::{

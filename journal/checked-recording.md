@@ -1,0 +1,31 @@
+# Recording many `checked` writes in their own exchange
+
+## Problem
+In `checked` mode, `queued.toml` completed 98.3% of its wakes, and `hot.toml` acknowledged 72.8% of its writes with a p99 of
+82 s (`results-hot-volume.md`). The suspicion was the outbox: blocked chains, and round trips after a conflict.
+
+By reading, a write that lacks pages was recorded in its own exchange only if it was the first of the batch and had at most 8
+writes before it (`wake-exchange.md`). Otherwise:
+
+- two waiting writes cost a `Record` round trip, which uploaded the whole outbox and downloaded every recording;
+- with more than 8 earlier writes, each new one first fetched its pages, which is one round trip per write, in series.
+
+A conflict puts a device in exactly that state, since the application runs the whole blocked chain again. At 300 ms and 1.33
+writes/s it then barely gains on its arrivals, and the next conflict finds a longer chain.
+
+## Change
+An exchange records any of its writes, after up to 64 earlier ones. Recordings are downloaded only for refused writes.
+`Record` remains for an outbox that does not fit one exchange.
+
+The first version left dependencies to the comparison of values. A test showed that this is weaker: of two queued increments
+of one row, the first conflicted with a rival's increment, and the second then found exactly the row that it expected and
+committed. The node now derives the requirements from the recordings, as the device does.
+
+## Results
+`checked`, 40 s, one run each, optimized development builds on a heavily loaded 32-core machine:
+
+| Workload | Figure | Before | After |
+| --- | --- | --- | --- |
+| `hot.toml`, scale 0.3 | bad-link `commit_latency` p50 / p90 / p99, ms | 548 / 3,212 / 8,417 | 450 / 2,090 / 4,582 |
+| `queued.toml`, scale 0.02 | `wake_to_first_ack` p50 / p90 / p99, ms | 796 / 1,274 / 1,356 | 801 / 848 / 903 |
+| | bytes down per wake | 11,234 | 8,832 |
