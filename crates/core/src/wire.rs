@@ -4,6 +4,7 @@
 
 mod admin;
 mod codec;
+mod delta_filter;
 mod reply;
 mod request;
 

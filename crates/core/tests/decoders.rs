@@ -7,7 +7,8 @@ use lazypage_core::{
     script::{ReadToken, Script, Statement, TokenQuery},
     wire::{
         Envelope, FetchedPage, Frame, FrameDecoder, HeldPages, Operation, Prefetch, Request,
-        VolumeRef, decode_envelope, encode_envelope, encode_frame,
+        RequestDictionary, VolumeRef, decode_envelope, encode_envelope, encode_frame,
+        encode_frame_of_raw_pages,
     },
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -51,6 +52,11 @@ fn generate_frame() -> impl Strategy<Value = Frame> {
         generate_page_set().prop_map(|changed| Frame::Revalidated { changed }),
         vec(generate_page().prop_map(convert_page), 0..4).prop_map(Frame::Pages),
     ]
+}
+
+fn build_raw_frame(page: Vec<u8>) -> Frame {
+    let content = PageContent::Full(CompressedPage(page.into()));
+    Frame::Pages(vec![FetchedPage { index: 0, version: 1, content }])
 }
 
 fn flip_bits(bytes: &[u8], position: Index, mask: u8) -> Vec<u8> {
@@ -128,6 +134,36 @@ proptest! {
     }
 
     #[test]
+    fn shortened_request_round_trips_without_its_token(
+        envelopes in [generate_envelope(), generate_envelope()],
+        position: Index,
+        mask in 1..=255u8,
+    ) {
+        let [first, later] = envelopes;
+        let dictionary = RequestDictionary::new(&encode_envelope(&first)?)?;
+        let shortened = dictionary.shorten_request(&encode_envelope(&later)?)?;
+        let expanded = decode_envelope(&dictionary.expand_request(&shortened)?)?;
+        prop_assert_eq!(expanded, Envelope { token: String::new(), ..later });
+        let _ = dictionary.expand_request(&flip_bits(&shortened, position, mask));
+        prop_assert!(dictionary.shorten_request(&encode_envelope(&first)?)?.len() < 200);
+    }
+
+    #[test]
+    fn raw_pages_round_trip(
+        record in vec(any::<u8>(), 1..40),
+        record_count in 0..200u8,
+        tail in generate_page(),
+        position: Index,
+        mask in 1..=255u8,
+    ) {
+        let records = (0..record_count).flat_map(|index| [&record[..], &[index]].concat());
+        let frame = build_raw_frame(records.chain(tail).collect());
+        let encoded = encode_frame_of_raw_pages(&frame)?;
+        prop_assert_eq!(decode_frames(&encoded, 1000)?, [frame]);
+        let _ = decode_frames(&flip_bits(&encoded, position, mask), 1000);
+    }
+
+    #[test]
     fn read_token_round_trips(sql: String, seed: u64, position: Index) {
         let query = TokenQuery { statement: Statement::new(sql), time_ms: 1, seed };
         let token = ReadToken { queries: vec![query] };
@@ -142,7 +178,18 @@ proptest! {
         let _ = CompressedPage(bytes.clone().into()).decompress(PageSize::default());
         let _ = decode_envelope(&bytes);
         let _ = decode_frames(&bytes, 7);
+        let _ = RequestDictionary::new(&bytes);
+        // A valid zstd frame under the filter's tag, so that the strides are arbitrary.
+        let filtered = zstd::bulk::compress(&bytes.repeat(9), 1)?;
+        let _ = decode_envelope(&[&[2], &filtered[..]].concat());
     }
+}
+
+#[test]
+fn page_of_ascending_keys_is_smaller_in_a_frame_of_raw_pages() {
+    let page: Vec<u8> = (0..1024u32).flat_map(|index| (70_000 + 5 * index).to_be_bytes()).collect();
+    let single_bytes = CompressedPage::compress(&page).0.len();
+    assert!(encode_frame_of_raw_pages(&build_raw_frame(page)).unwrap().len() < single_bytes / 4);
 }
 
 #[test]

@@ -2,11 +2,16 @@
 //!
 //! In a reply, each frame is preceded by its length as a little-endian `u32`.
 
+use std::borrow::Cow;
+
 use bytes::{Buf, Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
 use zstd::zstd_safe;
 
-use super::{Envelope, Frame, Operation, Request};
+use super::{
+    Envelope, Frame, Operation, Request,
+    delta_filter::{apply_filter, reverse_filter},
+};
 use crate::{
     Result, bail, error,
     limits::{MAX_MESSAGE_BYTES, check_limit},
@@ -15,67 +20,82 @@ use crate::{
 
 const TAG_PLAIN: u8 = 0;
 const TAG_COMPRESSED: u8 = 1;
+/// Compressed after the delta filter.
+const TAG_FILTERED: u8 = 2;
 const LENGTH_BYTES: usize = size_of::<u32>();
-/// Smaller messages do not shrink.
+/// Smaller messages do not shrink without a dictionary.
 const MIN_COMPRESSED_BYTES: usize = 200;
 const COMPRESSION_LEVEL: i32 = 3;
+/// A server keeps this much per connection.
+const MAX_DICTIONARY_BYTES: usize = 4 << 10;
 
-/// Encodes a message after `prefix_length` zero bytes.
-fn encode_message(
-    message: &impl Serialize,
-    is_compressible: bool,
-    prefix_length: usize,
-) -> Result<Vec<u8>> {
-    let mut output = vec![0; prefix_length];
-    output.push(TAG_PLAIN);
-    let mut output = postcard::to_extend(message, output)
+fn serialize_body(message: &impl Serialize) -> Result<Vec<u8>> {
+    let body = postcard::to_stdvec(message)
         .map_err(|error| error!(Internal, "cannot encode a message: {error}"))?;
-    check_limit("the message size in bytes", output.len() - prefix_length, MAX_MESSAGE_BYTES)?;
-    let body = &output[prefix_length + 1..];
-    if is_compressible && body.len() >= MIN_COMPRESSED_BYTES {
-        // The capacity makes compression fail unless the result is smaller.
-        let mut compressed = Vec::with_capacity(body.len());
-        let result = COMPRESSOR
-            .with_borrow_mut(|context| context.compress(&mut compressed, body, COMPRESSION_LEVEL));
-        if result.is_ok_and(|length| length < body.len()) {
-            output.truncate(prefix_length);
-            output.push(TAG_COMPRESSED);
-            output.extend_from_slice(&compressed);
-        }
+    check_limit("the message size in bytes", body.len() + 1, MAX_MESSAGE_BYTES)?;
+    Ok(body)
+}
+
+/// Returns `None` unless the result is shorter than `length_limit`.
+fn compress_body(body: &[u8], dictionary: &[u8], length_limit: usize) -> Option<Vec<u8>> {
+    // The capacity makes compression stop early.
+    let mut compressed = Vec::with_capacity(length_limit);
+    let result = COMPRESSOR.with_borrow_mut(|context| {
+        context.compress_using_dict(&mut compressed, body, dictionary, COMPRESSION_LEVEL)
+    });
+    result.is_ok_and(|length| length < length_limit).then_some(compressed)
+}
+
+/// Returns the tag and the payload of a message.
+fn pack_body(body: Vec<u8>, is_compressible: bool, dictionary: &[u8]) -> (u8, Vec<u8>) {
+    let is_compressible = is_compressible && body.len() + dictionary.len() >= MIN_COMPRESSED_BYTES;
+    match is_compressible.then(|| compress_body(&body, dictionary, body.len())).flatten() {
+        Some(compressed) => (TAG_COMPRESSED, compressed),
+        None => (TAG_PLAIN, body),
     }
-    Ok(output)
+}
+
+fn build_message((tag, payload): (u8, Vec<u8>)) -> Bytes {
+    [&[tag], &payload[..]].concat().into()
+}
+
+fn build_frame((tag, payload): (u8, Vec<u8>)) -> Bytes {
+    [&(payload.len() as u32 + 1).to_le_bytes()[..], &[tag], &payload].concat().into()
+}
+
+/// Returns the postcard bytes of the message `input`.
+fn unpack_body<'a>(input: &'a [u8], dictionary: &[u8]) -> Result<Cow<'a, [u8]>> {
+    check_limit("the message size in bytes", input.len(), MAX_MESSAGE_BYTES)?;
+    Ok(match input.split_first() {
+        Some((&TAG_PLAIN, body)) => body.into(),
+        Some((&TAG_COMPRESSED, frame)) => decompress_body(frame, dictionary)?.into(),
+        Some((&TAG_FILTERED, frame)) => reverse_filter(decompress_body(frame, dictionary)?)
+            .ok_or_else(|| error!(InvalidArgument, "a filtered message has an invalid stride"))?
+            .into(),
+        _ => bail!(InvalidArgument, "a message has the unknown tag {:?}", input.first()),
+    })
 }
 
 fn decode_message<T: DeserializeOwned>(input: &[u8]) -> Result<T> {
-    check_limit("the message size in bytes", input.len(), MAX_MESSAGE_BYTES)?;
-    let decompressed;
-    let body = match input.split_first() {
-        Some((&TAG_PLAIN, body)) => body,
-        Some((&TAG_COMPRESSED, frame)) => {
-            decompressed = decompress_body(frame)?;
-            &decompressed
-        }
-        _ => bail!(InvalidArgument, "a message has the unknown tag {:?}", input.first()),
-    };
-    match postcard::take_from_bytes(body) {
+    match postcard::take_from_bytes(&unpack_body(input, &[])?) {
         Ok((message, [])) => Ok(message),
         Ok((_, rest)) => bail!(InvalidArgument, "a message has {} trailing bytes", rest.len()),
         Err(error) => bail!(InvalidArgument, "cannot decode a message: {error}"),
     }
 }
 
-fn decompress_body(frame: &[u8]) -> Result<Vec<u8>> {
+fn decompress_body(frame: &[u8], dictionary: &[u8]) -> Result<Vec<u8>> {
     let Ok(Some(length)) = zstd_safe::get_frame_content_size(frame) else {
         bail!(InvalidArgument, "a compressed message does not state its size");
     };
     check_limit("the decompressed message size in bytes", length, MAX_MESSAGE_BYTES as u64)?;
     let mut body = Vec::with_capacity(length as usize);
-    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&mut body, frame)).map_err(
-        |code| {
+    DECOMPRESSOR
+        .with_borrow_mut(|context| context.decompress_using_dict(&mut body, frame, dictionary))
+        .map_err(|code| {
             let cause = zstd_safe::get_error_name(code);
             error!(InvalidArgument, "cannot decompress a message: {cause}")
-        },
-    )?;
+        })?;
     Ok(body)
 }
 
@@ -83,7 +103,7 @@ fn decompress_body(frame: &[u8]) -> Result<Vec<u8>> {
 pub fn encode_envelope(envelope: &Envelope) -> Result<Bytes> {
     let is_chunk =
         matches!(envelope.request, Request::Volume { operation: Operation::Stage(_), .. });
-    Ok(encode_message(envelope, !is_chunk, 0)?.into())
+    Ok(build_message(pack_body(serialize_body(envelope)?, !is_chunk, &[])))
 }
 
 /// Decodes the body of a request.
@@ -91,12 +111,53 @@ pub fn decode_envelope(input: &[u8]) -> Result<Envelope> {
     decode_message(input)
 }
 
-/// Encodes one frame of a reply, with its length prefix.
+/// The start of a connection's first request, against which its later ones are compressed. They
+/// repeat its SQL and its held pages.
+///
+/// It excludes the token, so that the length of a later request says nothing about the token.
+#[derive(Debug)]
+pub struct RequestDictionary(Box<[u8]>);
+
+impl RequestDictionary {
+    /// Creates the dictionary of the encoded envelope `first_request`.
+    pub fn new(first_request: &[u8]) -> Result<Self> {
+        let body = unpack_body(first_request, &[])?;
+        let request = skip_token(&body)?;
+        Ok(Self(request[..request.len().min(MAX_DICTIONARY_BYTES)].into()))
+    }
+
+    /// Converts an encoded envelope to one with an empty token, which only [`Self::expand_request`]
+    /// can read.
+    pub fn shorten_request(&self, encoded: &[u8]) -> Result<Bytes> {
+        let body = [&serialize_body(&"")?, skip_token(&unpack_body(encoded, &[])?)?].concat();
+        Ok(build_message(pack_body(body, true, &self.0)))
+    }
+
+    /// Converts the result of [`Self::shorten_request`] to an encoded envelope with an empty token.
+    pub fn expand_request(&self, shortened: &[u8]) -> Result<Bytes> {
+        Ok(build_message((TAG_PLAIN, unpack_body(shortened, &self.0)?.into())))
+    }
+}
+
+/// Returns the part of a serialized envelope that follows its token.
+fn skip_token(body: &[u8]) -> Result<&[u8]> {
+    let (_, request) = postcard::take_from_bytes::<&str>(body)
+        .map_err(|error| error!(InvalidArgument, "cannot decode a token: {error}"))?;
+    Ok(request)
+}
+
+/// Encodes one frame of a reply, with its length prefix. Pages are sent as they are.
 pub fn encode_frame(frame: &Frame) -> Result<Bytes> {
-    let mut output = encode_message(frame, !matches!(frame, Frame::Pages(_)), LENGTH_BYTES)?;
-    let length = (output.len() - LENGTH_BYTES) as u32;
-    output[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-    Ok(output.into())
+    Ok(build_frame(pack_body(serialize_body(frame)?, !matches!(frame, Frame::Pages(_)), &[])))
+}
+
+/// Like [`encode_frame`], for a frame with uncompressed pages, which it compresses together.
+pub fn encode_frame_of_raw_pages(frame: &Frame) -> Result<Bytes> {
+    let body = serialize_body(frame)?;
+    Ok(build_frame(match compress_body(&apply_filter(&body), &[], body.len()) {
+        Some(compressed) => (TAG_FILTERED, compressed),
+        None => (TAG_PLAIN, body),
+    }))
 }
 
 /// Splits the bytes of a reply into frames.

@@ -1,5 +1,6 @@
 //! Answers a [`Prefetch`]: revalidates the device's pages, then sends those that it needs.
 
+mod decompressed;
 mod sender;
 mod source;
 

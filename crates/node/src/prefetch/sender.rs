@@ -1,17 +1,24 @@
-//! Turns pages into `Pages` frames: deltas where the device holds a base, within a byte limit.
+//! Turns pages into `Pages` frames, within a byte limit: deltas where the device holds a base, and
+//! otherwise whole pages, compressed together if they are few.
 
+use bytes::Bytes;
 use lazypage_core::{
-    ErrorKind, PageContent, PageDelta, PageIndex, Result,
-    wire::{FetchedPage, Frame, HeldPages, SnapshotInfo},
+    CompressedPage, ErrorKind, PageContent, PageDelta, PageIndex, Result,
+    wire::{FetchedPage, Frame, HeldPages, SnapshotInfo, encode_frame, encode_frame_of_raw_pages},
 };
 use lazypage_shard::{PageVersion, Shard};
 use lazypage_transport::server::FrameSink;
 
+use super::decompressed::decompress_page;
+
 /// Early frames are small, so that a wake cut off on a slow link keeps most of what it received.
-const MIN_FRAME_BYTES: usize = 8 << 10;
+/// Frame sizes and the byte limit count each page as if it were compressed singly.
+const MIN_FRAME_BYTES: usize = 32 << 10;
 const MAX_FRAME_BYTES: usize = 256 << 10;
 /// The uncompressed size of a frame, which the device holds in memory.
 const MAX_FRAME_PAGE_BYTES: usize = 1 << 20;
+/// More uncompressed bytes at once are a scan, whose rate recompression would limit.
+const MAX_RECOMPRESSED_BYTES: usize = 512 << 10;
 
 /// Sends the pages of one reply.
 pub struct PageSender<'a> {
@@ -32,6 +39,8 @@ impl PageSender<'_> {
 
     /// Sends `pages` in order. Returns false if the byte limit left some out.
     pub async fn send_pages(&mut self, pages: Vec<(PageIndex, PageVersion)>) -> Result<bool> {
+        let page_bytes = self.info.page_size.as_usize();
+        let is_recompressed = pages.len() * page_bytes <= MAX_RECOMPRESSED_BYTES;
         let mut pages: Vec<_> = (pages.into_iter())
             .map(|(index, PageVersion { version, page })| FetchedPage {
                 index,
@@ -50,7 +59,7 @@ impl PageSender<'_> {
             let frame_bytes = (self.sent_bytes / 8).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
             let end = self.sent_bytes + frame_bytes.min(self.get_remaining_bytes());
             let mut frame = Vec::new();
-            let page_limit = MAX_FRAME_PAGE_BYTES / self.info.page_size.as_usize();
+            let page_limit = MAX_FRAME_PAGE_BYTES / page_bytes;
             while let Some(page) =
                 pages.next_if(|_| self.sent_bytes < end && frame.len() < page_limit)
             {
@@ -58,9 +67,27 @@ impl PageSender<'_> {
                 frame.push(page);
             }
             metrics::counter!("lazypage_pages_sent_total").increment(frame.len() as u64);
-            self.sink.send_frame(&Frame::Pages(frame)).await?;
+            self.sink.send_encoded(self.encode_pages(frame, is_recompressed)?).await?;
         }
         Ok(pages.peek().is_none())
+    }
+
+    fn encode_pages(&self, mut pages: Vec<FetchedPage>, is_recompressed: bool) -> Result<Bytes> {
+        let mut has_raw_page = false;
+        for page in pages.iter_mut().filter(|_| is_recompressed) {
+            if let Some(raw) = self.decompress_if_full(page)? {
+                page.content = PageContent::Full(CompressedPage(raw));
+                has_raw_page = true;
+            }
+        }
+        let frame = Frame::Pages(pages);
+        if has_raw_page { encode_frame_of_raw_pages(&frame) } else { encode_frame(&frame) }
+    }
+
+    fn decompress_if_full(&self, page: &FetchedPage) -> Result<Option<Bytes>> {
+        let PageContent::Full(compressed) = &page.content else { return Ok(None) };
+        let found = PageVersion { version: page.version, page: compressed.clone() };
+        decompress_page(&self.info, page.index, &found).map(Some)
     }
 
     /// Replaces each page that `base` holds by a delta, if that is smaller.
@@ -74,15 +101,12 @@ impl PageSender<'_> {
             .filter(|page| page.index < page_count && base.pages.contains(page.index))
             .collect();
         let indexes: Vec<_> = targets.iter().map(|page| page.index).collect();
-        let mut old_bytes = vec![0; self.info.page_size.as_usize()];
-        let mut new_bytes = old_bytes.clone();
         for (target, old) in targets.into_iter().zip(view.read_pages(&indexes).await?) {
-            let PageContent::Full(new) = &target.content else { continue };
-            old.page.decompress_into(&mut old_bytes)?;
-            new.decompress_into(&mut new_bytes)?;
+            let Some(new_bytes) = self.decompress_if_full(target)? else { continue };
+            let old_bytes = decompress_page(&self.info, target.index, &old)?;
             let delta = PageDelta::encode(&old_bytes, &new_bytes)
                 .map(|delta| PageContent::Delta { base_lsn: base.lsn, delta })
-                .filter(|delta| delta.get_byte_count() < new.0.len());
+                .filter(|delta| delta.get_byte_count() < target.content.get_byte_count());
             if let Some(delta) = delta {
                 target.content = delta;
             }

@@ -13,6 +13,7 @@ use lazypage_script::{
 };
 use lazypage_shard::{PageVersion, SnapshotView};
 
+use super::decompressed::decompress_page;
 use crate::blocking::block_on;
 
 /// The CPU time of one prefetch script. The device fetches the rest of its pages on demand.
@@ -108,7 +109,7 @@ impl PageSource for TracingSource {
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
         let found = self.find_page(index)?;
-        found.page.decompress_into(page)?;
+        page.copy_from_slice(&decompress_page(&self.view.get_info(), index, &found)?);
         if self.known_pages.as_mut().is_some_and(|known| known.insert(index)) {
             if self.remaining_bytes == 0 {
                 self.trace.is_truncated = true;

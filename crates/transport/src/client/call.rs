@@ -33,13 +33,13 @@ const END_OF_STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) fn start_call(
     pool: Arc<ConnectionPool>,
-    mut envelope: Envelope,
+    envelope: Envelope,
     options: CallOptions,
 ) -> FrameStream {
     let (mut frame_sender, frames) = mpsc::channel(FRAME_QUEUE_LENGTH);
     let (mut result_sender, result) = oneshot::channel();
     let mut generation = pool.generation.subscribe();
-    let request = EncodedRequest::encode(&mut envelope, options.is_bulk);
+    let request = EncodedRequest::encode(&envelope, options.is_bulk);
     let volume = match envelope.request {
         Request::Volume { volume, .. } => Some(volume.name),
         Request::Cluster(_) => None,

@@ -13,26 +13,16 @@ use rustls::RootCertStore;
 
 use crate::tls::build_crypto_provider;
 
-/// Longer requests gain too little from omitting their token to be encoded twice.
-const MAX_SHORTENED_REQUEST_BYTES: usize = 16 << 10;
-
 /// An envelope, ready to be sent on any connection.
 pub(super) struct EncodedRequest {
     pub complete: Bytes,
-    /// For a short request: its token, and its encoding with an empty one.
-    pub shortened: Option<(String, Bytes)>,
+    pub token: String,
     pub is_bulk: bool,
 }
 
 impl EncodedRequest {
-    pub fn encode(envelope: &mut Envelope, is_bulk: bool) -> Result<Self> {
-        let complete = encode_envelope(envelope)?;
-        let shortened = if complete.len() <= MAX_SHORTENED_REQUEST_BYTES {
-            Some((std::mem::take(&mut envelope.token), encode_envelope(envelope)?))
-        } else {
-            None
-        };
-        Ok(Self { complete, shortened, is_bulk })
+    pub fn encode(envelope: &Envelope, is_bulk: bool) -> Result<Self> {
+        Ok(Self { complete: encode_envelope(envelope)?, token: envelope.token.clone(), is_bulk })
     }
 }
 
@@ -49,7 +39,7 @@ pub(super) type ReplyEvents = BoxStream<'static, Result<ReplyEvent>>;
 pub(super) trait Connection: Send + Sync {
     fn start_request(&self, request: &EncodedRequest) -> ReplyEvents;
     fn get_rtt(&self) -> Duration;
-    /// Reports that the node has accepted `request`, and so holds its token if it was asked to.
+    /// Reports that the node has accepted `request`, and so has kept it if it was asked to.
     fn confirm_request(&self, _request: &EncodedRequest) {}
     /// Grows while the server acknowledges an upload.
     fn get_received_bytes(&self) -> u64;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use lazypage_core::wire::RequestDictionary;
 use lazypage_core::{Error, Result};
 use parking_lot::Mutex;
 use quinn_proto::crypto::rustls::QuicClientConfig;
@@ -20,9 +21,12 @@ use super::connection::{
 };
 use super::{ByteCounters, TransportOptions};
 use crate::quic::{
-    FLAG_BULK, FLAG_KEEP_TOKEN, FLAG_TOKEN_OMITTED, QuicConnection, QuicEndpoint, QuicStream, Side,
+    FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, QuicConnection, QuicEndpoint, QuicStream, Side,
     StreamInput, bind_udp_socket, get_alpn,
 };
+
+/// Longer requests gain too little from a dictionary to be compressed twice.
+const MAX_SHORTENED_REQUEST_BYTES: usize = 16 << 10;
 
 pub(super) async fn connect_quic(
     address: SocketAddr,
@@ -48,7 +52,7 @@ pub(super) async fn connect_quic(
     };
     let connection = ClientConnection {
         quic: start_connection().map_err(convert_network_error)?,
-        kept_token: Mutex::default(),
+        kept_request: Mutex::default(),
     };
     connection.quic.wait_for_handshake().await.map_err(convert_handshake_error)?;
     Ok(Box::new(connection))
@@ -78,22 +82,34 @@ fn convert_handshake_error(error: ConnectionError) -> Error {
 
 struct ClientConnection {
     quic: Arc<QuicConnection>,
-    /// The only token that the server is ever asked to keep, and whether it is known to hold it.
-    kept_token: Mutex<Option<(String, bool)>>,
+    kept_request: Mutex<Option<KeptRequest>>,
+}
+
+/// The only request that the server is ever asked to keep.
+struct KeptRequest {
+    encoded: Bytes,
+    token: String,
+    /// Present once the server is known to have the request.
+    dictionary: Option<RequestDictionary>,
 }
 
 impl ClientConnection {
-    /// Returns the token flags and the bytes to send. A token is a third of a typical request.
+    /// Returns the flags and the bytes to send.
     fn select_encoding(&self, request: &EncodedRequest) -> (u8, Bytes) {
-        let Some((token, shortened)) = &request.shortened else {
-            return (0, request.complete.clone());
+        let EncodedRequest { complete, token, .. } = request;
+        if complete.len() > MAX_SHORTENED_REQUEST_BYTES {
+            return (0, complete.clone());
+        }
+        let mut kept_request = self.kept_request.lock();
+        let Some(kept) = &*kept_request else {
+            let (encoded, token) = (complete.clone(), token.clone());
+            *kept_request = Some(KeptRequest { encoded, token, dictionary: None });
+            return (FLAG_KEEP, complete.clone());
         };
-        match self.kept_token.lock().get_or_insert_with(|| (token.clone(), false)) {
-            (kept_token, true) if kept_token == token => (FLAG_TOKEN_OMITTED, shortened.clone()),
-            (kept_token, false) if kept_token == token => {
-                (FLAG_KEEP_TOKEN, request.complete.clone())
-            }
-            _ => (0, request.complete.clone()),
+        let dictionary = kept.dictionary.as_ref().filter(|_| kept.token == *token);
+        match dictionary.map(|dictionary| dictionary.shorten_request(complete)) {
+            Some(Ok(shortened)) => (FLAG_SHORTENED, shortened),
+            _ => (0, complete.clone()),
         }
     }
 }
@@ -101,14 +117,14 @@ impl ClientConnection {
 impl Connection for ClientConnection {
     fn start_request(&self, request: &EncodedRequest) -> ReplyEvents {
         let is_bulk = request.is_bulk;
-        let (token_flags, request) = self.select_encoding(request);
+        let (flags, request) = self.select_encoding(request);
         let connection = self.quic.clone();
         let send_request = async move {
             let mut stream = QuicStream::open(connection).await?;
             if is_bulk {
                 stream.lower_priority();
             }
-            let flags = Bytes::from(vec![token_flags | if is_bulk { FLAG_BULK } else { 0 }]);
+            let flags = Bytes::from(vec![flags | if is_bulk { FLAG_BULK } else { 0 }]);
             // If the server stops the upload, its reply says why. Other failures recur in the read.
             let _ = stream.write_chunks(&mut [flags, request], true).await;
             stream.reset_on_drop();
@@ -124,10 +140,11 @@ impl Connection for ClientConnection {
     }
 
     fn confirm_request(&self, request: &EncodedRequest) {
-        if let (Some((token, _)), Some((kept_token, is_confirmed))) =
-            (&request.shortened, &mut *self.kept_token.lock())
+        // An equal request of another call may have overtaken the kept one, so addresses are compared.
+        if let Some(kept) = &mut *self.kept_request.lock()
+            && kept.encoded.as_ptr() == request.complete.as_ptr()
         {
-            *is_confirmed |= kept_token == token;
+            kept.dictionary = RequestDictionary::new(&kept.encoded).ok();
         }
     }
 

@@ -27,10 +27,10 @@ pub(crate) use tuning::{Side, bind_udp_socket};
 // The first byte of a request stream is a set of these flags.
 /// The reply is sent after those of other streams.
 pub(crate) const FLAG_BULK: u8 = 1;
-/// The server keeps the envelope's token. A connection has only one such token.
-pub(crate) const FLAG_KEEP_TOKEN: u8 = 2;
-/// The envelope's token is empty, and stands for the kept one.
-pub(crate) const FLAG_TOKEN_OMITTED: u8 = 4;
+/// The server keeps the envelope's token and its dictionary. A connection has only one such request.
+pub(crate) const FLAG_KEEP: u8 = 2;
+/// The envelope is compressed with the kept dictionary, and its empty token stands for the kept one.
+pub(crate) const FLAG_SHORTENED: u8 = 4;
 
 /// The ALPN identifier, which names the protocol version.
 pub(crate) fn get_alpn() -> Vec<u8> {

@@ -22,8 +22,8 @@ use super::session::Session;
 use super::{DeviceServerConfig, FrameSink, RequestContext};
 use crate::QuicTuning;
 use crate::quic::{
-    Admission, FLAG_BULK, FLAG_KEEP_TOKEN, FLAG_TOKEN_OMITTED, QuicConnection, QuicEndpoint,
-    QuicStream, Side, StreamInput, get_alpn,
+    Admission, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, QuicConnection, QuicEndpoint, QuicStream,
+    Side, StreamInput, get_alpn,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -170,9 +170,7 @@ async fn read_request(stream: &mut QuicStream, service: &RequestService) -> Resu
         };
         let body = match data.split_first().filter(|_| !has_flags) {
             None => &data[..],
-            Some((&flags, _))
-                if flags & !(FLAG_BULK | FLAG_KEEP_TOKEN | FLAG_TOKEN_OMITTED) != 0 =>
-            {
+            Some((&flags, _)) if flags & !(FLAG_BULK | FLAG_KEEP | FLAG_SHORTENED) != 0 => {
                 bail!(InvalidArgument, "the request has the unknown flags {flags:#x}")
             }
             Some((&flags, body)) => {

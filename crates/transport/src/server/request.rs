@@ -38,8 +38,14 @@ pub struct RequestContext {
 pub struct DeviceRequest {
     /// Has the connection's token, if the device omitted it.
     pub envelope: Envelope,
-    /// The envelope as received, possibly without its token.
+    /// The envelope, possibly without its token. It needs no dictionary.
     pub encoded: Bytes,
+}
+
+impl DeviceRequest {
+    pub(super) fn decode(encoded: Bytes) -> Result<Self> {
+        Ok(Self { envelope: decode_envelope(&encoded)?, encoded })
+    }
 }
 
 /// Answers the requests of devices.
@@ -161,11 +167,10 @@ impl RequestService {
     ) {
         let result = async {
             let RequestBuffer { bytes, flags, permit: _permit } = upload?;
-            let mut envelope = decode_envelope(&bytes)?;
-            if let Some(session) = &sink.session {
-                session.exchange_token(flags, &mut envelope)?;
-            }
-            let request = DeviceRequest { envelope, encoded: bytes.into() };
+            let request = match &sink.session {
+                Some(session) => session.decode_request(flags, bytes.into())?,
+                None => DeviceRequest::decode(bytes.into())?,
+            };
             let handle_request = self.handler.handle_request(request, context, sink.clone());
             let result = AssertUnwindSafe(handle_request).catch_unwind().await;
             result.map_err(|_| error!(Internal, "the request handler panicked"))

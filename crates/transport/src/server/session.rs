@@ -3,17 +3,19 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use lazypage_core::wire::{Envelope, Frame, FrameDecoder};
+use bytes::Bytes;
+use lazypage_core::wire::{Frame, FrameDecoder, RequestDictionary};
 use lazypage_core::{Result, error};
 
-use crate::quic::{FLAG_KEEP_TOKEN, FLAG_TOKEN_OMITTED};
+use super::DeviceRequest;
+use crate::quic::{FLAG_KEEP, FLAG_SHORTENED};
 use crate::token::MAX_TOKEN_BYTES;
 
 #[derive(Debug, Default)]
 pub(super) struct Session {
     is_served: AtomicBool,
     /// Set once, so that a request in flight can never get another token than its client meant.
-    token: OnceLock<String>,
+    kept: OnceLock<(String, RequestDictionary)>,
 }
 
 impl Session {
@@ -36,15 +38,20 @@ impl Session {
         }
     }
 
-    /// Keeps the token of `envelope`, or puts the kept one into it, as `flags` ask.
-    pub fn exchange_token(&self, flags: u8, envelope: &mut Envelope) -> Result<()> {
-        if flags & FLAG_TOKEN_OMITTED != 0 {
-            let token = (self.token.get())
-                .ok_or_else(|| error!(Unavailable, "this connection has no token"))?;
-            envelope.token.clone_from(token);
-        } else if flags & FLAG_KEEP_TOKEN != 0 && envelope.token.len() <= MAX_TOKEN_BYTES {
-            let _ = self.token.set(envelope.token.clone());
+    /// Decodes `encoded`, and keeps or restores its token and dictionary as `flags` ask.
+    pub fn decode_request(&self, flags: u8, encoded: Bytes) -> Result<DeviceRequest> {
+        if flags & FLAG_SHORTENED != 0 {
+            let (token, dictionary) = (self.kept.get())
+                .ok_or_else(|| error!(Unavailable, "this connection has no kept request"))?;
+            let mut request = DeviceRequest::decode(dictionary.expand_request(&encoded)?)?;
+            request.envelope.token.clone_from(token);
+            return Ok(request);
         }
-        Ok(())
+        let request = DeviceRequest::decode(encoded)?;
+        let token = &request.envelope.token;
+        if flags & FLAG_KEEP != 0 && token.len() <= MAX_TOKEN_BYTES {
+            let _ = self.kept.set((token.clone(), RequestDictionary::new(&request.encoded)?));
+        }
+        Ok(request)
     }
 }
