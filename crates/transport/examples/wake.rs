@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lazypage_core::transport::Transport;
-use lazypage_link::{BlockedPeers, Link, LinkProfile};
+use lazypage_link::{BlockedPeers, Link, LinkCounters, LinkProfile};
 use lazypage_transport::{ClientConfig, NativeTransport, Protocol, QuicTuning, TransportOptions};
 use support::{TestCluster, build_link_options, run_exchange};
 
@@ -76,6 +76,7 @@ fn parse_variant(changes: &str) -> Variant {
                     protect_client_hello: false,
                     send_tail_probe: false,
                     coalesce_first_request: false,
+                    delay_acknowledgements: false,
                     tolerate_random_loss: false,
                     client_window_bytes: 12_000,
                     server_window_bytes: 12_000,
@@ -88,6 +89,7 @@ fn parse_variant(changes: &str) -> Variant {
             "client-hello" => variant.tuning.protect_client_hello = value > 0,
             "probe" => variant.tuning.send_tail_probe = value > 0,
             "coalesce" => variant.tuning.coalesce_first_request = value > 0,
+            "ack-delay" => variant.tuning.delay_acknowledgements = value > 0,
             "loss-tolerance" => variant.tuning.tolerate_random_loss = value > 0,
             "client-window" => variant.tuning.client_window_bytes = value,
             "server-window" => variant.tuning.server_window_bytes = value,
@@ -155,16 +157,18 @@ async fn measure_variant(
     results.sort_by(|left, right| left.0.total_cmp(&right.0));
     let quantiles = [0.5, 0.9, 0.99, 0.999]
         .map(|quantile| results[(quantile * results.len() as f64) as usize].0);
-    let [down_kb, up_kb] = [true, false].map(|is_down| {
-        let directions =
-            results.iter().map(|(_, counters)| if is_down { &counters.down } else { &counters.up });
-        directions.map(|direction| direction.byte_count).sum::<u64>() as f64
-            / f64::from(device_count)
-            / 1e3
-    });
+    let compute_mean = |get_count: fn(&LinkCounters) -> u64| {
+        let total_count: u64 = results.iter().map(|(_, counters)| get_count(counters)).sum();
+        total_count as f64 / f64::from(device_count)
+    };
+    let down_kb = compute_mean(|counters| counters.down.byte_count) / 1e3;
+    let up_kb = compute_mean(|counters| counters.up.byte_count) / 1e3;
+    let down_count = compute_mean(|counters| counters.down.packet_count);
+    let up_count = compute_mean(|counters| counters.up.packet_count);
     let [p50, p90, p99, p999] = quantiles;
     println!(
-        "| {changes} | {p50:.0} | {p90:.0} | {p99:.0} | {p999:.0} | {down_kb:.1} | {up_kb:.1} |"
+        "| {changes} | {p50:.0} | {p90:.0} | {p99:.0} | {p999:.0} | {down_kb:.1} | {up_kb:.1} | \
+         {down_count:.1} | {up_count:.1} |"
     );
 }
 
@@ -179,7 +183,7 @@ async fn main() {
         "{link} link, {wake} wake: the limit is {:.0} ms",
         compute_limit_ms(&profile, &exchanges)
     );
-    println!("| Variant | p50 ms | p90 | p99 | p99.9 | KB down | KB up |");
+    println!("| Variant | p50 ms | p90 | p99 | p99.9 | KB down | KB up | Datagrams down | Up |");
     for changes in variants {
         measure_variant(&profile, &exchanges, device_count.parse().expect("DEVICE_COUNT"), changes)
             .await;

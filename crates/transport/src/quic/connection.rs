@@ -7,6 +7,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lazypage_core::page::compute_checksum;
 use parking_lot::Mutex;
 use quinn_proto::{ConnectionError, ConnectionEvent, Event, StreamEvent, StreamId};
 
@@ -15,6 +16,9 @@ use super::flight::MIN_PROTECTED_RTT;
 /// How long a client's second handshake flight waits for the first request.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(10);
 const MAX_EARLY_DATAGRAMS: usize = 24;
+/// On a path with a long round trip, how long a short write waits for the rest of its stream.
+const PARTIAL_WRITE_DELAY: Duration = Duration::from_millis(8);
+const MAX_DELAYED_WRITE_BYTES: usize = 8 << 10;
 
 pub(crate) struct QuicConnection {
     pub(super) state: Mutex<ConnectionState>,
@@ -26,7 +30,7 @@ pub(super) struct ConnectionState {
     pub streams: HashMap<StreamId, StreamState>,
     /// Tasks that wait for the handshake, or to open or accept a stream.
     pub connection_wakers: Vec<Waker>,
-    /// Nothing is transmitted until this time, or until a stream is written.
+    /// Nothing is transmitted until this time, or until a stream is finished.
     pub hold_deadline: Option<Instant>,
     pub driver_waker: Option<Waker>,
     pub is_established: bool,
@@ -34,6 +38,8 @@ pub(super) struct ConnectionState {
     early_datagrams: Vec<ConnectionEvent>,
     pub received_bytes: u64,
     pub receive_time: Option<Instant>,
+    /// The checksum of the latest datagram, whose copy usually follows it.
+    latest_checksum: Option<u64>,
 }
 
 #[derive(Default)]
@@ -57,6 +63,7 @@ impl QuicConnection {
             early_datagrams: Vec::new(),
             received_bytes,
             receive_time: None,
+            latest_checksum: None,
         };
         Arc::new(Self { state: Mutex::new(state) })
     }
@@ -119,6 +126,13 @@ impl QuicConnection {
     ) -> bool {
         let mut state = self.state.lock();
         state.received_bytes += datagram.len() as u64;
+        let checksum = Some(compute_checksum(datagram));
+        if std::mem::replace(&mut state.latest_checksum, checksum) == checksum
+            && state.is_established
+        {
+            // QUIC would discard it too, but only after decrypting it and waking the driver.
+            return false;
+        }
         state.receive_time = Some(now);
         let has_short_header = datagram.first().is_some_and(|byte| byte & 0x80 == 0);
         if !has_short_header || !state.protocol.is_handshaking() {
@@ -151,6 +165,21 @@ impl ConnectionState {
         if let Some(waker) = self.driver_waker.take() {
             waker.wake();
         }
+    }
+
+    /// Schedules the transmission of a write, so that the frames of a short reply share datagrams.
+    pub fn schedule_transmission(&mut self, byte_count: usize, is_last: bool) {
+        if is_last
+            || byte_count > MAX_DELAYED_WRITE_BYTES
+            || self.protocol.rtt() < MIN_PROTECTED_RTT
+        {
+            self.hold_deadline = None;
+        } else if self.hold_deadline.is_none() {
+            self.hold_deadline = Some(Instant::now() + PARTIAL_WRITE_DELAY);
+        } else {
+            return;
+        }
+        self.wake_driver();
     }
 
     pub fn set_error(&mut self, error: ConnectionError) {

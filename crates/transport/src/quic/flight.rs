@@ -1,10 +1,10 @@
 //! Decides what to send after a flight of data, so that its loss does not cost QUIC's probe timeout,
 //! which is about three round trips on a new connection. No I/O or clock.
 //!
-//! 1. When the flight has left the bottleneck: parity, and a PING. The PING's acknowledgement
-//!    reveals what parity could not repair after one round trip.
-//! 2. If the peer is still silent a round trip later, as after a burst of losses: the flight again,
-//!    provided that it is short. QUIC discards duplicates.
+//! 1. When the flight has left the bottleneck: parity.
+//! 2. After a long flight: a PING, whose acknowledgement reveals what parity could not repair.
+//! 3. After a short one, if the peer is silent for a round trip: the flight again. QUIC discards
+//!    duplicates.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -13,13 +13,14 @@ use bytes::Bytes;
 
 use super::QuicTuning;
 use super::parity::{MAX_FLIGHT_DATAGRAMS, encode_parity};
+use super::tuning::MAX_ACK_DELAY;
 
 /// Below this round-trip time, a retransmission is cheaper than redundancy.
 pub(super) const MIN_PROTECTED_RTT: Duration = Duration::from_millis(40);
 /// Datagrams that are closer together than this belong to one flight.
 const MIN_FLIGHT_GAP: Duration = Duration::from_millis(10);
 /// Covers the peer's acknowledgement delay.
-const ACKNOWLEDGEMENT_MARGIN: Duration = Duration::from_millis(40);
+const ACKNOWLEDGEMENT_MARGIN: Duration = MAX_ACK_DELAY.saturating_add(Duration::from_millis(20));
 const MAX_REPEATED_DATAGRAMS: usize = 3;
 const MAX_REPEAT_COUNT: u8 = 3;
 
@@ -87,7 +88,7 @@ impl FlightProtector {
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return Redundancy::default();
         }
-        let (flight, remaining_count, redundancy) = match self.repeat.take() {
+        let (flight, remaining_count, mut redundancy) = match self.repeat.take() {
             Some(Repeat { datagrams, remaining_count, .. }) => (
                 datagrams.clone(),
                 remaining_count - 1,
@@ -113,6 +114,7 @@ impl FlightProtector {
             && flight.len() <= MAX_REPEATED_DATAGRAMS
             && remaining_count > 0
         {
+            redundancy.needs_ping = false;
             let (response_time, deadline) = (now + rtt / 3, now + rtt + ACKNOWLEDGEMENT_MARGIN);
             self.repeat =
                 Some(Repeat { datagrams: flight, response_time, deadline, remaining_count });

@@ -86,10 +86,9 @@ impl QuicStream {
 
     /// Queues `chunks` together, so that they share packets, and ends the stream if `is_last`.
     pub async fn write_chunks(&mut self, chunks: &mut [Bytes], is_last: bool) -> io::Result<()> {
-        let id = self.id;
+        let (id, byte_count) = (self.id, chunks.iter().map(Bytes::len).sum());
         let try_write = |state: &mut ConnectionState| {
-            state.hold_deadline = None;
-            state.wake_driver();
+            state.schedule_transmission(byte_count, is_last);
             let mut stream = state.protocol.send_stream(id);
             // quinn empties each chunk as it accepts it.
             while chunks.iter().any(|chunk| !chunk.is_empty()) {

@@ -7,12 +7,20 @@ use std::time::Duration;
 
 use quinn::{AsyncUdpSocket, Runtime};
 use quinn_proto::congestion::{ControllerFactory, CubicConfig};
-use quinn_proto::{EndpointConfig, RandomConnectionIdGenerator, TransportConfig, VarInt};
+use quinn_proto::{
+    AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig, VarInt,
+};
 
 use super::congestion::LossTolerantFactory;
 
 const IDLE_TIMEOUT_MS: u32 = 10_000;
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(3);
+/// Leaves time for two retransmissions before the idle timeout. Most wakes have ended by then.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(7);
+/// Most replies, and most following requests, are ready within this time and carry the
+/// acknowledgement. QUIC lowers it to the round-trip time, but not below 25 ms.
+pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(60);
+/// A receiver acknowledges at once when it has more unacknowledged packets than this.
+const ACK_ELICITING_THRESHOLD: u32 = 9;
 const MAX_CONCURRENT_STREAMS: u32 = 64;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
@@ -35,11 +43,13 @@ pub struct QuicTuning {
     pub protect_client_hello: bool,
     /// Sends a flight of up to three datagrams again after one round trip of silence.
     pub repeat_short_flights: bool,
-    /// Follows each flight with a PING, whose acknowledgement reveals the loss of the flight's tail
+    /// Follows any other flight with a PING, whose acknowledgement reveals the loss of its tail
     /// after one round trip. QUIC's probe timeout takes about three on a new connection.
     pub send_tail_probe: bool,
     /// Sends the first request in place of the padding of the client's second handshake flight.
     pub coalesce_first_request: bool,
+    /// Asks the peer for fewer acknowledgements, so that most share a datagram with data.
+    pub delay_acknowledgements: bool,
     /// Treats loss as congestion only if it is heavy or comes with queueing delay.
     pub tolerate_random_loss: bool,
     /// The initial congestion window of a client.
@@ -59,6 +69,7 @@ impl Default for QuicTuning {
             repeat_short_flights: true,
             send_tail_probe: true,
             coalesce_first_request: true,
+            delay_acknowledgements: true,
             tolerate_random_loss: true,
             client_window_bytes: 24_000,
             server_window_bytes: 64_000,
@@ -81,8 +92,13 @@ impl QuicTuning {
         } else {
             Arc::new(cubic)
         };
+        let mut ack_frequency = AckFrequencyConfig::default();
+        ack_frequency
+            .ack_eliciting_threshold(ACK_ELICITING_THRESHOLD.into())
+            .max_ack_delay(Some(MAX_ACK_DELAY));
         let mut config = TransportConfig::default();
         config
+            .ack_frequency_config(self.delay_acknowledgements.then_some(ack_frequency))
             .congestion_controller_factory(congestion)
             .initial_rtt(self.initial_rtt)
             .mtu_discovery_config(None)
