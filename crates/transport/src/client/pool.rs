@@ -158,6 +158,10 @@ impl ConnectionPool {
         for &loser in losers {
             state.suspicion_times.insert(loser, Instant::now());
             has_quic_failed |= !loser.is_https;
+            // A hint outlives the suspicion, and a dead node would delay every later wake.
+            if loser.endpoint_index != winner.endpoint_index {
+                state.routing_hints.retain(|_, index| *index != loser.endpoint_index);
+            }
         }
         state.suspicion_times.remove(&winner);
         if !winner.is_https {
