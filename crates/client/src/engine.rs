@@ -56,6 +56,10 @@ pub(crate) struct Shared {
     pub cached_view: Option<View>,
     /// Whether anything has been read since the last sync began.
     pub has_read_since_sync: bool,
+    /// A write has been sent, and neither a read nor a sync has followed it.
+    is_write_unread: bool,
+    /// Whether a read came first the last time. If not, a sync with a script write is wasted.
+    expects_read_after_write: bool,
     pub fetched_page_count: u64,
     exchanges: Vec<ExchangeCall>,
     watchers: HashMap<TransactionId, Weak<Watcher>>,
@@ -108,6 +112,8 @@ impl Engine {
             is_offline: false,
             cached_view: None,
             has_read_since_sync: true,
+            is_write_unread: false,
+            expects_read_after_write: true,
             fetched_page_count: 0,
             exchanges: Vec::new(),
             watchers: HashMap::new(),

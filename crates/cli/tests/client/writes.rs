@@ -284,3 +284,23 @@ fn reserved_migration_commits_at_its_first_attempt_beside_other_writers() {
     assert_eq!(volume.read_verified(&format_visits_query(1)), Value::Integer(commit_count));
     assert_eq!(volume.read_verified("SELECT count(*) FROM sqlite_schema"), 4.into());
 }
+
+#[test]
+fn script_write_carries_a_sync_only_while_reads_follow_writes() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device();
+    let write_and_check_sync = || {
+        device.link.take_operations();
+        device.execute(&format_increment(1), &[], &create_options(WriteMode::Script)).unwrap();
+        let operations = device.link.take_operations();
+        matches!(&operations[..], [Operation::Exchange(exchange)] if exchange.sync.is_some())
+    };
+    let read_visits = || device.read_value(&format_visits_query(1));
+    assert_eq!(read_visits(), 0.into());
+    assert!(write_and_check_sync());
+    device.sync().unwrap();
+    assert_eq!(read_visits(), 1.into());
+    assert!(!write_and_check_sync(), "nothing read the pages of the previous write");
+    assert_eq!(read_visits(), 2.into());
+    assert!(write_and_check_sync(), "a read followed the previous write");
+}

@@ -101,7 +101,7 @@ impl Shared {
     /// Returns whether the reply to `batch` should bring the replica up to date.
     fn needs_sync_after(&self, batch: &Batch) -> bool {
         let mut entries = batch.ids.iter().filter_map(|&id| self.state.find_entry(id));
-        let is_blind = !self.has_read_since_sync
+        let is_blind = !(self.has_read_since_sync && self.expects_read_after_write)
             && entries.all(|entry| entry.mode == WriteMode::Script)
             && self.state.iterate_live_entries().count() <= MAX_UNSYNCED_WRITE_COUNT;
         let sync_count = self.exchanges.iter().filter(|call| call.sync.is_some()).count();
@@ -123,6 +123,9 @@ impl Shared {
         let watchers: Vec<_> = batch.ids.iter().filter_map(|&id| self.find_watcher(id)).collect();
         let ticket = wish.as_ref().and_then(|wish| wish.ticket.clone());
         let ticket = ticket.or_else(|| watchers.iter().find_map(|watcher| watcher.ticket.clone()));
+        if std::mem::replace(&mut self.is_write_unread, wish.is_none()) && wish.is_some() {
+            self.expects_read_after_write = false;
+        }
         let wish = wish.or_else(|| self.needs_sync_after(batch).then(SyncWish::default));
         let released_leases = self.state.list_releasable_leases();
         let (request, sync) = wish

@@ -26,6 +26,11 @@ impl Shared {
         entries.any(|entry| entry.mode != WriteMode::Strict && entry.get_commit().is_some())
     }
 
+    /// Makes the next write carry a sync, even in `script` mode.
+    pub fn request_sync_with_write(&mut self) {
+        (self.has_read_since_sync, self.expects_read_after_write) = (true, true);
+    }
+
     /// Resets the replica if the application has been told `VolumeRecreated`.
     pub fn reset_if_due(&mut self) -> Result<bool> {
         let is_reset = self.state.reset_if_due()?;
@@ -92,9 +97,12 @@ impl Engine {
     /// Tries to reach a snapshot with every acknowledged write, but not for long: reads can also
     /// replay those writes.
     pub fn refresh_after_writes(&self) {
-        if self.lock_current().state.get_entries().is_empty() {
+        let mut shared = self.lock_current();
+        shared.expects_read_after_write |= std::mem::take(&mut shared.is_write_unread);
+        if shared.state.get_entries().is_empty() {
             return;
         }
+        drop(shared);
         self.wait_for_arriving_sync();
         let shared = self.lock();
         if shared.has_unsynced_script() && !shared.is_offline && !shared.is_unreachable {

@@ -173,7 +173,7 @@ impl Replica {
         attempt.allows_no_change = true;
         loop {
             // The next checked write needs a snapshot that includes this one.
-            self.engine.lock().has_read_since_sync = true;
+            self.engine.lock().request_sync_with_write();
             match self.start_write(script, &attempt)?.wait_before_retry() {
                 // The id was supplied by the application, and has lost before.
                 Err(error) if is_expectation_failure(&error) => {
