@@ -198,7 +198,11 @@ impl Device {
         let draw =
             |step: &str, random: &mut RandomStream| self.draw_transaction(step, time_s, random);
         let may_issue = time_s < self.environment.plan.workload.duration_s;
-        inner.state.advance_wakes(time_s, &self.get_group().on_wake, may_issue, &draw);
+        let on_wake = &self.get_group().on_wake;
+        if may_issue && !self.environment.options.variations.separate_sync {
+            inner.state.issue_first_read(time_s, on_wake, &draw);
+        }
+        inner.state.advance_wakes(time_s, on_wake, may_issue, &draw);
         let needs_restart = inner.process.as_ref().is_none_or(|process| process.has_crashed());
         let mut tasks = inner.state.take_tasks(needs_restart).into_iter();
         if let Some(process) = &inner.process {

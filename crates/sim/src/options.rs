@@ -81,6 +81,10 @@ pub struct Variations {
     /// (journal/hot-volume.md).
     #[arg(long, value_name = "MS")]
     pub max_backoff_ms: Option<u32>,
+    /// A wake's sync ends before its first read is issued. By default they share one exchange,
+    /// which saves a cold device a round trip (journal/wake-round-trips.md).
+    #[arg(long)]
+    pub separate_sync: bool,
     /// Multiplies rate_per_s, and divides first_wake_s and wake_period_s.
     #[arg(long, value_name = "FACTOR")]
     pub load_multiplier: Option<f64>,

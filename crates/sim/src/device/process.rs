@@ -33,8 +33,8 @@ pub enum Method {
 
 /// A blocking call.
 pub enum Call {
-    /// Serves all wakes below `wake_count`.
-    Sync { wake_count: usize },
+    /// Serves all wakes below `wake_count`, and fetches the pages of a `read` that waits for it.
+    Sync { wake_count: usize, read: Option<Arc<DrawnTransaction>> },
     Run {
         step_index: usize,
         transaction: Arc<DrawnTransaction>,
@@ -167,8 +167,12 @@ impl Process {
 
     /// Syncs the replica, and returns its snapshot.
     pub fn sync_replica(&self) -> Result<SnapshotInfo> {
-        let start = read_clock();
-        let snapshot = self.replica.sync()?.snapshot;
+        self.sync_for_read(None)
+    }
+
+    fn sync_for_read(&self, read: Option<&DrawnTransaction>) -> Result<SnapshotInfo> {
+        let (start, script) = (read_clock(), read.map(|read| read.script.clone()));
+        let snapshot = self.replica.sync_and_prefetch(script.as_slice())?.snapshot;
         self.history.record_sync(start, &snapshot);
         Ok(snapshot)
     }
@@ -217,7 +221,9 @@ impl Process {
     /// Executes `call`, and blocks until it has a result.
     pub fn execute_call(&self, call: &Call) -> Reply {
         let result = match call {
-            Call::Sync { .. } => self.sync_replica().map(|_| Reply::Finished { attempt_count: 1 }),
+            Call::Sync { read, .. } => {
+                self.sync_for_read(read.as_deref()).map(|_| Reply::Finished { attempt_count: 1 })
+            }
             Call::Run { transaction, .. } if transaction.kind == TransactionKind::Read => {
                 self.run_read(transaction, true).map(|()| Reply::Finished { attempt_count: 1 })
             }

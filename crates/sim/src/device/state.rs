@@ -213,6 +213,26 @@ impl DeviceState {
         });
     }
 
+    /// Issues the first `on_wake` step together with the wake's sync, if it is a read and nothing
+    /// else is pending.
+    pub fn issue_first_read(&mut self, time_s: f64, on_wake: &[String], draw: &Draw) {
+        if self.phase == Phase::Measuring
+            && self.is_online()
+            && self.operations.is_empty()
+            && let (Some(wake), Some(step)) = (self.open_wakes.front_mut(), on_wake.first())
+            && wake.wake_index >= self.synced_wake_count
+            && wake.next_step_index == 0
+        {
+            let mut random = wake.random.clone();
+            let transaction = draw(step, &mut random);
+            if transaction.as_ref().is_ok_and(|it| it.kind == TransactionKind::Read) {
+                (wake.next_step_index, wake.random) = (1, random);
+                let wake_index = wake.wake_index;
+                self.issue_step(transaction, wake_index, true, time_s);
+            }
+        }
+    }
+
     /// Issues the next `on_wake` step if the previous one has finished, and completes wakes.
     pub fn advance_wakes(&mut self, time_s: f64, on_wake: &[String], may_issue: bool, draw: &Draw) {
         while self.phase == Phase::Measuring
@@ -270,7 +290,9 @@ impl DeviceState {
         if self.needs_reset
             || (self.synced_wake_count < wake_count && self.phase == Phase::Measuring)
         {
-            return Some(Call::Sync { wake_count });
+            let first = self.operations.front().map(|operation| &operation.transaction);
+            let read = first.filter(|it| it.kind == TransactionKind::Read).cloned();
+            return Some(Call::Sync { wake_count, read });
         }
         self.choose_run_call()
     }

@@ -27,7 +27,7 @@ impl DeviceState {
                 }
                 return;
             }
-            (Call::Sync { wake_count }, _) => {
+            (Call::Sync { wake_count, .. }, _) => {
                 (self.synced_wake_count, self.needs_reset) = (*wake_count, false);
                 return;
             }
