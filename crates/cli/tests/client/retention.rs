@@ -1,13 +1,16 @@
 //! The end of leases and of outcome records, as a device sees it.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::TryStreamExt;
-use lazypage_client::{ErrorKind, WriteMode, WriteState};
+use lazypage_client::{ErrorKind, WriteMode, WriteState, admin::Admin};
 use lazypage_cluster::{ClusterOptions, Tuning};
 use lazypage_core::{
     transport::{CallOptions, Transport},
-    wire::{Envelope, Frame, Request, VolumeRef},
+    wire::{Envelope, Frame, Operation, Request, VolumeAdminOperation, VolumeRef},
 };
 
 use crate::{link::Fault, support::*};
@@ -96,4 +99,31 @@ fn restore_undoes_a_bulk_update_and_strands_no_outbox() {
     assert!(report.committed.iter().map(|(id, _)| id).eq(&ids), "{report:?}");
     assert_eq!((report.was_reset, report.snapshot.id.lsn), (false, 5));
     assert_eq!(volume.read_verified("SELECT sum(visits) FROM job"), 2.into());
+}
+
+#[test]
+fn snapshot_calls_succeed_when_their_first_reply_is_lost() {
+    let volume = Arc::new(Volume::create(JOBS_SQL));
+    let link = volume.create_device().link;
+    let admin =
+        Admin::new(link.clone(), volume.cluster.get_client_config().unwrap().token, TIMEOUT);
+    let (writer, mut is_retry) = (volume.clone(), true);
+    link.set_policy(move |operation| {
+        use VolumeAdminOperation::{CreateSnapshot, DeleteSnapshot};
+        if !matches!(operation, Operation::Admin(CreateSnapshot { .. } | DeleteSnapshot { .. })) {
+            return Fault::None;
+        }
+        is_retry = !is_retry;
+        if !is_retry {
+            return Fault::ReplaceReply(ErrorKind::Unavailable);
+        }
+        writer.commit_sql(&format_increment(1));
+        Fault::None
+    });
+    let create_snapshot = || admin.create_snapshot(&volume.name, "before", None);
+    assert_eq!(create_snapshot().unwrap().lsn, 1);
+    assert_eq!(create_snapshot().unwrap_err().kind, ErrorKind::InvalidArgument);
+    let delete_snapshot = || admin.delete_snapshot(&volume.name, "before");
+    delete_snapshot().unwrap();
+    assert_eq!(delete_snapshot().unwrap_err().kind, ErrorKind::SnapshotNotFound);
 }

@@ -1,7 +1,7 @@
 //! Management of volumes, their history, snapshots and leases, and of the cluster.
 
 use lazypage_core::{
-    LeaseId, Lsn, PageSize, Result, TransactionId, VolumeId,
+    ErrorKind, LeaseId, Lsn, PageSize, Result, TransactionId, VolumeId,
     limits::check_name,
     wire::{
         AdminReply, ClusterOperation, CommitInfo, Frame, LeaseInfo, NamedSnapshot, Operation,
@@ -43,7 +43,7 @@ impl Admin {
     }
 
     pub(super) fn delete_volume_by_id(&self, volume: &VolumeRef) -> Result<()> {
-        use lazypage_core::ErrorKind::{VolumeNotFound, VolumeRecreated};
+        use ErrorKind::{VolumeNotFound, VolumeRecreated};
         match self.send_operation(volume, Operation::Admin(VolumeAdminOperation::Delete), false) {
             // An earlier copy of this request may have deleted it.
             Err(error) if !matches!(error.kind, VolumeNotFound | VolumeRecreated) => Err(error),
@@ -100,8 +100,17 @@ impl Admin {
         lsn: Option<Lsn>,
     ) -> Result<NamedSnapshot> {
         check_name(snapshot_name)?;
+        let start_lsn = self.get_volume_info(name)?.head.id.lsn;
         let operation = VolumeAdminOperation::CreateSnapshot { name: snapshot_name.into(), lsn };
-        find_frame(self.manage_volume(name, operation)?, "Snapshots", |frame| match frame {
+        let frames = match self.manage_volume(name, operation) {
+            // An earlier copy of this request may have named an earlier head.
+            Err(error) if error.kind == ErrorKind::InvalidArgument && lsn.is_none() => {
+                let found = self.find_snapshot(name, snapshot_name)?;
+                return found.filter(|it| it.lsn >= start_lsn && !it.is_automatic).ok_or(error);
+            }
+            result => result?,
+        };
+        find_frame(frames, "Snapshots", |frame| match frame {
             Frame::Admin(AdminReply::Snapshots(mut snapshots)) => snapshots.pop(),
             _ => None,
         })
@@ -118,8 +127,17 @@ impl Admin {
 
     /// Stops retaining the snapshot named `snapshot_name`.
     pub fn delete_snapshot(&self, name: &str, snapshot_name: &str) -> Result<()> {
+        let existed = self.find_snapshot(name, snapshot_name)?.is_some();
         let operation = VolumeAdminOperation::DeleteSnapshot { name: snapshot_name.into() };
-        self.manage_volume(name, operation).map(drop)
+        match self.manage_volume(name, operation) {
+            // An earlier copy of this request may have deleted it.
+            Err(error) if error.kind == ErrorKind::SnapshotNotFound && existed => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    fn find_snapshot(&self, name: &str, snapshot_name: &str) -> Result<Option<NamedSnapshot>> {
+        Ok(self.list_snapshots(name)?.into_iter().find(|snapshot| snapshot.name == snapshot_name))
     }
 
     /// Returns the leases on a volume, with the space that each holds.
