@@ -31,3 +31,16 @@ The stores had had the same problem (`object-store.md`), and their fix covered a
 **Entries of deleted objects.** Nothing removed them from the cache, so it always filled up. The quarter for decoded
 indexes did so slowly, since most entries are small: in a full-scale run the cache took 11 to 17 minutes to reach its
 limit. A sweep now evicts what it deletes.
+
+## What it costs
+
+Three 4-core VMs, `soak.toml` in script mode at 1,665 commits/s for 50 s, one run each:
+
+| Setting | Node CPU per commit: user, system | Whole machines | Resident memory |
+| --- | --- | --- | --- |
+| Default | 2.76, 0.83 ms | 5.28 ms | 1,670 to 1,760 MB |
+| **No huge pages, free ranges returned after 10 s** | 2.90, 0.79 ms | 5.36 ms | 1,415 to 1,670 MB |
+| Huge pages, returned whole and after 10 s | 2.79, 0.82 ms | 5.18 ms | 1,785 to 1,875 MB |
+
+The differences are 1 to 3%, near the noise. The last setting keeps every partly used huge page, so it was not chosen.
+The delay of 10 s was not measured by itself.
