@@ -6,8 +6,9 @@
 use std::collections::HashMap;
 
 use anyhow::ensure;
-use lazypage_client::{PendingWrite, Result, Script, WriteMode, WriteOptions, params};
-use rand::Rng;
+use lazypage_client::{PendingWrite, Replica, Result, Script, WriteMode, WriteOptions, params};
+use lazypage_core::bail;
+use rand::{Rng, rngs::StdRng};
 
 use crate::{
     device::{Device, Workload, open_new_replica},
@@ -71,17 +72,6 @@ fn create_sql_increment(counter_id: i64, key: i64) -> Script {
     create_script(&[(ADD_ONE, params![counter_id]), (insert, params![key, counter_id])])
 }
 
-/// Compares pages of the table and of the index, which differ if a read mixes snapshots.
-fn check_last_values(device: &Device) -> Result<()> {
-    let rows = device.replica.query(READ_LAST_VALUES, &[])?.rows.rows;
-    if rows.len() as i64 != COUNTER_COUNT || rows.iter().any(|row| row[0] != row[1]) {
-        device
-            .context
-            .add_violation(format!("{} read the values and last increments {rows:?}", device.name));
-    }
-    Ok(())
-}
-
 impl Workload for Counters {
     fn prepare_volume(&self, context: &Context, volume: &str) -> anyhow::Result<()> {
         open_new_replica(context, volume)?.execute(SCHEMA, &[], &WriteOptions::default())?;
@@ -90,7 +80,7 @@ impl Workload for Counters {
 
     fn run_step(&self, device: &mut Device) -> Result<()> {
         if device.random.random_bool(0.25) {
-            return check_last_values(device);
+            return self.check_read(&device.replica, &mut device.random);
         }
         let options = device.draw_sql_options();
         let (counter_id, key) = (device.random.random_range(0..COUNTER_COUNT), generate_key());
@@ -102,6 +92,19 @@ impl Workload for Counters {
             }
             _ => device.start_script(&create_sql_increment(counter_id, key), options),
         }
+    }
+
+    /// Compares pages of the table and of the index, which differ if a read mixes snapshots.
+    fn check_read(&self, replica: &Replica, _: &mut StdRng) -> Result<()> {
+        let rows = replica.query(READ_LAST_VALUES, &[])?.rows.rows;
+        if rows.len() as i64 != COUNTER_COUNT || rows.iter().any(|row| row[0] != row[1]) {
+            bail!(Corrupt, "the values and the last increments are {rows:?}");
+        }
+        Ok(())
+    }
+
+    fn get_read_sql(&self) -> Option<&'static str> {
+        Some(READ_LAST_VALUES)
     }
 
     fn permits_force(&self, script: &Script) -> bool {

@@ -2,17 +2,20 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::Context as _;
 use lazypage_client::{
     Client, Error, ErrorKind, MemoryStore, Replica, ReplicaOptions, Result, Script, TransactionId,
-    WriteOptions,
+    WriteOptions, parse_script,
 };
 use lazypage_history::{ReplicaRecorder, read_clock};
-use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     ledger::Ledger,
@@ -24,6 +27,9 @@ use crate::{
 pub const LOAD_TIMEOUT: Duration = Duration::from_millis(1500);
 const FAILURE_DELAY: Duration = Duration::from_millis(20);
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_millis(50);
+const CONCURRENT_READ_INTERVAL: Duration = Duration::from_millis(1);
+const CONCURRENT_STEP_COUNT: usize = 6;
+const PIN_NAME: &str = "screen";
 const MAX_PENDING_WRITE_COUNT: usize = 24;
 const MAX_BACKUP_COUNT: usize = 8;
 const CACHE_BYTE_CHOICES: [u64; 3] = [32 << 10, 256 << 10, 64 << 20];
@@ -34,6 +40,14 @@ pub trait Workload: Sync {
 
     /// Reads or writes once.
     fn run_step(&self, device: &mut Device) -> Result<()>;
+
+    /// Reads once, and fails with `Corrupt` if the result breaks an invariant.
+    fn check_read(&self, replica: &Replica, random: &mut StdRng) -> Result<()>;
+
+    /// Returns the query of [`Self::check_read`], if it has one.
+    fn get_read_sql(&self) -> Option<&'static str> {
+        None
+    }
 
     /// Returns whether `script` keeps the invariants without expectations and read token.
     fn permits_force(&self, _script: &Script) -> bool {
@@ -180,6 +194,9 @@ impl<'a> Device<'a> {
             35 if is_online => self.replica.revalidate_cache(),
             36 if is_online => self.wait_for_snapshot(),
             37 => self.run_step_on_full_disk(),
+            38..42 => self.run_steps_beside_reader(),
+            42 => self.check_pinned_query(),
+            43 if is_online => self.download_pages(),
             _ => self.workload.run_step(self),
         }
     }
@@ -200,6 +217,64 @@ impl<'a> Device<'a> {
             self.history.record_sync(start, &report.snapshot);
         }
         Ok(())
+    }
+
+    /// Writes and syncs while a second thread reads the same replica.
+    fn run_steps_beside_reader(&mut self) -> Result<()> {
+        let (replica, workload, had_lease) = (self.replica.clone(), self.workload, self.has_lease);
+        let (mut random, is_finished) =
+            (StdRng::from_rng(&mut self.random), AtomicBool::new(false));
+        let context = self.context;
+        let read_until_finished = || {
+            while !is_finished.load(Relaxed) {
+                match workload.check_read(&replica, &mut random) {
+                    Err(error) if error.kind == ErrorKind::SnapshotExpired && !had_lease => break,
+                    result => result?,
+                }
+                context.increment_count("concurrent_reads");
+                std::thread::sleep(CONCURRENT_READ_INTERVAL);
+            }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(read_until_finished);
+            let result = (0..CONCURRENT_STEP_COUNT).try_for_each(|_| {
+                if self.random.random_bool(0.3) {
+                    self.sync_replica()
+                } else {
+                    workload.run_step(self)
+                }
+            });
+            is_finished.store(true, Relaxed);
+            let read_result: Result<()> = reader.join().expect("the reader does not panic");
+            read_result.unwrap_or_else(|error| self.handle_error(&error));
+            result
+        })
+    }
+
+    /// A pinned query must be readable offline after a sync and a restart.
+    fn check_pinned_query(&mut self) -> Result<()> {
+        let Some(sql) = self.workload.get_read_sql() else { return Ok(()) };
+        self.replica.pin_query(PIN_NAME, &parse_script(sql, &[]))?;
+        self.sync_replica()?;
+        if self.random.random() {
+            self.restart_replica(None)?;
+        }
+        self.replica.set_offline(true);
+        self.context.increment_count("pinned_reads");
+        if let Err(error) = self.workload.check_read(&self.replica, &mut self.random) {
+            self.context.add_violation(format!("{}: a pinned query failed: {error}", self.name));
+        }
+        if self.random.random() { self.replica.unpin_query(PIN_NAME) } else { Ok(()) }
+    }
+
+    fn download_pages(&mut self) -> Result<()> {
+        self.context.increment_count("downloads");
+        match self.replica.download_volume(|_, _| true) {
+            // The volume is larger than the cache.
+            Err(error) if error.kind == ErrorKind::LimitExceeded => Ok(()),
+            result => result,
+        }
     }
 
     fn run_step_on_full_disk(&mut self) -> Result<()> {

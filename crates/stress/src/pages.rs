@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazypage_client::{PageTransaction, Result};
+use lazypage_client::{PageTransaction, Replica, Result};
 use rand::{Rng, rngs::StdRng};
 
 use crate::{
@@ -88,6 +88,10 @@ impl Workload for Pages {
                 device.track_write(None, write)
             }
         }
+    }
+
+    fn check_read(&self, replica: &Replica, random: &mut StdRng) -> Result<()> {
+        read_pages(&mut replica.begin_pages()?, random)
     }
 
     fn permits_restore(&self) -> bool {

@@ -5,8 +5,10 @@
 //! existing row, so only the comparison of a query's result can detect the phantom.
 
 use anyhow::ensure;
-use lazypage_client::{PendingWrite, Result, Script, Value, WriteMode, WriteOptions, params};
-use rand::{Rng, seq::IndexedRandom};
+use lazypage_client::{
+    PendingWrite, Replica, Result, Script, Value, WriteMode, WriteOptions, params,
+};
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     device::{Device, Workload, open_new_replica},
@@ -95,6 +97,11 @@ impl Workload for References {
             }
             _ => add_ticket_from_screen(device, key, options),
         }
+    }
+
+    /// The read pins the rowids that it returns, at any moment of their upload.
+    fn check_read(&self, replica: &Replica, _: &mut StdRng) -> Result<()> {
+        replica.query(READ_NEWEST_JOBS, &[]).map(drop)
     }
 
     fn permits_force(&self, script: &Script) -> bool {

@@ -16,7 +16,7 @@ use lazypage_sim::{
     faults::messages::{CallState, DeviceTransport, MessageFaults},
     random::create_stream,
 };
-use lazypage_transport::NativeTransport;
+use lazypage_transport::{NativeTransport, Protocol};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 use serde::Serialize;
@@ -103,7 +103,8 @@ impl Context {
         Ok(Client::new(self.create_transport()?, &self.config.token).with_timeout(SETTLING_TIMEOUT))
     }
 
-    /// Like [`Self::create_client`], with the message faults of device `index`.
+    /// Like [`Self::create_client`], with the message faults of device `index`. Every fourth
+    /// device uses HTTPS.
     pub fn create_faulty_client(&self, index: usize) -> Result<Client> {
         let faults = MessageFaults {
             probability: f64::from(self.message_fault_percent) / 100.0,
@@ -113,13 +114,19 @@ impl Context {
             is_enabled: Arc::new(AtomicBool::new(true)),
         };
         let calls = CallState { faults: Some(faults), counters: Mutex::default() };
-        let transport = DeviceTransport::new(self.create_transport()?, Arc::new(calls));
+        let protocol = if index % 4 == 3 { Protocol::Https } else { self.config.protocol };
+        let transport = self.open_transport(&ClientConfig { protocol, ..self.config.clone() })?;
+        let transport = DeviceTransport::new(transport, Arc::new(calls));
         transport.set_online(true);
         Ok(Client::new(Arc::new(transport), &self.config.token))
     }
 
     fn create_transport(&self) -> Result<Arc<dyn Transport>> {
-        Ok(self.recorder.wrap_transport(Arc::new(NativeTransport::new(&self.config)?)))
+        self.open_transport(&self.config)
+    }
+
+    fn open_transport(&self, config: &ClientConfig) -> Result<Arc<dyn Transport>> {
+        Ok(self.recorder.wrap_transport(Arc::new(NativeTransport::new(config)?)))
     }
 
     pub fn create_random(&self, stream_index: usize) -> StdRng {
