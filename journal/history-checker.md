@@ -74,6 +74,50 @@ Two changes to the simulator's application were reviewed, since they altered a f
 arrives just before a crash, and a new id after a recorded refusal. Neither weakens it. The refusal is still checked
 against the history, and a new id after a false refusal would show as a duplicate in the invariants.
 
-A third change keeps random wipes and rollbacks out of a workload that has its own wipe. It is justified, since two lost
-disks are outside the promises, and the campaign's workload is unaffected. It does make that one test milder, and it is
-no fix for the halt after one lost disk and one restart.
+## Second review: what the checks did not cover
+
+A second checker compared the promises with what the workloads did, not with what the checker could detect. The checker was
+nearly complete; the applications were too tame.
+
+| Promise or feature | Gap | Now |
+| --- | --- | --- |
+| P7, retries | Stress devices discarded every refused write | They retry, force and repeat them, from restored copies too. A write is followed by a key in its row, since its id changes |
+| P7, copies | A clone's reports were ignored | They are recorded and checked |
+| P7, checker | A false refusal was excused if any copy sent the id again later. A cancellation counted as an attempt that could commit | Both are detected |
+| P2, `StaleSnapshot` | Nothing checked that another commit held the next LSN | `UnfoundedRefusal` if the base is read as the head afterwards |
+| P2, messages | Only the simulator had message faults, and it sends one `strict` write at a time | Stress devices have them, with chains of `strict` writes |
+| P8, rowids | One directed test, without faults | Notes name queued jobs by rowid, without a foreign key |
+| P8, phantoms | Every counter update changed the row that it read, so no query digest was needed | Tickets are numbered by counting |
+| Migrations, reservations, subscriptions, pins, named snapshots, a full device disk, two threads on one replica, HTTPS | In no fault run | In `lazypage-stress` |
+| Rebalancing | Only on separate machines | `lazypage-stress --nodes 4` |
+| The final state | Read through a replica only | Also exported, and read with plain SQLite |
+| `SchemaOutdated` | No test | One on a running cluster |
+
+The first two runs of 30 s found three wrong answers, on a build that had passed 1,000,000 operations of the campaign. None needs a
+server fault.
+
+| Bug | Runs of 40 s that showed it | Fix |
+| --- | --- | --- |
+| After any refusal in an exchange, a `strict` write on a still pending commit got `StaleSnapshot`. A duplicate then committed it (P2) | 9 of 11; committed after the refusal in 6 | `c7b9667`: the node first waits for pending commits |
+| A `strict` write in flight was reported as `Blocked`, and committed (P7). It required a write that it was not built on, and `strict` writes send no requirements | 1 of the first 2 | `2d9ca59`: only the server refuses |
+| A row pointed at another device's row (P8), by five paths on which the insert was not replayed beneath the write that named its rowid | 10 of 11 | `4d98607`: see `write-cancellation.md` |
+
+Two more came later. `create_snapshot` reported a failure when its own retry named a newer head (2 of 43 stress runs). And after all
+servers were restored from an older copy, a `checked` write without resident pages was recorded on the servers' snapshot of the same
+LSN, and overwrote it before the device got `VolumeRecreated` (P8). That is an edge case which had no test; it was found by hand.
+
+The new checks can fail. With a server that ignores query digests, 15 s showed repeated ticket numbers on both volumes, while the
+counters and the history were clean. With all servers rolled back by 5 s under load, the checker reported 1,860 `LostCommit` and 44,247
+`ForkedSnapshot`, which no earlier run on processes had exercised.
+
+Wrong guess: that the counts of the campaign measured its strength. Its application waits for each `strict` write and never names a
+rowid in a later write, so no number of runs could have found these.
+
+## Review of changed fault tests
+
+| Change | Verdict |
+| --- | --- |
+| `e33bd8a`: stress accepts `SnapshotExpired` for a restored device's writes | The old test was wrong: the servers cannot retain a snapshot for a backup that they have never seen. The new one was too wide. It now accepts only a `checked` write without expectations |
+| `9097e81`: the collection tests allow for extra leases | It hid a leak: a late sync took a lease after its own release. The leak is fixed, and `4e12c1b` restores both assertions |
+| `a6b9022`: no random data loss beside a workload's wipe | The old test was wrong, since two lost disks are outside the promises, but the new one lost all random wipes and rollbacks. They now go to the workload's node, and the halt that they had exposed is fixed in `8f2630c` |
+| `8f2630c`: a quarter of the simulation's seeds overlap restarts with a lost disk, and may halt if they report it | Stricter for safety. The share of seeds that must stay available fell from 85% to 60%, so the final check adds seeds of that model |
