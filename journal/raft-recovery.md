@@ -78,7 +78,13 @@ within the next 500 ms, about four times per seed.
 | Variant | Seeds of 300 that ended halted |
 | --- | --- |
 | Before | 83 |
+| The leader's bound alone | 61 |
+| Entries in reports alone | 0 |
 | Both changes | 1 |
+
+The wrong guess was that the leader's bound would do most of the work. The simulation's logs are a few kilobytes, so a report can always
+carry them. Under real load, a replica that was down for a second lacks more than 1 MiB, and only the leader's bound helps
+(`uncommitted_entry_of_a_running_leader_does_not_halt_the_group`). A first version also copied a learner's entries, which an older test refused.
 
 What remains is a group without a leader, in which X lacks 1 MiB or more or has a divergent log, and whose only copy of the last
 entries is lost before the next leader replicates them. Replicas then log `the group is halted`, and `cluster status` shows it.

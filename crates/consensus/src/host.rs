@@ -12,7 +12,7 @@ use openraft::EntryPayload;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::message::{Message, Reply, Request, decode_batch};
 use crate::pacing::Pacer;
@@ -328,9 +328,13 @@ impl Host {
         for replica in &replicas {
             replica.is_stopped.send_replace(true);
         }
-        self.0.context.router.close();
+        let context = &self.0.context;
+        context.router.close();
+        let stop_replicas = || join_all(replicas.iter().map(|it| self.stop_replica(it.group_id)));
+        // A group logs errors if its log closes first. Only one that waits for the disk needs that.
+        let _ = timeout(context.config.heartbeat_interval, stop_replicas()).await;
         self.0.wal_writer.abort();
-        self.0.context.wal.close(&io::Error::other("the host is shut down"));
-        join_all(replicas.iter().map(|replica| self.stop_replica(replica.group_id))).await;
+        context.wal.close(&io::Error::other("the host is shut down"));
+        stop_replicas().await;
     }
 }
