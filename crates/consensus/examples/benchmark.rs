@@ -14,8 +14,8 @@ use futures::FutureExt;
 use futures::future::join_all;
 use lazypage_consensus::testing::wait_for_leader;
 use lazypage_consensus::{
-    BoxError, FileDisk, Group, GroupOptions, Host, LogPosition, Network, NodeId, SnapshotFuture,
-    StateMachine,
+    BoxError, ConsensusThread, FileDisk, Group, GroupOptions, Host, HostConfig, LogPosition,
+    Network, NodeId, SnapshotFuture, StateMachine,
 };
 use lazypage_transport::keys::{PeerIdentity, generate_keys};
 use lazypage_transport::peer::{PeerChannel, PeerClient, PeerServer, Responder, Service};
@@ -42,6 +42,12 @@ struct Arguments {
     /// Worker threads of each host.
     #[arg(long, default_value_t = 4)]
     thread_count: usize,
+    /// Run the groups on those workers, and not on a thread of their own.
+    #[arg(long)]
+    shared_runtime: bool,
+    /// Pace entries as on a machine that is short of CPU.
+    #[arg(long)]
+    busy: bool,
     /// Afterwards, cut off a node this many times and report when commits resume.
     #[arg(long, default_value_t = 0)]
     failover_count: u64,
@@ -87,6 +93,7 @@ struct Node {
     groups: Vec<Group<EmptyMachine>>,
     is_cut_off: Arc<AtomicBool>,
     _server: PeerServer,
+    _thread: ConsensusThread,
 }
 
 fn start_nodes(arguments: &Arguments, directory: &std::path::Path) -> Result<Vec<Node>, BoxError> {
@@ -103,12 +110,21 @@ fn start_nodes(arguments: &Arguments, directory: &std::path::Path) -> Result<Vec
     let addresses: Vec<_> =
         servers.iter().map(|(id, _, it)| (*id, it.get_local_address().to_string())).collect();
     let start_node = async |node_id: NodeId, server: PeerServer| {
-        let (client, is_cut_off) = (PeerClient::new(&identity), Arc::new(AtomicBool::new(false)));
+        let thread = ConsensusThread::start()?;
+        let runtime =
+            if arguments.shared_runtime { Handle::current() } else { thread.get_runtime() };
+        let client = {
+            let _guard = runtime.enter();
+            PeerClient::new(&identity)
+        };
+        let is_cut_off = Arc::new(AtomicBool::new(false));
         let channels =
             addresses.iter().map(|(id, it)| (*id, client.get_channel(it, Service::Raft, 0)));
         let network = TlsNetwork { channels: channels.collect(), is_cut_off: is_cut_off.clone() };
         let disk = Arc::new(FileDisk::open(directory.join(node_id.to_string()))?);
-        let host = Host::open(node_id, Default::default(), disk, Arc::new(network)).await?;
+        let config = HostConfig { runtime: Some(runtime.clone()), ..Default::default() };
+        let host = Host::open(node_id, config, disk, Arc::new(network)).await?;
+        host.set_busy(arguments.busy);
         let mut groups = Vec::new();
         for group_id in 0..arguments.group_count {
             host.bootstrap_group(group_id, [1, 2, 3].into()).await?;
@@ -119,12 +135,22 @@ fn start_nodes(arguments: &Arguments, directory: &std::path::Path) -> Result<Vec
             )?);
         }
         let handler = move |request, responder: Responder| {
-            if let Some(Ok(reply)) = host.handle_request(request).now_or_never() {
-                responder.send_reply(reply);
+            let host = host.clone();
+            let mut response = Box::pin(async move {
+                host.handle_request(request).await.map(|reply| responder.send_reply(reply))
+            });
+            if (&mut response).now_or_never().is_none() {
+                tokio::spawn(response);
             }
         };
         server.register_handler(Service::Raft, Arc::new(handler));
-        Ok(Node { runtime: Handle::current(), groups, is_cut_off, _server: server })
+        Ok(Node {
+            runtime: Handle::current(),
+            groups,
+            is_cut_off,
+            _server: server,
+            _thread: thread,
+        })
     };
     servers
         .into_iter()

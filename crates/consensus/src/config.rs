@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use tokio::runtime::Handle;
+
 /// Settings of a host.
 #[derive(Clone, Debug)]
 pub struct HostConfig {
-    /// The interval between a leader's heartbeats. All other timeouts are multiples of it: a
-    /// follower campaigns after 11 to 13 intervals without a message from the leader.
+    /// The interval at which a leader repeats an unanswered heartbeat; an idle leader sends one
+    /// every two intervals. All other timeouts are multiples of it: a follower campaigns after 9.5
+    /// to 11 intervals without a message from the leader.
     pub heartbeat_interval: Duration,
     /// The largest command.
     pub max_command_bytes: usize,
@@ -14,6 +17,9 @@ pub struct HostConfig {
     pub max_pending_bytes: usize,
     /// The size at which the write-ahead log starts a new segment.
     pub segment_bytes: u64,
+    /// Runs the groups, and should be a [`crate::ConsensusThread`]. Snapshots load on the runtime
+    /// that opens the host, which by default runs the groups too.
+    pub runtime: Option<Handle>,
 }
 
 impl Default for HostConfig {
@@ -23,11 +29,16 @@ impl Default for HostConfig {
             max_command_bytes: 32 << 20,
             max_pending_bytes: 64 << 20,
             segment_bytes: 32 << 20,
+            runtime: None,
         }
     }
 }
 
 impl HostConfig {
+    pub(crate) fn get_runtime(&self) -> Handle {
+        self.runtime.clone().unwrap_or_else(Handle::current)
+    }
+
     /// The timeout of a message that carries no log entries.
     pub(crate) fn get_message_timeout(&self) -> Duration {
         self.heartbeat_interval * 5
@@ -47,11 +58,11 @@ impl HostConfig {
         let interval_ms = self.heartbeat_interval.as_millis() as u64;
         openraft::Config {
             // The host's timer triggers heartbeats, so this is only how long their replies count.
-            heartbeat_interval: interval_ms * 4,
+            heartbeat_interval: interval_ms * 7 / 2,
             enable_tick: false,
             // A follower waits for the leader lease (the maximum) and then a value in this range.
-            election_timeout_min: interval_ms * 9 / 2,
-            election_timeout_max: interval_ms * 13 / 2,
+            election_timeout_min: interval_ms * 4,
+            election_timeout_max: interval_ms * 11 / 2,
             install_snapshot_timeout: SNAPSHOT_TIMEOUT.as_millis() as u64,
             snapshot_policy: openraft::SnapshotPolicy::Never,
             max_in_snapshot_log_to_keep: 0,

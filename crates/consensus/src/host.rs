@@ -10,17 +10,19 @@ use bytes::Bytes;
 use futures::future::join_all;
 use openraft::EntryPayload;
 use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
-use crate::message::{Message, Reply, Request, decode_batch};
+use crate::message::{Message, Reply, Request, decode_batch, encode_batch};
 use crate::pacing::Pacer;
 use crate::raft::{
     Entry, ErasedMachine, LogId, Payload, RaftMembership, Vote, build_log_id, get_term,
 };
 use crate::replica::{InboundRequest, Replica};
-use crate::router::Router;
+use crate::response::Response;
+use crate::router::{MAX_BATCH_BYTES, Router};
 use crate::wal::{HardState, Record, Wal};
 use crate::{
     Disk, Error, Group, GroupId, GroupOptions, HostConfig, Network, NodeId, StateMachine,
@@ -31,6 +33,10 @@ use crate::{
 pub(crate) struct HostContext {
     pub node_id: NodeId,
     pub config: HostConfig,
+    /// Runs the groups.
+    pub runtime: Handle,
+    /// Runs work that would delay the groups.
+    pub application_runtime: Handle,
     pub wal: Arc<Wal>,
     pub router: Arc<Router>,
     pub is_releasing_leadership: AtomicBool,
@@ -88,13 +94,15 @@ impl Host {
             node_id,
             wal: Arc::new(Wal::open(node_id, disk, config.segment_bytes).await?),
             router: Arc::new(Router::new(node_id, config.clone(), network)),
+            runtime: config.get_runtime(),
+            application_runtime: Handle::current(),
             config,
             is_releasing_leadership: AtomicBool::new(false),
             pacer: Mutex::default(),
             start_time: Instant::now(),
             failure: watch::Sender::new(None),
         });
-        let wal_writer = tokio::spawn({
+        let wal_writer = context.runtime.spawn({
             let context = context.clone();
             async move { context.report_failure(&context.wal.run_writer().await.into()) }
         });
@@ -106,48 +114,61 @@ impl Host {
         self.0.context.node_id
     }
 
-    /// Handles a request that a peer passed to its [`Network`]. It does not wait for the disk.
+    /// Sets whether the machine is short of CPU. If so, commands wait up to 32 ms for their entry
+    /// instead of 16 ms, which lowers their cost.
+    pub fn set_busy(&self, is_busy: bool) {
+        self.0.context.pacer.lock().is_busy = is_busy;
+    }
+
+    /// Handles a request that a peer passed to its [`Network`]. It takes at most 10 ms.
     pub async fn handle_request(&self, request: Bytes) -> Result<Bytes, Error> {
         let (sender, messages) = decode_batch(&request)?;
-        let context = &self.0.context;
-        let replicas = self.0.replicas.read();
+        let response = Response::new(sender.node_id);
+        // After a large batch more are queued, and should not wait for this host's disk.
+        let is_awaited = request.len() < MAX_BATCH_BYTES;
+        let router = &self.0.context.router;
         for message in messages {
             match message {
                 Message::Reply { request_id, reply } => {
-                    context.router.deliver_reply(sender, request_id, reply);
+                    router.deliver_reply(sender.node_id, request_id, reply);
                 }
                 Message::Request {
                     request_id,
                     group_id,
                     request: Request::GetReport { last_log_id },
                 } => {
-                    let context = context.clone();
-                    let replica = replicas.get(&group_id).map(|started| started.replica.clone());
-                    tokio::spawn(async move {
+                    let (context, replica) = (self.0.context.clone(), self.get_replica(group_id));
+                    self.0.context.runtime.spawn(async move {
                         let replica = replica.as_deref();
                         let report = recovery::build_report(
                             &context,
                             group_id,
                             replica,
-                            sender,
+                            sender.node_id,
                             last_log_id,
                         )
                         .await;
                         let reply = report
                             .map_or(Reply::Unavailable, |report| Reply::Report(report.into()));
-                        context.router.send_reply(sender, request_id, reply);
+                        context.router.send_reply(sender.node_id, request_id, reply);
                     });
                 }
                 Message::Request { request_id, group_id, request } => {
-                    let request = InboundRequest { sender, request_id, request };
-                    let started = replicas.get(&group_id);
-                    if !started.is_some_and(|started| started.replica.enqueue_request(request)) {
-                        context.router.send_reply(sender, request_id, Reply::Unavailable);
+                    let reply_sender = response.create_sender(request_id, is_awaited);
+                    let request = InboundRequest { request, reply_sender };
+                    if !self.get_replica(group_id).is_some_and(|it| it.enqueue_request(request)) {
+                        response
+                            .create_sender(request_id, false)
+                            .send_reply(router, Reply::Unavailable);
                     }
                 }
             }
         }
-        Ok(context.router.incarnation.clone())
+        Ok(encode_batch(router.origin, &response.collect_replies().await, 0).into())
+    }
+
+    fn get_replica(&self, group_id: GroupId) -> Option<Arc<Replica>> {
+        Some(self.0.replicas.read().get(&group_id)?.replica.clone())
     }
 
     /// Writes the first membership of a new group. Call it once on every voter, before
@@ -248,7 +269,7 @@ impl Host {
         let replica = Arc::new(Replica::new(context, group_id, machine, options));
         let (task_guard, task_ended) = watch::channel(());
         let running = replica.clone().run();
-        tokio::spawn(async move {
+        self.0.context.runtime.spawn(async move {
             running.await;
             drop(task_guard);
         });

@@ -129,7 +129,7 @@ pub(crate) async fn send_heartbeats(replica: &Replica, raft: &Raft) {
             // Only a leader has these times. Replication that was just acknowledged is a heartbeat.
             metrics.heartbeat.iter().flatten().any(|(node_id, time)| {
                 *node_id != replica.host.node_id
-                    && time.is_none_or(|it| it.elapsed() >= interval / 2)
+                    && time.is_none_or(|it| it.elapsed() >= interval * 3 / 2)
             })
         };
         replica.is_muted.store(unanswered_rounds >= ROUNDS_BEFORE_MUTING, Ordering::Relaxed);
@@ -137,6 +137,13 @@ pub(crate) async fn send_heartbeats(replica: &Replica, raft: &Raft) {
             let _ = raft.trigger().heartbeat().await;
         }
     }
+}
+
+/// Returns whether the pending writes become durable promptly. A group has no leader while the votes
+/// of a transfer wait for the disk.
+pub(crate) async fn is_disk_responsive(replica: &Replica) -> bool {
+    let host = &replica.host;
+    matches!(timeout(host.config.heartbeat_interval * 3, host.wal.flush()).await, Ok(Ok(())))
 }
 
 /// Transfers leadership to `target` if it is an up-to-date voter that accepts it.
@@ -199,10 +206,15 @@ pub(crate) async fn balance_leadership(replica: &Replica, raft: &Raft) {
     let mut status = replica.status.subscribe();
     while status.wait_for(|status| status.is_serving).await.is_ok() {
         sleep(replica.host.config.heartbeat_interval * 5).await;
-        let voters = status.borrow().membership.voters.clone();
+        let Membership { voters, is_joint, is_committed, .. } = status.borrow().membership.clone();
         if replica.host.is_releasing_leadership.load(Ordering::Relaxed) {
             transfer_to_any_voter(replica, raft).await;
-        } else if let Some(&target) = rank_voters(replica, &voters).first() {
+        } else if let Some(&target) = rank_voters(replica, &voters).first()
+            && target != replica.host.node_id
+            && is_committed
+            && !is_joint
+            && is_disk_responsive(replica).await
+        {
             // A refusal means that the preferred voter is not ready; the next round asks again.
             let _ = transfer_leadership(replica, raft, target).await;
         }

@@ -24,9 +24,11 @@ mod proposer;
 mod raft;
 mod recovery;
 mod replica;
+mod response;
 mod router;
 mod state_machine;
 pub mod testing;
+mod thread;
 mod types;
 mod wal;
 
@@ -38,6 +40,7 @@ pub use host::Host;
 pub use network::Network;
 pub use proposer::Proposal;
 pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
+pub use thread::ConsensusThread;
 pub use types::{
     GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId, RecoveryBlocker,
 };

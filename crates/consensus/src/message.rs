@@ -1,6 +1,7 @@
 //! The messages between hosts, and their encoding.
 //!
-//! A batch is `version (1) | sender id (8, little-endian)` and then postcard-encoded messages.
+//! A batch is a version byte, and then its postcard-encoded origin and messages. The response to a
+//! batch is a batch of replies.
 
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
@@ -13,6 +14,14 @@ use crate::recovery::Report;
 use crate::{Error, GroupId, NodeId};
 
 const PROTOCOL_VERSION: u8 = 1;
+
+/// The process that sent a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub node_id: NodeId,
+    /// Random for each start, so that peers notice a restart.
+    pub incarnation: u32,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -95,33 +104,34 @@ impl Reply {
     }
 }
 
-pub(crate) fn encode_batch(sender: NodeId, messages: &[Message], capacity: usize) -> Vec<u8> {
+pub(crate) fn encode_batch(origin: Origin, messages: &[Message], capacity: usize) -> Vec<u8> {
     let mut batch = Vec::with_capacity(capacity);
-    batch.push(PROTOCOL_VERSION);
-    batch.extend(sender.to_le_bytes());
+    postcard::to_io(&(PROTOCOL_VERSION, origin), &mut batch)
+        .expect("writing to a vector cannot fail");
     for message in messages {
         postcard::to_io(message, &mut batch).expect("writing to a vector cannot fail");
     }
     batch
 }
 
-pub(crate) fn decode_batch(batch: &[u8]) -> Result<(NodeId, Vec<Message>), Error> {
-    let Some(([version, sender @ ..], mut rest)) = batch.split_first_chunk::<9>() else {
-        return Err(Error::Refused(format!("a batch of {} bytes is truncated", batch.len())));
+pub(crate) fn decode_batch(batch: &[u8]) -> Result<(Origin, Vec<Message>), Error> {
+    let Some((version, rest)) = batch.split_first() else {
+        return Err(Error::Refused("the consensus batch is empty".into()));
     };
     if *version != PROTOCOL_VERSION {
         return Err(Error::Refused(format!(
             "the peer uses consensus protocol version {version}; expected {PROTOCOL_VERSION}"
         )));
     }
+    let convert_error = |error| Error::Refused(format!("malformed consensus message: {error}"));
+    let (origin, mut rest) = postcard::take_from_bytes(rest).map_err(convert_error)?;
     let mut messages = Vec::new();
     while !rest.is_empty() {
-        let (message, remainder) = postcard::take_from_bytes(rest)
-            .map_err(|error| Error::Refused(format!("malformed consensus message: {error}")))?;
+        let (message, remainder) = postcard::take_from_bytes(rest).map_err(convert_error)?;
         messages.push(message);
         rest = remainder;
     }
-    Ok((NodeId::from_le_bytes(*sender), messages))
+    Ok((origin, messages))
 }
 
 #[cfg(test)]

@@ -17,10 +17,14 @@ const MIN_PERIOD_MS: u64 = 2;
 const MAX_PERIOD_MS: u64 = 16;
 /// The number of commands per window that adds a millisecond to the period.
 const COMMANDS_PER_PERIOD_MS: u64 = 4;
+/// This many commands amortize an entry, so a hot group does not wait for the period.
+const FULL_BATCH_COMMANDS: usize = 8;
 
 /// The load on all groups of a host.
 #[derive(Default)]
 pub(crate) struct Pacer {
+    /// While the machine is short of CPU, entries are larger and commands wait longer.
+    pub is_busy: bool,
     window_start: Option<Instant>,
     active_groups: BTreeSet<GroupId>,
     command_count: u64,
@@ -37,9 +41,11 @@ impl Pacer {
         }
         let group_count = std::mem::take(&mut self.active_groups).len() as u64;
         let command_count = std::mem::take(&mut self.command_count);
-        let period_ms = (group_count * MIN_PERIOD_MS).min(command_count / COMMANDS_PER_PERIOD_MS);
+        let factor = if self.is_busy && group_count > 1 { 2 } else { 1 };
+        let period_ms =
+            (group_count * MIN_PERIOD_MS * factor).min(command_count / COMMANDS_PER_PERIOD_MS);
         // Powers of two keep the instants of different periods aligned.
-        let period_ms = period_ms.next_power_of_two().min(MAX_PERIOD_MS);
+        let period_ms = period_ms.next_power_of_two().min(MAX_PERIOD_MS * factor);
         self.period_ms = if elapsed < WINDOW * 2 { period_ms } else { 0 };
         self.window_start = Some(now);
     }
@@ -49,6 +55,11 @@ impl Pacer {
         self.advance_window(now);
         (self.period_ms > MIN_PERIOD_MS || self.in_flight_count > 0)
             .then(|| Duration::from_millis(self.period_ms.max(MIN_PERIOD_MS)))
+    }
+
+    /// Returns the number of commands for which an entry is submitted before the period ends.
+    pub fn get_full_batch_size(&self) -> usize {
+        FULL_BATCH_COMMANDS * if self.is_busy { 4 } else { 1 }
     }
 
     pub fn record_submission(&mut self, group_id: GroupId, command_count: usize) {
@@ -87,5 +98,18 @@ mod tests {
         assert_eq!(get_period_ms(2, 1000, WINDOW), Some(4));
         assert_eq!(get_period_ms(24, 1000, WINDOW), Some(16));
         assert_eq!(get_period_ms(24, 1000, WINDOW * 5), None);
+    }
+
+    #[test]
+    fn busy_machine_doubles_the_period_unless_one_group_is_active() {
+        for (group_count, expected_ms) in [(1, None), (8, Some(32))] {
+            let (mut pacer, start) = (Pacer { is_busy: true, ..Pacer::default() }, Instant::now());
+            pacer.get_period(start);
+            for group_id in 0..group_count {
+                pacer.record_submission(group_id, 1000);
+                pacer.record_completion();
+            }
+            assert_eq!(pacer.get_period(start + WINDOW), expected_ms.map(Duration::from_millis));
+        }
     }
 }

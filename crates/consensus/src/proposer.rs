@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -28,9 +28,6 @@ use crate::raft::{Erased, Payload, Raft, Types};
 use crate::replica::Replica;
 
 const MAX_ENTRIES_IN_FLIGHT: usize = 2;
-/// This many commands amortize an entry, so a hot group does not wait for the pacing period.
-const FULL_BATCH_COMMANDS: usize = 8;
-
 /// The size at which an entry stops taking commands.
 const MAX_ENTRY_BYTES: usize = 512 << 10;
 /// Added to the size of each command, which bounds the number of small ones.
@@ -70,6 +67,8 @@ pub(crate) struct ProposalQueue {
     /// `None` once the replica is stopped.
     commands: Mutex<Option<VecDeque<QueuedCommand>>>,
     command_queued: Notify,
+    /// The number of commands for which the proposer stops waiting.
+    full_batch_size: AtomicUsize,
     capacity: Arc<Semaphore>,
     max_command_bytes: usize,
 }
@@ -81,6 +80,7 @@ impl ProposalQueue {
         Self {
             commands: Mutex::new(Some(VecDeque::new())),
             command_queued: Notify::new(),
+            full_batch_size: AtomicUsize::new(0),
             capacity: Arc::new(Semaphore::new(capacity.min(Semaphore::MAX_PERMITS))),
             max_command_bytes,
         }
@@ -101,7 +101,10 @@ impl ProposalQueue {
             (Ok((permit, term)), Some(commands)) => {
                 let waiter = Waiter { sender, _capacity: permit };
                 commands.push_back(QueuedCommand { term, command, waiter });
-                self.command_queued.notify_one();
+                // Each notification may wake a thread.
+                if commands.len() == 1 || self.is_full_batch(commands) {
+                    self.command_queued.notify_one();
+                }
             }
             (Ok(_), None) => drop(sender.send(Err(ProposeError::NotLeader { leader: None }))),
             (Err(error), _) => drop(sender.send(Err(error))),
@@ -122,12 +125,13 @@ impl ProposalQueue {
         self.commands.lock().as_ref().is_none_or(VecDeque::is_empty)
     }
 
+    fn is_full_batch(&self, commands: &VecDeque<QueuedCommand>) -> bool {
+        commands.len() >= self.full_batch_size.load(Ordering::Relaxed)
+            || commands.iter().map(|queued| queued.command.len()).sum::<usize>() >= MAX_ENTRY_BYTES
+    }
+
     fn has_full_batch(&self) -> bool {
-        let mut byte_count = 0;
-        self.commands.lock().iter().flatten().zip(1..).any(|(queued, command_count)| {
-            byte_count += queued.command.len() + COMMAND_OVERHEAD_BYTES;
-            byte_count >= MAX_ENTRY_BYTES || command_count >= FULL_BATCH_COMMANDS
-        })
+        self.commands.lock().as_ref().is_some_and(|commands| self.is_full_batch(commands))
     }
 
     /// Removes the commands of the next entry, which all have the same term.
@@ -214,6 +218,7 @@ async fn wait_for_batch(replica: &Replica) {
         queue.command_queued.notified().await;
     }
     let Some(period) = host.pacer.lock().get_period(Instant::now()) else { return };
+    queue.full_batch_size.store(host.pacer.lock().get_full_batch_size(), Ordering::Relaxed);
     let batch_filled = async {
         while !queue.has_full_batch() {
             queue.command_queued.notified().await;

@@ -21,6 +21,7 @@ use crate::raft::{
     Snapshot, SnapshotData, Types, Vote,
 };
 use crate::recovery::AcknowledgementFence;
+use crate::response::ReplySender;
 use crate::wal::Record;
 use crate::{
     Error, GroupId, GroupMetrics, GroupOptions, GroupStatus, NodeId, ProposeError, leadership,
@@ -29,11 +30,12 @@ use crate::{
 
 /// The limit on a replica's queued requests, and on those in progress.
 const MAX_INBOUND_REQUESTS: usize = 256;
+/// For how many heartbeat intervals after a snapshot a leader keeps the log for its followers.
+const LOG_RETENTION_INTERVALS: u32 = 30;
 
 pub(crate) struct InboundRequest {
-    pub sender: NodeId,
-    pub request_id: u64,
     pub request: Request,
+    pub reply_sender: ReplySender,
 }
 
 pub(crate) struct Replica {
@@ -63,9 +65,9 @@ impl Replica {
     ) -> Self {
         Self {
             proposals: ProposalQueue::new(&host.config),
+            applied: Arc::new(AppliedState::new(machine, host.application_runtime.clone())),
             host,
             group_id,
-            applied: Arc::new(AppliedState::new(machine)),
             status: watch::Sender::default(),
             seed_nodes: Mutex::new(options.seed_nodes),
             preferred_leader: Mutex::new(None),
@@ -117,15 +119,18 @@ impl Replica {
     }
 
     pub fn get_metrics(&self) -> GroupMetrics {
-        let (last_log_id, entry_bytes) = (self.host.wal)
-            .read_group(self.group_id, |log| (log.get_last_log_id(), log.get_entry_bytes()));
+        let snapshot_index = self.applied.get_snapshot_log_id().map(|log_id| log_id.index);
+        let (last_log_id, entry_bytes) = self.host.wal.read_group(self.group_id, |log| {
+            (log.get_last_log_id(), log.count_bytes_after(snapshot_index))
+        });
         let replication = (self.get_raft().ok())
             .and_then(|raft| raft.metrics().borrow_watched().replication.clone());
         GroupMetrics {
             last_log_index: last_log_id.map_or(0, |log_id| log_id.index),
             applied_index: *self.applied.index.borrow(),
-            snapshot_index: self.applied.get_snapshot_log_id().map_or(0, |log_id| log_id.index),
+            snapshot_index: snapshot_index.unwrap_or(0),
             log_bytes: entry_bytes as u64,
+            command_count: self.applied.command_count.load(Ordering::Relaxed),
             matched_indexes: (replication.into_iter().flatten())
                 .filter_map(|(node_id, matched)| Some((node_id, matched?.index)))
                 .collect(),
@@ -221,6 +226,14 @@ impl Replica {
     async fn truncate_log_after_snapshots(&self, raft: &Raft) {
         loop {
             self.applied.snapshot_announced.notified().await;
+            // A follower that is a little behind needs the log, or it must load the checkpoint.
+            for _ in 0..LOG_RETENTION_INTERVALS {
+                let GroupMetrics { snapshot_index, matched_indexes, .. } = self.get_metrics();
+                if matched_indexes.values().all(|index| *index >= snapshot_index) {
+                    break;
+                }
+                sleep(self.host.config.heartbeat_interval).await;
+            }
             // openraft ignores the trigger while it handles the previous one.
             while raft.metrics().borrow_watched().snapshot < self.applied.get_snapshot_log_id() {
                 let _ = raft.trigger().snapshot().await;
@@ -240,7 +253,7 @@ impl Replica {
                 Some(inbound) = requests.recv(), if has_capacity => in_progress.push(async move {
                     let reply = self.handle_request(raft, inbound.request).await;
                     let reply = reply.unwrap_or(Reply::Unavailable);
-                    self.host.router.send_reply(inbound.sender, inbound.request_id, reply);
+                    inbound.reply_sender.send_reply(&self.host.router, reply);
                 }),
             }
         }
@@ -278,7 +291,7 @@ impl Replica {
                 if self.status.borrow().is_recovered
                     && !self.host.is_releasing_leadership.load(Ordering::Relaxed) =>
             {
-                Reply::AcceptLeadership
+                leadership::is_disk_responsive(self).await.then_some(Reply::AcceptLeadership)?
             }
             _ => return None,
         })

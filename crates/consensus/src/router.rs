@@ -1,26 +1,25 @@
 //! Carries the messages of all groups to each peer, in batches.
 //!
-//! One batch per peer is in flight, and the peer accepts it without waiting for its disk. Replies
-//! travel in the peer's own batches. So messages keep their order, appends are pipelined, and a
-//! batch grows with the load. Messages without log entries overtake those with entries, so that
-//! catching up a replica does not delay heartbeats.
+//! One batch per peer is in flight, so messages keep their order and a batch grows with the load.
+//! Replies travel in its response if they are ready soon (`response`), and otherwise in the peer's
+//! own batches. Messages without log entries overtake those with entries, so that catching up a
+//! replica does not delay heartbeats.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::config::SNAPSHOT_TIMEOUT;
-use crate::message::{Message, Reply, Request, encode_batch};
+use crate::message::{Message, Origin, Reply, Request, decode_batch, encode_batch};
 use crate::{GroupId, HostConfig, Network, NodeId};
 
 /// The size at which a batch stops taking log entries.
-const MAX_BATCH_BYTES: usize = 1 << 20;
+pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The limit on each of a peer's queues. Further messages are lost.
 const MAX_QUEUED_MESSAGES: usize = 8192;
 
@@ -58,6 +57,13 @@ struct Peer {
 }
 
 impl Peer {
+    fn deliver_reply(&self, request_id: u64, reply: Reply) {
+        let reply_sender = self.state.lock().reply_senders.remove(&request_id);
+        if let Some(reply_sender) = reply_sender {
+            let _ = reply_sender.send(reply);
+        }
+    }
+
     /// Returns whether the queue had space.
     fn enqueue_message(&self, message: Message, entry_bytes: usize) -> bool {
         let mut state = self.state.lock();
@@ -89,11 +95,9 @@ impl Drop for RequestGuard {
 }
 
 pub(crate) struct Router {
-    node_id: NodeId,
+    pub origin: Origin,
     config: HostConfig,
     network: Arc<dyn Network>,
-    /// Random for each start. It is the reply to every batch, so that peers notice a restart.
-    pub incarnation: Bytes,
     next_request_id: AtomicU64,
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     /// One task per peer; `None` after `close`.
@@ -103,10 +107,9 @@ pub(crate) struct Router {
 impl Router {
     pub fn new(node_id: NodeId, config: HostConfig, network: Arc<dyn Network>) -> Self {
         Self {
-            node_id,
+            origin: Origin { node_id, incarnation: rand::random() },
             config,
             network,
-            incarnation: Bytes::copy_from_slice(&rand::random::<[u8; 8]>()),
             next_request_id: AtomicU64::new(rand::random()),
             peers: RwLock::default(),
             sender_tasks: Mutex::new(Some(JoinSet::new())),
@@ -150,10 +153,7 @@ impl Router {
 
     /// Passes a reply from `sender` to the caller that waits for it, if any.
     pub fn deliver_reply(&self, sender: NodeId, request_id: u64, reply: Reply) {
-        let reply_sender = self.get_peer(sender).state.lock().reply_senders.remove(&request_id);
-        if let Some(reply_sender) = reply_sender {
-            let _ = reply_sender.send(reply);
-        }
+        self.get_peer(sender).deliver_reply(request_id, reply);
     }
 
     /// Stops sending.
@@ -170,7 +170,8 @@ impl Router {
             let peer = Arc::<Peer>::default();
             if let Some(tasks) = &mut *self.sender_tasks.lock() {
                 let (config, network) = (self.config.clone(), self.network.clone());
-                tasks.spawn(send_batches(self.node_id, target, peer.clone(), config, network));
+                let task = send_batches(self.origin, target, peer.clone(), config, network);
+                tasks.spawn_on(task, &self.config.get_runtime());
             }
             peer
         });
@@ -179,7 +180,7 @@ impl Router {
 }
 
 async fn send_batches(
-    node_id: NodeId,
+    origin: Origin,
     target: NodeId,
     peer: Arc<Peer>,
     config: HostConfig,
@@ -192,10 +193,17 @@ async fn send_batches(
             peer.message_queued.notified().await;
             continue;
         }
-        let batch = encode_batch(node_id, &messages, entry_bytes + 64 * messages.len());
+        let batch = encode_batch(origin, &messages, entry_bytes + 64 * messages.len());
         let duration = config.get_transfer_timeout(batch.len());
         let reply = timeout(duration, network.send_request(target, batch.into())).await;
-        let previous = std::mem::replace(&mut incarnation, reply.ok().and_then(Result::ok));
+        let response = reply.ok().and_then(Result::ok).and_then(|it| decode_batch(&it).ok());
+        let (responder, replies) = response.filter(|(it, _)| it.node_id == target).unzip();
+        for message in replies.into_iter().flatten() {
+            if let Message::Reply { request_id, reply } = message {
+                peer.deliver_reply(request_id, reply);
+            }
+        }
+        let previous = std::mem::replace(&mut incarnation, responder.map(|it| it.incarnation));
         // If the peer may have crashed, no reply to an earlier batch is expected either.
         if incarnation.is_none() || (previous.is_some() && previous != incarnation) {
             peer.state.lock().reply_senders.clear();

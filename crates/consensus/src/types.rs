@@ -100,6 +100,8 @@ pub struct GroupMetrics {
     pub snapshot_index: u64,
     /// The size of the commands after the current snapshot. They are held in memory and on disk.
     pub log_bytes: u64,
+    /// The number of commands applied since the replica started.
+    pub command_count: u64,
     /// On the leader, the last index that each replica is known to hold.
     pub matched_indexes: BTreeMap<NodeId, u64>,
 }

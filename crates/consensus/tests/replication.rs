@@ -214,3 +214,31 @@ async fn full_batch_does_not_wait_for_the_pacing_period() {
     assert!(measure_round(7).await > Duration::from_millis(8));
     assert!(measure_round(8).await < Duration::from_millis(2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn leadership_is_not_transferred_while_a_disk_is_stalled() {
+    for stalled_node in [1, 2] {
+        let fixture = Fixture::start(3).await;
+        let term = fixture.replicas[&1].get_status().term;
+        fixture.cluster.get_disk(stalled_node).set_max_sync_delay(Duration::from_secs(86_400));
+        fixture.commit_on(1, "a").await;
+        fixture.replicas.values().for_each(|replica| replica.set_preferred_leader(Some(2)));
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(fixture.replicas[&3].get_status().term, term);
+        fixture.commit_on(1, "b").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_that_is_briefly_behind_a_snapshot_does_not_load_it() {
+    let fixture = Fixture::start(3).await;
+    fixture.commit_on(1, "a").await;
+    fixture.wait_for_commands(&[3], &["a"]).await;
+    fixture.cluster.isolate_node(3);
+    fixture.commit_on(1, "b").await;
+    fixture.replicas[&1].create_snapshot().await.unwrap();
+    fixture.checkpoints.lock().clear();
+    sleep(Duration::from_millis(1500)).await;
+    fixture.cluster.heal_network();
+    fixture.wait_for_commands(&[3], &["a", "b"]).await;
+}

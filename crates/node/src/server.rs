@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Context as _;
 use bytes::Bytes;
 use futures::{FutureExt, future::OptionFuture};
-use lazypage_consensus::{FileDisk, GroupId, Host, HostConfig};
+use lazypage_consensus::{ConsensusThread, FileDisk, GroupId, Host, HostConfig};
 use lazypage_layers::{CacheOptions, LayerStore};
 use lazypage_placement::{Directory, METADATA_GROUP_ID, Placement, bootstrap_cluster};
 use lazypage_shard::{ShardConfig, WallClock, encode_forced_recovery_command};
@@ -20,7 +20,7 @@ use object_store::{
     ObjectStore,
     throttle::{ThrottleConfig, ThrottledStore},
 };
-use tokio::{net::TcpListener, time::sleep};
+use tokio::{net::TcpListener, runtime::Handle, time::sleep};
 
 use crate::{
     NodeConfig,
@@ -46,7 +46,8 @@ struct Consensus {
 }
 
 impl Consensus {
-    async fn open(config: &NodeConfig) -> anyhow::Result<Self> {
+    /// The groups and their connections run on `runtime`.
+    async fn open(config: &NodeConfig, runtime: Handle) -> anyhow::Result<Self> {
         anyhow::ensure!(config.shard_count > 0, "shard_count is 0");
         let identity = PeerIdentity::load(&config.key_dir)
             .with_context(|| format!("cannot load keys from {}", config.key_dir.display()))?;
@@ -55,19 +56,22 @@ impl Consensus {
         let peers = PeerClient::new(&identity);
         let directory = Directory::open(Some(config.data_dir.join("topology")), &config.nodes);
         let network = PeerNetwork {
-            peers: peers.clone(),
+            peers: {
+                let _guard = runtime.enter();
+                PeerClient::new(&identity)
+            },
             directory: directory.clone(),
             service: Service::Raft,
         };
-        let host =
-            Host::open(config.id, HostConfig::default(), Arc::new(disk), Arc::new(network)).await?;
+        let host_config = HostConfig { runtime: Some(runtime), ..HostConfig::default() };
+        let host = Host::open(config.id, host_config, Arc::new(disk), Arc::new(network)).await?;
         Ok(Self { identity, peers, directory, host })
     }
 }
 
 /// Makes this node an initial voter. Run once on each initial node, before its first start.
 pub async fn bootstrap_node(config: &NodeConfig) -> anyhow::Result<()> {
-    let Consensus { host, directory, .. } = Consensus::open(config).await?;
+    let Consensus { host, directory, .. } = Consensus::open(config, Handle::current()).await?;
     bootstrap_cluster(&host, &directory, &config.nodes, config.shard_count).await?;
     host.shutdown().await;
     Ok(())
@@ -79,7 +83,7 @@ pub async fn force_node(
     config: &NodeConfig,
     mut group_ids: Vec<GroupId>,
 ) -> anyhow::Result<Vec<GroupId>> {
-    let Consensus { host, .. } = Consensus::open(config).await?;
+    let Consensus { host, .. } = Consensus::open(config, Handle::current()).await?;
     let stored_groups = host.list_stored_groups();
     anyhow::ensure!(!stored_groups.is_empty(), "{} holds no replica", config.data_dir.display());
     if group_ids.is_empty() {
@@ -110,7 +114,8 @@ pub async fn run_node(
     config: NodeConfig,
     shutdown: impl Future<Output = ()> + Send,
 ) -> anyhow::Result<()> {
-    let consensus = Consensus::open(&config).await?;
+    let consensus_thread = ConsensusThread::start().context("cannot start the consensus thread")?;
+    let consensus = Consensus::open(&config, consensus_thread.get_runtime()).await?;
     let peer_server = PeerServer::bind(config.peer_listen, &consensus.identity)
         .await
         .with_context(|| format!("cannot listen on peer_listen {}", config.peer_listen))?;

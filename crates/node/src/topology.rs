@@ -18,6 +18,8 @@ use parking_lot::{Mutex, RwLock};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+mod processor_time;
+
 /// The interval between queries for a shard's leader, and their timeout.
 const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -44,7 +46,7 @@ pub fn create_peer_handler(
 ) -> Arc<dyn PeerHandler> {
     Arc::new(move |request: Bytes, responder: Responder| {
         let mut reply = handle(request).map(|reply| reply.map(|reply| responder.send_reply(reply)));
-        // Most Raft messages are handled without waiting, and then need no task.
+        // The first poll keeps Raft messages in order, and often completes the request.
         if (&mut reply).now_or_never().is_none() {
             tokio::spawn(reply);
         }
@@ -78,6 +80,10 @@ impl ShardHost for LocalShards {
         if let Some(shard) = self.shards.write().remove(&shard_id) {
             shard.stop_background_tasks();
         }
+    }
+
+    fn read_busy_time(&self) -> Duration {
+        processor_time::read_busy_time()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lazypage_consensus::{Group, GroupId, NodeId};
+use lazypage_consensus::{Group, NodeId};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
@@ -11,8 +11,8 @@ use crate::format::encode_value;
 use crate::machine::MetadataMachine;
 use crate::protocol::{Operation, Outcome, Request};
 use crate::{
-    Change, ClusterStatus, Directory, Error, NodeAddress, NodeStatus, Observation, PlacementConfig,
-    ReplicaReport, Topology, membership, plan_topology,
+    Change, ClusterStatus, Directory, Error, LoadBalancer, NodeAddress, NodeStatus, Observation,
+    PlacementConfig, Topology, membership, plan_topology,
 };
 
 /// The size of the metadata log at which it is replaced by a snapshot.
@@ -31,6 +31,7 @@ pub(crate) struct Controller {
     directory: Arc<Directory>,
     config: PlacementConfig,
     heartbeats: Mutex<Heartbeats>,
+    load_balancer: Mutex<LoadBalancer>,
     /// Held from reading the topology until its successor is committed.
     update_lock: tokio::sync::Mutex<()>,
 }
@@ -46,6 +47,7 @@ impl Controller {
             directory,
             config,
             heartbeats: Mutex::default(),
+            load_balancer: Mutex::default(),
             update_lock: Default::default(),
         }
     }
@@ -71,8 +73,10 @@ impl Controller {
             Operation::GetStatus => return Outcome::Status(self.build_status()),
             Operation::GetReplicaStatus(_) => return Outcome::ReplicaStatus(None),
             Operation::Change(change) => self.apply_change(change).await,
-            Operation::Heartbeat(address, replicas) => {
-                self.record_heartbeat(address, request.topology_version, replicas).await
+            Operation::Heartbeat(address, replicas, load) => {
+                let topology_version = request.topology_version;
+                let status = NodeStatus { is_live: true, topology_version, replicas, load };
+                self.record_heartbeat(address, status).await
             }
         };
         result.map_or_else(Outcome::Failed, |()| Outcome::Done)
@@ -81,8 +85,7 @@ impl Controller {
     async fn record_heartbeat(
         &self,
         address: NodeAddress,
-        topology_version: u64,
-        replicas: BTreeMap<GroupId, ReplicaReport>,
+        status: NodeStatus,
     ) -> Result<(), Error> {
         let node_id = address.id;
         let topology = self.directory.get_topology();
@@ -97,7 +100,6 @@ impl Controller {
             self.apply_change(Change::AddNode(address)).await?;
         }
         if let Some(mut heartbeats) = self.lock_heartbeats() {
-            let status = NodeStatus { is_live: true, topology_version, replicas };
             heartbeats.by_node.insert(node_id, (Instant::now(), status));
             heartbeats.by_node.retain(|id, _| !topology.removed_nodes.contains(id));
         }
@@ -116,20 +118,22 @@ impl Controller {
         ClusterStatus { nodes: nodes.collect(), topology: topology.clone() }
     }
 
-    fn build_observation(&self, topology: &Topology) -> Observation {
-        let status = self.build_status();
+    fn build_observation(&self, topology: &Topology, status: &ClusterStatus) -> Observation {
         let mut observation = Observation::default();
         for (&group_id, assignment) in &topology.groups {
-            if let Some(version) = assignment.moving_since
-                && let Some((leader, report)) = status.find_leader(group_id)
-                && status.nodes[&leader].topology_version >= version
+            let Some(version) = assignment.moving_since else { continue };
+            let Some((leader, report)) = status.find_leader(group_id) else {
+                observation.leaderless_groups.insert(group_id);
+                continue;
+            };
+            if status.nodes[&leader].topology_version >= version
                 && membership::is_settled(&report.status.membership, assignment)
             {
                 observation.settled_groups.insert(group_id);
             }
         }
         let Some(heartbeats) = self.lock_heartbeats() else { return observation };
-        for (node_id, node) in status.nodes {
+        for (&node_id, node) in &status.nodes {
             let last_heartbeat = heartbeats.by_node.get(&node_id).map(|(time, _)| *time);
             let silent_since = last_heartbeat.or(heartbeats.serving_since.map(|(_, time)| time));
             if node.is_live {
@@ -157,7 +161,18 @@ impl Controller {
             return Ok(());
         }
         self.update_topology(|current| {
-            Ok(plan_topology(current, &self.build_observation(current)))
+            let status = self.build_status();
+            let mut next = plan_topology(current, &self.build_observation(current, &status));
+            if self.config.balance_load {
+                let active_nodes = next.list_active_nodes();
+                let usable_nodes = status.nodes.into_iter().filter(|(id, node)| {
+                    let is_recovered = node.replicas.values().all(|it| it.status.is_recovered);
+                    node.is_live && is_recovered && active_nodes.contains(id)
+                });
+                let loads = usable_nodes.map(|(id, node)| (id, node.load)).collect();
+                self.load_balancer.lock().move_leaders(&mut next, &loads, Instant::now());
+            }
+            Ok(next)
         })
         .await?;
         if self.group.get_metrics().log_bytes > MAX_LOG_BYTES {

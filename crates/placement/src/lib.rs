@@ -16,6 +16,8 @@ mod agent;
 mod controller;
 mod directory;
 mod format;
+mod load;
+mod load_balancer;
 mod machine;
 mod membership;
 mod planner;
@@ -24,6 +26,8 @@ mod service;
 mod topology;
 
 pub use directory::Directory;
+pub use load::NodeLoad;
+pub use load_balancer::LoadBalancer;
 pub use planner::{Observation, plan_topology};
 pub use protocol::{ClusterStatus, NodeStatus, ReplicaReport};
 pub use service::{Placement, PlacementConfig, ShardHost, bootstrap_cluster};

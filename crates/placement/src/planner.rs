@@ -1,21 +1,25 @@
 //! Computes the next topology. It performs no I/O and reads no clock.
 //!
-//! In order of priority, the planner replaces replicas on dead and draining nodes, adds missing
-//! replicas, evens out the number of replicas per node, and evens out the preferred leaders.
-//! A plan never lowers a group's number of replicas below three, and a settled, balanced topology
-//! is a fixed point.
+//! The usable nodes form a ring in the order of their ids. Each is the default leader of equally
+//! many shards, whose other replicas are on its two neighbours. So a node exchanges Raft messages
+//! with two peers in a cluster of any size, and its shards share packets (`journal/placement.md`).
+//!
+//! A step replaces one replica of a group, those on dead and draining nodes first. A plan never
+//! lowers a group's number of replicas below three, and a settled ring is a fixed point.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_consensus::{GroupId, NodeId};
 
 use crate::topology::REPLICA_COUNT;
-use crate::{METADATA_GROUP_ID, NodeState, Topology};
+use crate::{Assignment, METADATA_GROUP_ID, NodeState, Topology};
 
 /// With five voters, the metadata group survives a dead node and a restart at the same time.
 const LARGE_METADATA_REPLICA_COUNT: usize = 5;
-/// The limit on moves for balance in which one node takes part. A move loads a checkpoint.
-const MAX_BALANCE_MOVES_PER_NODE: usize = 4;
+/// The limit on the moves of shards in which one node takes part. A move loads a checkpoint and
+/// copies the log, on nodes that may already carry the load of a dead one.
+const MAX_MOVES_PER_NODE: usize = 4;
 
 /// What the controller knows of the running cluster.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +30,8 @@ pub struct Observation {
     pub dead_nodes: BTreeSet<NodeId>,
     /// Groups whose committed membership equals their assignment.
     pub settled_groups: BTreeSet<GroupId>,
+    /// Groups without a leader. Their moves cannot advance, and so do not delay other moves.
+    pub leaderless_groups: BTreeSet<GroupId>,
 }
 
 /// Returns the topology that should follow `topology`, without advancing the version.
@@ -40,13 +46,21 @@ pub fn plan_topology(topology: &Topology, observation: &Observation) -> Topology
     forget_removed_nodes(&mut next);
 
     let usable_nodes = &next.list_active_nodes() - &observation.dead_nodes;
-    let mut planner = Planner::new(&mut next, &usable_nodes & &observation.live_nodes);
-    planner.repair_groups(&usable_nodes);
-    // A move during an outage would put a second replica of some group at risk.
-    if planner.shard_counts.len() == usable_nodes.len() {
-        planner.balance_replicas();
+    let ring = build_ring(&usable_nodes);
+    assign_default_leaders(&mut next, &ring);
+    let mut planner = Planner::new(&mut next, &ring, observation);
+    planner.repair_groups();
+    planner.align_shards();
+    for assignment in next.groups.values_mut() {
+        let Assignment { replicas, default_leader, temporary_leader, .. } = assignment;
+        temporary_leader.take_if(|id| {
+            !replicas.contains(id) || !ring.contains_key(id) || Some(*id) == *default_leader
+        });
     }
-    balance_leaders(&mut next, &usable_nodes);
+    let metadata = next.groups.entry(METADATA_GROUP_ID).or_default();
+    let candidates = &metadata.replicas & &usable_nodes;
+    let current = metadata.default_leader.filter(|node_id| candidates.contains(node_id));
+    metadata.default_leader = current.or(candidates.first().copied());
     next
 }
 
@@ -73,56 +87,121 @@ fn forget_removed_nodes(topology: &mut Topology) {
     });
 }
 
-/// Breaks ties differently for each group, so that a node shares its groups with many others and
-/// its failure spreads the extra load.
-fn hash_pair(group_id: GroupId, node_id: NodeId) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(&node_id.to_le_bytes(), group_id.into())
+/// For each usable node, the replicas of the shards that it leads by default.
+type Ring = BTreeMap<NodeId, BTreeSet<NodeId>>;
+
+fn build_ring(usable_nodes: &BTreeSet<NodeId>) -> Ring {
+    let nodes = Vec::from_iter(usable_nodes.iter().copied());
+    let list_replicas =
+        |index| [nodes.len() - 1, 0, 1].map(|offset| nodes[(index + offset) % nodes.len()]).into();
+    (0..nodes.len()).map(|index| (nodes[index], list_replicas(index))).collect()
+}
+
+/// Evens out the numbers of shards per default leader, changing as few as possible. Among equal
+/// choices it takes the one that moves the fewest replicas.
+fn assign_default_leaders(topology: &mut Topology, ring: &Ring) {
+    let mut counts: BTreeMap<NodeId, usize> = ring.keys().map(|node_id| (*node_id, 0)).collect();
+    let mut shards =
+        Vec::from_iter(topology.groups.range_mut(..METADATA_GROUP_ID).map(|(_, it)| it));
+    let count_kept_replicas =
+        |shard: &Assignment, leader: &NodeId| shard.replicas.intersection(&ring[leader]).count();
+    for shard in &mut shards {
+        shard.default_leader.take_if(|id| counts.get_mut(id).map(|count| *count += 1).is_none());
+    }
+    for shard in shards.iter_mut().filter(|shard| shard.default_leader.is_none()) {
+        let candidates = counts.iter_mut();
+        let target =
+            candidates.min_by_key(|(id, count)| (**count, Reverse(count_kept_replicas(shard, id))));
+        let Some((&target, count)) = target else { return };
+        *count += 1;
+        shard.default_leader = Some(target);
+    }
+    while let Some((&target, &lowest)) = counts.iter().min_by_key(|(_, count)| **count) {
+        let get_leader_count =
+            |shard: &Assignment| shard.default_leader.map_or(0, |id| counts[&id]);
+        let movable = shards.iter_mut().filter(|shard| get_leader_count(shard) > lowest + 1);
+        let shard =
+            movable.max_by_key(|it| (get_leader_count(it), count_kept_replicas(it, &target)));
+        let Some(source) = shard.and_then(|shard| shard.default_leader.replace(target)) else {
+            return;
+        };
+        counts.entry(source).and_modify(|count| *count -= 1);
+        counts.insert(target, lowest + 1);
+    }
 }
 
 struct Planner<'a> {
     topology: &'a mut Topology,
-    /// The number of shards assigned to each node that can receive a replica.
-    shard_counts: BTreeMap<NodeId, usize>,
+    ring: &'a Ring,
+    /// For each node that can receive a replica, the number of moves in which it takes part.
+    move_counts: BTreeMap<NodeId, usize>,
 }
 
 impl<'a> Planner<'a> {
-    fn new(topology: &'a mut Topology, targets: BTreeSet<NodeId>) -> Self {
+    fn new(topology: &'a mut Topology, ring: &'a Ring, observation: &Observation) -> Self {
         let shards = topology.groups.range(..METADATA_GROUP_ID);
-        let count_shards = |id| shards.clone().filter(|(_, it)| it.replicas.contains(&id)).count();
-        let shard_counts = targets.into_iter().map(|id| (id, count_shards(id))).collect();
-        Self { topology, shard_counts }
+        let moves = Vec::from_iter(shards.filter(|(id, it)| {
+            it.moving_since.is_some() && !observation.leaderless_groups.contains(id)
+        }));
+        let count_moves = |id| moves.iter().filter(|(_, it)| it.has_host(id)).count();
+        let targets = ring.keys().filter(|id| observation.live_nodes.contains(id));
+        let move_counts = targets.map(|&id| (id, count_moves(id))).collect();
+        Self { topology, ring, move_counts }
     }
 
+    fn is_intended_host(&self, group_id: GroupId, node_id: NodeId) -> bool {
+        let leader = self.topology.groups[&group_id].default_leader;
+        leader.and_then(|id| self.ring.get(&id)).is_some_and(|it| it.contains(&node_id))
+    }
+
+    /// Selects a live node without a replica: the default leader, a neighbour of it, or any other.
     fn select_target(&self, group_id: GroupId) -> Option<NodeId> {
-        let replicas = &self.topology.groups[&group_id].replicas;
-        let candidates = self.shard_counts.iter().filter(|(id, _)| !replicas.contains(id));
-        let target = candidates.min_by_key(|(id, count)| (**count, hash_pair(group_id, **id)));
-        target.map(|(node_id, _)| *node_id)
+        let assignment = &self.topology.groups[&group_id];
+        let candidates = self.move_counts.keys().filter(|id| !assignment.replicas.contains(id));
+        candidates.copied().max_by_key(|&id| {
+            (
+                assignment.default_leader == Some(id),
+                self.is_intended_host(group_id, id),
+                Reverse(id),
+            )
+        })
     }
 
+    /// Starts a move unless it would exceed `MAX_MOVES_PER_NODE`.
     fn move_replica(&mut self, group_id: GroupId, source: Option<NodeId>, target: Option<NodeId>) {
         let assignment = self.topology.groups.get_mut(&group_id).expect("the group exists");
+        // A move that has lost its target is already counted. An added replica never waits.
+        if group_id != METADATA_GROUP_ID && assignment.moving_since.is_none() && source.is_some() {
+            let hosts = || assignment.replicas.iter().chain(&target);
+            if hosts().any(|id| self.move_counts.get(id) >= Some(&MAX_MOVES_PER_NODE)) {
+                return;
+            }
+            hosts().for_each(|id| _ = self.move_counts.entry(*id).and_modify(|count| *count += 1));
+        }
         assignment.moving_since = Some(self.topology.version + 1);
-        let weight = usize::from(group_id != METADATA_GROUP_ID);
         if let Some(source) = source {
             assignment.replicas.remove(&source);
             assignment.leaving.insert(source);
-            self.shard_counts.entry(source).and_modify(|count| *count -= weight);
         }
         if let Some(target) = target {
             assignment.replicas.insert(target);
             assignment.leaving.remove(&target);
-            self.shard_counts.entry(target).and_modify(|count| *count += weight);
         }
     }
 
-    fn repair_groups(&mut self, usable_nodes: &BTreeSet<NodeId>) {
+    fn list_unusable_replicas(&self, group_id: GroupId) -> Vec<NodeId> {
+        let replicas = self.topology.groups[&group_id].replicas.iter();
+        replicas.copied().filter(|node_id| !self.ring.contains_key(node_id)).collect()
+    }
+
+    /// Replaces the replicas on dead and draining nodes, and adds missing ones.
+    fn repair_groups(&mut self) {
         for group_id in self.topology.groups.keys().copied().collect::<Vec<_>>() {
             let is_large =
-                group_id == METADATA_GROUP_ID && usable_nodes.len() >= LARGE_METADATA_REPLICA_COUNT;
+                group_id == METADATA_GROUP_ID && self.ring.len() >= LARGE_METADATA_REPLICA_COUNT;
             let expected_count =
                 if is_large { LARGE_METADATA_REPLICA_COUNT } else { REPLICA_COUNT };
-            for source in &self.topology.groups[&group_id].replicas - usable_nodes {
+            for source in self.list_unusable_replicas(group_id) {
                 if self.topology.groups[&group_id].replicas.len() > expected_count {
                     self.move_replica(group_id, Some(source), None);
                 } else if let Some(target) = self.select_target(group_id) {
@@ -137,80 +216,25 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn balance_replicas(&mut self) {
-        while let Some((group_id, source, target)) = self.find_balance_move() {
-            self.move_replica(group_id, Some(source), Some(target));
-        }
-    }
-
-    fn find_balance_move(&self) -> Option<(GroupId, NodeId, NodeId)> {
-        let shards = self.topology.groups.range(..METADATA_GROUP_ID);
-        let has_capacity = |node_id: NodeId| {
-            let moves = shards.clone().filter(|(_, it)| it.moving_since.is_some());
-            moves.filter(|(_, it)| it.has_host(node_id)).count() < MAX_BALANCE_MOVES_PER_NODE
-        };
-        let (&target, &lowest) = self.shard_counts.iter().min_by_key(|(_, count)| **count)?;
-        let (&source, &highest) = self.shard_counts.iter().max_by_key(|(_, count)| **count)?;
-        if highest <= lowest + 1 || !has_capacity(target) {
-            return None;
-        }
-        let movable = shards.clone().filter(|(_, it)| {
-            it.moving_since.is_none() && it.replicas.contains(&source) && !it.has_host(target)
-        });
-        let group_id = movable.map(|(id, _)| *id).min_by_key(|id| hash_pair(*id, target))?;
-        Some((group_id, source, target))
-    }
-}
-
-/// Gives every group a usable preferred leader, and evens out their numbers among the shards.
-fn balance_leaders(topology: &mut Topology, usable_nodes: &BTreeSet<NodeId>) {
-    for assignment in topology.groups.values_mut() {
-        let candidates = &assignment.replicas & usable_nodes;
-        let current = assignment.preferred_leader.filter(|node_id| candidates.contains(node_id));
-        assignment.preferred_leader = current.or(candidates.first().copied());
-    }
-    loop {
-        let mut led_shards: BTreeMap<_, _> =
-            usable_nodes.iter().map(|id| (*id, Vec::new())).collect();
-        for (group_id, assignment) in topology.groups.range(..METADATA_GROUP_ID) {
-            if let Some(leader) = assignment.preferred_leader {
-                led_shards.entry(leader).or_default().push(*group_id);
-            }
-        }
-        let mut sources: Vec<_> = led_shards.keys().copied().collect();
-        sources.sort_by_key(|node_id| std::cmp::Reverse(led_shards[node_id].len()));
-        let mut paths = sources.into_iter();
-        let Some(path) = paths.find_map(|source| find_transfer_path(topology, &led_shards, source))
-        else {
+    /// Moves each shard one replica closer to its position on the ring.
+    fn align_shards(&mut self) {
+        let shard_ids =
+            Vec::from_iter(self.topology.groups.range(..METADATA_GROUP_ID).map(|(id, _)| *id));
+        // A move during an outage would put a second replica of some group at risk.
+        if self.move_counts.len() < self.ring.len()
+            || shard_ids.iter().any(|id| !self.list_unusable_replicas(*id).is_empty())
+        {
             return;
-        };
-        for (group_id, leader) in path {
-            topology.groups.entry(group_id).or_default().preferred_leader = Some(leader);
         }
-    }
-}
-
-/// Finds the shortest chain of transfers that takes one shard from `source` and gives one to a
-/// node that leads at least two fewer. A single transfer may not exist, since only a replica of a
-/// shard can lead it.
-fn find_transfer_path(
-    topology: &Topology,
-    led_shards: &BTreeMap<NodeId, Vec<GroupId>>,
-    source: NodeId,
-) -> Option<Vec<(GroupId, NodeId)>> {
-    let mut visited = BTreeSet::from([source]);
-    let mut queue = VecDeque::from([(source, Vec::new())]);
-    while let Some((node_id, path)) = queue.pop_front() {
-        if led_shards[&node_id].len() + 2 <= led_shards[&source].len() {
-            return Some(path);
-        }
-        for group_id in &led_shards[&node_id] {
-            for &replica in &topology.groups[group_id].replicas {
-                if led_shards.contains_key(&replica) && visited.insert(replica) {
-                    queue.push_back((replica, [&path[..], &[(*group_id, replica)]].concat()));
-                }
+        for shard_id in shard_ids {
+            let assignment = &self.topology.groups[&shard_id];
+            let mut replicas = assignment.replicas.iter().copied();
+            if assignment.moving_since.is_none()
+                && let Some(source) = replicas.find(|id| !self.is_intended_host(shard_id, *id))
+                && let Some(target) = self.select_target(shard_id)
+            {
+                self.move_replica(shard_id, Some(source), Some(target));
             }
         }
     }
-    None
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lazypage_consensus::{GroupId, GroupMetrics, GroupStatus, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Error, NodeAddress, Topology};
+use crate::{Change, Error, NodeAddress, NodeLoad, Topology};
 
 /// The state of one replica, as its node reported it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct NodeStatus {
     pub topology_version: u64,
     /// The replicas in its last heartbeat.
     pub replicas: BTreeMap<GroupId, ReplicaReport>,
+    /// The load in its last heartbeat.
+    pub load: NodeLoad,
 }
 
 /// The intended and the observed state of the cluster.
@@ -49,7 +51,7 @@ impl ClusterStatus {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
-    Heartbeat(NodeAddress, BTreeMap<GroupId, ReplicaReport>),
+    Heartbeat(NodeAddress, BTreeMap<GroupId, ReplicaReport>, NodeLoad),
     Change(Change),
     GetStatus,
     /// Asks the receiver, not the controller, for the status of its replica of the group.

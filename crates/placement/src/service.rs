@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::agent::Agent;
 use crate::format::{decode_value, encode_value};
+use crate::load::{HIGH_UTILIZATION, LoadMeter, LoadSample};
 use crate::protocol::{Operation, Outcome, Reply, Request};
 use crate::{
     Assignment, Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, NodeAddress,
@@ -36,6 +37,8 @@ pub struct PlacementConfig {
     /// How long a node is silent before its replicas are moved to other nodes.
     #[serde(with = "humantime_serde")]
     pub dead_node_timeout: Duration,
+    /// Whether leadership moves away from busy nodes.
+    pub balance_load: bool,
 }
 
 impl Default for PlacementConfig {
@@ -43,6 +46,7 @@ impl Default for PlacementConfig {
         Self {
             heartbeat_interval: Duration::from_millis(500),
             dead_node_timeout: Duration::from_secs(30),
+            balance_load: true,
         }
     }
 }
@@ -64,6 +68,10 @@ pub trait ShardHost: Send + Sync + 'static {
 
     /// Stops routing requests to a replica. The placement service then removes its group.
     fn stop_shard(&self, shard_id: GroupId);
+
+    /// Returns for how long the node's processors have been busy, on average, since any fixed
+    /// instant. A node that always returns the same value never counts as busy.
+    fn read_busy_time(&self) -> Duration;
 }
 
 /// Writes a new cluster's first state to this node. Call it once on each of `nodes`, with the same
@@ -275,8 +283,17 @@ impl Service {
     }
 
     async fn send_heartbeats(&self) {
+        let mut load_meter = LoadMeter::default();
         loop {
-            let heartbeat = Operation::Heartbeat(self.address.clone(), self.agent.build_reports());
+            let reports = self.agent.build_reports();
+            let shards = reports.range(..METADATA_GROUP_ID);
+            let load = load_meter.record_sample(LoadSample {
+                time: Instant::now(),
+                busy_time: self.agent.shard_host.read_busy_time(),
+                command_counts: shards.map(|(id, it)| (*id, it.metrics.command_count)).collect(),
+            });
+            self.agent.host.set_busy(load.utilization >= HIGH_UTILIZATION);
+            let heartbeat = Operation::Heartbeat(self.address.clone(), reports, load);
             let delay = match self.call_controller(heartbeat).await {
                 Ok(_) => self.agent.config.heartbeat_interval,
                 Err(Error::Unavailable(_)) => RETRY_DELAY,

@@ -59,18 +59,26 @@ pub struct Assignment {
     pub replicas: BTreeSet<NodeId>,
     /// Nodes that keep their replica until the group's membership equals `replicas`.
     pub leaving: BTreeSet<NodeId>,
-    /// The replica that leads when it is up.
-    pub preferred_leader: Option<NodeId>,
+    /// The node that leads when it is up and holds a replica. For a shard, it also determines
+    /// the intended replicas.
+    pub default_leader: Option<NodeId>,
+    /// The replica that leads instead, while the default leader is too busy.
+    pub temporary_leader: Option<NodeId>,
     /// The topology version that last changed `replicas`, until the group has followed.
     pub moving_since: Option<u64>,
 }
 
 impl Assignment {
+    /// Returns the replica that should lead.
+    pub fn get_preferred_leader(&self) -> Option<NodeId> {
+        self.temporary_leader.or(self.default_leader).filter(|id| self.replicas.contains(id))
+    }
+
     /// Lists the nodes that hold a replica, the most likely leader first.
     pub fn list_hosts(&self) -> Vec<NodeId> {
         let others = self.replicas.iter().chain(&self.leaving).copied();
-        let others = others.filter(|node_id| Some(*node_id) != self.preferred_leader);
-        self.preferred_leader.into_iter().chain(others).collect()
+        let others = others.filter(|node_id| Some(*node_id) != self.get_preferred_leader());
+        self.get_preferred_leader().into_iter().chain(others).collect()
     }
 
     /// Returns whether `node_id` holds a replica.

@@ -45,7 +45,8 @@ impl StateMachine for Counter {
     }
 }
 
-struct Shards(Host, Mutex<BTreeMap<GroupId, Group<Counter>>>);
+/// The host, its replicas and its busy time.
+struct Shards(Host, Mutex<BTreeMap<GroupId, Group<Counter>>>, Mutex<Duration>);
 
 impl ShardHost for Shards {
     fn start_shard(&self, id: GroupId, options: GroupOptions) -> Result<GroupHandle, BoxError> {
@@ -56,6 +57,10 @@ impl ShardHost for Shards {
 
     fn stop_shard(&self, id: GroupId) {
         self.1.lock().remove(&id);
+    }
+
+    fn read_busy_time(&self) -> Duration {
+        *self.2.lock()
     }
 }
 
@@ -153,7 +158,7 @@ impl Fixture {
     }
 
     fn start_service(&self, host: Host, directory: Arc<Directory>) {
-        let shards = Arc::new(Shards(host.clone(), Mutex::default()));
+        let shards = Arc::new(Shards(host.clone(), Mutex::default(), Mutex::default()));
         let (node_id, network) = (host.get_node_id(), self.registry.clone());
         let placement =
             Placement::start(host, directory.clone(), network, shards.clone(), Default::default());
@@ -251,6 +256,25 @@ async fn dead_node_is_replaced_and_rejoins_when_it_returns() {
     fixture.start_node(1).await;
     fixture.wait_for_balance((1..=4).collect()).await;
     assert!(fixture.finish_load().await < Duration::from_secs(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_node_gives_up_leaderships_until_it_has_capacity_again() {
+    let fixture = Fixture::start(3).await;
+    let shards = [1, 2, 3].map(|node_id| fixture.get_node(node_id).shards);
+    let count_leaderships =
+        |it: &Shards| it.1.lock().values().filter(|it| it.get_status().is_serving).count() as u32;
+    // With four leaderships each, node 1 is 96% busy and the others 32%.
+    for _ in 0..100 {
+        sleep(Duration::from_millis(100)).await;
+        for (shards, busy_ms) in shards.iter().zip([24, 8, 8]) {
+            *shards.2.lock() += Duration::from_millis(busy_ms) * count_leaderships(shards);
+        }
+    }
+    assert!(count_leaderships(&shards[0]) <= 2);
+    fixture.wait_for_balance((1..=3).collect()).await;
+    assert_eq!(fixture.registry.unknown_count.load(Ordering::Relaxed), 0);
+    assert!(fixture.finish_load().await < Duration::from_millis(500));
 }
 
 #[tokio::test(start_paused = true)]

@@ -29,6 +29,7 @@ fn settle_topology(topology: &mut Topology, dead_nodes: &BTreeSet<u64>) -> usize
             live_nodes: &topology.nodes.keys().copied().collect() - dead_nodes,
             dead_nodes: dead_nodes.clone(),
             settled_groups: topology.groups.keys().copied().collect(),
+            ..Default::default()
         };
         let next = plan_topology(topology, &observation);
         if next == *topology {
@@ -48,9 +49,21 @@ fn settle_topology(topology: &mut Topology, dead_nodes: &BTreeSet<u64>) -> usize
 fn measure_imbalance(topology: &Topology, nodes: &BTreeSet<u64>) -> [usize; 2] {
     let shards = || topology.groups.range(..METADATA_GROUP_ID).map(|(_, assignment)| assignment);
     let count_replicas = |id: &u64| shards().filter(|it| it.replicas.contains(id)).count();
-    let count_leaders = |id: &u64| shards().filter(|it| it.preferred_leader == Some(*id)).count();
+    let count_leaders = |id: &u64| shards().filter(|it| it.default_leader == Some(*id)).count();
     [nodes.iter().map(count_replicas).collect(), nodes.iter().map(count_leaders).collect()]
         .map(|counts: BTreeSet<_>| counts.last().unwrap() - counts.first().unwrap())
+}
+
+/// Returns the number of nodes that lead a shard of `node_id`, or follow one that it leads.
+fn count_peers(topology: &Topology, node_id: u64) -> usize {
+    let mut peers = BTreeSet::new();
+    for (_, shard) in topology.groups.range(..METADATA_GROUP_ID) {
+        match shard.get_preferred_leader().unwrap() {
+            leader if leader == node_id => peers.extend(&shard.replicas),
+            leader => peers.extend(shard.has_host(node_id).then_some(leader)),
+        }
+    }
+    peers.iter().filter(|id| **id != node_id).count()
 }
 
 proptest! {
@@ -80,18 +93,20 @@ proptest! {
             for assignment in topology.groups.values() {
                 prop_assert!(assignment.replicas.len() >= 3);
                 prop_assert!(usable_nodes.len() < 3 || assignment.replicas.is_subset(&usable_nodes));
-                prop_assert!(assignment.replicas.contains(&assignment.preferred_leader.unwrap()));
+                prop_assert!(assignment.replicas.contains(&assignment.default_leader.unwrap()));
             }
-            prop_assert!(measure_imbalance(&topology, &usable_nodes).iter().all(|it| *it <= 1));
+            let [replica_imbalance, leader_imbalance] = measure_imbalance(&topology, &usable_nodes);
+            prop_assert!(replica_imbalance <= 3 && leader_imbalance <= 1);
+            prop_assert!(usable_nodes.len() < 3 || usable_nodes.iter().all(|id| count_peers(&topology, *id) <= 2));
         }
     }
 }
 
 #[test]
-fn new_node_receives_its_share_and_nothing_else_moves() {
+fn new_node_receives_its_share_and_few_other_replicas_move() {
     let mut topology = build_topology(47, 384);
     topology.apply_change(Change::AddNode(build_address(48))).unwrap();
-    assert_eq!(settle_topology(&mut topology, &BTreeSet::new()), 24);
+    assert!(settle_topology(&mut topology, &BTreeSet::new()) <= 2 * 24);
     assert_eq!(measure_imbalance(&topology, &topology.list_active_nodes()), [0, 0]);
 }
 
@@ -101,6 +116,21 @@ fn no_replica_moves_for_balance_while_a_node_is_silent() {
     topology.apply_change(Change::AddNode(build_address(4))).unwrap();
     let observation = Observation { live_nodes: [1, 2, 4].into(), ..Default::default() };
     assert!(plan_topology(&topology, &observation).is_settled());
+}
+
+#[test]
+fn replacements_run_four_at_a_time_and_do_not_wait_for_leaderless_groups() {
+    let list_moving_shards = |topology: &Topology| -> BTreeSet<_> {
+        let shards = topology.groups.range(..METADATA_GROUP_ID);
+        shards.filter(|(_, it)| it.moving_since.is_some()).map(|(id, _)| *id).collect()
+    };
+    let mut observation =
+        Observation { live_nodes: [1, 2, 3].into(), dead_nodes: [4].into(), ..Default::default() };
+    let topology = plan_topology(&build_topology(4, 32), &observation);
+    assert_eq!(list_moving_shards(&topology).len(), 4);
+    assert_eq!(plan_topology(&topology, &observation), topology);
+    observation.leaderless_groups = list_moving_shards(&topology);
+    assert_eq!(list_moving_shards(&plan_topology(&topology, &observation)).len(), 8);
 }
 
 #[test]

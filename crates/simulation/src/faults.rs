@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazypage_consensus::NodeId;
-use lazypage_consensus::testing::{DiskImage, LinkConditions};
+use lazypage_consensus::testing::{DiskImage, LinkConditions, MemoryNetwork};
 use lazypage_placement::Change;
 use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
@@ -114,12 +114,17 @@ impl FaultInjector {
         let kind = random_range(0..8);
         tracing::info!(node_id, kind, "partitioning the network");
         self.world.count_event("partitions");
+        let block = if random_bool(0.5) {
+            MemoryNetwork::block_link
+        } else {
+            MemoryNetwork::block_requests
+        };
         for &other_id in self.world.disks.keys().filter(|_| kind != 0 || random_bool(0.5)) {
             if kind != 1 {
-                self.world.network.block_link(node_id, other_id);
+                block(&self.world.network, node_id, other_id);
             }
             if kind != 2 {
-                self.world.network.block_link(other_id, node_id);
+                block(&self.world.network, other_id, node_id);
             }
         }
     }

@@ -47,6 +47,10 @@ impl ShardHost for Shards {
     fn stop_shard(&self, id: GroupId) {
         self.by_id.lock().remove(&id).inspect(|shard| shard.stop_background_tasks());
     }
+
+    fn read_busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Carries placement requests, subject to the partitions of the Raft network.

@@ -32,6 +32,7 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
         "is_live",
         "replica_count",
         "leader_count",
+        "cpu_percent",
         "max_lag_entries",
         "log_bytes",
     ];
@@ -92,6 +93,7 @@ fn list_nodes(status: &ClusterStatus) -> Vec<Value> {
             "device_address": node.address.device_address,
             "replica_count": observed.replicas.keys().filter(|&&id| id != METADATA_GROUP_ID).count(),
             "leader_count": leaders.iter().filter(|(leader_id, _)| leader_id == node_id).count(),
+            "cpu_percent": (observed.load.utilization * 100.0).round() as u64,
             "max_lag_entries": lags.max().unwrap_or(0),
             "log_bytes": observed.replicas.values().map(|it| it.metrics.log_bytes).sum::<u64>(),
         })

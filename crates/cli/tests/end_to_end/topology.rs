@@ -78,7 +78,7 @@ fn wait_for_placement(cluster: &TestCluster, node_ids: &[u64]) {
             && hosts.iter().eq(node_ids)
             && groups
                 .iter()
-                .all(|(id, it)| status.find_leader(*id).map(|it| it.0) == it.preferred_leader)
+                .all(|(id, it)| status.find_leader(*id).map(|it| it.0) == it.get_preferred_leader())
     });
 }
 

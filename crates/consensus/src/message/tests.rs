@@ -20,7 +20,7 @@ fn build_batch(sender: NodeId, term: u64, commands: Vec<Vec<u8>>) -> Vec<u8> {
         Message::Reply { request_id: 3, reply: Reply::AppendConflict(log_id, Some(vec![log_id])) },
         Message::Reply { request_id: 4, reply: Reply::Report(Box::default()) },
     ];
-    encode_batch(sender, &messages, 0)
+    encode_batch(Origin { node_id: sender, incarnation: 5 }, &messages, 0)
 }
 
 #[test]

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,12 +13,16 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Entry, Erased, LogId, Payload, Responses, Snapshot, SnapshotMeta, StoredMembership, Types,
     build_position, get_term,
 };
+use crate::config::SNAPSHOT_TIMEOUT;
 use crate::wal::Wal;
 use crate::{BoxError, Error, LogPosition, ProposeError, SnapshotFuture, StateMachine};
 
@@ -68,20 +73,25 @@ struct Progress {
 /// The state machine and how far it has advanced.
 pub(crate) struct AppliedState {
     machine: Arc<dyn ErasedMachine>,
+    /// Loads snapshots, since decoding one would delay every group of the host.
+    load_runtime: Handle,
     /// Held during every synchronous call of `machine`, which serializes them.
     progress: Mutex<Progress>,
     /// Never set while `progress` is locked, since a reader may hold it and lock `progress`.
     pub index: watch::Sender<u64>,
+    pub command_count: AtomicU64,
     /// Signalled when an announced snapshot lets the log be truncated.
     pub snapshot_announced: Notify,
 }
 
 impl AppliedState {
-    pub fn new(machine: Arc<dyn ErasedMachine>) -> Self {
+    pub fn new(machine: Arc<dyn ErasedMachine>, load_runtime: Handle) -> Self {
         Self {
             machine,
+            load_runtime,
             progress: Mutex::default(),
             index: watch::Sender::new(0),
+            command_count: AtomicU64::new(0),
             snapshot_announced: Notify::new(),
         }
     }
@@ -107,8 +117,9 @@ impl AppliedState {
     }
 
     pub async fn load_snapshot(&self, snapshot: &Snapshot) -> Result<Erased, BoxError> {
-        let loading = self.machine.load_snapshot(snapshot.pointer.clone());
-        tokio::time::timeout(crate::config::SNAPSHOT_TIMEOUT, loading).await?
+        let (machine, pointer) = (self.machine.clone(), snapshot.pointer.clone());
+        let task = self.load_runtime.spawn(async move { machine.load_snapshot(pointer).await });
+        timeout(SNAPSHOT_TIMEOUT, AbortOnDropHandle::new(task)).await??
     }
 
     pub fn install_snapshot(&self, snapshot: Snapshot, loaded: Erased) {
@@ -140,6 +151,7 @@ impl AppliedState {
         }
         progress.log_id = Some(entry.log_id);
         drop(progress);
+        self.command_count.fetch_add(responses.len() as u64, Ordering::Relaxed);
         self.index.send_replace(entry.log_id.index);
         responses
     }

@@ -28,7 +28,7 @@ use crate::{GroupId, NodeId};
 const PIPELINE_DEPTH: usize = 8;
 
 /// How long a request that only advances the commit index waits for one with entries to replace it.
-const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(20);
+const COMMIT_NOTICE_DELAY: Duration = Duration::from_millis(100);
 
 type CallResult<T> = Result<T, RPCError<Types>>;
 

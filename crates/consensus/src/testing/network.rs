@@ -27,6 +27,8 @@ struct State {
     hosts: BTreeMap<NodeId, Host>,
     /// Pairs of sender and target.
     blocked_links: BTreeSet<(NodeId, NodeId)>,
+    /// The blocked links that still carry responses.
+    response_links: BTreeSet<(NodeId, NodeId)>,
     conditions: LinkConditions,
     rng: StdRng,
 }
@@ -41,6 +43,7 @@ impl MemoryNetwork {
         Self(Arc::new(Mutex::new(State {
             hosts: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
+            response_links: BTreeSet::new(),
             conditions: LinkConditions::default(),
             rng: StdRng::seed_from_u64(seed),
         })))
@@ -66,7 +69,14 @@ impl MemoryNetwork {
         self.0.lock().hosts.get(&node_id).cloned()
     }
 
-    /// Silently drops the requests from `sender` to `target`.
+    /// Silently drops the requests from `sender` to `target`, like a firewall that admits only
+    /// connections in the other direction.
+    pub fn block_requests(&self, sender: NodeId, target: NodeId) {
+        self.block_link(sender, target);
+        self.0.lock().response_links.insert((sender, target));
+    }
+
+    /// Silently drops the requests and responses from `sender` to `target`.
     pub fn block_link(&self, sender: NodeId, target: NodeId) {
         self.0.lock().blocked_links.insert((sender, target));
     }
@@ -78,7 +88,14 @@ impl MemoryNetwork {
 
     /// Unblocks every link.
     pub fn unblock_links(&self) {
-        self.0.lock().blocked_links.clear();
+        let mut state = self.0.lock();
+        state.blocked_links.clear();
+        state.response_links.clear();
+    }
+
+    fn is_response_blocked(&self, sender: NodeId, target: NodeId) -> bool {
+        self.is_link_blocked(sender, target)
+            && !self.0.lock().response_links.contains(&(sender, target))
     }
 
     /// Sets the faults of every link.
@@ -134,6 +151,9 @@ impl Network for Endpoint {
         }
         self.network.traverse_link().await?;
         let reply = self.deliver_request(target, request).await?;
+        if self.network.is_response_blocked(target, self.node_id) {
+            return std::future::pending().await;
+        }
         self.network.traverse_link().await?;
         Ok(reply)
     }

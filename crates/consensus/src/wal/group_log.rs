@@ -176,6 +176,13 @@ impl GroupLog {
         self.entry_bytes
     }
 
+    /// Returns the size of the entries after `index`.
+    pub fn count_bytes_after(&self, index: Option<u64>) -> usize {
+        let entries = self.entries.iter().map(|(_, entry)| entry);
+        let earlier = entries.take_while(|entry| Some(entry.log_id.index) <= index);
+        self.entry_bytes - earlier.map(estimate_entry_bytes).sum::<usize>()
+    }
+
     /// Returns the oldest segment that holds one of the entries.
     pub fn get_oldest_segment(&self) -> Option<u64> {
         self.entries.front().map(|(segment, _)| *segment)
