@@ -212,7 +212,7 @@ impl Device {
         let kept_task = if keeps_one { tasks.next() } else { None };
         for task in tasks {
             let device = self.clone();
-            std::thread::spawn(move || {
+            self.environment.spawn_task(move || {
                 let mut next_task = Some(task);
                 while let Some(task) = next_task {
                     next_task = device.run_task(task);

@@ -10,10 +10,6 @@ use lazypage_sim::options::RunOptions;
 use lazypage_sim::run::run_workload;
 use lazypage_sim::worker::serve_commands;
 
-/// The devices spend a tenth of their CPU time in glibc's allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs a fleet of simulated devices against a real lazypage cluster.
 #[derive(Parser)]
 #[command(name = "lazypage-sim", version)]

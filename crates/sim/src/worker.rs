@@ -23,6 +23,8 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const WARM_THREADS_PER_CORE: usize = 8;
 /// A connection over a slow link only waits.
 const CONNECT_THREADS_PER_CORE: usize = 64;
+/// At peak load, about one of this many devices is blocked in a call.
+const DEVICES_PER_INITIAL_THREAD: usize = 10;
 
 struct Worker {
     environment: Arc<Environment>,
@@ -54,6 +56,7 @@ pub fn serve_commands() -> Result<()> {
         scheduling_lag_ms: Vec::new(),
         resource_use: ResourceUse::default(),
     };
+    environment.start_task_threads(worker.devices.len().div_ceil(DEVICES_PER_INITIAL_THREAD));
     let (sender, receiver) = mpsc::sync_channel(1);
     std::thread::spawn(move || {
         while let Ok(command) = read_message(&mut stdin().lock()) {

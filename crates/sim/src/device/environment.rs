@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Barrier, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -28,6 +28,10 @@ use crate::workload::DeviceGroup;
 
 /// Longer than any jump of a node's clock.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(300 * 24 * 60 * 60);
+/// Above any number of blocked devices, so that no task waits for a thread.
+const MAX_TASK_THREAD_COUNT: usize = 1_000_000;
+/// Longer than a setup, so that the threads started for the load still exist when it begins.
+const TASK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The plan, the cluster's address and the network threads of one worker.
 pub struct Environment {
@@ -63,6 +67,9 @@ impl Environment {
     /// Loads the workload and the client configuration, and starts the network threads.
     pub fn new(setup: &WorkerSetup) -> Result<Self> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder
+            .max_blocking_threads(MAX_TASK_THREAD_COUNT)
+            .thread_keep_alive(TASK_THREAD_IDLE_TIMEOUT);
         let runtime = builder.worker_threads(setup.core_count.min(4)).enable_all().build()?;
         let config = ClientConfig::load(&setup.config_file)?;
         let settings: AdminSettings = read_toml_file(&setup.config_file)?;
@@ -86,6 +93,23 @@ impl Environment {
             issuer: issuer.transpose()?,
             runtime,
         })
+    }
+
+    /// Runs the blocking `task` at once, on an idle thread if there is one.
+    pub(super) fn spawn_task(&self, task: impl FnOnce() + Send + 'static) {
+        self.runtime.spawn_blocking(task);
+    }
+
+    /// Starts `thread_count` idle threads, so that the first wakes do not wait for their creation.
+    pub fn start_task_threads(&self, thread_count: usize) {
+        let barrier = Arc::new(Barrier::new(thread_count + 1));
+        for _ in 0..thread_count {
+            let barrier = barrier.clone();
+            self.spawn_task(move || {
+                barrier.wait();
+            });
+        }
+        barrier.wait();
     }
 
     pub(super) fn create_device_stream(&self, device: &DevicePlan, purpose: &str) -> RandomStream {
