@@ -34,6 +34,11 @@ recovering one included, and then unblocks it. No force is needed and nothing is
   was rolled back to a time when it held a replica, and the placement service removed that replica before it had recovered. The
   tombstone kept the old membership for ever, and later let a second rolled-back node revive it. Test:
   `tombstone_of_a_rolled_back_replica_does_not_vouch`. From a dropped voter, any answer now suffices, or 3 seeds in 1,000 halt.
+- **A removed voter must not campaign.** Found by one seed in 5,000, with no bad disk. After a restart of all nodes, openraft let a removed
+  voter that did not know its removal was committed win an election. It was then turned into a tombstone with one unreplicated entry, which two
+  restarted replicas took as their bound. Such a leader also breaks the assumption that recovery asks the leader. Test:
+  `removed_voter_is_not_elected_after_a_restart`. Copying entries with a report (below) had opened this path: it gave the removed
+  voter the entry that removes it.
 - **Nodes that have answered are asked again.** The first version kept the first answer, and so never noticed that the
   group had been forced on without the voter that it waited for.
 - **Reports carry the newest snapshot.** A snapshot of committed state is valid whether or not its announcement commits, so a

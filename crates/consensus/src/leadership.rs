@@ -68,7 +68,6 @@ pub(crate) async fn publish_status(
     let interval = replica.host.config.heartbeat_interval;
     let mut has_new_vote = true;
     loop {
-        raft.runtime_config().elect(replica.get_log_bound().is_none());
         let (status, is_leader) = {
             let applied = replica.applied.get_log_id();
             let current = metrics.borrow_watched();
@@ -80,6 +79,10 @@ pub(crate) async fn publish_status(
                 current.state == ServerState::Leader,
             )
         };
+        // openraft lets a removed voter campaign until it knows that its removal is committed.
+        // Recovery asks only voters, so no other replica may lead.
+        let is_voter = status.membership.voters.contains(&replica.host.node_id);
+        raft.runtime_config().elect(is_voter && replica.get_log_bound().is_none());
         // The metrics change with every message, so they are watched only during a transition.
         let is_in_transition = has_new_vote || !status.is_recovered || status.leader.is_none();
         let is_awaiting_entries = !status.is_recovered || (is_leader && !status.is_serving);

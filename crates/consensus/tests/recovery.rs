@@ -253,3 +253,25 @@ async fn tombstone_of_a_rolled_back_replica_does_not_vouch() {
     fixture.cluster.heal_network();
     fixture.wait_for_commands(&[1, 4, 5], &["a", "b"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn removed_voter_is_not_elected_after_a_restart() {
+    let mut fixture = Fixture::start(4).await;
+    fixture.start_replica(4);
+    fixture.replicas[&1].add_learner(4).await.unwrap();
+    fixture.replicas[&1].change_voters([1, 3, 4].into()).await.unwrap();
+    let term = fixture.replicas[&1].get_status().term;
+    for node_id in 1..=4 {
+        fixture.restart_node(node_id).await;
+    }
+    // Node 2 copies its removal during the recovery. Then only it can reach a majority.
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(fixture.replicas[&2].get_status().membership.voters, [1, 3, 4].into());
+    for (sender, target) in [(1, 3), (1, 4), (3, 1), (3, 4), (4, 1), (4, 3)] {
+        fixture.cluster.get_network().block_link(sender, target);
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(fixture.replicas[&1].get_status().term, term);
+    fixture.cluster.heal_network();
+    fixture.wait_for_leader(&[1, 3, 4]).await.propose("a".into()).await.unwrap();
+}
