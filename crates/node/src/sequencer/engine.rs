@@ -112,6 +112,11 @@ impl Engine {
         Self { shard, term, head, overlay: Arc::default(), pipeline, connection: None }
     }
 
+    /// Returns the overlay, whose lock is never held during a wait.
+    pub fn get_overlay(&self) -> Arc<Mutex<Overlay>> {
+        self.overlay.clone()
+    }
+
     /// Returns the number of writes decided so far, pending ones included.
     pub fn get_outcome_count(&self) -> u64 {
         self.head.outcome_count
@@ -261,7 +266,9 @@ impl Engine {
         } else {
             *overlay = Overlay::default();
         }
-        if !is_in_overlay || overlay.get_pending_bytes() > MAX_PENDING_BYTES {
+        let pending_bytes = overlay.get_pending_bytes();
+        drop(overlay);
+        if !is_in_overlay || pending_bytes > MAX_PENDING_BYTES {
             // A failure reaches this write through its verdict, and all later ones directly.
             let _ = block_on(self.pipeline.wait_until_applied(self.head.outcome_count));
         }

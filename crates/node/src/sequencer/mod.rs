@@ -28,6 +28,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use self::{
     engine::Engine,
+    overlay::Overlay,
     pipeline::Pipeline,
     recent::RecentDecisions,
     schedule::{Schedule, Step},
@@ -66,6 +67,7 @@ struct State {
 pub struct Sequencer {
     term: u64,
     pipeline: Pipeline,
+    overlay: Arc<Mutex<Overlay>>,
     state: Mutex<State>,
     permits: Arc<Semaphore>,
 }
@@ -73,14 +75,16 @@ pub struct Sequencer {
 impl Sequencer {
     fn start(shard: &Shard, term: u64, head: VolumeHead) -> Self {
         let pipeline = Pipeline::start(head.outcome_count);
+        let engine = Engine::new(shard.clone(), term, head, pipeline.clone());
+        let overlay = engine.get_overlay();
         let state = State {
             schedule: Schedule::default(),
             recent: RecentDecisions::new(head.outcome_count),
-            engine: Some(Box::new(Engine::new(shard.clone(), term, head, pipeline.clone()))),
+            engine: Some(Box::new(engine)),
             timer: None,
         };
         let permits = Arc::new(Semaphore::new(MAX_ADMITTED_WRITES));
-        Self { term, pipeline, state: Mutex::new(state), permits }
+        Self { term, pipeline, overlay, state: Mutex::new(state), permits }
     }
 
     /// Queues a write and waits for its turn. If the future is dropped first, it is not run.

@@ -70,9 +70,14 @@ impl Overlay {
 
     fn cache_page(&mut self, index: PageIndex, page: Bytes) {
         if self.cached[0].len() * page.len() >= CACHE_GENERATION_BYTES {
-            self.cached[1] = std::mem::take(&mut self.cached[0]);
+            self.rotate_cache();
         }
         self.cached[0].insert(index, page);
+    }
+
+    /// Starts a generation, and evicts the pages that were not used since the previous one started.
+    pub fn rotate_cache(&mut self) {
+        self.cached[1] = std::mem::take(&mut self.cached[0]);
     }
 
     /// Returns the uncompressed size of all pending commits.
@@ -162,5 +167,7 @@ mod tests {
         assert_eq!(overlay.get_pending_bytes(), 0);
         (3..7).for_each(|index| overlay.cache_page(index, create_page(0)));
         assert_eq!([0, 6].map(|index| find_byte(&mut overlay, index)), [None, Some(0)]);
+        (0..2).for_each(|_| overlay.rotate_cache());
+        assert_eq!(find_byte(&mut overlay, 6), None);
     }
 }

@@ -13,12 +13,15 @@ use parking_lot::Mutex;
 use super::Sequencer;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A cached page is evicted after one to two such periods without a use.
+const CACHE_PERIOD: Duration = Duration::from_secs(10);
 /// Above this many sequencers, each of which has a page cache, all idle ones are dropped.
 const MAX_RETAINED_SEQUENCERS: usize = 2048;
 
 struct Entry {
     sequencer: Arc<Sequencer>,
     used_at: Instant,
+    cache_rotated_at: Instant,
     /// The outcome count at the last maintenance, and its growth since the one before.
     sampled_count: u64,
     writes_per_s: u64,
@@ -47,19 +50,25 @@ impl Sequencers {
         let head = shard.get_head(volume_id)?;
         let sequencer = Arc::new(Sequencer::start(shard, status.term, head));
         let sampled_count = head.outcome_count;
-        let entry = Entry { sequencer: sequencer.clone(), used_at, sampled_count, writes_per_s: 0 };
+        let entry = Entry {
+            sequencer: sequencer.clone(),
+            used_at,
+            cache_rotated_at: used_at,
+            sampled_count,
+            writes_per_s: 0,
+        };
         entries.insert(volume_id, entry);
         Ok(sequencer)
     }
 
-    /// Samples write rates, and drops the sequencers that are unused and have nothing pending.
+    /// Samples write rates, ages the page caches, and drops the sequencers that are unused and have nothing pending.
     /// Call it once a second.
     pub fn run_maintenance(&self) {
         let now = Instant::now();
         let mut entries = self.0.lock();
         let is_full = entries.len() > MAX_RETAINED_SEQUENCERS;
         let dropped: Vec<_> = entries
-            .extract_if(|_, Entry { sequencer, used_at, sampled_count, writes_per_s }| {
+            .extract_if(|_, Entry { sequencer, used_at, sampled_count, writes_per_s, .. }| {
                 let count = sequencer.get_outcome_count();
                 *writes_per_s = count - std::mem::replace(sampled_count, count);
                 (is_full || now > *used_at + IDLE_TIMEOUT)
@@ -67,9 +76,15 @@ impl Sequencers {
                     && is_quiescent(sequencer, now)
             })
             .collect();
+        let mut aged_overlays = Vec::new();
+        for entry in entries.values_mut().filter(|it| now > it.cache_rotated_at + CACHE_PERIOD) {
+            entry.cache_rotated_at = now;
+            aged_overlays.push(entry.sequencer.overlay.clone());
+        }
         // Freeing page caches takes time, so it happens outside the lock.
         drop(entries);
         drop(dropped);
+        aged_overlays.iter().for_each(|overlay| overlay.lock().rotate_cache());
     }
 
     /// Returns the volumes that were written in the last second, busiest first.
