@@ -31,6 +31,12 @@ once, and new writes do not depend on it.
   expectations. Instead the device recognizes a refusal that cannot be about its own attempt, which needs no old
   snapshot, and continues under the derived id, as `retry_write` does. Doing the same for `Blocked` was tried and
   dropped: an application that has redone a blocked change under a new id would apply it twice by replaying the old id.
+  The first version also did this inside the handle of a submitted write, with `retry_write`'s rule that blocked writes
+  follow. Campaign seed 32705 caught it: their handles had already said `Blocked`, so the application made them twice.
+  Now only a blocking call continues, and alone.
+- **Servers restored from an older copy.** The device's snapshot was compared with the history only in the sync, after the
+  writes had been applied, and a recording ran on whatever snapshot had that LSN. An exchange with writes now names the
+  newest snapshot that the device knows, usually its own last commit, which is still in the leader's tail.
 - **`StaleSnapshot`** stays unrecorded and final for one base. A backup that was taken after any refusal lists it even if
   the original has retried since. `find_outcome` answered from that entry; it now asks the server.
 

@@ -1,13 +1,13 @@
 //! The options, handle and result of a write, whether it is SQL or raw pages.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use lazypage_core::{
     Access, Digest, Error, Lsn, Outcome, Result, SnapshotId, TransactionId, bail,
     script::{ReadToken, Rows},
     wire::WriteRef,
 };
-use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite, WriteMode, derive_retry_id};
+use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite, WriteMode};
 
 use crate::{
     Statistics,
@@ -23,7 +23,7 @@ pub struct WriteOptions {
     /// The reads that the write is based on. It gets `Conflict` if their results have changed.
     pub based_on: Option<ReadToken>,
     /// Makes the write idempotent: a repetition returns the first outcome. After `SnapshotExpired`,
-    /// an online repetition runs again, under a derived id. By default random.
+    /// a repetition by `execute` or `commit` runs again, under a derived id. By default random.
     pub transaction_id: Option<TransactionId>,
     /// Runs the write on newer snapshots until it commits; `based_on` is still checked. A `Strict`
     /// write queues for a reservation, and a `Checked` one runs on the server's latest snapshot.
@@ -92,8 +92,6 @@ pub struct PendingWrite {
     is_strict: bool,
     /// A refusal that `wait` returns also removes the write.
     is_removed_on_refusal: bool,
-    /// Set with the outcome, to the retry that replaces this write if there is one.
-    successor: OnceLock<Option<Box<PendingWrite>>>,
 }
 
 /// How a new entry enters the outbox.
@@ -114,7 +112,7 @@ impl Engine {
         let generate_id = || TransactionId(self.client.platform.generate_random_bytes());
         WriteRef {
             id: options.transaction_id.unwrap_or_else(generate_id),
-            created_lsn: self.lock().state.get_lsn(),
+            created_lsn: self.lock().state.get_latest_known_snapshot().map(|snapshot| snapshot.lsn),
             is_supplied: options.transaction_id.is_some(),
         }
     }
@@ -206,8 +204,8 @@ impl WriteResult {
 impl PendingWrite {
     /// Returns a handle for a transaction whose result is already known.
     pub(crate) fn create_finished(engine: &Arc<Engine>, local: WriteResult) -> Self {
-        let (engine, watcher, successor) = (engine.clone(), Arc::default(), OnceLock::new());
-        Self { engine, local, watcher, is_strict: false, is_removed_on_refusal: false, successor }
+        let (engine, watcher) = (engine.clone(), Arc::default());
+        Self { engine, local, watcher, is_strict: false, is_removed_on_refusal: false }
     }
 
     pub(crate) fn attach(engine: &Arc<Engine>, id: TransactionId) -> Option<Self> {
@@ -248,9 +246,7 @@ impl PendingWrite {
     /// Returns whether [`Self::wait`] would return at once.
     pub fn is_decided(&self) -> bool {
         drop(self.engine.lock_current());
-        self.local.status != WriteStatus::Queued
-            || (self.watcher.outcome.get().is_some()
-                && self.find_successor().is_none_or(Self::is_decided))
+        self.local.status != WriteStatus::Queued || self.watcher.outcome.get().is_some()
     }
 
     /// Uploads the outbox as far as this write, and returns as soon as it is acknowledged.
@@ -260,13 +256,7 @@ impl PendingWrite {
     pub fn wait(&self) -> Result<WriteResult> {
         let id = self.local.transaction_id.filter(|_| self.local.status == WriteStatus::Queued);
         let Some(id) = id else { return Ok(self.get_local_result()) };
-        let outcome = self.wait_for_outcome(id).map_err(|mut error| {
-            error.message += "; the write stays queued";
-            error.with_transaction_id(id)
-        })?;
-        if let Some(successor) = self.find_successor() {
-            return successor.wait();
-        }
+        let outcome = self.wait_for_outcome(id)?;
         let mut result = self.get_local_result();
         let rows = match outcome {
             Outcome::Committed { snapshot, rows } => {
@@ -290,12 +280,35 @@ impl PendingWrite {
     /// that an earlier process left in the outbox.
     pub(crate) fn wait_before_retry(&mut self) -> Result<WriteResult> {
         self.is_removed_on_refusal = true;
+        self.wait_as_latest_attempt()
+    }
+
+    /// Like [`Self::wait`], for a handle that the application does not have. A refusal that belongs
+    /// to an earlier write with the same supplied id is passed over, under the derived id.
+    pub(crate) fn wait_as_latest_attempt(&mut self) -> Result<WriteResult> {
+        while let Some(id) = self.local.transaction_id
+            && self.local.status == WriteStatus::Queued
+            && self.is_removed_on_refusal
+            && matches!(self.wait_for_outcome(id)?, Outcome::Refused(_))
+        {
+            // Watching before the lock is released ensures that the outcome is not missed.
+            let retry = self.engine.update(|shared| {
+                let retry_id = shared.state.retry_if_refusal_is_obsolete(id)?;
+                Some((Some(retry_id), shared.watch_write(retry_id, Watcher::default())))
+            });
+            let Some(retry) = retry else { break };
+            (self.local.transaction_id, self.watcher) = retry;
+        }
         self.wait()
     }
 
     /// Waits if the replica is online, and otherwise leaves the write queued.
-    pub(crate) fn wait_if_online(&self, is_online: bool) -> Result<WriteResult> {
-        if is_online || self.is_decided() { self.wait() } else { Ok(self.get_local_result()) }
+    pub(crate) fn wait_if_online(mut self, is_online: bool) -> Result<WriteResult> {
+        if is_online || self.is_decided() {
+            self.wait_as_latest_attempt()
+        } else {
+            Ok(self.get_local_result())
+        }
     }
 
     /// Cancels a new write whose request is rejected as a whole, since it would be rejected again.
@@ -308,35 +321,13 @@ impl PendingWrite {
             match self.engine.upload_until(&mut retry, None, |_| self.watcher.outcome.get()) {
                 Err(error)
                     if self.is_removed_on_refusal && is_rejection(&error) && cancel(&error) => {}
-                result => return result,
+                Err(mut error) => {
+                    error.message += "; the write stays queued";
+                    return Err(error.with_transaction_id(id));
+                }
+                Ok(outcome) => return Ok(outcome),
             }
         }
-    }
-
-    /// Once the write has an outcome: if that is the refusal of an earlier write with the same
-    /// supplied id, for a cause that no longer applies, retries it under the derived id.
-    fn find_successor(&self) -> Option<&Self> {
-        let create_successor = || {
-            let is_refused = matches!(self.watcher.outcome.get(), Some(Outcome::Refused(_)));
-            let id =
-                self.local.transaction_id.filter(|_| is_refused && self.is_removed_on_refusal)?;
-            let retry_id = derive_retry_id(id);
-            // Watching before the lock is released ensures that the outcome is not missed.
-            let watcher = self.engine.update(|shared| {
-                shared.state.find_entry(id).filter(|entry| entry.has_obsolete_refusal())?;
-                shared.state.retry_entry(id, false).ok()?;
-                Some(shared.watch_write(retry_id, Watcher::default()))
-            })?;
-            let local = WriteResult { transaction_id: Some(retry_id), ..self.local.clone() };
-            let pending = Self::create_finished(&self.engine, local);
-            Some(Box::new(Self {
-                watcher,
-                is_strict: self.is_strict,
-                is_removed_on_refusal: true,
-                ..pending
-            }))
-        };
-        self.successor.get_or_init(create_successor).as_deref()
     }
 
     fn remove_if_refused(&self, id: TransactionId) {

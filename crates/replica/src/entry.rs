@@ -178,7 +178,7 @@ impl OutboxEntry {
 
     /// Returns whether it was refused with the `SnapshotExpired` of an earlier write that had the
     /// same supplied id. This one needs no old snapshot.
-    pub fn has_obsolete_refusal(&self) -> bool {
+    pub(crate) fn has_obsolete_refusal(&self) -> bool {
         self.reference.is_supplied
             && self.get_error().is_some_and(|error| error.kind == ErrorKind::SnapshotExpired)
             && (self.mode != WriteMode::Checked || self.is_recorded)
@@ -187,14 +187,12 @@ impl OutboxEntry {
     /// Adds to the server's `error` what only the device knows.
     pub(crate) fn explain_refusal(&self, error: Error) -> Error {
         let error = match (&self.state, &self.script) {
-            _ if matches!(
-                error.kind,
-                ErrorKind::OutcomeUnknown | ErrorKind::TransactionIdReused
-            ) =>
+            // Any other refusal was recorded for another attempt, and has a cause of its own.
+            (EntryState::Cancelling(cause), _)
+                if [cause.kind, ErrorKind::StaleSnapshot].contains(&error.kind) =>
             {
-                error
+                cause.clone()
             }
-            (EntryState::Cancelling(cause), _) => cause.clone(),
             (_, Some(script)) => script.explain_conflict(error),
             (_, None) => error,
         };

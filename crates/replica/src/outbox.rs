@@ -157,6 +157,10 @@ impl ReplicaState {
         if was_live && matches!(outcome, Outcome::Refused(_)) {
             self.cancel_dependents();
         }
+        if let Outcome::Committed { snapshot, .. } = &outcome {
+            let known = self.latest_commit.filter(|known| known.lsn > snapshot.lsn);
+            self.latest_commit = known.or(Some(*snapshot));
+        }
         self.reassign_rowids(id, moved_rowids);
         self.outcomes.push((id, outcome));
     }
@@ -202,12 +206,28 @@ impl ReplicaState {
     /// The entries that it blocked follow it, unless `is_forced`: a forced write may do something
     /// else than what they were built on.
     pub fn retry_entry(&mut self, id: TransactionId, is_forced: bool) -> Result<TransactionId> {
+        self.requeue_entry(id, is_forced, !is_forced)
+    }
+
+    /// If `id` has the refusal of an earlier write with the same supplied id, queues it again and
+    /// returns its new id. The entries that it blocked stay blocked, since that has been reported.
+    pub fn retry_if_refusal_is_obsolete(&mut self, id: TransactionId) -> Option<TransactionId> {
+        self.find_entry(id).filter(|entry| entry.has_obsolete_refusal())?;
+        self.requeue_entry(id, false, false).ok()
+    }
+
+    fn requeue_entry(
+        &mut self,
+        id: TransactionId,
+        is_forced: bool,
+        includes_blocked: bool,
+    ) -> Result<TransactionId> {
         let entry = self.get_entry(id)?;
         if entry.get_error().is_none() {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
         let mut retries = vec![(id, entry.build_retry(is_forced, self.get_lsn())?)];
-        for entry in self.get_entries().iter().filter(|_| !is_forced) {
+        for entry in self.get_entries().iter().filter(|_| includes_blocked) {
             if entry.is_blocked() && retries.iter().any(|(id, _)| entry.requires_id(*id)) {
                 retries.extend(
                     entry

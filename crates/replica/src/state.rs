@@ -6,7 +6,7 @@ use std::{
 };
 
 use lazypage_core::{
-    LeaseId, Lsn, Outcome, Result, TransactionId, limits,
+    LeaseId, Lsn, Outcome, Result, SnapshotId, TransactionId, limits,
     script::{RowidRange, Script},
     wire::{SnapshotInfo, VolumeRef},
 };
@@ -31,6 +31,8 @@ pub struct ReplicaState {
     pub(crate) ledger: Ledger,
     pub(crate) cache: PageCache,
     pub(crate) outcomes: Vec<(TransactionId, Outcome)>,
+    /// The newest snapshot that an outcome has named since the replica was opened or reset.
+    pub(crate) latest_commit: Option<SnapshotId>,
     pub(crate) reassigned_rowids: Vec<(TransactionId, RowidRange)>,
     /// The leases of the sync attempts in progress.
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
@@ -51,6 +53,7 @@ impl ReplicaState {
             cache: PageCache::open(store, ledger.identity, cache_bytes)?,
             ledger,
             outcomes: Vec::new(),
+            latest_commit: None,
             reassigned_rowids: Vec::new(),
             attempt_leases: Vec::new(),
             lease_mask: store.get_instance_id(),
@@ -73,6 +76,12 @@ impl ReplicaState {
     /// Returns the LSN of the confirmed snapshot.
     pub fn get_lsn(&self) -> Option<Lsn> {
         self.ledger.snapshot.map(|snapshot| snapshot.id.lsn)
+    }
+
+    /// Returns the confirmed snapshot, or a later one that a write has made.
+    pub fn get_latest_known_snapshot(&self) -> Option<SnapshotId> {
+        let confirmed = self.ledger.snapshot?.id;
+        Some(self.latest_commit.filter(|commit| commit.lsn > confirmed.lsn).unwrap_or(confirmed))
     }
 
     /// Returns the history that the replica follows.
@@ -192,6 +201,7 @@ impl ReplicaState {
             return Ok(false);
         }
         self.ledger.commit_changes(vec![Change::Reset])?;
+        self.latest_commit = None;
         let failures = self.ledger.entries.iter().filter_map(|entry| {
             Some((entry.get_id(), Outcome::Refused(entry.get_error()?.clone())))
         });

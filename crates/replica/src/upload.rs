@@ -3,7 +3,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use lazypage_core::{
-    Lsn, Result, TransactionId, limits,
+    Result, SnapshotId, TransactionId, limits,
     script::Script,
     wire::{Write, WriteBody, WriteRef},
 };
@@ -28,9 +28,9 @@ pub enum UploadStep {
     Done,
     /// The next entry must wait for the outcome of one in flight.
     Wait,
-    /// The server must derive expectations. `scripts` run in order on the snapshot `lsn`; the id
+    /// The server must derive expectations. `scripts` run in order on `snapshot`; the id
     /// is set for those whose recording is to be stored.
-    Record { lsn: Lsn, scripts: Vec<(Option<TransactionId>, Arc<Script>)> },
+    Record { snapshot: SnapshotId, scripts: Vec<(Option<TransactionId>, Arc<Script>)> },
     /// The chunks of this entry must be staged.
     Stage(TransactionId, Arc<PageWrite>),
     /// These entries can be sent in one exchange.
@@ -184,7 +184,7 @@ impl ReplicaState {
             scripts.push((entry.needs_recording().then(|| entry.get_id()), script));
         }
         while scripts.pop_if(|(id, _)| id.is_none()).is_some() {}
-        UploadStep::Record { lsn: self.get_lsn().unwrap_or(0), scripts }
+        UploadStep::Record { snapshot: self.get_snapshot().unwrap_or_default().id, scripts }
     }
 
     /// Durably marks the entries of `batch` as sent, and returns them as they go on the wire.

@@ -278,6 +278,31 @@ fn supplied_id_that_was_refused_for_an_expired_snapshot_commits_once_after_a_syn
 }
 
 #[test]
+fn writes_that_are_reported_as_blocked_do_not_follow_the_repetition_of_a_supplied_id() {
+    let volume = create_volume_without_retention();
+    let transaction_id = Some(TransactionId([1; 16]));
+    let options = WriteOptions { transaction_id, ..create_options(WriteMode::Checked) };
+    let device = volume.create_device();
+    volume.commit_sql(&format_increment(2000));
+    expire_old_snapshots(&volume);
+    device.execute(&format_increment(1), &[], &options).unwrap_err();
+
+    let (device, script) =
+        (volume.create_device().download_all(), parse_script(&format_increment(1), &[]));
+    device.link.set_fault(Fault::BlackHole);
+    let first = device.submit_script(&script, &options).unwrap();
+    let second = device.submit_script(&script, &create_options(WriteMode::Checked)).unwrap();
+    device.set_offline(true);
+    device.link.set_fault(Fault::None);
+    device.set_offline(false);
+    device.sync().unwrap();
+    assert_eq!(first.wait().unwrap_err().kind, ErrorKind::SnapshotExpired);
+    assert_eq!(second.wait().unwrap_err().kind, ErrorKind::Blocked);
+    device.sync().unwrap();
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 0.into());
+}
+
+#[test]
 fn copy_of_a_directory_does_not_release_the_lease_of_its_original() {
     let volume = Volume::create(JOBS_SQL);
     let directory = tempfile::tempdir().unwrap();

@@ -14,6 +14,7 @@ mod object_storage;
 mod operations;
 mod raw_pages;
 mod rebuild;
+mod restored_servers;
 mod security;
 mod sql_commands;
 mod stored_formats;

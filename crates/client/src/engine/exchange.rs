@@ -141,6 +141,7 @@ impl Shared {
             *watcher.sync.lock() = sync.as_ref().map(|(_, handle)| handle.clone());
         }
         let exchange = Exchange {
+            known_snapshot: self.state.get_latest_known_snapshot().filter(|_| !writes.is_empty()),
             writes,
             ticket: ticket.as_ref().map(|ticket| ticket.number),
             reserve: ticket.and_then(|ticket| ticket.reserve),

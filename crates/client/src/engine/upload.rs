@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use lazypage_core::{
-    Access, Error, ErrorKind, Lsn, Result, TransactionId, bail,
+    Access, Error, ErrorKind, Result, SnapshotId, TransactionId, bail,
     script::Script,
     wire::{Frame, Operation},
 };
@@ -138,7 +138,9 @@ impl Engine {
 
     fn prepare_entries(&self, step: UploadStep, retry: &mut Retry) -> Result<()> {
         match step {
-            UploadStep::Record { lsn, scripts } => self.record_entries(lsn, &scripts, retry),
+            UploadStep::Record { snapshot, scripts } => {
+                self.record_entries(snapshot, &scripts, retry)
+            }
             UploadStep::Stage(id, pages) => {
                 match self.stage_chunks(id, &pages, retry) {
                     Err(error) if is_rejection(&error) => {
@@ -154,15 +156,16 @@ impl Engine {
         }
     }
 
-    /// Has the server derive expectations from the replica's snapshot `lsn`.
+    /// Has the server derive expectations from the replica's snapshot.
     fn record_entries(
         &self,
-        lsn: Lsn,
+        SnapshotId { lsn, hash }: SnapshotId,
         scripts: &[(Option<TransactionId>, Arc<Script>)],
         retry: &mut Retry,
     ) -> Result<()> {
         let bodies = scripts.iter().map(|(_, script)| Script::clone(script)).collect();
-        let mut stream = self.start_call(Operation::Record { lsn, scripts: bodies }, false)?;
+        let mut stream =
+            self.start_call(Operation::Record { lsn, hash, scripts: bodies }, false)?;
         let mut failures = Vec::new();
         for (position, (id, _)) in scripts.iter().enumerate() {
             match (self.receive_frame(&mut stream, retry), *id) {

@@ -104,12 +104,12 @@ impl Replica {
                 let _writer = self.engine.acquire_writer()?;
                 self.engine.run_reserved(|ticket| {
                     attempt.ticket = Some(ticket);
-                    self.run_attempt(script, &attempt)?.wait()
+                    self.run_attempt(script, &attempt)?.wait_as_latest_attempt()
                 })
             }
             WriteMode::Strict if options.retry => self.retry_under_reservation(script, attempt),
             WriteMode::Checked if options.retry => self.retry_on_head(script, attempt),
-            _ => self.start_write(script, &attempt)?.wait(),
+            _ => self.start_write(script, &attempt)?.wait_as_latest_attempt(),
         }
     }
 

@@ -50,8 +50,10 @@ pub enum Operation {
     },
     /// Runs `scripts` in order on a scratch copy of the snapshot `lsn`, each seeing the earlier
     /// ones' changes: one `Recorded` per script. A script that fails is rolled back.
+    /// `VolumeRecreated` if the volume has no snapshot `lsn` with `hash`.
     Record {
         lsn: Lsn,
+        hash: SnapshotHash,
         scripts: Vec<Script>,
     },
     /// Stores one chunk of a large commit durably: no frames, or `StaleSnapshot`.
@@ -74,6 +76,9 @@ pub enum Operation {
 pub struct Exchange {
     /// Decided in order. Those after an undecided one are undecided too.
     pub writes: Vec<Write>,
+    /// The newest snapshot that the device knows. If it is not in the volume's history, no write is
+    /// decided, and the exchange fails with `VolumeRecreated`.
+    pub known_snapshot: Option<SnapshotId>,
     /// The writes, and the request in `reserve`, belong to this reservation ticket.
     pub ticket: Option<u64>,
     pub reserve: Option<Reserve>,

@@ -34,6 +34,7 @@ pub async fn run_exchange(
 ) -> Result<()> {
     let Exchange {
         mut writes,
+        known_snapshot,
         ticket,
         reserve,
         sync,
@@ -47,6 +48,13 @@ pub async fn run_exchange(
     let (mut decisions, mut recordings) = (Vec::new(), Recordings::new());
     if !writes.is_empty() || reservation.is_some() {
         let writer = Writer::open(context, volume_id)?;
+        if let Some(known) = known_snapshot {
+            if known.lsn > shard.get_head(volume_id)?.snapshot.id.lsn {
+                // A new leader may not have applied it yet.
+                shard.read_barrier().await?;
+            }
+            check_ancestor(&shard.open_head(volume_id)?, known).await?;
+        }
         recordings = record_writes(
             context,
             volume_id,
@@ -238,7 +246,7 @@ async fn send_sync(context: &Context<'_>, view: &SnapshotView, sync: SyncRequest
 
 /// Fails if the device's snapshot is not in this volume's history, as after all servers were
 /// restored from an older copy of their disks.
-async fn check_ancestor(view: &SnapshotView, from: SnapshotId) -> Result<()> {
+pub async fn check_ancestor(view: &SnapshotView, from: SnapshotId) -> Result<()> {
     if !view.is_ancestor(from).await? {
         bail!(
             VolumeRecreated,

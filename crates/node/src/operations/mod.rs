@@ -8,7 +8,7 @@ mod recording;
 mod write;
 
 use lazypage_core::{
-    Lsn, Result, VolumeId, bail, error,
+    ErrorKind, Lsn, Result, SnapshotId, VolumeId, bail, error,
     wire::{Frame, Operation, VolumeRef},
 };
 use lazypage_shard::{Shard, SnapshotView};
@@ -84,8 +84,18 @@ pub async fn run_operation(
             let pages = view.summarize_changes(since).await?;
             sink.send_frame(&Frame::Changes { since, until, pages }).await
         }
-        Operation::Record { lsn, scripts } => {
-            let (view, sink) = (context.open_snapshot(volume, Some(lsn)).await?, sink.clone());
+        Operation::Record { lsn, hash, scripts } => {
+            let view = match context.open_snapshot(volume, Some(lsn)).await {
+                Err(error) if error.kind == ErrorKind::SnapshotNotFound => {
+                    context.open_snapshot(volume, None).await?
+                }
+                view => view?,
+            };
+            exchange::check_ancestor(&view, SnapshotId { lsn, hash }).await?;
+            if view.get_info().id.lsn != lsn {
+                bail!(Unavailable, "snapshot {lsn} was not applied on this node yet");
+            }
+            let sink = sink.clone();
             let emit = move |result| block_on(sink.send_frame(&Frame::Recorded(result)));
             run_blocking(move || record_scripts(view, &scripts, emit)).await
         }
