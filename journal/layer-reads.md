@@ -47,6 +47,14 @@ cache and TLB misses; a profile put the index search first. Replacing CRC-32C, s
 by XXH3, and removing one binary search, made no measurable difference on the 1,000 pages (18.3 before,
 19.7 µs after).
 
+## Skipping layers
+
+A read tested the bitmap of every layer down to the page's, at one cache lookup for each root: 2.7% of the machines' CPU
+at peak, in the cache and the layer code. Keeping roots in the manifest would break the bound on an idle volume's memory.
+A manifest entry instead has 256 bits, one for each changed page index modulo 256. That is exact for a small volume, and
+selective for a young layer of a large one. With flushes every 10 s, in 10 minutes of `scale_out.toml --scale 0.02`, it cut
+the roots that a read opens from 3.6 to 1.02. It adds 32 B to a layer, and a third to a checkpoint.
+
 ## Cold reads
 
 With 30 ms added to each request, in MB/s of uncompressed pages:
@@ -70,6 +78,23 @@ Without the delay, scans reach 725 to 1,200 MB/s.
   the whole index on first use would halve the last row, at about 30 MB for each large volume that is
   touched. It was not done: about 250 fetches of 128 KiB load it anyway on a busy volume. A layer of up
   to 1 MiB is fetched whole, so a small volume costs one round trip in all.
+
+### On `lazypage store`
+
+The sizes above suit S3, where a request costs 30 ms whatever its length. A store answers in 0.4 ms, and the bytes cost
+more: in its first 90 s, `peak.toml` at scale 1 fetched 16 KB for each commit, about 0.4 ms of CPU in the VMs' network. So
+with stores, a miss fetches 32 KiB, and a layer is fetched whole up to 128 KiB. `peak.toml --scale 0.05 --load-multiplier 2
+--cold-caches` in script mode, with caches of 100 MB in memory and on disk, 90 s, one run each:
+
+| For each commit | Gets | Bytes |
+| --- | --- | --- |
+| 128 KiB and 1 MiB | 0.106 | 16.1 KB |
+| 32 KiB and 128 KiB, with the filter above and flushes every 30 s | 0.145 | 8.2 KB |
+
+A read also goes to the store on the node's own machine if that has a copy, which on three machines it always has.
+
+The disk tier used to get a copy of every block. With the default sizes, which are equal, it then held little that memory
+did not, and cost 6 KB of writes for each commit. It now gets only the blocks that memory evicts.
 
 ## Import
 

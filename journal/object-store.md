@@ -65,3 +65,18 @@ it in huge pages. The allocator keeps buffers for each thread, and up to 96 disk
 Purging at once changed little (290-395 MB); no huge pages gave 110-160 MB. With that, 24 disk threads and 64 KiB scrub
 reads, it is 75-80 MB. Queued puts are now limited to 512 MiB per store, not 1 GiB per node. The full-scale run was not
 repeated with these limits. The throughput benchmark was, but only on a busy machine: 184 MB/s of puts.
+
+## The pace of background work
+Scrubbing and repair each paused for 20 times the duration of their last pass. That is 5% of a core each, for ever, and the
+scrub pushed all data through the page cache. The scrub now reads 4 MB/s, and a repair round that finds nothing pauses for
+200 times its duration, or until the membership changes.
+
+Copies had no limit but four at a time. When one of four machines was destroyed at 3,000 commits/s, the stores copied 6,300
+objects at the moment when the nodes moved 24 replicas. The disks stalled, and six shards stopped for 4 to 9 s. Stores now
+start 15 s later, and each sends at most 25 MB/s, or 47 small objects a second. The cost is a longer time with two copies:
+about 11 minutes for each 16 GB that one store must send (calculated).
+
+## Replacing every store
+A test that adds three stores and removes the first three, on real processes under load, passed until it restarted the
+nodes. Their files listed only the removed stores, and they keep no membership of their own. `cluster add` now adds a
+store to the files of a local cluster's nodes. A deployed cluster has one file for all, which the operator edits anyway.
