@@ -58,9 +58,10 @@ impl Session {
         let mut session = Self::open(engine, view, may_fetch)?;
         for entry in &entries {
             match &entry.script {
-                Some(script) if entry.pages.is_none() && !hidden_ids.contains(&entry.get_id()) => {
-                    session.replay_script(entry, script)?;
+                _ if hidden_ids.contains(&entry.get_id()) => {
+                    session.get_reader().view.considered_ids.push(entry.get_id());
                 }
+                Some(script) if entry.pages.is_none() => session.replay_script(entry, script)?,
                 _ => session.get_reader().view.apply_pages_of(entry),
             }
         }
