@@ -186,7 +186,8 @@ impl State {
 }
 
 impl WaitQueue {
-    /// Queues `waiter`. A full queue refuses the oldest request of the volume that has the most.
+    /// Queues `waiter`. A full queue refuses the newest request of the volume that has the most,
+    /// because a device's later writes cannot proceed without its earlier ones.
     fn push_waiter(&mut self, volume: VolumeKey, waiter: oneshot::Sender<Permit>, capacity: usize) {
         let waiters = self.waiters.entry(volume).or_default();
         if waiters.is_empty() {
@@ -194,10 +195,16 @@ impl WaitQueue {
         }
         waiters.push_back(waiter);
         self.waiter_count += 1;
-        if self.waiter_count > capacity {
-            let longest = self.waiters.iter().max_by_key(|(_, waiters)| waiters.len());
-            let longest = longest.map(|(volume, _)| *volume);
-            self.pop_waiter(|volume| Some(volume) == longest);
+        if self.waiter_count > capacity
+            && let Some((&longest, waiters)) =
+                self.waiters.iter_mut().max_by_key(|(_, waiters)| waiters.len())
+        {
+            waiters.pop_back();
+            self.waiter_count -= 1;
+            if waiters.is_empty() {
+                self.waiters.remove(&longest);
+                self.turns.retain(|volume| *volume != longest);
+            }
         }
     }
 

@@ -89,3 +89,17 @@ async fn waiting_request_gives_up_its_permit_and_resumes_above_the_limit() {
     };
     slot.run_with_permit(permit, work).await;
 }
+
+#[test]
+fn full_queue_refuses_the_newest_request_of_the_busiest_volume() {
+    let mut queue = WaitQueue::default();
+    let receivers = [7, 7, 7, 8].map(|volume| {
+        let (sender, receiver) = oneshot::channel();
+        queue.push_waiter(volume, sender, 3);
+        receiver
+    });
+    let refusals = receivers.map(|mut receiver| {
+        matches!(receiver.try_recv(), Err(oneshot::error::TryRecvError::Closed))
+    });
+    assert_eq!(refusals, [false, false, true, false]);
+}
