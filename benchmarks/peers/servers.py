@@ -22,7 +22,7 @@ from link import SERVER_ADDRESS
 from processes import Command, run_command, run_process, start_server, wait_for_exit
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).parent
-SETUP_TIMEOUT_S = 900
+SETUP_TIMEOUT_S = 1800
 
 base_ports = itertools.count(20_000, 100)
 device_indexes = itertools.count()

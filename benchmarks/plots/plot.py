@@ -131,7 +131,7 @@ def draw_hot_case(axes: Axes, rows: list[Row]) -> None:
 
 
 def draw_peers(figure: Figure, directory: pathlib.Path) -> None:
-    figure.set_size_inches(9, 5)
+    figure.set_size_inches(9.5, 5.5)
     *wake_axes, hot_axes = all_axes = list(figure.subplots(2, 2, squeeze=False).flat)
     cases = group_rows(read_rows(directory / "peers-wake.csv"), "case")
     for axes, (case, rows) in zip(wake_axes, cases.items(), strict=True):
@@ -168,6 +168,8 @@ def main() -> None:
             "axes.grid": True,
             "axes.spines.right": False,
             "axes.spines.top": False,
+            "figure.constrained_layout.h_pad": 0.1,
+            "figure.constrained_layout.w_pad": 0.1,
             "grid.color": "#e5e5e5",
             "legend.frameon": False,
             # Together with the absent date, this makes equal data give an equal file.
