@@ -25,9 +25,22 @@ transaction at a time. Afterwards the events and decrements on the server are co
 | System | Settings | Differences |
 | --- | --- | --- |
 | lazypage | Defaults; `script` and `strict` mode, based on the read's token | The only one with TLS, tokens, and three fsynced replicas |
-| Graft 0.2.1 | `journal_mode = MEMORY`; hot writers are hydrated first, and back off with jitter | Plain HTTP to one SeaweedFS. Refuses stale writes |
-| Turso Sync (pyturso 0.8.4, tursodb 0.6.0) | 4 KiB and 128 KiB segments, and a full copy made beforehand; hot writers only push | Plain HTTP to its local development server, which lacks query bootstrap and compression; its cloud may do much better. The later push wins |
+| Graft 0.2.1 | `journal_mode = MEMORY`; hot writers are hydrated first, back off with jitter, and repeat a pull that times out | Plain HTTP to one SeaweedFS. Refuses stale writes |
+| Turso Sync (pyturso 0.8.4, tursodb 0.6.0) | 4 KiB and 128 KiB segments, and a full copy made beforehand; hot writers only push, and repeat a push whose connection is reset | Plain HTTP to its local development server, which lacks query bootstrap and compression; its cloud may do much better. The later push wins |
 | Litestream VFS 0.5.17 | History compacted into one snapshot before each wake; uploads at once | Plain HTTP to SeaweedFS. Keeps no pages between runs, so every wake is cold; hydration was not measured. Designed for one writer, so the hot case is outside its design |
+
+## Fitting it into one run
+
+The first harness never finished in one invocation, and its hot case had 30 writers.
+
+| Change | Gain |
+| --- | --- |
+| Turso's history is appended to the stopped server's WAL by plain SQLite, not pushed | About ten minutes become seconds. A device 100 commits behind downloads the same 0.88 MB either way |
+| Each case of each variant has its own servers, and all 20 run at once | The cases no longer queue: everything but Graft's last case ends after 5 minutes, not 9 |
+| The hot cases run one at a time, and start when every writer has opened its database | 300 writers fit. With their link relays, they peaked at 4.8 GB for Turso, 8.4 GB for Graft and 19 GB for Litestream |
+
+What remains is Graft's history. Each of its transactions takes time in proportion to the commits before it (1.5 ms of CPU
+in the first 500, 8.8 ms in the fourth 500), and pushing several at once would squash them into one commit.
 
 ## What was tried
 
@@ -40,3 +53,6 @@ transaction at a time. Afterwards the events and decrements on the server are co
   compacts, so the history is now applied to the primary and published as one snapshot.
 - Two runs at once broke each other's S3 server, with truncated replies, although they were in different network
   namespaces: SeaweedFS names Unix sockets in `/tmp` after its ports. The ports now depend on the process id.
+- Turso's server handles one connection at a time and has no timeout. A wake that was abandoned after 90 s therefore blocked
+  every later one, so the second wake of that case measured nothing. The harness now restarts the server after it kills a device.
+- With 300 writers that server's accept queue overflowed, and 204 writers exited on a connection reset. They now retry.
