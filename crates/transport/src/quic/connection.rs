@@ -13,7 +13,7 @@ use quinn_proto::{ConnectionError, ConnectionEvent, Event, StreamEvent, StreamId
 
 use super::flight::MIN_PROTECTED_RTT;
 
-/// How long a client's second handshake flight waits for the first request.
+/// How long the end of the handshake waits for the first request, or for its reply.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(10);
 const MAX_EARLY_DATAGRAMS: usize = 24;
 /// On a path with a long round trip, how long a short write waits for the rest of its stream.
@@ -39,7 +39,7 @@ pub(super) struct ConnectionState {
     pub received_bytes: u64,
     pub receive_time: Option<Instant>,
     /// The checksum of the latest datagram, whose copy usually follows it.
-    latest_checksum: Option<u64>,
+    latest_checksum: u64,
 }
 
 #[derive(Default)]
@@ -51,7 +51,8 @@ pub(super) struct StreamState {
 }
 
 impl QuicConnection {
-    pub(super) fn new(protocol: quinn_proto::Connection, received_bytes: u64) -> Arc<Self> {
+    /// `first_datagram` is the one that made a server accept the connection, and empty on a client.
+    pub(super) fn new(protocol: quinn_proto::Connection, first_datagram: &[u8]) -> Arc<Self> {
         let state = ConnectionState {
             protocol,
             error: None,
@@ -61,9 +62,9 @@ impl QuicConnection {
             driver_waker: None,
             is_established: false,
             early_datagrams: Vec::new(),
-            received_bytes,
+            received_bytes: first_datagram.len() as u64,
             receive_time: None,
-            latest_checksum: None,
+            latest_checksum: compute_checksum(first_datagram),
         };
         Arc::new(Self { state: Mutex::new(state) })
     }
@@ -126,10 +127,8 @@ impl QuicConnection {
     ) -> bool {
         let mut state = self.state.lock();
         state.received_bytes += datagram.len() as u64;
-        let checksum = Some(compute_checksum(datagram));
-        if std::mem::replace(&mut state.latest_checksum, checksum) == checksum
-            && state.is_established
-        {
+        let checksum = compute_checksum(datagram);
+        if std::mem::replace(&mut state.latest_checksum, checksum) == checksum {
             // QUIC would discard it too, but only after decrypting it and waking the driver.
             return false;
         }
@@ -147,6 +146,17 @@ impl QuicConnection {
         }
         state.wake_driver();
         state.protocol.rtt() >= MIN_PROTECTED_RTT / 2
+    }
+
+    /// Handles the Initial packet of a server's first flight, and drops its acknowledgement. A
+    /// datagram with that acknowledgement is padded to 1,200 bytes, which delays the first request.
+    /// The server needs none, because the client's Handshake packet ends the Initial space.
+    pub(super) fn receive_without_acknowledgement(&self, event: ConnectionEvent, now: Instant) {
+        let mut state = self.state.lock();
+        state.protocol.handle_event(event);
+        if state.protocol.is_handshaking() {
+            let _ = state.protocol.poll_transmit(now, 1, &mut Vec::new());
+        }
     }
 
     pub(super) fn receive_event(&self, event: ConnectionEvent) {
@@ -208,7 +218,7 @@ impl ConnectionState {
                 event => {
                     if matches!(event, Event::Connected) {
                         self.is_established = true;
-                        if coalesce_first_request && self.protocol.side().is_client() {
+                        if coalesce_first_request {
                             self.hold_deadline = Some(now + FIRST_REQUEST_DELAY);
                         }
                     }

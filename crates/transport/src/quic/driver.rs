@@ -69,10 +69,19 @@ struct Driver {
     data_frame_count: u64,
 }
 
+fn take_endpoint_events(state: &mut ConnectionState) -> Vec<EndpointEvent> {
+    std::iter::from_fn(|| state.protocol.poll_endpoint_events()).collect()
+}
+
 impl Driver {
     /// Does all pending work. Returns the next deadline, or `None` when the connection has ended.
     fn run_step(&mut self, context: &mut Context<'_>) -> Option<Instant> {
         let connection = self.connection.clone();
+        if self.sent_bytes == 0 {
+            // A server's new connection ids then replace padding, and need no datagram of their own.
+            let events = take_endpoint_events(&mut connection.state.lock());
+            self.forward_events(events);
+        }
         let mut state = connection.state.lock();
         let now = Instant::now();
         state.driver_waker = Some(context.waker().clone());
@@ -84,22 +93,26 @@ impl Driver {
         }
         self.transmit_redundancy(&mut state, context, now);
 
-        let events: Vec<_> = std::iter::from_fn(|| state.protocol.poll_endpoint_events()).collect();
-        self.is_drained |= events.iter().any(EndpointEvent::is_drained);
-        let is_finished = self.is_drained
-            || state.error.as_ref().is_some_and(|error| {
-                // A server keeps the draining period, so that a late datagram starts nothing new.
-                state.protocol.side().is_client() || *error == ConnectionError::LocallyClosed
-            });
+        let events = take_endpoint_events(&mut state);
+        let is_closed = state.error.as_ref().is_some_and(|error| {
+            // A server keeps the draining period, so that a late datagram starts nothing new.
+            state.protocol.side().is_client() || *error == ConnectionError::LocallyClosed
+        });
         let deadlines =
             [state.protocol.poll_timeout(), state.hold_deadline, self.protector.get_deadline()];
         drop(state);
+        self.forward_events(events);
+        let deadline =
+            deadlines.into_iter().flatten().min().unwrap_or(now + Duration::from_secs(1));
+        (!is_closed && !self.is_drained).then_some(deadline)
+    }
+
+    /// The caller must not hold the connection's lock.
+    fn forward_events(&mut self, events: Vec<EndpointEvent>) {
+        self.is_drained |= events.iter().any(EndpointEvent::is_drained);
         if !events.is_empty() {
             self.endpoint.handle_events(self.handle, events);
         }
-        let deadline =
-            deadlines.into_iter().flatten().min().unwrap_or(now + Duration::from_secs(1));
-        (!is_finished).then_some(deadline)
     }
 
     fn transmit_datagrams(
@@ -186,8 +199,9 @@ impl Driver {
         now: Instant,
     ) {
         let rtt = state.is_established.then(|| state.protocol.rtt());
-        let redundancy =
-            self.protector.take_redundancy(&self.endpoint.tuning, now, rtt, state.receive_time);
+        let is_acknowledged = state.protocol.streams().send_streams() == 0;
+        self.protector.cancel_repeat_if_answered(state.receive_time, is_acknowledged);
+        let redundancy = self.protector.take_redundancy(&self.endpoint.tuning, now, rtt);
         if state.error.is_some() {
             return;
         }

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use quinn::AsyncUdpSocket;
 use quinn::udp::{self, RecvMeta};
 use quinn_proto::{
-    ClientConfig, ConnectionHandle, DatagramEvent, EcnCodepoint, EndpointEvent, Incoming,
+    ClientConfig, ConnectionHandle, DEFAULT_SUPPORTED_VERSIONS, DatagramEvent, EcnCodepoint,
+    EndpointEvent, FixedLengthConnectionIdParser, Incoming, PartialDecode,
 };
 
 use super::driver::drive_connection;
@@ -99,7 +100,7 @@ impl QuicEndpoint {
             .protocol
             .connect(Instant::now(), config, address, DEVICE_SERVER_NAME)
             .map_err(io::Error::other)?;
-        let connection = state.add_route(handle, QuicConnection::new(protocol, 0), address);
+        let connection = state.add_route(handle, QuicConnection::new(protocol, &[]), address);
         drop(state);
         let driver = drive_connection(connection.clone(), self.clone(), handle);
         tokio::spawn(async move {
@@ -185,11 +186,20 @@ impl QuicEndpoint {
         admit_connection: &impl Fn(&Incoming) -> Admission,
     ) {
         let ecn = metadata.ecn.and_then(|codepoint| EcnCodepoint::from_bits(codepoint as u8));
-        let data = BytesMut::from(datagram);
+        let mut data = BytesMut::from(datagram);
         let mut buffer = Vec::new();
-        let event =
-            state.protocol.handle(now, metadata.addr, metadata.dst_ip, ecn, data, &mut buffer);
-        let response = match event {
+        let mut decode_packets = |packets| {
+            state.protocol.handle(now, metadata.addr, metadata.dst_ip, ecn, packets, &mut buffer)
+        };
+        if self.tuning.coalesce_first_request
+            && let Some(length) = measure_server_initial(datagram)
+            && let Some(DatagramEvent::ConnectionEvent(handle, event)) =
+                decode_packets(data.split_to(length))
+            && let Some(route) = state.routes.get(&handle)
+        {
+            route.connection.receive_without_acknowledgement(event, now);
+        }
+        let response = match decode_packets(data) {
             None => None,
             Some(DatagramEvent::Response(response)) => Some(response),
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
@@ -209,7 +219,7 @@ impl QuicEndpoint {
                 Admission::Accept(serve) => {
                     match state.protocol.accept(incoming, now, &mut buffer, None) {
                         Ok((handle, protocol)) => {
-                            let connection = QuicConnection::new(protocol, datagram.len() as u64);
+                            let connection = QuicConnection::new(protocol, datagram);
                             let connection = state.add_route(handle, connection, metadata.addr);
                             if let Some(route) = state.routes.get_mut(&handle) {
                                 route.decoder.add_datagram(datagram);
@@ -269,6 +279,17 @@ impl QuicEndpoint {
     pub fn close_connections(&self) {
         self.state.lock().routes.values().for_each(|route| route.connection.close());
     }
+}
+
+/// Returns the length of the Initial packet in `datagram`, if it is addressed to a client, which
+/// has an empty connection id, and other packets follow it.
+fn measure_server_initial(datagram: &[u8]) -> Option<usize> {
+    // A long header of type Initial, the version, and the length of the destination's id.
+    let [0xC0..=0xCF, _, _, _, _, 0, ..] = datagram else { return None };
+    let parser = FixedLengthConnectionIdParser::new(0);
+    let (_, rest) =
+        PartialDecode::new(datagram.into(), &parser, DEFAULT_SUPPORTED_VERSIONS, false).ok()?;
+    Some(datagram.len() - rest?.len())
 }
 
 impl EndpointState {

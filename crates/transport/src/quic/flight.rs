@@ -3,7 +3,7 @@
 //!
 //! 1. When the flight has left the bottleneck: parity.
 //! 2. After a long flight: a PING, whose acknowledgement reveals what parity could not repair.
-//! 3. After a short one, if the peer is silent for a round trip: the flight again. QUIC discards
+//! 3. After a short one, if it is not acknowledged after a round trip: the flight again. QUIC discards
 //!    duplicates.
 
 use std::collections::VecDeque;
@@ -22,6 +22,8 @@ const MIN_FLIGHT_GAP: Duration = Duration::from_millis(10);
 /// Covers the peer's acknowledgement delay.
 const ACKNOWLEDGEMENT_MARGIN: Duration = MAX_ACK_DELAY.saturating_add(Duration::from_millis(20));
 const MAX_REPEATED_DATAGRAMS: usize = 3;
+/// A flight is repeated only after its parity has failed too, so losses are coming in bursts.
+const REPEAT_COPY_COUNT: usize = 3;
 const MAX_REPEAT_COUNT: u8 = 3;
 
 #[derive(Default)]
@@ -75,25 +77,37 @@ impl FlightProtector {
         parity_deadline.or(self.repeat.as_ref().map(|repeat| repeat.deadline))
     }
 
+    /// `receive_time` is when the latest datagram arrived, and `is_acknowledged` whether the peer
+    /// has all streams to their ends. A response alone may be to a part of the flight.
+    pub fn cancel_repeat_if_answered(
+        &mut self,
+        receive_time: Option<Instant>,
+        is_acknowledged: bool,
+    ) {
+        self.repeat.take_if(|repeat| {
+            let is_first_repeat = repeat.remaining_count == MAX_REPEAT_COUNT;
+            let may_be_partial = !is_acknowledged && repeat.datagrams.len() > 1 && is_first_repeat;
+            receive_time > Some(repeat.response_time) && !may_be_partial
+        });
+    }
+
     /// `rtt` is `None` until the peer has acknowledged something, and nothing is repeated until
-    /// then. `receive_time` is when the latest datagram arrived.
+    /// then.
     pub fn take_redundancy(
         &mut self,
         tuning: &QuicTuning,
         now: Instant,
         rtt: Option<Duration>,
-        receive_time: Option<Instant>,
     ) -> Redundancy {
-        self.repeat.take_if(|repeat| receive_time > Some(repeat.response_time));
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return Redundancy::default();
         }
+        let earlier_response_time = self.repeat.as_ref().map(|repeat| repeat.response_time);
         let (flight, remaining_count, mut redundancy) = match self.repeat.take() {
-            Some(Repeat { datagrams, remaining_count, .. }) => (
-                datagrams.clone(),
-                remaining_count - 1,
-                Redundancy { datagrams, needs_ping: false },
-            ),
+            Some(Repeat { datagrams: flight, remaining_count, .. }) => {
+                let datagrams = vec![flight.clone(); REPEAT_COPY_COUNT].concat();
+                (flight, remaining_count - 1, Redundancy { datagrams, needs_ping: false })
+            }
             None => {
                 self.end_time = None;
                 let flight = Vec::from(std::mem::take(&mut self.datagrams));
@@ -115,7 +129,8 @@ impl FlightProtector {
             && remaining_count > 0
         {
             redundancy.needs_ping = false;
-            let (response_time, deadline) = (now + rtt / 3, now + rtt + ACKNOWLEDGEMENT_MARGIN);
+            let response_time = earlier_response_time.unwrap_or(now + rtt / 3);
+            let deadline = now + rtt + ACKNOWLEDGEMENT_MARGIN;
             self.repeat =
                 Some(Repeat { datagrams: flight, response_time, deadline, remaining_count });
         }
@@ -129,30 +144,34 @@ mod tests {
 
     const RTT: Duration = Duration::from_millis(300);
 
-    /// Returns the count of datagrams sent at each deadline, for a peer that responds or not.
-    fn list_redundancy(datagram_count: u8, rtt: Duration, has_response: bool) -> Vec<usize> {
+    /// Returns the count of datagrams sent at each deadline, for a peer that responds or not, and
+    /// has then acknowledged everything or not.
+    fn list_redundancy(
+        datagram_count: u8,
+        rtt: Duration,
+        has_response: bool,
+        is_acknowledged: bool,
+    ) -> Vec<usize> {
         let (mut protector, start_time) = (FlightProtector::default(), Instant::now());
         (0..datagram_count)
             .for_each(|index| protector.add_datagram(&[index; 1200], start_time, rtt, 64_000));
         let take_next = || {
             let now = protector.get_deadline()?;
             let receive_time = Some(start_time + rtt).filter(|time| has_response && *time <= now);
-            Some(
-                protector
-                    .take_redundancy(&QuicTuning::default(), now, Some(rtt), receive_time)
-                    .datagrams
-                    .len(),
-            )
+            protector.cancel_repeat_if_answered(receive_time, is_acknowledged);
+            Some(protector.take_redundancy(&QuicTuning::default(), now, Some(rtt)).datagrams.len())
         };
         std::iter::from_fn(take_next).filter(|count| *count > 0).collect()
     }
 
     #[test]
     fn flight_gets_parity_and_is_repeated_only_if_short_and_unanswered() {
-        assert_eq!(list_redundancy(2, RTT, true), [1]);
-        assert_eq!(list_redundancy(2, RTT, false), [1, 2, 2, 2]);
-        assert_eq!(list_redundancy(16, RTT, false), [3]);
-        assert_eq!(list_redundancy(200, RTT, true), [8]);
-        assert!(list_redundancy(2, Duration::from_millis(1), false).is_empty());
+        assert_eq!(list_redundancy(2, RTT, true, true), [1]);
+        assert_eq!(list_redundancy(2, RTT, true, false), [1, 6]);
+        assert_eq!(list_redundancy(1, RTT, true, false), [1]);
+        assert_eq!(list_redundancy(2, RTT, false, false), [1, 6, 6, 6]);
+        assert_eq!(list_redundancy(16, RTT, false, false), [3]);
+        assert_eq!(list_redundancy(200, RTT, true, true), [8]);
+        assert!(list_redundancy(2, Duration::from_millis(1), false, false).is_empty());
     }
 }

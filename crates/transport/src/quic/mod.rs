@@ -1,7 +1,7 @@
 //! A tokio driver for the `quinn-proto` state machine, shared by clients and servers.
 //!
 //! It replaces quinn's own driver for three reasons (journal/lossy-links.md): a client's first
-//! request fills the padding of its second handshake flight; each flight is followed by parity
+//! request shares the datagram of its second handshake flight; each flight is followed by parity
 //! datagrams; and data that overtakes the end of the handshake is kept, not dropped.
 //!
 //! Lock order: an endpoint's state, then a connection's state.

@@ -19,8 +19,9 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(7);
 /// Most replies, and most following requests, are ready within this time and carry the
 /// acknowledgement. QUIC lowers it to the round-trip time, but not below 25 ms.
 pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(60);
-/// A receiver acknowledges at once when it has more unacknowledged packets than this.
-const ACK_ELICITING_THRESHOLD: u32 = 9;
+/// A receiver acknowledges at once when it has more unacknowledged packets than this. A higher
+/// value releases bursts that overflow a short queue.
+const ACK_ELICITING_THRESHOLD: u32 = 3;
 const MAX_CONCURRENT_STREAMS: u32 = 64;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
@@ -46,7 +47,7 @@ pub struct QuicTuning {
     /// Follows any other flight with a PING, whose acknowledgement reveals the loss of its tail
     /// after one round trip. QUIC's probe timeout takes about three on a new connection.
     pub send_tail_probe: bool,
-    /// Sends the first request in place of the padding of the client's second handshake flight.
+    /// Sends the first request with the client's second handshake flight, which is then not padded.
     pub coalesce_first_request: bool,
     /// Asks the peer for fewer acknowledgements, so that most share a datagram with data.
     pub delay_acknowledgements: bool,
