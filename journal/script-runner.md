@@ -117,3 +117,10 @@ trigger that sets a timestamp `WHERE id = NEW.id` is marked needlessly, which ca
 
 **A predicted rowid** stays a limit. `INSERT INTO note VALUES (101)` with a predicted job id and with a quantity of 101 are the
 same input, so any rule either misses the first or refuses the second; see the table under "Rowids".
+
+## A rowid that is only bound
+Recording treated `bind` values as seen by the application, although no API returns them. `INSERT ... RETURNING id` with
+`bind` therefore pinned its rowid, and conflicted with every concurrent insert. Now only returned rows count, and a
+rowid column that an insert returns only to later statements is left out of the digest; its copies follow the server's rowid.
+On `hot.toml` in `checked` mode at half load (20 s, one run each on the shared machine), conflicts fell from 11.8% to 3.2%.
+Other changes landed between the two builds; from the mix, the 9% of writes that insert a job explain the difference.
