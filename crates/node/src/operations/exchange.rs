@@ -2,7 +2,10 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
+use futures::{
+    FutureExt,
+    future::{OptionFuture, ready},
+};
 use lazypage_core::{
     Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
     wire::{Exchange, Frame, Reserve, SyncRequest, Write, WriteBody},
@@ -97,7 +100,8 @@ fn start_release(
     (!lease_ids.is_empty()).then(|| context.shard.release_leases(volume_id, lease_ids)).into()
 }
 
-/// Decides `writes` in order, without waiting for the log between them.
+/// Decides `writes` in order, without waiting for the log between them. Returns the decisions whose
+/// outcomes it has not sent.
 async fn decide_writes(
     context: &Context<'_>,
     writer: &Writer<'_>,
@@ -108,9 +112,14 @@ async fn decide_writes(
     let mut decisions: Decisions = Vec::with_capacity(writes.len());
     let mut successes = HashMap::new();
     let write_count = writes.len();
-    for write in writes {
+    for (index, write) in writes.into_iter().enumerate() {
+        // On a busy volume each write queues anew, and a device that hears nothing sends all again.
+        let successes_to_send = take_final_successes(&mut decisions);
+        if send_outcomes(context, successes_to_send, &mut Recordings::new()).await.is_err() {
+            break;
+        }
         let id = write.reference.id;
-        let ends_reservation = decisions.len() + 1 == write_count;
+        let ends_reservation = index + 1 == write_count;
         let ticket = ticket.map(|ticket| TicketUse { ticket, ends_reservation });
         let decision = match decisions.last() {
             Some((_, Err(error))) if error.kind != ErrorKind::OutcomeUnknown => {
@@ -129,6 +138,19 @@ async fn decide_writes(
         decisions.push((id, decision));
     }
     decisions
+}
+
+/// Removes the leading decisions that are no refusals and need not wait for the log any more.
+fn take_final_successes(decisions: &mut Decisions) -> Decisions {
+    let mut final_count = 0;
+    while let Some((_, Ok(Decision { outcome, applied }))) = decisions.get_mut(final_count)
+        && !matches!(outcome, Outcome::Refused(_))
+        && let Some(result) = applied.now_or_never()
+    {
+        *applied = ready(result).boxed();
+        final_count += 1;
+    }
+    decisions.drain(..final_count).collect()
 }
 
 async fn decide_write(
@@ -256,4 +278,29 @@ pub async fn check_ancestor(view: &SnapshotView, from: SnapshotId) -> Result<()>
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_leading_applied_successes_are_sent_early() {
+        let success = Outcome::Unchanged { lsn: 1, rows: Default::default() };
+        let refusal = Outcome::Refused(lazypage_core::error!(Conflict, "a row changed"));
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let pending = Decision {
+            outcome: success.clone(),
+            applied: receiver.map(|sent| sent.unwrap()).boxed(),
+        };
+        let decisions = [success.clone().into(), pending, refusal.into(), success.into()];
+        let mut decisions: Decisions =
+            (0..).zip(decisions).map(|(index, it)| (TransactionId([index; 16]), Ok(it))).collect();
+        let mut take_indexes = || -> Vec<u8> {
+            take_final_successes(&mut decisions).iter().map(|(id, _)| id.0[0]).collect()
+        };
+        assert_eq!(take_indexes(), [0]);
+        sender.send(Ok(())).unwrap();
+        assert_eq!([take_indexes(), take_indexes()], [vec![1], vec![]]);
+    }
 }
