@@ -13,8 +13,9 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 pub const SAMPLE_COUNT: usize = 5;
 /// A longer scheduling delay means that the CPU is saturated.
 const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(10);
-/// The permits for each core that remain when the CPU is saturated.
-const MIN_PERMITS_PER_CORE: usize = 12;
+/// The permits for each core that remain when the CPU is saturated. A VM delays timers well before
+/// that, so a lower number leaves its CPU idle.
+const MIN_PERMITS_PER_CORE: usize = 32;
 /// With more waiting requests for each core, the node is overloaded. A shorter queue only keeps the
 /// CPU busy, and its batching raises the throughput.
 const MAX_WAITERS_PER_CORE: usize = 128;

@@ -1,7 +1,7 @@
 //! Admission control: a bounded number of requests run, and a bounded number wait.
 //!
 //! A free permit goes to a wake that is under way before a new one, and within each class to the
-//! waiting volumes in turn. No volume holds more than half of the permits. While the CPU is
+//! waiting volumes in turn. No volume holds more than 3/4 of the permits. While the CPU is
 //! saturated, there are fewer permits, and new connections are limited. A request that waits for
 //! the log or for another request holds no permit.
 
@@ -159,7 +159,7 @@ fn can_run(
     permit_count: usize,
     volume: VolumeKey,
 ) -> bool {
-    total < permit_count && counts.get(&volume).is_none_or(|count| *count < permit_count / 2)
+    total < permit_count && counts.get(&volume).is_none_or(|count| *count < permit_count * 3 / 4)
 }
 
 /// Measures how late the runtime wakes a task, until `admission` is dropped.
