@@ -29,3 +29,16 @@ committed. The node now derives the requirements from the recordings, as the dev
 | `hot.toml`, scale 0.3 | bad-link `commit_latency` p50 / p90 / p99, ms | 548 / 3,212 / 8,417 | 450 / 2,090 / 4,582 |
 | `queued.toml`, scale 0.02 | `wake_to_first_ack` p50 / p90 / p99, ms | 796 / 1,274 / 1,356 | 801 / 848 / 903 |
 | | bytes down per wake | 11,234 | 8,832 |
+
+The outbox was one of two causes. The other was that `complete_job` binds the rowid of its insert, which counted as seen
+and so conflicted with every concurrent insert (`script-runner.md`). With that fixed too (`04b0643`), on the same `hot.toml`:
+
+| Build | Bad-link p50 / p99, ms | Conflict rate | Attempts per commit | Worst device | KB up per device |
+| --- | --- | --- | --- | --- | --- |
+| Before | 548 / 8,417 | 13.0% | 1.63 | 0.78 | 275 |
+| Recording in the exchange | 450 / 4,582 | 12.2% | 1.55 | 0.79 | 257 |
+| And bound rowids follow the server's | 373 / 1,567 | 3.6% | 1.09 | 0.94 | 111 |
+
+The last build also has other changes to the executor and the log, so that row is not the gain of one change alone. The
+remaining conflicts are real: stock rows that all technicians share, and swapped jobs. The small `queued.toml` had almost no
+conflicts (0.4%), so it shows the saved round trip but says nothing about completion at full scale.

@@ -66,3 +66,8 @@ moment before, had no recording (`strict` online), no longer replayed with its p
 
 The cost falls on coincidences: a write that contains the same number for another reason is blocked with the insert, and one
 without a guard waits a round trip for the insert's outcome. Online `strict` writes are now recorded too, except VACUUM.
+
+## Campaign
+One run per seed, on a loaded 32-core machine. Seeds 32702 (`checked`), 32703 (`strict`) and 32704 (`script`) passed, and 32705
+(`checked`) failed as described above. After that fix (`04b0643`), 32702, 32705 and 32708 passed in `checked`, with 104,849
+transactions and 93 process faults. A seed does not fix thread timing, so the directed tests are the stronger evidence.
