@@ -38,15 +38,15 @@ struct Reports {
 pub struct Ledger(Mutex<HashMap<i64, Reports>>);
 
 impl Ledger {
-    pub fn note_applied(&self, key: Option<i64>) {
+    pub fn record_applied(&self, key: Option<i64>) {
         self.update_reports(key, |reports| reports.is_applied = true);
     }
 
-    pub fn note_refused(&self, key: Option<i64>) {
+    pub fn record_refused(&self, key: Option<i64>) {
         self.update_reports(key, |reports| reports.is_refused = true);
     }
 
-    pub fn note_retried(&self, key: Option<i64>) {
+    pub fn record_retried(&self, key: Option<i64>) {
         self.update_reports(key, |reports| reports.is_retried = true);
     }
 
@@ -84,10 +84,10 @@ mod tests {
     #[test]
     fn lost_repeated_and_refused_rows_are_detected() {
         let ledger = Ledger::default();
-        ledger.note_applied(Some(1));
-        ledger.note_refused(Some(2));
-        ledger.note_refused(Some(3));
-        ledger.note_retried(Some(3));
+        ledger.record_applied(Some(1));
+        ledger.record_refused(Some(2));
+        ledger.record_refused(Some(3));
+        ledger.record_retried(Some(3));
         let cases =
             [(&[1][..], true), (&[1, 3], true), (&[], false), (&[1, 1], false), (&[1, 2], false)];
         for (keys, expected) in cases {

@@ -36,10 +36,10 @@ fn remove_recording(script: &Script) -> Script {
 impl Device<'_> {
     /// Follows a write that was just submitted, and sometimes waits for it.
     pub fn track_write(&mut self, key: Option<i64>, write: Result<PendingWrite>) -> Result<()> {
-        let handle = write.inspect_err(|_| self.ledger.note_refused(key))?;
+        let handle = write.inspect_err(|_| self.ledger.record_refused(key))?;
         let Some(id) = handle.get_transaction_id() else { return Ok(()) };
         self.history.record_queued(id);
-        self.note_unleased_writes();
+        self.record_unleased_writes();
         if self.random.random() {
             // An outcome is reported after the step.
             let _ = handle.wait();
@@ -68,7 +68,7 @@ impl Device<'_> {
                 added.push((id, key));
             }
         }
-        self.note_unleased_writes();
+        self.record_unleased_writes();
         added
     }
 
@@ -76,8 +76,8 @@ impl Device<'_> {
         self.pending_writes.iter().any(|write| write.id == id)
     }
 
-    /// Notes the writes that need a snapshot which no lease retains.
-    pub fn note_unleased_writes(&mut self) {
+    /// Records the writes that need a snapshot which no lease retains.
+    pub fn record_unleased_writes(&mut self) {
         if !self.has_lease() {
             let writes = self.replica.list_outbox().into_iter().filter(needs_snapshot);
             self.unleased_ids.extend(writes.map(|write| write.transaction_id));
@@ -100,7 +100,7 @@ impl Device<'_> {
         let Some(id) = result.transaction_id else { return };
         let is_commit = matches!(result.status, WriteStatus::Committed(_));
         self.history.record_applied(id, is_commit.then_some(result.lsn));
-        self.ledger.note_applied(key);
+        self.ledger.record_applied(key);
         self.context.increment_count("applied_writes");
     }
 
@@ -108,7 +108,7 @@ impl Device<'_> {
         use ErrorKind::*;
         self.context.increment_count(format!("refused_{}", error.kind));
         self.history.record_refused(id);
-        self.ledger.note_refused(key);
+        self.ledger.record_refused(key);
         // `SnapshotNotFound` refuses a strict write that was built on two stale ones.
         let is_expected =
             matches!(error.kind, StaleSnapshot | Conflict | Blocked | SnapshotNotFound)
@@ -150,7 +150,7 @@ impl Device<'_> {
         self.context.increment_count(kind);
         self.report_outcomes();
         for (id, key) in self.track_outbox(|state| state == WriteState::Queued) {
-            self.ledger.note_retried(key);
+            self.ledger.record_retried(key);
             if earlier_outbox.iter().any(|earlier| earlier.transaction_id == id) {
                 self.history.record_retried(id);
             }

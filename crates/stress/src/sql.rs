@@ -55,7 +55,7 @@ impl Device<'_> {
         let (key, result) = (find_key(script), self.replica.execute_script(script, options));
         match &result {
             Ok(result) => self.report_success(key, result),
-            Err(error) if error.transaction_id.is_none() => self.ledger.note_refused(key),
+            Err(error) if error.transaction_id.is_none() => self.ledger.record_refused(key),
             Err(_) => {}
         }
         result.map(drop)
