@@ -32,6 +32,10 @@ The stores had had the same problem (`object-store.md`), and their fix covered a
 indexes did so slowly, since most entries are small: in a full-scale run the cache took 11 to 17 minutes to reach its
 limit. A sweep now evicts what it deletes.
 
+Without huge pages, resident memory still rose by about 10 MB a minute above, so a leak was possible. heaptrack, on one
+node of `soak.toml --scale 0.02` with an 8 MB cache and 60 s of retention, found none: from minute 2 to minute 10, the heap
+moved between 80 and 104 MB with every flush, and neither bound rose.
+
 ## What it costs
 
 Three 4-core VMs, `soak.toml` in script mode at 1,665 commits/s for 50 s, one run each:
