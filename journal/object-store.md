@@ -80,3 +80,10 @@ about 11 minutes for each 16 GB that one store must send (calculated).
 A test that adds three stores and removes the first three, on real processes under load, passed until it restarted the
 nodes. Their files listed only the removed stores, and they keep no membership of their own. `cluster add` now adds a
 store to the files of a local cluster's nodes. A deployed cluster has one file for all, which the operator edits anyway.
+
+## Idle traffic
+On 24 machines an idle store used 0.11 cores, and its port carried about 1,000 packets a second, more than Raft under load.
+Gossip was the first suspect: every process asked every store twice a second. But that is only a third of it (calculated).
+The rest were the keep-alives of five connections between each pair of machines, at two a second in each direction.
+A process now asks four stores in 500 ms whatever their number, and a connection without calls sends a keep-alive every 30 s.
+A dead store is noticed later, up to 7.5 s on 48 machines; until then a read that asks it first waits 20 ms for its hedge.

@@ -5,8 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use lazypage_core::limits::check_name;
 use lazypage_core::{Error, Result, bail, error};
 use lazypage_transport::keys::PeerIdentity;
@@ -20,6 +19,8 @@ use crate::protocol::{Reply, Request, decode_message, encode_message};
 use crate::{StoreAddress, StoreState, StoreStatus, StoreTuning};
 
 const GOSSIP_INTERVAL: Duration = Duration::from_millis(500);
+/// The stores that a process contacts in each interval, or for a refresh, whatever their number.
+const GOSSIP_FANOUT: usize = 4;
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store that is connected but does not answer has a stuck disk; a dead one fails sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -174,6 +175,11 @@ impl Topology {
         self.view.read().membership.clone()
     }
 
+    /// Returns the mean time between two exchanges with one store.
+    fn get_gossip_period(&self) -> Duration {
+        GOSSIP_INTERVAL * self.view.read().handles.len().div_ceil(GOSSIP_FANOUT).max(1) as u32
+    }
+
     pub fn get_state(&self, name: &str) -> Option<StoreState> {
         self.view.read().membership.0.get(name).map(|member| member.state)
     }
@@ -249,11 +255,13 @@ impl Topology {
 
     /// Merges the view of the first store that answers.
     pub async fn refresh_membership(self: &Arc<Self>) -> Result<()> {
-        let stores = self.list_stores();
-        let mut replies: FuturesUnordered<_> = stores
+        let mut stores = self.list_stores();
+        stores.sort_by_cached_key(|store| (!store.0.is_reachable(), rand::random::<u32>()));
+        let exchanges: Vec<_> = stores
             .iter()
             .map(|store| self.exchange_gossip(&store.0, Membership::default()))
             .collect();
+        let mut replies = stream::iter(exchanges).buffer_unordered(GOSSIP_FANOUT);
         let mut last_error = error!(Unavailable, "every store has been removed");
         while let Some(reply) = replies.next().await {
             match reply {
@@ -310,7 +318,9 @@ async fn run_gossip(topology: Weak<Topology>, store: Weak<StoreHandle>) {
         if std::mem::replace(&mut was_dead, is_dead) != is_dead {
             topology.changes.send_replace(());
         }
+        // The random factor spreads the exchanges over a round, so that news passes on quickly.
+        let delay = topology.get_gossip_period().mul_f64(rand::random_range(0.75..1.25));
         drop((topology, store));
-        tokio::time::sleep(GOSSIP_INTERVAL).await;
+        tokio::time::sleep(delay).await;
     }
 }

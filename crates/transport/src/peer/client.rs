@@ -204,7 +204,8 @@ async fn run_connection(
     let (error, next_state) = match connect_tls(connector, &address).await {
         Ok(stream) => {
             let handle_frame = |frame| connection.dispatch_reply(frame);
-            let cause = exchange_frames(stream, &connection.queue, handle_frame).await;
+            let has_calls = || !connection.calls.lock().reply_senders.is_empty();
+            let cause = exchange_frames(stream, &connection.queue, has_calls, handle_frame).await;
             (PeerError::Disconnected(format!("{address}: {cause}")), ChannelState::Idle)
         }
         Err(cause) => {

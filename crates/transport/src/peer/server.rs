@@ -106,7 +106,8 @@ async fn serve_connection(
     let stream = tokio::time::timeout(CONNECT_TIMEOUT, handshake).await??;
     let guard = CancelGuard(Arc::default());
     let handle_frame = |frame| dispatch_frame(&guard.0, &handlers, frame);
-    Err(exchange_frames(stream, &guard.0.queue, handle_frame).await)
+    let has_calls = || !guard.0.credit_senders.lock().is_empty();
+    Err(exchange_frames(stream, &guard.0.queue, has_calls, handle_frame).await)
 }
 
 fn dispatch_frame(
