@@ -309,7 +309,7 @@ impl Call {
                 attempt.has_partial_frame = false;
                 match (frame, &self.volume) {
                     (Frame::Route { endpoint }, Some(volume)) => {
-                        self.pool.record_routing_hint(volume, &endpoint)
+                        self.pool.record_routing_hint(attempt.target, volume, &endpoint)
                     }
                     (Frame::Route { .. } | Frame::KeepAlive, _) => {}
                     (frame, _) => return Ok(frame),

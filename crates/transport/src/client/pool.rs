@@ -19,6 +19,8 @@ use super::{ByteCounters, ClientConfig, Protocol, TransportOptions, https, quic}
 use crate::tls::parse_roots;
 
 const MAX_ROUTING_HINTS: usize = 256;
+/// After this many forwarded calls, more than a short wake makes, the leader is worth a handshake.
+const MAX_FORWARDED_CALL_COUNT: u32 = 12;
 /// Below this round-trip time, a handshake with a volume's leader is cheaper than forwarding.
 const CHEAP_HANDSHAKE_RTT: Duration = Duration::from_millis(10);
 /// After a fallback to HTTPS, new connections try HTTPS first for this long.
@@ -66,6 +68,7 @@ struct PoolState {
     current_endpoint_index: usize,
     /// The endpoint of each volume's leader.
     routing_hints: HashMap<String, usize>,
+    forwarded_call_count: u32,
     suspicion_times: HashMap<Target, Instant>,
     https_fallback_time: Option<Instant>,
     last_rtt: Option<Duration>,
@@ -111,6 +114,7 @@ impl ConnectionPool {
         self.generation.send_modify(|generation| *generation += 1);
         state.connections.clear();
         state.handshakes.clear();
+        state.forwarded_call_count = 0;
         state.refusal = None;
     }
 
@@ -178,16 +182,34 @@ impl ConnectionPool {
         state.suspicion_times.insert(target, Instant::now());
     }
 
-    /// Ignores an `endpoint` that is not configured, so that no node can bypass a proxy.
-    pub fn record_routing_hint(&self, volume: &str, endpoint: &str) {
+    /// Records that `source` forwarded a call to `endpoint`. Ignores an `endpoint` that is not
+    /// configured, so that no node can bypass a proxy.
+    pub fn record_routing_hint(self: &Arc<Self>, source: Target, volume: &str, endpoint: &str) {
         let Some(index) = self.endpoints.iter().position(|candidate| candidate == endpoint) else {
             return;
         };
-        let hints = &mut self.state.lock().routing_hints;
-        if hints.len() >= MAX_ROUTING_HINTS {
-            hints.clear();
+        let mut state = self.state.lock();
+        if state.routing_hints.len() >= MAX_ROUTING_HINTS {
+            state.routing_hints.clear();
         }
-        hints.insert(volume.to_owned(), index);
+        state.routing_hints.insert(volume.to_owned(), index);
+        state.forwarded_call_count = (state.forwarded_call_count + 1) % MAX_FORWARDED_CALL_COUNT;
+        if state.forwarded_call_count == 0 {
+            drop(state);
+            self.connect_in_background(Target { endpoint_index: index, ..source });
+        }
+    }
+
+    /// Calls keep using their connections until this one is in the pool.
+    fn connect_in_background(self: &Arc<Self>, target: Target) {
+        let mut generation = self.generation.subscribe();
+        let handshake = self.get_connection(target, false);
+        self.runtime.spawn(async move {
+            tokio::select! {
+                _ = generation.changed() => {}
+                _ = handshake => {}
+            }
+        });
     }
 
     /// Names `target` in the message of `error`.
@@ -333,3 +355,7 @@ async fn close_when_idle(
         }
     }
 }
+
+#[cfg(all(test, feature = "server"))]
+#[path = "pool_tests.rs"]
+mod tests;

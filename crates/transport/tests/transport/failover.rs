@@ -100,6 +100,24 @@ async fn routing_hint_is_followed_only_to_a_configured_endpoint() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn client_that_stays_connected_moves_to_the_hinted_node() {
+    let cluster = TestCluster::start(2).await;
+    let link = Link::new(LinkProfile { rtt_ms: 20.0, ..LinkProfile::default() }, 1);
+    let config = cluster.build_config(Protocol::Quic);
+    let transport = NativeTransport::with_options(&config, build_link_options(&link)).unwrap();
+    let current_index = find_current_node(&cluster, &transport).await;
+    let leader_index = 1 - current_index;
+    *cluster.handlers[current_index].behavior.lock() =
+        Behavior::Route(cluster.endpoints[leader_index].clone());
+    let run_calls = async {
+        while cluster.handlers[leader_index].started_count.load(SeqCst) < 5 {
+            run_exchange(&transport, 1, 1).await.unwrap();
+        }
+    };
+    tokio::time::timeout(LONG_TIMEOUT, run_calls).await.expect("the hint was not followed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn blocked_udp_falls_back_to_https_through_a_proxy() {
     let cluster = TestCluster::start(1).await;
     let node_address = cluster.servers[0].get_local_address();
