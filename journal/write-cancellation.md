@@ -67,6 +67,10 @@ moment before, had no recording (`strict` online), no longer replayed with its p
 The cost falls on coincidences: a write that contains the same number for another reason is blocked with the insert, and one
 without a guard waits a round trip for the insert's outcome. Online `strict` writes are now recorded too, except VACUUM.
 
+The first version let a refused insert bind new writes for as long as it stayed in the outbox. In campaign seed 41004 two
+restored devices kept one, and 14,400 writes in a row were blocked. It now binds them only until a sync, `list_outbox` or
+`wait` has shown the refusal to the application.
+
 ## Campaign
 One run per seed, on a loaded 32-core machine. Seeds 32702 (`checked`), 32703 (`strict`) and 32704 (`script`) passed, and 32705
 (`checked`) failed as described above. After that fix (`04b0643`), 32702, 32705 and 32708 passed in `checked`, with 104,849

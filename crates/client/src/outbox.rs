@@ -75,7 +75,9 @@ fn describe_entry(entry: &OutboxEntry) -> Option<OutboxWrite> {
 impl Replica {
     /// Returns the outbox in order, without using the network.
     pub fn list_outbox(&self) -> Vec<OutboxWrite> {
-        self.engine.lock_current().state.get_entries().iter().filter_map(describe_entry).collect()
+        let mut shared = self.engine.lock_current();
+        shared.state.mark_failures_reported(|_| true);
+        shared.state.get_entries().iter().filter_map(describe_entry).collect()
     }
 
     /// Returns a handle to wait for a write in the outbox, for example after a restart.

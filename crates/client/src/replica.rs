@@ -139,6 +139,17 @@ impl Replica {
 
     /// Like [`Self::sync`], and fetches the pages of `scripts` in the same round trip.
     pub fn sync_and_prefetch(&self, scripts: &[Script]) -> Result<SyncReport> {
+        let mut report = self.sync_before_write(scripts)?;
+        report.refused = self.list_outbox();
+        report.refused.retain(|write| write.state != WriteState::Queued);
+        report.reassigned_rowids = self.engine.lock().state.take_reassigned_rowids();
+        Ok(report)
+    }
+
+    /// Like [`Self::sync_and_prefetch`], before a write that was composed earlier. That write is
+    /// still refused if it names a rowid that this sync finds to be void, so the report does not
+    /// count as read: `refused` is empty, and the next sync repeats `reassigned_rowids`.
+    pub fn sync_before_write(&self, scripts: &[Script]) -> Result<SyncReport> {
         let engine = &self.engine;
         let start = engine.get_statistics();
         let (was_reset, watchers) = engine.update(|shared| {
@@ -161,13 +172,11 @@ impl Replica {
                 Outcome::Committed { snapshot, .. } => Some((*id, *snapshot)),
                 _ => None,
             });
-        let mut refused = self.list_outbox();
-        refused.retain(|write| write.state != WriteState::Queued);
-        let reassigned_rowids = engine.lock().state.take_reassigned_rowids();
+        let reassigned_rowids = engine.lock().state.get_reassigned_rowids().to_vec();
         Ok(SyncReport {
             snapshot,
             committed: committed.collect(),
-            refused,
+            refused: Vec::new(),
             failed_pins,
             reassigned_rowids,
             was_reset,

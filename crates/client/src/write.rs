@@ -268,7 +268,7 @@ impl PendingWrite {
                 rows
             }
             Outcome::Refused(error) => {
-                self.remove_if_refused(id);
+                self.finish_refusal(id);
                 return Err(error.clone());
             }
         };
@@ -330,11 +330,14 @@ impl PendingWrite {
         }
     }
 
-    fn remove_if_refused(&self, id: TransactionId) {
+    /// Removes the write, or marks it as reported, since its error is about to be returned.
+    fn finish_refusal(&self, id: TransactionId) {
         self.engine.update(|shared| {
             let state = shared.state.find_entry(id).map(|entry| &entry.state);
             if self.is_removed_on_refusal && matches!(state, Some(EntryState::Refused { .. })) {
                 shared.state.forget_refused_entry(id);
+            } else {
+                shared.state.mark_failures_reported(|other| other == id);
             }
         });
     }

@@ -63,6 +63,8 @@ pub struct OutboxEntry {
     pub is_sent: bool,
     /// Its outcome so far.
     pub state: EntryState,
+    /// Whether the application has been told that it is refused or unknown.
+    pub is_reported: bool,
     /// Its encoded size when it was queued.
     pub byte_count: usize,
 }
@@ -85,6 +87,7 @@ impl OutboxEntry {
             requires: Vec::new(),
             is_sent: false,
             state: EntryState::Queued,
+            is_reported: false,
             byte_count: 0,
         }
     }
@@ -230,7 +233,7 @@ impl OutboxEntry {
 
     /// Returns the entry that retries this one, on a replica at `lsn`.
     pub(crate) fn build_retry(&self, is_forced: bool, lsn: Option<Lsn>) -> Result<Self> {
-        let mut retry = Self { state: EntryState::Queued, ..self.clone() };
+        let mut retry = Self { state: EntryState::Queued, is_reported: false, ..self.clone() };
         let is_too_old = self.get_error().is_some_and(|e| e.kind == ErrorKind::OutcomeUnknown);
         if matches!(self.state, EntryState::Refused { is_recorded: true, .. })
             || (is_too_old && is_forced)

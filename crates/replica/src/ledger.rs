@@ -54,6 +54,7 @@ pub(crate) enum Change {
     EntryDecided(TransactionId, EntryState),
     EntryRemoved(TransactionId),
     Pinned(String, Option<Box<Script>>),
+    EntryReported(TransactionId),
 }
 
 impl Content {
@@ -96,6 +97,9 @@ impl Content {
             },
             Change::EntrySent(id) => self.find_entry_mut(id).into_iter().for_each(|entry| {
                 entry.is_sent = true;
+            }),
+            Change::EntryReported(id) => self.find_entry_mut(id).into_iter().for_each(|entry| {
+                entry.is_reported = true;
             }),
             Change::EntryDecided(id, state) => {
                 if let Some(entry) = self.find_entry_mut(id) {

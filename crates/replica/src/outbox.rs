@@ -51,7 +51,7 @@ impl ReplicaState {
         candidates: &[TransactionId],
         requires_all: bool,
     ) {
-        let sources = entry.find_rowid_sources(earlier_entries.iter());
+        let sources = entry.find_rowid_sources(earlier_entries.iter().filter(|it| !it.is_reported));
         let mut sources = sources.into_iter().peekable();
         for earlier in earlier_entries {
             let is_candidate = earlier.is_queued() || candidates.contains(&earlier.get_id());
@@ -194,6 +194,17 @@ impl ReplicaState {
             }
         }
         changes.into_iter().for_each(|change| self.ledger.append_change(change));
+    }
+
+    /// Records that the application has been told of the failed entries for which `is_included`.
+    /// It then knows that their rowids are void, so new writes no longer depend on them.
+    pub fn mark_failures_reported(&mut self, is_included: impl Fn(TransactionId) -> bool) {
+        let failed =
+            self.get_entries().iter().filter(|it| it.get_error().is_some() && !it.is_reported);
+        for id in failed.map(OutboxEntry::get_id).filter(|&id| is_included(id)).collect::<Vec<_>>()
+        {
+            self.ledger.append_change(Change::EntryReported(id));
+        }
     }
 
     /// Returns the outcomes since the last call, including those decided on the device.

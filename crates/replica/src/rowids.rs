@@ -2,7 +2,8 @@
 //!
 //! A recording guards such a rowid only if the insert was replayed beneath it. These rules need no
 //! page, and hold for an insert that is refused, missing from the view, or not recorded with it:
-//! - A write that contains a pinned rowid as an integer requires the insert, whatever its state.
+//! - A write that contains a pinned rowid as an integer requires the insert, unless the
+//!   application already knew that the insert had failed.
 //! - Unless it has a guard, it is sent only once the insert's outcome is known.
 //! - If the insert leaves the outbox unapplied, or receives another rowid, the write gets a guard
 //!   that never holds, so that only a forced retry applies it.
@@ -139,7 +140,12 @@ impl ReplicaState {
         }
     }
 
-    /// Returns the pinned rowids that their committed writes did not receive, since the last call.
+    /// Returns the pinned rowids that their committed writes did not receive.
+    pub fn get_reassigned_rowids(&self) -> &[(TransactionId, RowidRange)] {
+        &self.reassigned_rowids
+    }
+
+    /// Like [`Self::get_reassigned_rowids`], for a report to the application. It clears the list.
     pub fn take_reassigned_rowids(&mut self) -> Vec<(TransactionId, RowidRange)> {
         std::mem::take(&mut self.reassigned_rowids)
     }

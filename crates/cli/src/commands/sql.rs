@@ -81,7 +81,7 @@ impl SqlArguments {
         if !self.no_sync && !self.offline {
             // A script-mode write runs on the server and needs no pages.
             let script = script.filter(|_| self.mode != Some(WriteMode::Script));
-            warn_of_reassigned_rowids(&replica.sync_and_prefetch(script.cloned().as_slice())?);
+            warn_of_reassigned_rowids(&replica.sync_before_write(script.cloned().as_slice())?);
         }
         Ok(())
     }

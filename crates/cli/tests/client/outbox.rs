@@ -181,6 +181,11 @@ fn rowid_that_the_application_saw_never_means_another_row() {
         if is_sent {
             device.link.set_fault(Fault::CutAfter(0));
             device.sync().unwrap_err();
+            // The cut also hides a reply such as `Overloaded`, after which nothing is applied.
+            let get_head_lsn = || volume.admin.get_volume_info(&volume.name).unwrap().head.id.lsn;
+            while mode != WriteMode::Strict && get_head_lsn() == 2 {
+                device.sync().unwrap_err();
+            }
             device.link.set_fault(Fault::None);
         }
         device.set_offline(true);

@@ -64,18 +64,24 @@ fn rowid_of_a_submitted_strict_insert_is_pinned() {
 }
 
 #[test]
-fn write_that_names_the_rowid_of_a_refused_insert_is_blocked() {
+fn write_that_names_the_rowid_of_a_refused_insert_is_blocked_until_that_is_reported() {
     for (insert_mode, note_mode) in list_mode_pairs() {
         let volume = Volume::create(JOBS_SQL);
         let (device, _, job_id) = show_provisional_rowid(&volume, insert_mode, true);
         volume.commit_sql(RIVAL_SQL);
         device.set_offline(false);
-        device.sync().unwrap();
+        // This uploads the insert, without a report of its refusal.
+        device.execute_script(&create_note(&7.into()), &create_options(WriteMode::Script)).unwrap();
+        assert_eq!(device.get_status().refused_write_count, 1);
         let options = create_options(note_mode);
         let error = device.execute_script(&create_note(&job_id), &options).unwrap_err();
         assert_eq!(error.kind, ErrorKind::Blocked, "{insert_mode:?} {note_mode:?}");
-        device.execute_script(&create_note(&7.into()), &options).unwrap();
         assert_eq!(count_notes(&volume), 1.into());
+
+        assert_eq!(device.sync().unwrap().refused.len(), 1);
+        let restarted = volume.copy_device(&device);
+        restarted.execute_script(&create_note(&job_id), &options).unwrap();
+        assert_eq!(count_notes(&volume), 2.into());
     }
 }
 

@@ -156,6 +156,23 @@ fn a_stale_queued_strict_write_is_kept_until_it_is_discarded() {
 }
 
 #[test]
+fn sql_does_not_apply_a_rowid_that_its_own_sync_finds_to_be_void() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    cli.import_sql(
+        "v",
+        "CREATE TABLE job (id INTEGER PRIMARY KEY, name); CREATE TABLE note (job_id)",
+    );
+    cli.run_sql("v", "a", "", "SELECT * FROM job, note").expect_success();
+    let insert = "INSERT INTO job (name) VALUES ('mine') RETURNING id";
+    assert_eq!(cli.run_sql("v", "a", "--offline", insert).expect_success()["rows"], json!([[1]]));
+    cli.run_sql("v", "b", "", "INSERT INTO job (name) VALUES ('theirs')").expect_success();
+    cli.run_sql("v", "a", "", "INSERT INTO note VALUES (1)").expect_error(1, "Blocked");
+    cli.run("sync v --replica a").expect_error(5, "Conflict");
+    cli.run_sql("v", "a", "", "INSERT INTO note VALUES (1)").expect_success();
+}
+
+#[test]
 fn a_write_based_on_a_changed_read_conflicts_in_every_mode() {
     let cluster = start_with_replicas();
     let cli = &cluster.cli;
