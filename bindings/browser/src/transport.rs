@@ -104,7 +104,7 @@ fn decode_reply(reply: &[u8]) -> Vec<Result<Frame>> {
     let error = loop {
         match decoder.take_frame() {
             Ok(Some(Frame::Done)) => return frames,
-            Ok(Some(Frame::Route { .. } | Frame::KeepAlive)) => {}
+            Ok(Some(Frame::Route { .. } | Frame::KeepAlive | Frame::Progress)) => {}
             Ok(Some(Frame::Error(error))) | Err(error) => break error,
             Ok(Some(frame)) => frames.push(Ok(frame)),
             Ok(None) => {

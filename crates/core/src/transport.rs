@@ -12,7 +12,8 @@ use crate::{
 /// The reply to one request. Dropping it cancels the call.
 ///
 /// It ends without an error only if the reply is complete. [`Frame::Done`], [`Frame::Error`],
-/// [`Frame::Route`] and [`Frame::KeepAlive`] are handled by the transport and never yielded.
+/// [`Frame::Route`], [`Frame::KeepAlive`] and [`Frame::Progress`] are handled by the transport and
+/// never yielded.
 pub type FrameStream = BoxStream<'static, Result<Frame>>;
 
 /// How to make one call.

@@ -62,6 +62,8 @@ pub enum Frame {
     /// The head, for a subscription.
     Head(SnapshotId),
     Admin(AdminReply),
+    /// A write waits behind others that are committing, so no other node would answer sooner.
+    Progress,
 }
 
 /// What a reader needs to know about a snapshot.

@@ -51,6 +51,8 @@ pub async fn run_exchange(
     let (mut decisions, mut recordings) = (Vec::new(), Recordings::new());
     if !writes.is_empty() || reservation.is_some() {
         let writer = Writer::open(context, volume_id)?;
+        let ids = writes.iter().map(|write| write.reference.id).collect();
+        let _arrival_guard = writer.sequencer.arrivals.register_writes(ids);
         if let Some(known) = known_snapshot {
             if known.lsn > shard.get_head(volume_id)?.snapshot.id.lsn {
                 // A new leader may not have applied it yet.

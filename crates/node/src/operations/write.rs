@@ -9,7 +9,7 @@ use futures::{FutureExt, future::BoxFuture};
 use lazypage_core::{
     Access, Digest, ErrorKind, Lsn, Outcome, Result, SnapshotHash, VolumeId, error,
     script::Script,
-    wire::{PageCommit, SnapshotInfo, WriteRef},
+    wire::{Frame, PageCommit, SnapshotInfo, WriteRef},
 };
 use lazypage_script::{RunMode, RunOptions, Sandbox};
 use lazypage_shard::VolumeHead;
@@ -28,6 +28,8 @@ const MAX_UNDATED_AGE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// After this many warm-ups, a script fetches its pages on the serial path, so that it finishes
 /// even if its pages do not fit the cache together.
 const MAX_WARM_UP_COUNT: u32 = 2;
+/// Well below the time after which a device hedges an unanswered request.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The limits of an administrator's script under a reservation, which may build an index on the
 /// largest volume.
@@ -102,7 +104,7 @@ impl<'a> Writer<'a> {
             result => result?,
         };
         let decision = self.sequencer.wait_for_decision(reference.id);
-        self.context.permit.wait_without_permit(decision).await.ok_or_else(|| {
+        self.wait_in_queue(decision).await.ok_or_else(|| {
             error!(Unavailable, "the earlier write {} has not arrived", reference.id)
         })
     }
@@ -152,7 +154,7 @@ impl<'a> Writer<'a> {
             let searched_count = lookup.outcome_count;
             let submission = Submission { identity, searched_count, ticket, action };
             let verdict = self.sequencer.submit_write(submission);
-            match (self.context.permit.wait_without_permit(verdict).await?, intent) {
+            match (self.wait_in_queue(verdict).await?, intent) {
                 (Verdict::Decided { outcome, applied }, _) => {
                     return Ok(Decision { outcome, applied });
                 }
@@ -165,6 +167,21 @@ impl<'a> Writer<'a> {
                     self.warm_pages(script.clone()).await?;
                 }
                 (Verdict::PageMiss, _) => return Err(error!(Internal, "a page commit missed")),
+            }
+        }
+    }
+
+    /// Waits for `event` without the permit. While other writes commit, it tells the device so.
+    async fn wait_in_queue<T>(&self, event: impl Future<Output = T>) -> T {
+        let mut event = std::pin::pin!(self.context.permit.wait_without_permit(event));
+        loop {
+            let applied_count = self.sequencer.get_applied_count();
+            if let Ok(value) = tokio::time::timeout(PROGRESS_INTERVAL, &mut event).await {
+                return value;
+            }
+            if self.sequencer.get_applied_count() > applied_count {
+                // A failure means that the call is cancelled, which ends this request.
+                let _ = self.context.sink.send_frame(&Frame::Progress).await;
             }
         }
     }

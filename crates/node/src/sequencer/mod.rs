@@ -4,6 +4,7 @@
 //! [`engine`], whose decisions the [`pipeline`] proposes in order. A sequencer belongs to one term
 //! and one chain of decisions: after any rejected entry it is replaced, with its overlay.
 
+mod arrivals;
 mod engine;
 mod overlay;
 mod pipeline;
@@ -27,6 +28,7 @@ pub use schedule::{ReservationRequest, TicketUse};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use self::{
+    arrivals::Arrivals,
     engine::Engine,
     overlay::Overlay,
     pipeline::Pipeline,
@@ -38,6 +40,8 @@ use self::{
 const MAX_ADMITTED_WRITES: usize = 4096;
 /// How long a write waits for a predecessor that has not arrived.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How many such periods it waits for one that has arrived. The bound ends a cycle of waits.
+const MAX_DECISION_PERIOD_COUNT: usize = 12;
 
 /// A write for the serial path.
 pub struct Submission {
@@ -65,6 +69,7 @@ struct State {
 
 /// Orders the writes of one volume.
 pub struct Sequencer {
+    pub arrivals: Arrivals,
     term: u64,
     pipeline: Pipeline,
     overlay: Arc<Mutex<Overlay>>,
@@ -84,7 +89,14 @@ impl Sequencer {
             timer: None,
         };
         let permits = Arc::new(Semaphore::new(MAX_ADMITTED_WRITES));
-        Self { term, pipeline, overlay, state: Mutex::new(state), permits }
+        Self {
+            arrivals: Arrivals::default(),
+            term,
+            pipeline,
+            overlay,
+            state: Mutex::new(state),
+            permits,
+        }
     }
 
     /// Queues a write and waits for its turn. If the future is dropped first, it is not run.
@@ -129,8 +141,20 @@ impl Sequencer {
     /// Waits until [`Self::find_decision`] has an answer, or returns `None` after a timeout, or
     /// at once if too many writes wait.
     pub async fn wait_for_decision(&self, id: TransactionId) -> Option<bool> {
-        let decision = self.state.lock().recent.watch_decision(id)?;
-        tokio::time::timeout(DECISION_TIMEOUT, decision).await.ok()?.ok()
+        let mut decision = self.state.lock().recent.watch_decision(id)?;
+        for _ in 0..MAX_DECISION_PERIOD_COUNT {
+            match tokio::time::timeout(DECISION_TIMEOUT, &mut decision).await {
+                Ok(is_success) => return is_success.ok(),
+                Err(_) if self.arrivals.contains_write(id) => {}
+                Err(_) => break,
+            }
+        }
+        None
+    }
+
+    /// Returns the number of the volume's applied writes, unless the sequencer has failed.
+    pub fn get_applied_count(&self) -> Option<u64> {
+        self.pipeline.get_applied_count().ok()
     }
 
     /// Waits until the volume's first `outcome_count` writes are applied.

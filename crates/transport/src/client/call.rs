@@ -300,7 +300,7 @@ impl Call {
 
     /// Returns the next frame other than `Route` and `KeepAlive`. With `may_hedge`, signals once
     /// if the attempt stalls. A `KeepAlive` defers the timeout but not the hedge, since a node that
-    /// is cut off from its peers still sends them.
+    /// is cut off from its peers still sends them. A `Progress` defers both.
     async fn read_frame(&self, attempt: &mut Attempt, mut may_hedge: bool) -> Result<Frame> {
         let mut advance_time = Instant::now();
         let mut received_bytes = attempt.connection.get_received_bytes();
@@ -312,6 +312,7 @@ impl Call {
                         self.pool.record_routing_hint(attempt.target, volume, &endpoint)
                     }
                     (Frame::Route { .. } | Frame::KeepAlive, _) => {}
+                    (Frame::Progress, _) => advance_time = Instant::now(),
                     (frame, _) => return Ok(frame),
                 }
             }
