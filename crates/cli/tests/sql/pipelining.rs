@@ -1,8 +1,8 @@
 //! Strict writes of one exchange that are built on each other.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use futures::{TryStreamExt, executor::block_on};
+use futures::executor::block_on_stream;
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, ErrorKind, Outcome, PageContent, SnapshotId,
     TransactionId,
@@ -14,6 +14,7 @@ use lazypage_core::{
 };
 use lazypage_transport::NativeTransport;
 
+use crate::command_line::wait_until;
 use crate::support::Volume;
 
 /// Appends `write_count` writes of page 0 to `writes`: the first on `base`, each other on the last.
@@ -58,13 +59,19 @@ fn only_the_writes_that_are_built_on_a_stale_one_are_stale() {
     };
     let options = CallOptions { timeout: Duration::from_secs(60), ..CallOptions::default() };
     let transport = NativeTransport::new(&config).unwrap();
-    let reply = transport.start_call(Envelope { token: config.token, request }, options);
-    let frames: Vec<Frame> = block_on(reply.try_collect()).unwrap();
-    let get_refusal = |frame| match frame {
-        Frame::Outcome { outcome: Outcome::Refused(error), .. } => Some(Some(error.kind)),
-        Frame::Outcome { .. } => Some(None),
-        _ => None,
-    };
-    let refusals: Vec<_> = frames.into_iter().filter_map(get_refusal).collect();
-    assert_eq!(refusals, [&[Some(ErrorKind::StaleSnapshot); 3][..], &[None; 8]].concat());
+    let envelope = Envelope { token: config.token, request };
+    // A change of leader leaves writes undecided. Each write's first outcome counts.
+    let mut refusals = BTreeMap::new();
+    wait_until("every write has an outcome", || {
+        for frame in block_on_stream(transport.start_call(envelope.clone(), options.clone())) {
+            if let Ok(Frame::Outcome { id, outcome }) = frame {
+                let kind =
+                    if let Outcome::Refused(error) = outcome { Some(error.kind) } else { None };
+                refusals.entry(id).or_insert(kind);
+            }
+        }
+        refusals.len() == 11
+    });
+    let expected = [&[Some(ErrorKind::StaleSnapshot); 3][..], &[None; 8]].concat();
+    assert_eq!(refusals.into_values().collect::<Vec<_>>(), expected);
 }
