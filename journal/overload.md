@@ -42,5 +42,15 @@ least 220 wakes/s), 480 offered wakes/s completed at 140 and 165 per second: 70-
 1.7 GB at 1,200. In every run, all wakes 12 s after the burst completed, with p99 at most 1.9 s.
 
 Most of the loss is in the first 10 to 20 s: the limit starts after the queue has formed, and those wakes finish too late.
-HTTPS connections are not limited. A write holds its permit while it waits for the log, so one hot volume is limited by its
-half of the permits.
+HTTPS connections are not limited.
+
+## Permits count only running requests
+The runs above held a permit for the whole request. On three 4-core VMs at 1,650 commits/s and 75% CPU, each burst of
+compaction then cut the permits to 55 to 70, fewer than the requests that only waited for replication, and wakes were
+refused. A request now gives up its permit while it waits for the log, a predecessor or the executor. It resumes without
+queueing again, since refusing it then would waste its work. At 1,870 commits/s no request was refused afterwards, though
+other changes came with this one.
+
+A full queue used to refuse its oldest request, which is nearest to its timeout. With 3,000 writers on one volume that
+also failed each device's later writes (0.32 undecided writes per commit), so it now refuses the newest. This was not
+measured by itself.
