@@ -12,12 +12,66 @@ Nodes must be added, drained and replaced under load with no operator, and a wak
   stored copy, so shards start while the metadata group is down.
 - **A command is a whole topology.** The planner then runs on the leader only, and can change between versions without
   replicas diverging.
-- **Greedy counts instead of rendezvous hashing.** At 24 replicas per node, hashing gives a standard deviation of about 5
-  (calculated), and the fullest node sets the throughput. Greedy moves keep counts within 1 (property test). Going from 47 to 48
-  nodes with 384 shards moves 24 replicas, the minimum. A hash only breaks ties, so that a node's shards have many partners.
-- **Leaders are balanced along augmenting paths**, since a single transfer between the busiest and the idlest node may not exist.
+- **Shards lie on a ring**; see the next section.
 - **A node is dead after 30 s.** A dead voter makes the next restart halt a shard, so the timeout is short. A wrong guess costs
   one checkpoint load per shard; no page moves.
+
+## Which nodes share a shard
+The first planner balanced counts greedily, broke ties by a hash so that a node's shards had many partners, and balanced leaders along
+augmenting paths. Many partners were meant to spread the load of a failure. That was the wrong thing to optimize: on 24 four-core
+machines, a commit cost 8.4 ms of CPU against 5.3 ms on three. Each node had 23 peers, so no two Raft messages shared a packet: 13 TCP packets
+per commit against 2.2, and 0.9 cores per almost idle node. The earlier guess, that uneven machines caused the poor scaling, was the smaller part.
+
+| Layout | Raft peers | Verdict |
+| --- | --- | --- |
+| Rendezvous hashing | All | A standard deviation of about 5 at 24 replicas per node (calculated) |
+| Greedy counts | Up to 48 | Counts within 1 and the fewest moves, but the cost above |
+| Disjoint triples | 2 | Needs a multiple of three machines, and load cannot leave a triple |
+| **A ring, with the leader in the middle** | 2 | Chosen. Load can move along the ring |
+
+With the ring, 24 machines spent 5.47 ms per commit at 10,160 commits/s with a p99 `wake_to_first_ack` of 1.21 s, and sent 6.1 packets per commit
+between servers (script mode, one run). That build also had the load balancer, the second round of `raft-cpu.md` and other changes, so the ring's own
+share is not isolated.
+
+The ring's costs: a failure raises the leaderships of two neighbours by half, as in a cluster of three; replica counts differ by up to 3;
+and a change moves more replicas (from 47 to 48 nodes, at most 48 instead of 24). A dead node's replicas are replaced first, and its
+shards drift to their new positions afterwards. Two dead machines now share a shard only if they are at most two positions apart.
+
+## Leadership follows load
+Machines differ in speed by a factor of two, and shards in rate. A transfer moves no data, so only leaders move for load. They are an override
+(`temporary_leader`) of the ring, which therefore never undoes them. A node reports the busy time of its processors, whoever uses them, and
+each shard's command rate. Their ratio predicts the effect of a move on that machine.
+
+`crates/placement/tests/load_balancer.rs` is a model: speeds of 1 to 2, rates of 1 to 3, a mean utilization of 0.75, noise of ±0.1 per
+sample, and a follower cost that differs from the balancer's assumption. Ten seeds each:
+
+| Nodes | Highest demand at first | After 10 s | After 7 min | Moves in the last 5 min |
+| --- | --- | --- | --- | --- |
+| 3 | 0.64 to 0.98 | 0.59 to 0.89 | 0.59 to 0.88 | 0 to 1 |
+| 6 | 0.74 to 1.07 | 0.69 to 0.95 | 0.65 to 0.90 | 0 to 3 |
+| 24 | 1.02 to 1.19 | 0.84 to 1.00 | 0.81 to 0.95 | 0 to 7 |
+
+| Rule against oscillation | Result on three nodes |
+| --- | --- |
+| One threshold, a difference of 0.12 | Up to 7 late moves: noise moved shards back and forth |
+| A larger margin for a shard that has moved | Up to 11 moves while settling: *other* shards moved the opposite way |
+| **A margin of 0.16, instead of 0.06, for a target that has given up a shard** | The table above |
+
+A move must also stay useful for 1.4 s, and its nodes then rest for 4 s. A shard that is more than half of its node's load never moves: a
+saturated node's measurement understates it, so it would look affordable on every other node in turn.
+
+In that run on 24 machines, nodes led 2 to 14 shards and used 2.1 to 2.6 cores; the earlier build had ranged from 1.8 to 3.2. No run compares it
+with `balance_load = false`. There were 79 moves in two minutes, most of them caused by the bursts of the set-up. Moves are not free: devices keep their old routing hint for one wake,
+and 0.2 requests per commit were forwarded.
+
+## Replacements stopped shards
+With one of four machines destroyed at 3,000 commits/s, shards resumed after 1.7 to 1.96 s. But 30 s later, 24 replica moves and the stores'
+repair began together, disks stalled, and six shards stopped for 3.7 to 8.9 s. The logs show leadership lost in the middle of membership changes.
+A transfer needs two fsyncs of votes, and the group has no leader meanwhile. Now a node takes part in four moves at a time; and leadership returns
+to a preferred leader only outside a joint change, and only if both nodes' pending writes become durable within 300 ms.
+
+The same test then gave gaps of 1.41 to 1.61 s at the failure, and none above 0.23 s during the repair (four 8-core machines, script mode, one run,
+with the stores' repair changed in the same period). Three copies of every shard existed again after 42 s.
 
 ## A node without a replica did not notice a failover
 It forwarded to the last leader, and a machine without power refuses nothing, so each request waited for the 3 s idle
@@ -39,4 +93,5 @@ Real processes, strict one-page commits from 8 clients, 4 shards, on a busy 32-c
 | Pause 1 of 4 nodes until it is replaced, then wipe another | 1.36 s |
 
 ## Not done
-Balance ignores load, so the leader of a hot volume gets as many other shards as any node. It also ignores zones.
+Replicas never move for load, so a run of slow neighbours stays busier than the rest. Load is measured in commands, so a shard that only
+serves reads at old snapshots looks idle. Zones are not modelled.

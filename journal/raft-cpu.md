@@ -44,12 +44,35 @@ At 30,000 commands/s of 1 KiB, the cost fell from 203 and 209 µs to 95 µs (one
 
 The result is still 30 times the byte roofline.
 
+## Second round
+On three 4-core machines, thread wake-ups took 6% of the CPU, and every packet cost about 35 µs. The same benchmark at 7,000 commands/s of
+2 KiB, which is near the peak load with its leases, on an idle 8-core VM. Three alternating runs; each row adds to the one above.
+
+| Variant | µs per command | Idle, % of a core per node | p50 / p99, ms |
+| --- | --- | --- | --- |
+| Before | 217 / 201 / 194 | 3.2 to 3.5 | 10 to 11 / 22 to 41 |
+| Replies in the batch's response; commit notices wait 100 ms; idle heartbeats every 200 ms; a command wakes the proposer only if it is the first or fills the batch (`--shared-runtime`) | 196 / 187 / 187 | 1.9 to 2.3 | 11 / 24 to 30 |
+| **A thread of its own (chosen)** | 154 / 159 / 168 | 1.5 to 1.8 | 11 / 23 to 29 |
+| **A period of 32 ms and a full batch of 32 (chosen above 60% CPU; `--busy`)** | 98 / 122 / 117 | 1.6 | 20 to 21 / 39 to 41 |
+
+- The four changes of the second row were also run singly, but only on the shared development machine, where runs of one variant differed by
+  up to 40%. There, only the idle cost showed a clear effect: the heartbeats and notices lowered it from 3.4 to 4.4% to 2.2 to 2.5%. That machine also showed *no*
+  gain from the thread, in the benchmark or end to end, and it was nearly removed.
+- The thread gains 16%, not the third that the first round suggested: that run had put the load generator and the inbound connections on the same thread too.
+- Replies in the response turn four TCP messages per round into two, which loopback hardly charges for. The response waits at most 10 ms. If only
+  connections *to* a leader are blocked, it now keeps its followers, and a reply that takes longer is lost and its append repeated.
+- The long period depends on CPU and not on the rate, because it would halve the throughput of closed-loop writers near the cluster.
+- The leader keeps its log for up to 3 s after a checkpoint while a follower lacks it. Before, the follower outside the quorum was sent the
+  snapshot even in a healthy cluster.
+
 ## Headroom left
-- A thread of its own for consensus would save another third (last row). Loading a checkpoint must then move off that thread.
-- The leader truncates its log as soon as a checkpoint commits. Under overload, a follower that is only a little behind must
-  then load the checkpoint, and was seen to find it already replaced. Keeping the log for a few seconds would avoid that.
+The cost is still per entry, and flat: openraft's tasks and channels, and the fsync. The Raft thread takes 6.4% of the busy CPU on 24 machines.
+A Raft library without tasks, driven by one loop for all groups, could remove most of that. It was not tried, because recovery would have to be proven again.
 
 ## Failover
 The same benchmark cuts off one node, and times the first commit of each group that it led. 120 group failovers: median 1.14 s,
 longest 1.25 s. On the development machine at a load average of 100: 72 failovers, median 1.18 s, longest 1.29 s. No run on either
 machine had a spurious election.
+
+End to end, devices saw gaps of up to 1.96 s, which left no margin below 2 s. With elections after 0.95 to 1.1 s instead of 1.1 to 1.3 s, and the last idle
+heartbeat up to 200 ms old, 72 failovers on the idle VM had a median of 0.91 s and a maximum of 1.10 s.

@@ -85,17 +85,17 @@ within the next 500 ms, about four times per seed.
 | Before | 83 |
 | The leader's bound alone | 61 |
 | Entries in reports alone | 0 |
-| Both changes | 1 |
+| Both changes | 1, and 3 of 1,500 further seeds |
 
 The wrong guess was that the leader's bound would do most of the work. The simulation's logs are a few kilobytes, so a report can always
 carry them. Under real load, a replica that was down for a second lacks more than 1 MiB, and only the leader's bound helps
 (`uncommitted_entry_of_a_running_leader_does_not_halt_the_group`). A first version also copied a learner's entries, which an older test refused.
 
-What remains is a group without a leader, in which X lacks 1 MiB or more or has a divergent log, and whose only copy of the last
+What remains is a group without a leader, in which X lacks 1 MiB or more, is behind a checkpoint or has a divergent log, and whose only copy of the last
 entries is lost before the next leader replicates them. Replicas then log `the group is halted`, and `cluster status` shows it.
 
 ## Timers
-A follower waits for openraft's leader lease (650 ms) and then 450 to 650 ms. A leader that can send but not receive would
+A follower waits for openraft's leader lease (550 ms) and then 400 to 550 ms. A leader that can send but not receive would
 hold its followers for ever. openraft's own remedy counts time, so a leader paused for 0.7 s would lose its term. Ours counts
 unanswered heartbeat rounds. Heartbeat replies do not wait for the follower's fsync: syncs of up to 3 s cause no election
 (`slow_disks_cause_no_election`). Failover times are in `raft-cpu.md`.

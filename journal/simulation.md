@@ -18,7 +18,7 @@ reproducibility now compares runs with and without logs.
 
 A process cannot be paused on a shared thread. Each start instead draws timers 0.6 to 1.8 times the default, which gives a slow
 leader that still serves after a fast follower has replaced it. Without some such skew, a leader stops serving (0.8 s) before
-an election can start (1.1 s), and a missing read barrier would be hard to see.
+an election can start (0.95 s), and a missing read barrier would be hard to see.
 
 ## Result
 A seed is 40 simulated seconds on 3 to 5 nodes, and takes about 0.6 s of CPU. Seeds 0 to 9,999 at commit `6d451e6`: **no
