@@ -29,10 +29,12 @@ The guess was that the cursor class, written in Python, was the cost. It was 2.4
 `malloc` and `free`, and 5% in Base64 for read tokens that DB-API never shows. Tokens now stay unencoded until asked for
 (2.0 µs when they are), and the extension uses mimalloc. The two were not timed separately.
 
-A later comparison, on a loaded machine, took the best median of 300 or more blocks of 500 queries, in three alternating
-runs: Rust 8.6 to 9.8 µs, Python's `Replica.query` 8.9 to 9.3 µs, and DB-API 10.3 to 10.6 µs, which is 1.2 times Rust's best.
-Python has mimalloc and the Rust program does not. Plain medians varied by a factor of two between runs, so they cannot resolve
-this ratio there. Class-level defaults for the cursor and fewer checks gained at most 0.4 µs, and were not kept.
+A later comparison took the medians of 300 or more blocks of 500 queries, in six alternating runs, three of them on reserved
+cores of a loaded machine. That machine again had two speeds, between which it changed within a run. At the faster one Rust took
+8.6 to 10.3 µs, Python's `Replica.query` 8.9 to 9.3 µs and DB-API 10.3 to 10.7 µs; at the slower one Rust about 16 µs and DB-API
+about 18 µs. DB-API is so within 1.25 times of Rust, where the earlier build measured 1.55. No change to the binding caused that,
+and the reason was not found. Python has mimalloc and the Rust program does not. Class-level defaults for the cursor and fewer
+checks gained at most 0.4 µs, and were not kept.
 
 Kotlin's overhead was about 23 µs a call. UniFFI calls Rust through JNA, several times per method (a buffer per argument,
 the call, and freeing the result), and serializes the rows. Handwritten JNI would remove most of it, at the price of a

@@ -42,3 +42,7 @@ and so conflicted with every concurrent insert (`script-runner.md`). With that f
 The last build also has other changes to the executor and the log, so that row is not the gain of one change alone. The
 remaining conflicts are real: stock rows that all technicians share, and swapped jobs. The small `queued.toml` had almost no
 conflicts (0.4%), so it shows the saved round trip but says nothing about completion at full scale.
+
+At scale 1, with 300 device processes and three 8-core servers on separate machines (`1aeec3c`, one run), `hot.toml` in `checked`
+acknowledged 99.61% of its writes (394.8/s). The bad link had a p50 of 378 ms and a p99 of 1,874 ms, the worst device 0.955, and
+the conflict rate was 5.0%. The earlier run with 72.8% and 82 s had everything on one machine, so the layout differs too.

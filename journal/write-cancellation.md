@@ -75,3 +75,5 @@ restored devices kept one, and 14,400 writes in a row were blocked. It now binds
 One run per seed, on a loaded 32-core machine. Seeds 32702 (`checked`), 32703 (`strict`) and 32704 (`script`) passed, and 32705
 (`checked`) failed as described above. After that fix (`04b0643`), 32702, 32705 and 32708 passed in `checked`, with 104,849
 transactions and 93 process faults. A seed does not fix thread timing, so the directed tests are the stronger evidence.
+Seeds 41004 (`strict`) and 32705 passed on `20ec16d`. With the client of `973d585` against the fixed server, the 14 tests of
+`4d98607` that cover these defects fail, and the two that guard against over-correction pass.
