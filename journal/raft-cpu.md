@@ -62,6 +62,7 @@ On three 4-core machines, thread wake-ups took 6% of the CPU, and every packet c
 - Replies in the response turn four TCP messages per round into two, which loopback hardly charges for. The response waits at most 10 ms. If only
   connections *to* a leader are blocked, it now keeps its followers, and a reply that takes longer is lost and its append repeated.
 - The long period depends on CPU and not on the rate, because it would halve the throughput of closed-loop writers near the cluster.
+- A whole idle node with 24 shards uses 4.6 to 4.9% of a core, against 8 to 10% before (busy development machine, one run, with other changes).
 - The leader keeps its log for up to 3 s after a checkpoint while a follower lacks it. Before, the follower outside the quorum was sent the
   snapshot even in a healthy cluster.
 

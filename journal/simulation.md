@@ -37,6 +37,11 @@ Later runs, as the code changed: about 8,200 seeds from 0 at `d69ac10` were clea
 With that fixed, seeds 10,000 to 10,999 showed no violation, but three left a group waiting for a tombstone's answer, which was fixed
 in turn. With both fixes (`5924772`), seeds 0 to 11,499 were clean.
 
+A quarter of the seeds now damage a disk just after a restart (`raft-recovery.md`). They may end halted only if a replica reports an unreachable
+bound. One of 5,000 seeds then found a removed voter that was elected. With that fixed (`b54bbdc`), seeds 0 to 9,999 showed **no violation** over
+2.1 million commits and 9,510 such overlaps. 12 of them ended halted after an overlapping restart, and 1,136 after overlapping wipes. Simulated nodes
+report no load, so these seeds do not exercise the load balancer or the long pacing period.
+
 ## The checks can fail
 Each mutation was applied alone and run on seeds 0 to 199. The count includes only violations of a promise, not assertions in
 openraft, which the two recovery mutations also trip.
