@@ -37,7 +37,7 @@ inside a data centre.
 
 A wake on a slow link costs more CPU than on loopback, because each datagram wakes the server separately: 4.3 ms for QUIC and
 3.9 ms for HTTPS in the TUN run, at only 40 to 60 wakes per second on a busy machine. Asking clients for fewer
-acknowledgements should reduce that; it was not tried.
+acknowledgements reduces that; see [datagrams-per-wake](datagrams-per-wake.md).
 
 ## Between servers
 Options: QUIC, HTTP/2, or our own frames over TCP. Raft needs requests delivered in order, which neither QUIC streams nor

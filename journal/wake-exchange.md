@@ -73,9 +73,9 @@ wake those pages would cost about as much as the round trip that they save. The 
 by one query of one workload. A real device learns four variants of each query over its wakes, and
 an application that knows what it will open can pin it.
 
-## Not tried
-Pages are compressed singly, about 1.7 KB each. Compressing a reply's full pages together should
-shrink cold wakes (59 KB), at the price of recompression on the node.
+## Later changes
+The figures above predate [wake-round-trips](wake-round-trips.md) and
+[reply-compression](reply-compression.md).
 
 ## Scans
 The first miss of a scan is sent by query, with a limit of 1 MiB; read-ahead by index takes over,
