@@ -82,4 +82,40 @@ Overload is still uneven: some devices get nothing for the whole 20 s, and at 18
 
 The ceiling of 6,000 to 8,000/s is a tenth of plain SQLite on the same VM, and the serial path is not the limit: it had
 13% of the leader's samples. The rest is spread over compressing five whole pages per commit, allocation, the log, outcome
-lookups and QUIC. The next step would be to log the pages of a batch of commits as deltas; it was not tried.
+lookups and QUIC.
+
+## The stalls, and three more collapses
+Local figures here are from six cores of a shared machine, which also ran the simulator and all six servers. Its speed varied by a
+third between runs, and `saturation.toml` overloads it about twice. They show causes, not capacity.
+
+**The flush starved.** `lazypage_shard_unflushed_bytes` rose steadily from 4 to 279 MB in 22 s. At the backlog limit the volume refused
+writes, and each refusal also ended its sequencer. Checkpoints then carried a 92 MB tail. The flush was a task that yielded every
+0.25 ms, and on a busy runtime each yield waits for milliseconds. On threads of its own, the tail stayed below 57 MB in the same load.
+The guess had been that its delta encoding was too slow; cheaper log entries alone still reached 273 MB. The engine now proposes
+entries itself, so a full backlog refuses one write and leaves the sequencer running. One gap that looked like a stall was not:
+with `--duration-s` above the workload's `awake_s`, the devices' links go down.
+
+**Permits.** A write held its admission permit while it waited for the sequencer or for its predecessor, so 3,000 writers filled the
+volume's share with waiters. It now gives the permit up. The sequencer bounds queued writes and waiters at 4,096 each.
+
+**Resends.** That alone made overload *worse*: admission had been limiting the queue by accident. Each write of an exchange queues
+anew, so a long batch took seconds. The device heard nothing and hedged it to another node, which forwarded it to the same leader.
+The batch behind it gave up on its predecessor after 5 s, and was sent again in full.
+
+| `saturation.toml`, local | Commits/s, each run | Writes answered as undecided | Worst device's completion |
+| --- | --- | --- | --- |
+| Before all changes in this section | 2,023; 2,502; 2,147 | not counted | 0.00 (first run) |
+| Waiting without a permit | 913 | 436,001 | 0.01 |
+| and outcomes sent while later writes queue | 1,334; 1,623 | 347,155; 222,621 | 0.16; 0.20 |
+| and no timeout for a queued predecessor, and `Progress` frames that defer the hedge | 2,884; 2,176; 2,745; 3,513 | 35 and 0, where counted | 0.40 (first run) |
+
+The last two changes were not measured apart. Only the second and third runs of the first and last rows alternated, and their
+ranges overlap, so the gain in rate over the first row is shown only by the VMs ([results-hot-volume.md](results-hot-volume.md)).
+
+**Outcome lookups grew with time.** A write searches the outcome filters from its creation LSN on, one per 8,192 commits. A `script`
+writer that never reads never syncs, so that LSN stayed at its wake. On a VM's leader the search reached about 6% of the CPU within
+a minute. The creation LSN is now the latest acknowledged commit.
+
+What remains on the leader is flat: 45% async workers (QUIC, system calls, allocation, compressing replies), 21% the serial path,
+16% flush and compaction, 9% Raft and 5% prefetches. zstd is a fifth in all, since each changed page is delta-encoded twice: forwards
+for the [log](log-deltas.md) and backwards for its layer. A symmetric delta format would save one of them; it was not tried.

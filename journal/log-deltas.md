@@ -23,3 +23,9 @@ A delta counts as half a page towards the flush size and the backlog limit, whic
   skips the volume, but its tail still counts towards the shard's backlog.
 - No delta is logged while a staged commit is in the tail. That keeps every read to one lookup in the layers.
 - `strict` commits still log whole pages; their rate is bounded by round trips.
+
+## Gain
+Deltas went in together with other changes to the sequencer, and bytes per commit were not counted again. On `scale_out.toml`
+(local, one run each) zstd compression stayed at 3 to 4% of the nodes' CPU and only moved between threads, and the total per commit
+differed by less than the machine's noise (2.5 and 2.4 ms). Loopback hides the network's share. On an overloaded hot volume, a
+follower's CPU per commit was 226 to 347 µs before and 107 to 339 µs after, with all other changes of that period included.
