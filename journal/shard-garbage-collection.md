@@ -123,3 +123,9 @@ The history was 7% of the volume, below the 22% at which the planner rewrites it
   rewrite a volume whenever one of its devices syncs.
 - A task whose input is lost was retried every second, and rewrote the intact inputs each time. It now waits 10
   minutes, while the newer layers of its volume go on merging.
+
+## Checks after the log took deltas
+
+With deltas in four of five inline pages, 400 further seeds of the random test passed. "Compaction ignores one lease" failed
+7 of the shard's 13 collection and random tests, and the slow scan on real processes. Without the memory of released leases,
+the test that replays old sync requests fails.
