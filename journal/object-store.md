@@ -52,6 +52,10 @@ when gossip has already noticed it; before that, a read that asks the paused sto
 The conformance suite passes against SeaweedFS 4.18. It first failed there with timeouts on the second put: a new master
 stalls writes for over 10 s while it creates volumes. That is start-up of the test's server, which the set-up now waits out.
 
+Three nodes also ran on it, once, from a cluster file with `[s3]`: `scale_out.toml --scale 0.01 --load-multiplier 3` in script
+mode for 40 s, with a 2 MB cache, 2 s of retention and a checkpoint every 2 s. The run passed. One node made 3,085 gets, 94 puts
+and 54 deletes, with no error.
+
 ## Not done
 - A copy is repaired from one intact source. Three copies that are each corrupt in a different block stay readable by
   range, but are not merged.

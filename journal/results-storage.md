@@ -120,3 +120,24 @@ The object store is in memory here, so compaction competes for CPU but not for t
 | CPU of an idle hour, three replicas, Raft included | 5.5 s |
 | Leases, three replicas on one core, no fsync | 35,000/s |
 | CPU of a chained 8 KB commit, three replicas and the flush, no fsync | 120 µs |
+
+## Where each behaviour is tested
+
+Tests marked * run on real processes (`crates/cli/tests`). The others are in `crates/shard`, `crates/layers` and `crates/store`.
+
+| Behaviour | Tests |
+| --- | --- |
+| Collection across crashes and changes of leader | `leased_snapshots_survive_constant_collection_and_faults`, `a_slow_scan_is_exact_or_reset_…`*, the fault campaign |
+| Compaction's rate limit | `compaction_writes_at_its_rate_limit` |
+| Orphans, abandoned uploads, deleted volumes | `deleted_volumes_and_orphans_are_swept_…`, `abandoned_uploads_and_imports_are_swept`, `deleting_a_volume_frees_its_objects`* |
+| Leases: held, released, revoked, expired, late | `a_lease_holds_its_snapshot_until_…`, `delayed_sync_requests_leave_no_lease_…`* |
+| Named and hourly snapshots; a clock that jumps | `a_name_retains_a_snapshot_…`, `recent_and_hourly_snapshots_expire_on_time`, `clocks_that_jump_a_year_…` |
+| Log, restore, and the space that a lease holds | `a_restore_is_a_new_commit_in_the_log`*, `restore_undoes_a_bulk_update_and_strands_no_outbox`* |
+| Exact summaries, also from an expired snapshot | `retained_snapshots_match_the_model`, the random test |
+| Reset; expiry of outcome records | `an_expired_lease_frees_its_space_…`*, `write_older_than_the_outcome_records_is_unknown_and_not_applied`* |
+| An idle head, an own commit, truncated pages | `an_idle_head_and_the_snapshot_of_an_own_commit_…`*, `truncated_and_regrown_pages_…`* |
+| Stores and S3 conform; an outage | `lazypage_store_conforms`, `seaweedfs_conforms`, `commits_continue_during_an_outage_…`* |
+| Stores are added, drained and removed under load | `every_store_process_is_replaced_under_load`* |
+| A rebuild from object storage | `a_rebuild_recovers_the_last_checkpoint_…`, `a_rebuild_states_what_it_recovered_…`* |
+
+No test runs a whole cluster on S3; `object-store.md` has one manual run.

@@ -176,3 +176,22 @@ async fn a_forced_compaction_spares_a_large_base_until_it_has_enough_garbage() {
         assert_eq!((layers.len(), layers[0] == base), (expected_layer_count, lsn < 4));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn compaction_writes_at_its_rate_limit() {
+    const PAGE_COUNT: u32 = 2000;
+    const BYTES_PER_SECOND: u64 = 64 << 10;
+    let options = CacheOptions { target_object_bytes: 32 << 10, ..CacheOptions::default() };
+    let mut fixture = Fixture::new(1, options);
+    for lsn in 1..=2 {
+        fixture.flush_volumes(vec![write_pages(lsn, PAGE_COUNT, 0..PAGE_COUNT)]).await;
+    }
+    fixture.options.compaction_bytes_per_second = Some(BYTES_PER_SECOND);
+    fixture.reopen_store();
+    let start_time = tokio::time::Instant::now();
+    fixture.compact_volumes(&CompactionPolicy { force: true, ..Default::default() }).await;
+    let written_bytes = fixture.store.get_statistics().put_bytes;
+    let expected_s = written_bytes as f64 / BYTES_PER_SECOND as f64;
+    let elapsed_s = start_time.elapsed().as_secs_f64();
+    assert!(expected_s > 10.0 && (elapsed_s - expected_s).abs() < 1.0, "{elapsed_s} s");
+}
