@@ -43,6 +43,17 @@ and `lazypage sql` used it. The workload format says that a system may combine t
 form, in which the product's own changes take a cold wake from 2,081 to 1,933 ms. A cold sync alone only learns an LSN, and the
 handshake has to finish before it anyway, so an application loses nothing by naming its first screen.
 
+## Together
+The unchanged `morning.toml --scale 0.02 --load-multiplier 2 --duration-s 40 --shards 2`, `script`, three nodes with fsync, release
+builds alternately, three runs each on six cores of a shared machine. The later build also has that day's other changes.
+
+| Build | All devices, p99 | `customers_cold` p50 | `customers_warm` p50 | `largest_warm` p50 |
+| --- | --- | --- | --- | --- |
+| `973d585` | 2,108 to 2,112 | 2,022 to 2,030 | 1,376 to 1,383 | 1,428 to 1,436 |
+| `981b080` | 1,598 to 1,610 | 1,550 to 1,557 | 1,346 to 1,354 | 1,393 to 1,397 |
+
+A cold wake's limit with four round trips and today's bytes is about 1,520 ms, and a warm one's about 1,320.
+
 ## The price: a stale device is no longer faster than a cold one
 `sleeper.toml` with 40 devices per group, scale 0.02 (10,000 commits behind, as many per technician as at scale 1), otherwise as above.
 Times are p50 / p90 / maximum.
