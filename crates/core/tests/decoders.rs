@@ -181,7 +181,7 @@ proptest! {
         let _ = RequestDictionary::new(&bytes);
         // A valid zstd frame under the filter's tag, so that the strides are arbitrary.
         let filtered = zstd::bulk::compress(&bytes.repeat(9), 1)?;
-        let _ = decode_envelope(&[&[2], &filtered[..]].concat());
+        let _ = decode_envelope(&[&[0, 2], &filtered[..]].concat());
     }
 }
 
@@ -196,4 +196,19 @@ fn page_of_ascending_keys_is_smaller_in_a_frame_of_raw_pages() {
 fn frame_above_the_size_limit_is_refused_from_its_length_prefix() {
     let prefix = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes();
     assert_eq!(decode_frames(&prefix, 4).unwrap_err().kind, ErrorKind::LimitExceeded);
+}
+
+#[test]
+fn request_length_does_not_depend_on_text_that_equals_the_token() {
+    let [secret, other] = [1u64, 2].map(|seed| {
+        (0..40)
+            .map(|index| format!("{:x}", (seed + index * 2).wrapping_mul(u64::MAX / 97)))
+            .collect::<String>()[..400]
+            .to_owned()
+    });
+    let volume = VolumeRef { name: secret.clone(), id: None };
+    let request = Request::Volume { volume, operation: Operation::Subscribe };
+    let lengths = [secret, other]
+        .map(|token| encode_envelope(&Envelope { token, request: request.clone() }).unwrap().len());
+    assert_eq!(lengths[0], lengths[1]);
 }

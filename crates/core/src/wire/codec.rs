@@ -1,5 +1,7 @@
 //! Message encoding: one tag byte, then postcard, either plain or as one zstd frame.
 //!
+//! An envelope is its token, as a postcard string, and then a message. The token is never
+//! compressed: beside text that others choose, its compressed length would reveal it.
 //! In a reply, each frame is preceded by its length as a little-endian `u32`.
 
 use std::borrow::Cow;
@@ -55,8 +57,16 @@ fn pack_body(body: Vec<u8>, is_compressible: bool, dictionary: &[u8]) -> (u8, Ve
     }
 }
 
-fn build_message((tag, payload): (u8, Vec<u8>)) -> Bytes {
-    [&[tag], &payload[..]].concat().into()
+fn build_envelope(token: &str, (tag, payload): (u8, Vec<u8>)) -> Result<Bytes> {
+    let envelope = [&serialize_body(&token)?[..], &[tag], &payload].concat();
+    check_limit("the message size in bytes", envelope.len(), MAX_MESSAGE_BYTES)?;
+    Ok(envelope.into())
+}
+
+/// Returns the token and the message of an encoded envelope.
+fn split_envelope(input: &[u8]) -> Result<(&str, &[u8])> {
+    postcard::take_from_bytes(input)
+        .map_err(|error| error!(InvalidArgument, "cannot decode a token: {error}"))
 }
 
 fn build_frame((tag, payload): (u8, Vec<u8>)) -> Bytes {
@@ -100,50 +110,40 @@ fn decompress_body(frame: &[u8], dictionary: &[u8]) -> Result<Vec<u8>> {
 }
 
 /// Encodes the body of a request.
-pub fn encode_envelope(envelope: &Envelope) -> Result<Bytes> {
-    let is_chunk =
-        matches!(envelope.request, Request::Volume { operation: Operation::Stage(_), .. });
-    Ok(build_message(pack_body(serialize_body(envelope)?, !is_chunk, &[])))
+pub fn encode_envelope(Envelope { token, request }: &Envelope) -> Result<Bytes> {
+    let is_chunk = matches!(request, Request::Volume { operation: Operation::Stage(_), .. });
+    build_envelope(token, pack_body(serialize_body(request)?, !is_chunk, &[]))
 }
 
 /// Decodes the body of a request.
 pub fn decode_envelope(input: &[u8]) -> Result<Envelope> {
-    decode_message(input)
+    let (token, message) = split_envelope(input)?;
+    Ok(Envelope { token: token.to_owned(), request: decode_message(message)? })
 }
 
 /// The start of a connection's first request, against which its later ones are compressed. They
 /// repeat its SQL and its held pages.
-///
-/// It excludes the token, so that the length of a later request says nothing about the token.
 #[derive(Debug)]
 pub struct RequestDictionary(Box<[u8]>);
 
 impl RequestDictionary {
     /// Creates the dictionary of the encoded envelope `first_request`.
     pub fn new(first_request: &[u8]) -> Result<Self> {
-        let body = unpack_body(first_request, &[])?;
-        let request = skip_token(&body)?;
+        let request = unpack_body(split_envelope(first_request)?.1, &[])?;
         Ok(Self(request[..request.len().min(MAX_DICTIONARY_BYTES)].into()))
     }
 
     /// Converts an encoded envelope to one with an empty token, which only [`Self::expand_request`]
     /// can read.
     pub fn shorten_request(&self, encoded: &[u8]) -> Result<Bytes> {
-        let body = [&serialize_body(&"")?, skip_token(&unpack_body(encoded, &[])?)?].concat();
-        Ok(build_message(pack_body(body, true, &self.0)))
+        let body = unpack_body(split_envelope(encoded)?.1, &[])?;
+        build_envelope("", pack_body(body.into(), true, &self.0))
     }
 
     /// Converts the result of [`Self::shorten_request`] to an encoded envelope with an empty token.
     pub fn expand_request(&self, shortened: &[u8]) -> Result<Bytes> {
-        Ok(build_message((TAG_PLAIN, unpack_body(shortened, &self.0)?.into())))
+        build_envelope("", (TAG_PLAIN, unpack_body(split_envelope(shortened)?.1, &self.0)?.into()))
     }
-}
-
-/// Returns the part of a serialized envelope that follows its token.
-fn skip_token(body: &[u8]) -> Result<&[u8]> {
-    let (_, request) = postcard::take_from_bytes::<&str>(body)
-        .map_err(|error| error!(InvalidArgument, "cannot decode a token: {error}"))?;
-    Ok(request)
 }
 
 /// Encodes one frame of a reply, with its length prefix. Pages are sent as they are.
