@@ -11,12 +11,17 @@ use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt};
 use crate::proxy::Proxy;
 use crate::support::*;
 
-/// `proxies` carry all traffic to the backend.
-pub async fn run_conformance_suite(storage: &dyn ObjectStore, proxies: &[Arc<Proxy>]) {
+/// `proxies` carry all traffic to the backend. `outage_storage` is a client of the same backend, and
+/// may have a shorter timeout.
+pub async fn run_conformance_suite(
+    storage: &dyn ObjectStore,
+    outage_storage: &dyn ObjectStore,
+    proxies: &[Arc<Proxy>],
+) {
     check_reads(storage).await;
     check_absence(storage).await;
     check_listings(storage).await;
-    check_outage(storage, proxies).await;
+    check_outage(outage_storage, proxies).await;
 }
 
 async fn check_reads(storage: &dyn ObjectStore) {
@@ -114,5 +119,5 @@ async fn lazypage_store_conforms() {
         ObjectStorageConfig::Store { stores: cluster.stores[0].config.stores[..1].to_vec() };
     let storage = open_object_storage(&config, &cluster.stores[0].config.key_dir).unwrap();
     let proxies: Vec<_> = cluster.stores.iter().map(|store| store.proxy.clone()).collect();
-    run_conformance_suite(&*storage, &proxies).await;
+    run_conformance_suite(&*storage, &*storage, &proxies).await;
 }

@@ -105,7 +105,10 @@ async fn seaweedfs_conforms() {
         wait_until(async || storage.put(&"ready".into(), "ready".into()).await.is_ok()).await;
     }
 
-    run_conformance_suite(&*storage, std::slice::from_ref(&proxy)).await;
+    // The default timeout, since deleting 1,000 objects is one request.
+    let default_storage =
+        open_bucket(S3Config { timeout: Duration::from_secs(30), ..config.clone() }).unwrap();
+    run_conformance_suite(&*default_storage, &*storage, std::slice::from_ref(&proxy)).await;
 
     *proxy.throttle_count.lock() = 3;
     put_objects(&*storage, 0..1).await;
