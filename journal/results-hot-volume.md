@@ -28,9 +28,27 @@ row also blocks the device's later writes, which must be run again, and the lead
 | the same, one run on an earlier build | 5,694 | 0.18 s |
 | 1.5, 2 and 3 times that | 5,217; 5,283; 4,505 | 26 s; infinite; infinite |
 
-The target is met in the median, and not in every run: the volume sustains 6,000/s, but some runs stall for seconds, for
-a reason not yet found. The runs at 2 and 3 times the load ended with unresolved writes. Plain SQLite in memory does 43,000
+The target is met in the median, and not in every run: the volume sustains 6,000/s, but some runs stall for seconds,
+probably because the flush starved. The runs at 2 and 3 times the load ended with unresolved writes. Plain SQLite in memory does 43,000
 to 79,000/s on these VMs, so that goal is **missed** by about ten times.
+
+### With log deltas, the flush on its own threads, and waits without a permit
+Build `c24deff`, three 8-core servers, one run each. It predates the fixes for resends and for outcome lookups.
+
+| Offered | Commits/s | p99 `commit_latency` |
+| --- | --- | --- |
+| 6,000/s | 5,998, steady | 93 ms |
+| 12,000/s | 8,292 | not recorded here |
+
+## 3,000 writers at 4,000 commits/s, beside other volumes (`script`, bad link, 8-core servers)
+| Build | Servers; other commits/s | Hot commits/s |
+| --- | --- | --- |
+| `973d585` | six; 2,600 | 3,700 for 5 s, then 600 to 2,200 |
+| `08f2395`: no permit while waiting for the log | three; 620 | 1,774 |
+| `c24deff` | three; 620 | over 4,000 for 15 s, then about 2,700 |
+
+The target is **missed** in all three. In the last run, admission cut the volume to 48 permits while the leader still had idle CPU.
+The permit floor, resends and outcome lookups were changed afterwards; these runs do not show their effect.
 
 ## Strict writers (`--mode strict`)
 | Workload | Layout | Result | Target |
