@@ -21,6 +21,7 @@ use crate::{
     ledger::Ledger,
     outcomes::TrackedWrite,
     run::{Context, SETTLING_TIMEOUT, Volume},
+    store::InstanceStore,
 };
 
 /// Short, so that a fault leaves many calls undecided.
@@ -78,7 +79,7 @@ pub struct Device<'a> {
     pub unleased_ids: HashSet<TransactionId>,
     volume: &'a Volume,
     client: Client,
-    store: MemoryStore,
+    store: InstanceStore,
     /// Some are old enough for their writes to be flushed and their snapshots to have expired.
     backups: Vec<Files>,
     /// A restored replica's lease may have been released, until its next sync.
@@ -90,7 +91,7 @@ pub fn open_replica(
     context: &Context,
     client: &Client,
     volume: &str,
-    store: MemoryStore,
+    store: InstanceStore,
     cache_bytes: u64,
 ) -> Result<Replica> {
     let page_observer = context.recorder.create_replica_recorder(volume, "").create_page_observer();
@@ -104,7 +105,7 @@ pub fn open_new_replica(context: &Context, volume: &str) -> anyhow::Result<Repli
         context,
         &context.create_client()?,
         volume,
-        MemoryStore::default(),
+        InstanceStore::default(),
         cache_bytes,
     )?;
     replica.sync()?;
@@ -131,7 +132,9 @@ impl<'a> Device<'a> {
         random: StdRng,
         files: Files,
     ) -> Result<Self> {
-        let (has_lease, store) = (files.is_empty(), MemoryStore::from_files(files));
+        let has_lease = files.is_empty();
+        let store =
+            InstanceStore { files: MemoryStore::from_files(files), instance_id: rand::random() };
         Ok(Self {
             replica: open_replica(
                 context,
@@ -186,7 +189,7 @@ impl<'a> Device<'a> {
                 if self.backups.len() == MAX_BACKUP_COUNT {
                     self.backups.swap_remove(self.random.random_range(0..MAX_BACKUP_COUNT));
                 }
-                self.backups.push(self.store.copy_files());
+                self.backups.push(self.store.files.copy_files());
                 Ok(())
             }
             30 => self.restore_backup(),
@@ -279,10 +282,10 @@ impl<'a> Device<'a> {
 
     fn run_step_on_full_disk(&mut self) -> Result<()> {
         self.context.increment_count("device_full_disks");
-        self.store.set_full(true);
+        self.store.files.set_full(true);
         let result =
             if self.random.random() { self.sync_replica() } else { self.workload.run_step(self) };
-        self.store.set_full(false);
+        self.store.files.set_full(false);
         result.or_else(|error| if error.kind == ErrorKind::Io { Ok(()) } else { Err(error) })
     }
 
@@ -319,7 +322,8 @@ impl<'a> Device<'a> {
             self.has_lease = false;
         }
         let cache_bytes = *CACHE_BYTE_CHOICES.choose(&mut self.random).expect("there are choices");
-        self.store = MemoryStore::from_files(backup.unwrap_or_else(|| self.store.copy_files()));
+        self.store.files =
+            MemoryStore::from_files(backup.unwrap_or_else(|| self.store.files.copy_files()));
         let store = self.store.clone();
         self.replica =
             open_replica(self.context, &self.client, &self.volume.name, store, cache_bytes)?;
@@ -339,12 +343,13 @@ impl<'a> Device<'a> {
         self.context.increment_count("device_clones");
         let backup =
             self.backups.choose(&mut self.random).filter(|_| self.random.random_bool(0.75));
-        let files = backup.cloned().unwrap_or_else(|| self.store.copy_files());
+        let files = backup.cloned().unwrap_or_else(|| self.store.files.copy_files());
         let name = format!("clone {:08x} of {}", self.random.random::<u32>(), self.name);
         let (client, random) = (self.client.clone(), self.random.clone());
         let mut clone = Self::open_copy(self.context, self.volume, name, client, random, files)?;
         clone.track_outbox(|_| true);
-        let result = clone.sync_replica();
+        // The second sync releases what the clone takes for its old lease.
+        let result = clone.sync_replica().and_then(|()| clone.sync_replica());
         clone.report_outcomes();
         let outbox = clone.replica.list_outbox();
         clone.history.record_outbox(outbox.iter().map(|write| write.transaction_id));

@@ -17,5 +17,6 @@ mod references;
 mod run;
 mod sleepers;
 mod sql;
+mod store;
 
 pub use run::{Options, Report, run_stress};

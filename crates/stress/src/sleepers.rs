@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use lazypage_client::{MemoryStore, Replica, Result};
+use lazypage_client::{Replica, Result};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     device::{LOAD_TIMEOUT, open_replica},
     run::Context,
+    store::InstanceStore,
 };
 
 const SLEEPER_COUNT: usize = 24;
@@ -25,7 +26,7 @@ pub fn run_sleepers(
 ) -> anyhow::Result<()> {
     let client = context.create_client()?.with_timeout(LOAD_TIMEOUT);
     let open_sleeper =
-        |_| open_replica(context, &client, volume, MemoryStore::default(), CACHE_BYTES);
+        |_| open_replica(context, &client, volume, InstanceStore::default(), CACHE_BYTES);
     let sleepers: Vec<_> = (0..SLEEPER_COUNT).map(open_sleeper).collect::<Result<_>>()?;
     while Instant::now() < end {
         let sleeper = sleepers.choose(&mut random).expect("there are sleepers");
