@@ -121,3 +121,6 @@ rowid in a later write, so no number of runs could have found these.
 | `9097e81`: the collection tests allow for extra leases | It hid a leak: a late sync took a lease after its own release. The leak is fixed, and `4e12c1b` restores both assertions |
 | `a6b9022`: no random data loss beside a workload's wipe | The old test was wrong, since two lost disks are outside the promises, but the new one lost all random wipes and rollbacks. They now go to the workload's node, and the halt that they had exposed is fixed in `8f2630c` |
 | `8f2630c`: a quarter of the simulation's seeds overlap restarts with a lost disk, and may halt if they report it | Stricter for safety. The share of seeds that must stay available fell from 85% to 60%, so the final check adds seeds of that model |
+| `20ec16d`, `2757c74`: two tests repeat a request until it has an outcome | As strict: the assertions are unchanged, and each write's first outcome counts |
+| `e84b570`: the S3 conformance steps without an outage use the default timeout | As strict: no fault step changed |
+| `c966aa0`: stress clones have their own instance id | The checker's own change, so another author reviewed it. The assertion is unchanged, and the campaign still clones with a shared id |

@@ -1,45 +1,75 @@
 # Results: faults under load
 
-8-core VMs (AMD EPYC), release builds, three nodes and three stores beside the simulator, fsync and TLS.
+8-core VMs, release builds, the servers beside the clients, fsync and TLS. The check on separate machines is in
+`results-promise-check.md`.
 
-## Commits resume after the leader fails (target: 2 s; met)
-`lazypage-sim run benchmarks/workloads/failover.toml --seed N`, `script` mode, 100 commits/s, four runs. The figure is the
+## Campaign (target: 1,000 process faults and 1,000,000 operations without a violation; met)
+`lazypage-sim campaign --work-dir DIR --parallel 2 --first-seed N`, split over 11 VMs for 7 minutes: the history checker, all
+three modes, constant garbage collection, and 1 MB caches in every second run. Each row has new seeds.
+
+| Build | Runs | Transactions | Commits | Process faults | Device faults | Message faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `0dd111c` | 55 | 1,657,551 | 794,210 | 1,587 | 15,822 | 28,121 | 0 |
+| `3bb46f3` | 55 | 1,681,788 | 803,073 | 1,600 | 15,733 | 29,156 | 0 |
+
+## Seeded simulation (target: 10,000 seeds without a violation; met)
+`lazypage-simulation` at `0dd111c`, in the development profile, so with assertions. No later commit changes the crates that it runs,
+other than the encoding of a device's request, which it does not use.
+
+| Fault model | Seeds | Failed | Ended halted, as the model allows |
+| --- | --- | --- | --- |
+| Drawn by each seed | 10,002 | 0 | 1,142 after overlapping wipes; 10 after a restart and one lost disk |
+| `sequential`, which allows no halt | 2,700 | 0 | |
+
+So one lost disk can still cost availability: in about 10 of 2,500 seeds that aim at it (`raft-recovery.md`).
+
+## `lazypage-stress`
+Runs of 60 s with 6 volumes and 18 devices, all three modes. Every second run has four nodes, which are drained and activated.
+
+| Build | Runs | Commits | Process faults | Restored devices | Failed |
+| --- | --- | --- | --- | --- | --- |
+| `0dd111c` | 40 | 207,517 | 1,000 | 5,699 | 0 |
+| `3bb46f3` | 40 | 201,542 | 973 | 5,469 | 1: the last row of the findings |
+
+## smoke.toml (met)
+At `3bb46f3`, no violation in any mode, with the history checker. `script` and `checked` leave no unresolved write. `strict` leaves 281
+of 1,300: its devices on a 300 ms link offer more than one commit per round trip to the busiest database.
+
+## Commits resume after the leader fails (target: 2 s; missed in 1 of 42)
+`lazypage-sim run benchmarks/workloads/failover.toml --seed N` at `3bb46f3`, `script` mode, 100 commits/s, six runs. The figure is the
 longest time without an acknowledgement at any device.
 
-| Fault | Count | Gap |
-| --- | --- | --- |
-| Leader killed | 8 | 1,165 to 1,312 ms |
-| Cut off from everything | 8 | 1,171 to 1,299 ms |
-| Cut off from the other servers only | 8 | 1,135 to 1,335 ms |
-| Paused | 4 | 1,175 to 1,259 ms |
+| Fault | Count | Shortest | Median | Two longest |
+| --- | --- | --- | --- | --- |
+| Leader killed | 12 | 973 ms | 1,045 ms | 1,119 and 1,474 ms |
+| Cut off from everything | 12 | 1,016 ms | 1,072 ms | 1,128 and 1,223 ms |
+| Cut off from the other servers only | 12 | 1,046 ms | 1,081 ms | 1,141 and **2,099 ms** |
+| Paused | 6 | 1,005 ms | 1,073 ms | 1,076 and 1,092 ms |
 
-## smoke.toml
-No violation in any mode, with the history checker (on the shared 32-core machine). `script` and `checked` leave no
-unresolved write. `strict` leaves 307 of about 1,300: its devices on a 300 ms link offer more than one commit per round
-trip to the busiest database, and a device that falls asleep with the reservation blocks the others for 2 s.
+The long one is not explained, since a run that passes keeps no log. It is one second more than the others, which fits a second
+election, or a request that was hedged after 1 s to a node that still knew the old leader. Six more runs with histories, to trace it, on the
+shared 32-core machine, had 42 gaps of 974 to 1,139 ms. With the earlier election timeout, 28 gaps were 1,135 to 1,335 ms.
 
-## Campaign (target: 1,000 process faults and 1,000,000 operations without a violation)
-`lazypage-sim campaign --work-dir DIR --parallel 2 --first-seed N`, split over eight VMs, with the history checker, all
-three modes, constant garbage collection, and 1 MB caches in every second run. The build was that of the commit "Give a
-write a new id after it was refused for an expired snapshot"; later commits were not covered.
+## What the checks found
+Each failure was traced from its history, log or seed. `history-checker.md` has the gaps that had hidden the first ones.
 
-| Runs | Transactions | Commits | Process faults | Device faults | Message faults | Violations |
-| --- | --- | --- | --- | --- | --- | --- |
-| 40 | 1,036,759 | 537,325 | 1,174 | 11,722 | 17,981 | 0 |
+| Symptom | Found by | Cause | Fix |
+| --- | --- | --- | --- |
+| Three of four shards never had a leader again | Campaign seed 3606, once in about 115 runs | A restarted node took the leader's uncommitted entries as its recovery bound, and that disk was then lost | `8f2630c`; a narrower case remains |
+| A committed write was reported as `Blocked`, and the application made it again (P7) | Campaign seed 32702, once in 47 runs | A restored device refused a write by itself. A first fix covered only a write in flight | `2d9ca59`: only the server refuses |
+| The same for a `strict` write in flight, without any restore (P7) | Stress | The same decision on the device | The same |
+| `StaleSnapshot` for a write that a duplicate then committed (P2) | Stress, 9 of 11 runs | Its base was a pending commit, after a refusal in the same exchange | `c7b9667` |
+| A row pointed at another device's row (P8) | Stress, 10 of 11 runs | A rowid was guarded only if its insert was replayed beneath the write | `4d98607` |
+| `query` never returned | Stress, 4 of 95 runs; two have a backtrace | From `4d98607`: a `strict` write that had to be hidden stayed in the view | `04b0643` |
+| Two devices had each of 14,000 new writes `Blocked` | Campaign seed 41004, once in 10 runs | From `4d98607`: a refused insert that stayed in the outbox bound every later write | `20ec16d` |
+| `create_snapshot` and `delete_snapshot` failed although they were applied | Stress, 3 of 83 runs | Their retries were not idempotent | `d16eb28` |
+| A queued write overwrote a row after all servers were restored from an older copy (P8) | By hand; the edge case had no test | The device's history was checked after its writes | `b650c79` |
+| A shard halted with no bad disk | Simulation, 1 of 5,000 seeds | From `8f2630c`: a removed voter copied its own removal, and won an election | `b54bbdc` |
+| `SnapshotExpired` on a device whose clone had synced | Stress, once locally and once on separate machines | The clone was copied during a sync, and released that sync's lease. It was in memory, and so had its original's instance id, which is a stated limit of P6 | None in the product. Stress clones now have their own id, as a copied directory has (`c966aa0`, reviewed). With a shared id the new test fails |
 
-These runs reach the target's counts, but the suite is **not** free of failures: one from an earlier campaign is not fixed.
+Three of these came from fixes of earlier rows, so each fix needs the whole check again.
 
-**A restart and one lost disk can halt a shard.** In seed 3606, once in about 115 runs, three of four shards never had a
-leader again. In each, the stored recovery bound was one or two entries above all three logs (for example 2,835, with logs
-ending at 2,833, 2,674 and 2,674). By the schedule, node 1 restarted at the moment that node 2 was wiped; it must have
-adopted node 2's uncommitted entries as its bound. It cannot tell that from a rollback of its own disk, in which case
-those entries were committed, so halting is the safe answer. Nothing is logged, and only `cluster force` ends it. The
-seed depends on timing: on the build above, one of three further runs of it left all nodes unready in the same way
-(`campaign --first-seed 3606 --parallel 1 --min-faults 1 --min-operations 1`). Those three are not in the table.
-
-The schedules of the short smoke test and of the campaign are unchanged.
-
-## What the earlier runs found
+## What the first campaigns found
 | Symptom | Cause | Fixed in |
 | --- | --- | --- |
 | A node stopped flushing for good after a store fault | SQLite jobs filled Tokio's blocking pool while they waited for page reads that needed the same pool | node |
@@ -52,14 +82,3 @@ The schedules of the short smoke test and of the campaign are unchanged.
 
 The "dropped" one changed a check. The application is now credited with a refusal once `wait` has returned it; a write that
 vanishes without that is still a violation, both here and in the history checker.
-
-## A write reported as refused had committed
-
-The campaign at `569717e` ran 47 runs, 1,319,044 transactions and 1,380 process faults. One failed: seed 32702, `checked`, with
-`MisreportedOutcome`, and the simulated application then made the change a second time. The history shows a write that committed
-with no requirement, and a restart of its device from an earlier state in which it followed a chain of queued writes. It was reported
-as refused while in flight, 100 ms before the server's `Committed` arrived. The only path found that does this is the removal of a
-refused entry, which blocked its dependents on the device. That assumed that a dependent cannot have been applied, but another copy
-of the replica can have sent it under the same id without the requirement.
-
-A first fix covered only a dependent in flight. The server now decides every refusal (`write-cancellation.md`).

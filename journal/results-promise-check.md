@@ -1,18 +1,46 @@
 # The promise check on separate machines
 
-Four 2-core virtual machines each ran a node and a store, with 8 shards, fsync and TLS. Tuning made background work
-constant: retention 2 s, a flush every 0.5 s, a checkpoint every 2 s, 16 MB of memory cache, and 8 s until a silent node
-or store is replaced. One 4-core machine ran these at once, with every history checked:
+It was run by a checker that wrote none of the product. Six 2-core virtual machines each ran a node and a store, with 8 shards, fsync
+and TLS. Tuning made background work constant: retention 1 s, a flush every 0.5 s, a checkpoint every 2 s, 16 MB of memory cache, and
+8 s until a silent node or store is replaced. One 8-core machine ran these at once for 240 s, with every history checked:
 
 ```sh
-lazypage-stress --config client.toml --duration ${T}s --volume-count 2 --device-count 3
-lazypage-sim run benchmarks/workloads/faults.toml --config client.toml --mode $MODE --scale 0.4 --duration-s $T \
+lazypage-stress --config client.toml --duration 240s --volume-count 2 --device-count 3
+lazypage-sim run benchmarks/workloads/faults.toml --config client.toml --mode $MODE --scale 0.4 --duration-s 240 \
     --constant-gc --device-fault-interval-s 10 --message-fault-percent 2 --history DIR   # strict, checked and script
-lazypage cluster drain NAME; lazypage cluster activate NAME                              # in a loop
+lazypage cluster drain NAME; lazypage cluster activate NAME                              # one loop for nodes, one for stores
 ```
 
-The online writers stayed awake for the whole run. Run 1 differed: scale 0.2, online writers for 60 s, and no store was
-drained, because of a wrong path in its configuration. A power loss kills the processes and drops their unsynced writes.
+The online writers stayed awake for the whole run. Every run had the same faults, during the drains:
+
+| Fault | Count |
+| --- | --- |
+| Power loss, which drops unsynced writes: all machines; two; one | 3; 1; 3 |
+| Partitions: one server; one-way; two servers; one server from servers and clients | 1 each |
+| Pauses of 5 and 10 s | 2 |
+| A machine's disk is wiped; rolled back by 14 s | 1; 1 |
+| A machine is added to the first four; removed while it runs; destroyed and then removed | 2; 1; 1 |
+
+| Run | Build | Drains: nodes, stores | Commits: stress, `strict`, `checked`, `script` | Result |
+| --- | --- | --- | --- | --- |
+| 1 | Development, after `2d9ca59` | about 30, 16 | 18,630; 7,478; 25,307; 25,372 | Stress failed: false `StaleSnapshot` and wrong rowids, both known by then |
+| 2 | Development, `021dc74` | 28, 15 | 24,692; 9,325; 25,150; 25,149 | No violation |
+| 3 | Release, `0dd111c` | 30, 15 | 25,707; 9,029; 25,161; 25,162 | No violation |
+| 4 | Release, `3bb46f3` | 29, 16 | 31,278; 8,444; 25,266; 25,263 | Histories clean. Stress failed once: a clone in memory released its original's lease |
+
+`results-faults.md` has each finding and its fix. In no run was an acknowledged commit lost, no server exited by itself, and every
+shard had a leader at the end. `checked` and `script` mode finished every write. `strict` mode cannot keep up with this load, and left
+11,500 to 13,600 writes unresolved. The auditor verified the pages of 83% to 98% of the commits in runs 2 to 4; the others expired first.
+
+A drain counts even if its command was interrupted, by a power loss or after 15 s. `cluster drain` and `cluster remove` of a store exit
+with `Unavailable` at once when a store restarts, and must be repeated; those of a node wait.
+
+**Not covered.** Devices keep their files in memory, and the browser, Python and mobile bindings are not under fault load. Object storage
+is `lazypage store`, not S3. No disk is slow or full on these machines; the seeded simulation has those faults.
+
+## The first check
+Four 2-core machines, retention 2 s, and no machine added or lost. The stress workload had no retries, rowids or message faults. Run 1
+had scale 0.2, and drained no store.
 
 | Run | Build | Load | Power loss: all, one | Partitions, pauses | Wipes, rollbacks | Drains: nodes, stores | Commits: stress, `strict`, `checked`, `script` | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -29,8 +57,5 @@ other modes.
 **The power loss has an effect.** With a mutation that skips the log's fsync, one power loss of all machines made the run
 fail, both times that it was tried. It failed by halting and not by a wrong answer: the nodes came back with logs that
 named checkpoints which had since been deleted (seen in the logs of the second attempt), and no device could finish. So
-this shows that unsynced writes are dropped, but it does not exercise `LostCommit` or `ForkedSnapshot`. Only their unit
-tests do.
-
-**Not seen here.** The simulator's campaign once halted shards for good after one wipe that coincided with another node's
-restart. `docs/guarantees.md` states that limit.
+this shows that unsynced writes are dropped, but it does not exercise `LostCommit` or `ForkedSnapshot`. A rollback of
+all servers does (`history-checker.md`).
