@@ -8,7 +8,6 @@
 #![recursion_limit = "256"]
 
 mod admission;
-mod background;
 mod blocking;
 mod clock;
 mod config;
@@ -17,6 +16,7 @@ mod operations;
 mod prefetch;
 mod request;
 mod routing;
+mod runtimes;
 mod sequencer;
 mod server;
 mod serving;

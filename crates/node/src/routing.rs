@@ -68,6 +68,7 @@ impl RequestHandler for Node {
         let _in_flight = self.track_request();
         let result = async {
             let request = authorize_request(self, request, context.is_first_request)?;
+            let _backlog = self.admission.track_backlog(&request.request);
             match &request.request {
                 Request::Volume { volume, .. } => {
                     let shard_id = find_shard_id(&volume.name, self.topology.get_shard_count());
@@ -198,6 +199,7 @@ pub async fn handle_forwarded_request(node: Arc<Node>, message: Bytes, mut respo
         });
         match request {
             Ok(request) => {
+                let _backlog = node.admission.track_backlog(&request.request);
                 if let Some(shard) = find_serving_shard(&node, shard_id, &request.request) {
                     serve_request(&node, &shard, request, &sink).await;
                 }

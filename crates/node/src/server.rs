@@ -25,10 +25,10 @@ use tokio::{net::TcpListener, runtime::Handle, time::sleep};
 use crate::{
     NodeConfig,
     admission::Admission,
-    background::get_background_runtime,
     clock::Clock,
     node::Node,
     routing::handle_forwarded_request,
+    runtimes::{get_background_runtime, get_peer_runtime},
     telemetry::update_gauges,
     topology::{LocalShards, PeerNetwork, Topology, create_peer_handler},
 };
@@ -116,8 +116,10 @@ pub async fn run_node(
 ) -> anyhow::Result<()> {
     let consensus_thread = ConsensusThread::start().context("cannot start the consensus thread")?;
     let consensus = Consensus::open(&config, consensus_thread.get_runtime()).await?;
-    let peer_server = PeerServer::bind(config.peer_listen, &consensus.identity)
-        .await
+    let (address, identity) = (config.peer_listen, consensus.identity.clone());
+    let peer_server = get_peer_runtime()
+        .spawn(async move { PeerServer::bind(address, &identity).await })
+        .await?
         .with_context(|| format!("cannot listen on peer_listen {}", config.peer_listen))?;
     let host = consensus.host.clone();
     let node = Arc::new(start_node(&config, consensus)?);
@@ -258,9 +260,9 @@ fn register_peer_handlers(server: &PeerServer, node: &Arc<Node>) {
         async move { placement.handle_request(request).await.ok() }.boxed()
     };
     server.register_handler(Service::Control, create_peer_handler(handle_control));
-    let node = node.clone();
+    let (node, runtime) = (node.clone(), Handle::current());
     let handle_forward = move |message: Bytes, responder: Responder| {
-        tokio::spawn(handle_forwarded_request(node.clone(), message, responder));
+        runtime.spawn(handle_forwarded_request(node.clone(), message, responder));
     };
     server.register_handler(Service::Forward, Arc::new(handle_forward));
 }

@@ -16,9 +16,9 @@ const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(10);
 /// The permits for each core that remain when the CPU is saturated. A VM delays timers well before
 /// that, so a lower number leaves its CPU idle.
 const MIN_PERMITS_PER_CORE: usize = 32;
-/// With more waiting requests for each core, the node is overloaded. A shorter queue only keeps the
-/// CPU busy, and its batching raises the throughput.
-const MAX_WAITERS_PER_CORE: usize = 128;
+/// With more unfinished requests for each core, a saturated node is overloaded. A shorter backlog
+/// only keeps the CPU busy, and its batching raises the throughput.
+const MAX_BACKLOG_PER_CORE: usize = 64;
 /// With a longer scheduling delay, the node is overloaded by work that precedes admission.
 const OVERLOAD_SCHEDULING_DELAY: Duration = Duration::from_millis(100);
 /// The connections per period and core that are always accepted.
@@ -33,7 +33,7 @@ const QUIET_PERIODS_TO_LIFT: u32 = 10;
 pub struct Observation {
     pub scheduling_delays: [Duration; SAMPLE_COUNT],
     pub active_count: usize,
-    pub waiter_count: usize,
+    pub backlog_count: usize,
 }
 
 /// The current limits of a node.
@@ -46,7 +46,7 @@ pub struct Limits {
     connection_credit: f64,
     accepted_count: f64,
     mean_accepted_count: f64,
-    mean_waiter_count: f64,
+    mean_backlog_count: f64,
     overloaded_period_count: u32,
     quiet_period_count: u32,
 }
@@ -61,7 +61,7 @@ impl Limits {
             connection_credit: 0.0,
             accepted_count: 0.0,
             mean_accepted_count: 0.0,
-            mean_waiter_count: 0.0,
+            mean_backlog_count: 0.0,
             overloaded_period_count: 0,
             quiet_period_count: 0,
         }
@@ -82,15 +82,15 @@ impl Limits {
 
     /// Sets the limits of the next period.
     pub fn finish_period(&mut self, observation: Observation) {
-        let Observation { mut scheduling_delays, active_count, waiter_count } = observation;
+        let Observation { mut scheduling_delays, active_count, backlog_count } = observation;
         scheduling_delays.sort();
         let delay = scheduling_delays[SAMPLE_COUNT / 2];
-        // Requests that wait only for their own volume's share are no reason to refuse others.
+        // Without saturation, a backlog waits for one volume or a peer, so others are not refused.
+        let is_saturated = delay > MAX_SCHEDULING_DELAY || active_count >= self.permit_count;
         let is_overloaded = delay > OVERLOAD_SCHEDULING_DELAY
-            || (active_count >= self.permit_count
-                && waiter_count > MAX_WAITERS_PER_CORE * self.core_count);
-        let is_draining = (waiter_count as f64) < self.mean_waiter_count;
-        self.mean_waiter_count += (waiter_count as f64 - self.mean_waiter_count) / 4.0;
+            || (is_saturated && backlog_count > MAX_BACKLOG_PER_CORE * self.core_count);
+        let is_draining = (backlog_count as f64) < self.mean_backlog_count;
+        self.mean_backlog_count += (backlog_count as f64 - self.mean_backlog_count) / 4.0;
         self.adjust_connection_rate(is_overloaded, is_draining);
 
         let permit_count = if delay > MAX_SCHEDULING_DELAY {

@@ -11,7 +11,11 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{Error, Result, page::compute_checksum};
+use lazypage_core::{
+    Error, Result,
+    page::compute_checksum,
+    wire::{Operation, Request},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -54,6 +58,8 @@ struct State {
 pub struct Admission {
     max_waiter_count: usize,
     state: Mutex<State>,
+    /// Has one more owner for each request in the backlog.
+    backlog_tracker: Arc<()>,
 }
 
 /// The right to run one request. Dropping it admits the next.
@@ -73,8 +79,11 @@ impl Admission {
             active_count: 0,
             queues: Default::default(),
         });
-        let admission =
-            Arc::new(Self { max_waiter_count: max_permit_count * WAITERS_PER_PERMIT, state });
+        let admission = Arc::new(Self {
+            max_waiter_count: max_permit_count * WAITERS_PER_PERMIT,
+            state,
+            backlog_tracker: Arc::default(),
+        });
         tokio::spawn(adapt_limits(Arc::downgrade(&admission)));
         admission
     }
@@ -103,6 +112,14 @@ impl Admission {
                 Duration::from_millis(rand::random_range(RETRY_AFTER_MS)),
             )),
         }
+    }
+
+    /// Counts `request` in the backlog until the result is dropped, whether it runs, waits or is
+    /// forwarded. A subscription is not counted, since it is meant to stay open.
+    pub fn track_backlog(&self, request: &Request) -> Option<Arc<()>> {
+        let is_subscription =
+            matches!(request, Request::Volume { operation: Operation::Subscribe, .. });
+        (!is_subscription).then(|| self.backlog_tracker.clone())
     }
 
     /// Returns the numbers of running and of waiting requests.
@@ -145,9 +162,11 @@ impl Admission {
     }
 
     fn adjust_limits(self: &Arc<Self>, scheduling_delays: [Duration; SAMPLE_COUNT]) {
-        let (active_count, waiter_count) = self.count_requests();
+        let backlog_count = Arc::strong_count(&self.backlog_tracker) - 1;
+        metrics::gauge!("lazypage_request_backlog").set(backlog_count as f64);
         let state = &mut *self.state.lock();
-        state.limits.finish_period(Observation { scheduling_delays, active_count, waiter_count });
+        let active_count = state.active_count;
+        state.limits.finish_period(Observation { scheduling_delays, active_count, backlog_count });
         metrics::gauge!("lazypage_admission_permits").set(state.limits.permit_count as f64);
         self.admit_waiters(state);
     }

@@ -103,3 +103,17 @@ fn full_queue_refuses_the_newest_request_of_the_busiest_volume() {
     });
     assert_eq!(refusals, [false, false, true, false]);
 }
+
+#[test]
+fn backlog_limits_connections_only_if_the_cpu_is_saturated() {
+    for (delay_ms, backlog_count, is_limited) in
+        [(20, 1000, true), (20, 100, false), (1, 1000, false)]
+    {
+        let mut limits = Limits::new(256, 4);
+        let scheduling_delays = [Duration::from_millis(delay_ms); SAMPLE_COUNT];
+        for _ in 0..5 {
+            limits.finish_period(Observation { scheduling_delays, active_count: 1, backlog_count });
+        }
+        assert_eq!((0..100).any(|_| !limits.admit_connection()), is_limited);
+    }
+}
