@@ -4,6 +4,24 @@
 three load VMs; *together* is all on one VM. Each row is one run unless it says otherwise, and no run had a violation.
 All invariants were checked; `integrity_check` ran only where noted. The reasoning is in [hot-volume.md](hot-volume.md).
 
+## Build `038e029`, apart
+One run each, on one set of VMs. The later sections are from earlier builds.
+
+| Workload, mode | Result | Target |
+| --- | --- | --- |
+| `hot.toml`, `script` | 99.72% acknowledged; bad-link commit latency 332 / 440 ms (p50 / p99); worst device 0.981 | met |
+| `hot.toml`, `checked`, full mix | 99.63%; 383 / 1,963 ms; worst device 0.958; 5.9% conflicts | none |
+| `queued.toml`, `script` | `wake_to_first_ack` 764 / 813 ms; all wakes complete | met |
+| `queued.toml`, `checked` | 788 / 1,451 ms; 99.98% complete; 7.6% conflicts | met |
+| `saturation.toml`, `script`, 5,700/s offered | 5,376 commits/s over 20 s; p99 commit latency 2.5 s | 5,000/s: met |
+| the same at 2 and 3 times the load | 6,419 and 6,520 commits/s, with unresolved writes | |
+| `strict_loopback.toml`, `strict` | 73 commits/s; 1.12 attempts; every writer committed | 400/s: **missed** |
+| 3,000 bad-link writers at 4,000/s, beside 620/s on other volumes, `script`, 45 s | All 4,000/s after the start; commit latency 345 / 785 ms | |
+
+On `c24deff` and other VMs, `saturation.toml` gave 5,696/s with a p99 of 93 ms, and 8,093/s at twice the load. Whether the machines or the build
+cause the difference was not separated. The 3,000 writers reached 1,442/s on `973d585` (six servers), 1,774/s on `08f2395` and 2,693/s on `c24deff`.
+`results-scale-out.md` has them in a cluster of 48.
+
 ## workloads/hot.toml, scale 1, 300 device processes (`--devices-per-process 1`)
 Targets: 99% of the writes acknowledged, bad-link p99 `commit_latency` at most 1.2 s, worst device at least 0.97.
 

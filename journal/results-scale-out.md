@@ -1,11 +1,150 @@
 # Results: scaling out
 
+Build `038e029` unless stated, `script` mode, the bad link, default settings (fsync, TLS, three replicas), 8 shards per machine. Each
+server is a VM with a node and a store; load generators are separate 8-core VMs. **Each row is one run**, checked by the workload's
+invariants without `integrity_check`. **No run had a violation.** The VMs' traffic passes through tunnels on their own cores (MTU
+60,000 between servers; device datagrams have their real size), and their processors differ by up to a factor of two. A 4-core VM is
+saturated at about 3.3 busy cores. Commits/s are those after the first 10 s, and times are `wake_to_first_ack` over the whole run.
+
+| Target | Result | Verdict |
+| --- | --- | --- |
+| `peak.toml`, scale 1, three 4-core machines: 3,000 commits/s, p99 at most 2.0 s | 2,370 commits/s at 1.80 s; overloaded at 3,000 | **Missed** |
+| Aim: 6,000 commits/s on them | | **Missed** |
+| 3, 6, 12 and 24 machines: 80% of linear | 122%, 90% and 99% of linear | Met |
+| Ten times the customer on at most 48 machines | 30,025 commits/s, p99 1.15 s, on 48 of 8 cores, with fewer rows | Met in one run; in the other the hot volume fell behind |
+| Destroying a machine: no loss, commits within 2 s, three copies restored | 1.42 to 1.52 s; replicas after 41 s, objects after 135 s | Met, on 8-core machines |
+| An idle volume: no CPU, at most 10 KB | About 2 KB (below, on an earlier build) | Met |
+
+## peak.toml at scale 1 on three 4-core machines
+All 40 GB of data, three generators. A and B are two sets of VMs. Runs last 70 s unless stated, with `--load-multiplier`.
+
+| Machines, build | Offered commits/s | Acknowledged | p50 / p99, s | Wakes complete | Unresolved writes | Generators' CPU, s; p99 lag, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| A, `038e029` | 2,358 | 2,370 | 1.15 / 1.80 | 100.0% | 0 | 495; 1 |
+| A, `038e029` | 2,640 | 2,426 | 2.50 / infinite | 86.7% | 1,558 | 576; 1 |
+| A, `038e029` | 3,000 for 300 s | 626 | infinite / infinite | 4.5% | 0 | 3,260; 2 |
+| B, `038e029` | 750 | 745 | 1.07 / 1.55 | 100.0% | 0 | 207; 0 |
+| B, `038e029` | 1,500 | 1,521 | 1.11 / 2.51 | 100.0% | 0 | 341; 0 |
+| B, `038e029` | 2,400 | 2,401 | 1.17 / 2.13 | 100.0% | 0 | 542; 2 |
+| B, `038e029` | 2,700 | 1,060 | 7.42 / infinite | 43.1% | 16,811 | 707; 2 |
+| B, `038e029` | 3,000 | 723 | infinite / infinite | 17.9% | 23,362 | 739; 3 |
+
+**What limits it: CPU.** At 2,400 commits/s the machines spend 3.7 ms per commit with its 0.43 wakes, and 3,000/s allows 3.3 ms.
+
+| Per commit at 2,400/s, all three machines | ms |
+| --- | --- |
+| Nodes | 2.6 |
+| Stores, the tunnel, the virtual disk and other kernel threads | 1.1 |
+
+Per wake, which has two commits, the nodes use about 6 ms. One volume with no handshakes and large batches (`saturation.toml`, `c24deff`)
+costs the nodes 0.8 ms per commit, so of the 6 ms about 1.6 are the commits, and the rest is the handshake, the sync, the prefetch,
+the lease and the smaller batches.
+
+The roofline (calculated) of a wake with two commits is about 0.9 ms: 0.1 for the handshake's key exchange and signature, 0.3 for 20
+datagrams at 15 µs, 0.1 for three SQL transactions (`script-runner.md`), 0.1 for replication (`raft-cpu.md`), and 0.3 to decompress
+and compress some 25 pages. The nodes are **about 7 times above it**, and the profile has no peak (`node-runtime.md`).
+
+### Collapse above capacity
+`038e029` did not degrade gracefully. About 10% above capacity, commits fell to a quarter and stayed there until the load ended. Writes
+had stopped holding admission permits, so the queue that triggers connection shedding no longer formed. The runtime's backlog grew to
+seconds, Raft messages waited in it, and the busiest node lost its leaderships. It then forwarded 2,000 requests/s to the other two,
+with no limit. `overload.md` has the fix. With it, on `scale_out.toml --scale 0.5`, three different sets of three machines:
+
+| Shedding starts at, unfinished requests per core | 3,900/s offered: commits/s, wakes complete | 2,730/s offered: p99, s |
+| --- | --- | --- |
+| **64** | 3,978, 98.7% | 1.20 |
+| 160 (the slowest machines) | 3,593, 86.9% | 4.13 |
+| 32, sooner and at 75% of the accepted rate | 2,945, 66.3% | 1.19 |
+
+The sets differ in speed by about as much as the variants, so this shows only that none collapses.
+
+## Throughput by cluster size
+```sh
+lazypage-sim run benchmarks/workloads/scale_out.toml --scale $(MACHINES / 6) --load-multiplier M --duration-s 45 --drain-s 10 \
+    --reuse-databases --skip-integrity-check --config client.toml --machine-count G ...
+```
+4-core servers, with 400 to 4,000 jobs per database, so nearly all pages are cached. M was raised or lowered by 14% until the p99
+crossed 2 s, then bisected. All five runs of each size, in the order of their load; the best one within 2 s is bold.
+
+| Machines (generators) | Offered commits/s | Acknowledged | p50 / p99, s | Wakes complete | Unresolved writes | Generators' CPU, s; p99 lag, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 (3) | 2,510 | 2,511 | 1.12 / 1.38 | 100.0% | 0 | 350; 1 |
+| 3 (3) | 2,690 | 2,692 | 1.11 / 1.25 | 100.0% | 0 | 384; 1 |
+| 3 (3) | 2,780 | **2,783** | 1.11 / 1.28 | 100.0% | 0 | 398; 1 |
+| 3 (3) | 2,820 | 2,911 | 1.23 / 6.47 | 98.9% | 0 | 433; 2 |
+| 3 (3) | 2,860 | 2,632 | 2.67 / infinite | 85.9% | 0 | 460; 2 |
+| 6 (5) | 5,210 | 5,217 | 1.10 / 1.21 | 100.0% | 0 | 761; 2 |
+| 6 (5) | 5,930 | 5,936 | 1.11 / 1.39 | 100.0% | 0 | 825; 3 |
+| 6 (5) | 6,770 | **6,781** | 1.17 / 1.69 | 100.0% | 0 | 966; 4 |
+| 6 (5) | 7,240 | 7,135 | 1.29 / 2.72 | 100.0% | 0 | 1,034; 5 |
+| 6 (5) | 7,710 | 3,194 | 6.01 / infinite | 46.8% | 14,981 | 1,334; 10 |
+| 12 (8) | 9,630 | 9,651 | 1.11 / 1.24 | 100.0% | 0 | 1,280; 3 |
+| 12 (8) | 9,970 | **9,971** | 1.11 / 1.25 | 100.0% | 0 | 1,281; 2 |
+| 12 (8) | 10,140 | 10,199 | 1.14 / 2.38 | 100.0% | 0 | 1,280; 2 |
+| 12 (8) | 10,310 | 10,367 | 1.12 / 3.64 | 100.0% | 0 | 1,316; 3 |
+| 12 (8) | 10,980 | 10,944 | 1.13 / 3.85 | 100.0% | 0 | 1,414; 4 |
+| 24 (15) | 19,260 | 19,286 | 1.11 / 1.30 | 100.0% | 0 | 2,381; 2 |
+| 24 (15) | 21,960 | **21,992** | 1.14 / 1.65 | 100.0% | 0 | 2,706; 4 |
+| 24 (15) | 22,730 | 22,775 | 1.13 / 2.05 | 100.0% | 0 | 2,706; 4 |
+| 24 (15) | 23,490 | 23,541 | 1.15 / 2.02 | 100.0% | 0 | 2,833; 4 |
+| 24 (15) | 25,030 | 25,017 | 1.19 / 4.04 | 100.0% | 0 | 3,054; 6 |
+
+**Met:** 6, 12 and 24 machines reach 122%, 90% and 99% of the three machines' 928 commits/s each. The sets of VMs differ, which explains
+the 122%. Against the best set (six machines, 1,130 each), 12 and 24 reach 74% and 81%. Near the limit, a run with less load can be
+worse than one with more. The runs are short, so they contain little compaction.
+
+| Whole machines, ms per commit | 3 machines | 24 machines | Packets between servers per commit, 24 machines |
+| --- | --- | --- | --- |
+| `f7e7a7c`: each node has replicas in common with all others | 5.3 | 8.4 | 13 |
+| `c24deff`: ring placement, load-aware leaders, deltas in the log, fewer datagrams | | 4.9 to 5.5 | 6 |
+| `038e029`: idle traffic independent of size, and other changes | 2.9 to 3.3 | 3.0 to 3.4 | 1 |
+
+The load per machine rose from row to row, which also lowers the cost per commit. The tunnel costs about 18 µs per packet sent and 16 µs per
+packet received, plus 2.5 and 9 ns per byte (paced UDP between two VMs, 4 s per point). So the number of peers decided the scaling.
+
+## Ten times the devices and databases
+`peak_few_rows.toml --scale 10 --duration-s 90`: 400,000 devices, 59,991 databases and the full 30,000 commits/s. Only the row counts are
+reduced (200,000 in the hot database, 400 to 4,000 in the others). 48 servers of **8 cores**, 384 shards, 24 generators.
+
+| Run | Devices | Commits/s over all 90 s | p50 / p99, s | p99 commit latency, s | Generators' CPU, s; p99 lag, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 397,000 periodic | 25,669 | 1.06 / 1.23 | 0.39 | 7,607; 3 |
+| 1 | The hot volume, 3,000 writers | 3,097 | 1.23 / 3.66 | 27.7 | |
+| 2 | 397,000 periodic | 25,676 | 1.06 / 1.14 | 0.37 | 7,073; 2 |
+| 2 | The hot volume, 3,000 writers | 3,869 | 1.22 / 3.97 | 0.54 | |
+
+Run 2 passed, with 30,025 commits/s after the first 10 s and a p99 of 1.15 s over all devices. Run 1 **failed with 185 unresolved writes**.
+Its hot volume held 4,000/s for 62 s, using 5.5 of its machine's 8 cores. Then the host took 1 to 2 cores from that VM, and the volume fell to
+1,200 to 2,400/s until the load ended. The balancer had left that machine only this shard, so 4,000/s is near the limit of one machine. A hot
+writer wakes once, and its first write arrives at random within the wake, so its p99 is mostly that wait. The machines averaged 2.9 busy cores.
+
+## Destroying a machine at peak
+`peak_few_rows.toml --duration-s 260 --commit-times FILE` at 3,000 commits/s on four 8-core servers, because three 4-core survivors
+would not carry the load. The gap of a shard is the longest time in which no device got an acknowledgement from it; on the other shards it is at most 0.3 s.
+
+| Build | Gap of each shard that the machine led, s | Longest gap during the repair, s | Three replicas after, s | Three copies of objects after, s |
+| --- | --- | --- | --- | --- |
+| `a5ac1e4` | at most 1.96 | 8.9 | 50 | 100 |
+| `021dc74` | 1.41 to 1.61 | 0.23 | 42 | The run ended first |
+| `038e029` | 1.42 to 1.52 | 0.30 | 41 | 135; the last store confirmed it after 186 |
+
+Nothing was lost, no write stayed unresolved, and no operator acted. In the last run every wake completed. For 30 s, until each device had
+woken once, the p99 was 2.1 s instead of 1.15 s, since a device first tries the dead leader. The first run showed two defects, both fixed: all replica
+moves and the stores' repair began at the same moment and stalled the disks, and devices tried the dead node on every wake.
+
+## Wrong measurements
+- A p99 of 4 to 6 s in the first seconds of some runs came from the generators (`simulator.md`).
+- A slow 8-core generator saturated at 1,570 commits/s on `f7e7a7c`, with a p99 scheduling lag of only 18 ms. The runs above kept generators
+  below 6 busy cores, except in overload.
+
+## History: before the work above
+
 All runs: `script` mode, the bad link, default settings (fsync, TLS, three replicas), 8 shards per machine. Each server is a 4-core
 VM with a node and a store; load generators are separate 8-core VMs. **Each figure is one run**, checked by the workload's
 invariants without `integrity_check`. The VMs' traffic passes through tunnels on their own cores, and their processors differ by up
 to a factor of two. Row counts are reduced (400 to 4,000 jobs per database), so nearly all pages are cached.
 
-## Throughput by cluster size
+### Throughput by cluster size
 ```sh
 lazypage-sim run benchmarks/workloads/scale_out.toml --scale $(MACHINES / 12) --load-multiplier M --duration-s 35 --drain-s 15 \
     --reuse-databases --skip-integrity-check --config client.toml --machine-count G ...
@@ -32,7 +171,7 @@ Node CPU per commit does not grow with size: 4.7, 4.5 and 4.3 ms on 6, 12 and 24
 8 ms, tunnels included. The tail probably comes from the slowest machine: of the 12, one was 324% busy, and the next 251%. Placement
 gives every machine an equal share whatever its speed, so weighting by measured load is the next step.
 
-## Ten times the devices and databases
+### Ten times the devices and databases
 `peak_few_rows.toml --scale 10 --load-multiplier 0.4 --duration-s 80` on 48 servers (384 shards) and 20 generators (3,759 CPU s, 95 GB,
 p99 lag 2 ms): 400,000 devices and 59,991 databases, at **40% of the target rate**. The full rate was not run, since 24 machines
 already missed the p99 at two thirds of their share of it.
@@ -48,7 +187,7 @@ raises its batching period to 16 ms, and admission gives one volume 128 requests
 period; the run was not repeated. Nodes used 1.4 cores and 1.6 GB on
 average, and machines 2.8 of 4 cores. Importing the databases took 51 s.
 
-## Destroying a machine under load
+### Destroying a machine under load
 `peak_few_rows.toml --scale 0.2 --load-multiplier 1.5 --duration-s 200` on four servers (three of 4 cores, one of 8), at 895 commits/s,
 which is below peak. One 4-core machine was destroyed about 23 s into the load.
 
@@ -59,7 +198,7 @@ which is below peak. One 4-core machine was destroyed about 23 s into the load.
   after the run had deleted its volumes.
 - Commits dipped again 30 s after the loss (629 in one second), when all replacements ran at once.
 
-## Idle volumes
+### Idle volumes
 Three local nodes with 24 shards on the busy development machine, before and after importing 10,000 databases of 100 rows. Every node
 holds every volume.
 

@@ -49,5 +49,12 @@ same random 1%, which is kinder to the nodes' caches than 400 different sets wou
 **Cost.** `queued.toml` at scale 1 took 12 ms of CPU per wake and 230 KB per device on the load machines, with a p99
 scheduling lag of 2 ms. The profile is flat: QUIC, TLS, allocation and task wake-ups.
 
+**The generators distorted the first seconds.** A profile showed a tenth of their CPU in glibc's allocator, so they were switched to
+mimalloc. Short runs then had a p99 of 4 to 6 s in their first 8 s, while the scheduling lag stayed at 15 ms. A device had a new thread
+for each call, each new thread touched a huge page, and a VM faults such pages slowly: resident memory rose by 2 GB in 3 s, at 3 to 5
+cores of system time. The allocator is glibc's again, and the threads come from a pool that is started before the load. With both changes,
+the p99 of the first second equals that of the others (1.2 s at 10,000 commits/s). They were not measured apart. Scheduling lag does not
+reveal such a stall, so the report now has the p99 of each second.
+
 **Random faults destroy data on one node and one store per run.** With two wiped copies, a lost commit is not a bug, and
 the run could prove nothing. Faults that only stop or isolate processes overlap freely.
