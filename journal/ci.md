@@ -1,0 +1,34 @@
+# Running the checks side by side
+
+## Problem
+
+`.ci/run` took 2,119 s on 32 cores. Its steps ran one after another, and so did the test executables. Several steps also
+rebuilt the workspace, because `cargo build`, `cargo test` and `cargo build -p` each select other features.
+
+## Changes
+
+| Change | Why |
+| --- | --- |
+| Each check is a script, and one runs at a time per three cores | Most are a release build whose last crates use few cores. Two cores still run them in turn |
+| Every check builds the workspace with the same arguments | One build serves all, and none replaces a binary that another is running |
+| Clippy and each binding have their own build directory | Cargo locks a build directory. The cost is that the C dependencies are compiled once more for each |
+| `cargo nextest` runs all test executables at once, and a cluster test takes two slots | 549 tests took 101 s after the build, on a machine with a load of 110 |
+| Checks other than the tests run at a lower priority | Compilers must not starve a test cluster's heartbeats |
+
+The changes were timed only together. No check was dropped, and the linters of [structure-review.md](structure-review.md) were added.
+
+## Result
+
+From a clean clone of `08a660d`, on 26 cores that other work also used, with the tools already installed: **541 s**, one run.
+
+| Check | Seconds | Check | Seconds |
+| --- | --- | --- | --- |
+| `mobile` | 541 | `install` | 417 |
+| `lint-rust` | 476 | `s3` | 377 |
+| `browser` | 467 | `doc-examples` | 352 |
+| `tests` | 434 | `sqlite-extension` | 339 |
+| `python` | 419 | `lint-scripts` | 161 |
+
+These times include waiting for the shared build. In that run `s3` failed: under the compilers' load, a request exceeded the
+5 s timeout that the test had set for its outage step. The other steps now use the default timeout. A run on two cores, and one
+that installs every tool, were not timed.
