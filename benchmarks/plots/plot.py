@@ -57,15 +57,15 @@ def draw_wake_latency(figure: Figure, directory: pathlib.Path) -> None:
         color = COLORS[index]
         for percentile, style in [("p99", "-"), ("p50", "--")]:
             medians = compute_medians(series_rows, load_column, f"{percentile}_ms")
-            loads, times_s = [x for x, _ in medians], [y / 1000 for _, y in medians]
+            loads, times_s = [x for x, _ in medians], [min(y / 1000, top_s) for _, y in medians]
             axes.plot(loads, times_s, style, color=color, label=f"{series}: {percentile}")
             for row in series_rows:
                 time_s = float(row[f"{percentile}_ms"]) / 1000
-                marker = "." if math.isfinite(time_s) else "^"
+                marker = "." if time_s < top_s else "^"
                 point = (float(row[load_column]), min(time_s, top_s))
                 axes.plot(*point, marker, color=color, clip_on=False)
     if math.inf in read_numbers(rows, "p99_ms"):
-        axes.plot([], [], "k^", label="infinite: wakes did not finish")
+        axes.plot([], [], "k^", label="off the scale, or infinite (unfinished wakes)")
     axes.axhline(WAKE_TARGET_S, color="black", linestyle=":", linewidth=1, label="p99 target")
     axes.set(xlabel="Offered load, commits/s", ylabel="Wake to first acknowledgement, s")
     axes.set(xlim=(0, None), ylim=(0, top_s), title="Wake latency on the bad link")
@@ -168,6 +168,7 @@ def main() -> None:
             "axes.grid": True,
             "axes.spines.right": False,
             "axes.spines.top": False,
+            "axes.titlepad": 10,
             "figure.constrained_layout.h_pad": 0.1,
             "figure.constrained_layout.w_pad": 0.1,
             "grid.color": "#e5e5e5",
