@@ -61,7 +61,7 @@ Each failure was traced from its history, log or seed. `history-checker.md` has 
 | `StaleSnapshot` for a write that a duplicate then committed (P2) | Stress, 9 of 11 runs | Its base was a pending commit, after a refusal in the same exchange | `c7b9667` |
 | A row pointed at another device's row (P8) | Stress, 10 of 11 runs | A rowid was guarded only if its insert was replayed beneath the write | `4d98607` |
 | `query` never returned | Stress, 4 of 95 runs; two have a backtrace | From `4d98607`: a `strict` write that had to be hidden stayed in the view | `04b0643` |
-| Two devices had each of 14,000 new writes `Blocked` | Campaign seed 41004, once in 10 runs | From `4d98607`: a refused insert that stayed in the outbox bound every later write | `20ec16d` |
+| Two devices never finished: every new write was `Blocked` | Campaign seed 41004, once in 10 runs | From `4d98607`: a refused insert that stayed in the outbox bound every later write | `20ec16d` |
 | `create_snapshot` and `delete_snapshot` failed although they were applied | Stress, 3 of 83 runs | Their retries were not idempotent | `d16eb28` |
 | A queued write overwrote a row after all servers were restored from an older copy (P8) | By hand; the edge case had no test | The device's history was checked after its writes | `b650c79` |
 | A shard halted with no bad disk | Simulation, 1 of 5,000 seeds | From `8f2630c`: a removed voter copied its own removal, and won an election | `b54bbdc` |
