@@ -4,13 +4,14 @@
 `results-promise-check.md`.
 
 ## Campaign (target: 1,000 process faults and 1,000,000 operations without a violation; met)
-`lazypage-sim campaign --work-dir DIR --parallel 2 --first-seed N`, split over 11 VMs for 7 minutes: the history checker, all
+`lazypage-sim campaign --work-dir DIR --parallel 2 --first-seed N`, split over 8 or 11 VMs for 7 minutes: the history checker, all
 three modes, constant garbage collection, and 1 MB caches in every second run. Each row has new seeds.
 
 | Build | Runs | Transactions | Commits | Process faults | Device faults | Message faults | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `0dd111c` | 55 | 1,657,551 | 794,210 | 1,587 | 15,822 | 28,121 | 0 |
 | `3bb46f3` | 55 | 1,681,788 | 803,073 | 1,600 | 15,733 | 29,156 | 0 |
+| `45454ca`, the final code | 40 | 1,228,139 | 585,334 | 1,123 | 11,663 | 20,744 | 0 |
 
 ## Seeded simulation (target: 10,000 seeds without a violation; met)
 `lazypage-simulation` at `0dd111c`, in the development profile, so with assertions. No later commit changes the crates that it runs,
@@ -30,12 +31,13 @@ Runs of 60 s with 6 volumes and 18 devices, all three modes. Every second run ha
 | --- | --- | --- | --- | --- | --- |
 | `0dd111c` | 40 | 207,517 | 1,000 | 5,699 | 0 |
 | `3bb46f3` | 40 | 201,542 | 973 | 5,469 | 1: the last row of the findings |
+| `45454ca` | 40 | 152,365 | 955 | 3,977 | 0 |
 
 ## smoke.toml (met)
-At `3bb46f3`, no violation in any mode, with the history checker. `script` and `checked` leave no unresolved write. `strict` leaves 281
+At `45454ca`, no violation in any mode, with the history checker. `script` and `checked` leave no unresolved write. `strict` leaves 278
 of 1,300: its devices on a 300 ms link offer more than one commit per round trip to the busiest database.
 
-## Commits resume after the leader fails (target: 2 s; missed in 1 of 42)
+## Commits resume after the leader fails (target: 2 s; missed in 1 of 70)
 `lazypage-sim run benchmarks/workloads/failover.toml --seed N` at `3bb46f3`, `script` mode, 100 commits/s, six runs. The figure is the
 longest time without an acknowledgement at any device.
 
@@ -47,8 +49,9 @@ longest time without an acknowledgement at any device.
 | Paused | 6 | 1,005 ms | 1,073 ms | 1,076 and 1,092 ms |
 
 The long one is not explained, since a run that passes keeps no log. It is one second more than the others, which fits a second
-election, or a request that was hedged after 1 s to a node that still knew the old leader. Six more runs with histories, to trace it, on the
-shared 32-core machine, had 42 gaps of 974 to 1,139 ms. With the earlier election timeout, 28 gaps were 1,135 to 1,335 ms.
+election, or a request that was hedged after 1 s to a node that still knew the old leader. Six more runs with histories, to trace
+it, on the shared 32-core machine, had 42 gaps of 974 to 1,139 ms. Four runs at `45454ca` on a VM had 28 gaps of 979 to 1,135 ms;
+that commit was not aimed at the long gap. With the earlier election timeout, 28 gaps were 1,135 to 1,335 ms.
 
 ## What the checks found
 Each failure was traced from its history, log or seed. `history-checker.md` has the gaps that had hidden the first ones.

@@ -27,10 +27,11 @@ The online writers stayed awake for the whole run. Every run had the same faults
 | 2 | Development, `021dc74` | 28, 15 | 24,692; 9,325; 25,150; 25,149 | No violation |
 | 3 | Release, `0dd111c` | 30, 15 | 25,707; 9,029; 25,161; 25,162 | No violation |
 | 4 | Release, `3bb46f3` | 29, 16 | 31,278; 8,444; 25,266; 25,263 | Histories clean. Stress failed once: a clone in memory released its original's lease |
+| 5 | Release, `45454ca`, the final code, with the seed of run 4 | 30, 17 | 27,808; 9,095; 25,266; 25,266 | No violation |
 
 `results-faults.md` has each finding and its fix. In no run was an acknowledged commit lost, no server exited by itself, and every
 shard had a leader at the end. `checked` and `script` mode finished every write. `strict` mode cannot keep up with this load, and left
-11,500 to 13,600 writes unresolved. The auditor verified the pages of 84% to 98% of the commits in runs 2 to 4; it misses those that expire during an outage.
+11,500 to 13,600 writes unresolved. The auditor verified the pages of 81% to 98% of the commits in runs 2 to 5; it misses those that expire during an outage.
 
 A drain counts even if its command was interrupted, by a power loss or after 15 s. `cluster drain` and `cluster remove` of a store exit
 with `Unavailable` when a store is unreachable, and must be repeated; those of a node wait.
