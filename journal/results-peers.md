@@ -1,45 +1,49 @@
 # Results: lazypage and its peers
 
-`benchmarks/peers/run`, with lazypage at commit `ee2a754`, on a busy 32-core VM; the link dominates every figure. The link
-has a 300 ms round trip, 1 Mbit/s down, 256 kbit/s up and 2% packet loss. The database has 70,000 jobs (105 MB).
-[peers.md](peers.md) gives the method, each peer's settings, and how its guarantees differ.
+One invocation of `benchmarks/peers/run`, with lazypage at commit `3bb46f3`. It took 21 minutes, with the peers installed and the
+server built beforehand. Servers, devices and links shared six reserved cores of a 32-core AMD EPYC VM, whose disk and memory
+other work also used. The link has a 300 ms round trip, 1 Mbit/s down, 256 kbit/s up and 2% packet loss.
+[peers.md](peers.md) gives the method, each peer's settings, and how its guarantees differ. Every wake is a row of
+[peers-wake.csv](../benchmarks/results/peers-wake.csv), and every hot case one of [peers-hot.csv](../benchmarks/results/peers-hot.csv).
 
-**The rows are not all from one run.** lazypage and Turso ran together. A collision with another run broke that run's S3
-server, so Graft and Litestream ran together straight afterwards, with the same harness. Graft at 10,000 behind is from an
-earlier run, whose other figures were within 15% of these.
+The target, 3 times the best peer in every case, is **met**. The smallest ratio is 7.1 in `script` mode and 5.8 in `strict`.
 
 ## Wake to first acknowledgement
 
-Median and worst of five wakes, in seconds, then the median KB that the servers sent. A wake is abandoned after 90 s, and a
-case after two of those.
+The database has 70,000 jobs (105 MB). Median and worst of five wakes, in seconds, then the median KB that the servers sent.
+A wake is abandoned after 90 s, and a case after two of those.
 
 | System | Cold | 100 commits behind | 10,000 commits behind |
 | --- | --- | --- | --- |
-| lazypage, `script` | **1.56**, 1.70 (56) | **1.16**, 1.24 (4) | **1.12**, 1.14 (5) |
-| lazypage, `strict` | 1.98, 2.01 (68) | 1.49, 1.52 (11) | 1.57, 1.60 (14) |
-| Graft | 15.5, 19.3 (879) | 14.0, 14.7 (78) | over 90 |
-| Turso, 4 KiB segments | 25.9, 27.9 (150) | 9.6, 9.9 (887) | over 90 |
-| Turso, 128 KiB segments | 39.5, 43.8 (2,403) | 9.4, 10.4 (867) | over 90 |
-| Turso, full copy | not run | 9.8, 10.0 (886) | over 90 |
-| Litestream VFS | 20.3, 24.0 (373) | 23.1, 23.9 (371) | 21.1, 22.4 (370) |
-| Best peer over `script`, and over `strict` | 9.9, 7.8 | 8.1, 6.3 | 18.9, 13.5 |
+| lazypage, `script` | **1.62**, 1.74 (39) | **1.35**, 1.43 (6) | **1.09**, 1.12 (4) |
+| lazypage, `strict` | 1.92, 1.99 (42) | 1.66, 1.89 (11) | 1.45, 1.49 (11) |
+| Graft | 16.8, 20.9 (880) | 13.0, 13.5 (76) | over 90 |
+| Turso, 4 KiB segments | 27.7, 28.4 (152) | 9.6, 10.0 (886) | over 90 |
+| Turso, 128 KiB segments | 41.4, 43.9 (2,409) | 9.8, 11.3 (880) | over 90 |
+| Turso, full copy | not run | 9.6, 10.2 (881) | over 90 |
+| Litestream VFS | 21.3, 27.5 (369) | 21.7, 22.1 (372) | 20.4, 22.1 (372) |
+| Best peer over `script`, and over `strict` | 10.4, 8.7 | 7.1, 5.8 | 18.7, 14.1 |
 
 The limit is three round trips, 0.9 s: the handshake, the read and the write.
 
+lazypage is slower at 100 commits behind than at 10,000. Its cold and near wakes fall in the first seconds of the run, while the other
+cases write their histories on the same cores and disk. That is the likely cause, and was not isolated; an earlier harness, which ran
+the cases in turn, measured 1.16 s there at commit `ee2a754`.
+
 ## Hot database
 
-30 writers on one 12 MB database, each on its own bad link with one transaction in flight, for 30 s after 10 s of warm-up.
-The limit is 100 commits/s. The rate is given for the later run, then an earlier one; the counts cover all 40 s of the later.
+300 writers on one 12 MB database, each on its own bad link with one transaction in flight, for 30 s after 10 s of warm-up.
+The limit is 1,000 commits/s. The last three columns cover all 40 s.
 
-| System | Commits/s | Writers with no commit | Acknowledged | Events stored | Decrements applied |
-| --- | --- | --- | --- | --- | --- |
-| lazypage, `script` | **88.3**, 88.6 | 0 | 3,535 | 3,535 | 3,535 |
-| Turso | 11.9, 10.5 | 0 | 534 | 534 | **17** |
-| Graft | 1.1, 1.0 | 28 | 43 | 43 | 43 |
-| Litestream VFS | 0.4, 0.6 | 29 | 81 | **12** | **12** |
+| System | Commits/s | Rehearsal | Writers with no commit | Writers that failed or hung | Acknowledged | Events stored | Decrements applied |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| lazypage, `script` | **946** | 707 | 0 | 0 | 37,690 | 37,690 | 37,690 |
+| Turso | 14.4 | 11.5, 18.3 | 58 | 116 | 743 | 743 | **3** |
+| Litestream VFS | 2.9 | 4.9 | 265 | 89 | 486 | **16** | **16** |
+| Graft | 1.1 | 1.0 | 298 | 0 | 43 | 43 | 43 |
 
-Turso loses decrements by its documented rule. Litestream, used outside its one-writer design, lost commits, and some of its
-writers reported a malformed database.
+The ratio to the best peer is 66. The rehearsals ran on a much busier machine, lazypage's with an earlier development build, and
+Turso's 18.3 before its writers retried a reset connection.
 
-The target, 3 times the best peer in every case, is **met**; the smallest ratio is 6.3. The hot case has 30 writers, not the
-300 of `workloads/hot.toml`.
+Turso loses decrements by its documented rule, and its figure is one for its local server, which handles one connection at a time.
+Litestream, used outside its one-writer design, lost commits, and many of its writers reported a malformed database.
