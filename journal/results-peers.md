@@ -17,7 +17,7 @@ A wake is abandoned after 90 s, and a case after two of those.
 | --- | --- | --- | --- |
 | lazypage, `script` | **1.62**, 1.74 (39) | **1.35**, 1.43 (6) | **1.09**, 1.12 (4) |
 | lazypage, `strict` | 1.92, 1.99 (42) | 1.66, 1.89 (11) | 1.45, 1.49 (11) |
-| Graft | 16.8, 20.9 (880) | 13.0, 13.5 (76) | over 90 |
+| Graft | 16.8, 20.9 (880) | 12.9, 13.5 (76) | over 90 |
 | Turso, 4 KiB segments | 27.7, 28.4 (152) | 9.6, 10.0 (886) | over 90 |
 | Turso, 128 KiB segments | 41.4, 43.9 (2,409) | 9.8, 11.3 (880) | over 90 |
 | Turso, full copy | not run | 9.6, 10.2 (881) | over 90 |
