@@ -155,9 +155,7 @@ impl Admission {
     /// Returns whether a device may start a handshake.
     pub fn admit_connection(&self) -> bool {
         let is_admitted = self.state.lock().limits.admit_connection();
-        if !is_admitted {
-            metrics::counter!("lazypage_refused_connections_total").increment(1);
-        }
+        metrics::counter!("lazypage_refused_connections_total").increment(u64::from(!is_admitted));
         is_admitted
     }
 
