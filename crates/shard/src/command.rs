@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lazypage_core::{
     CompressedPage, ContentDigest, LeaseId, Lsn, OutcomeRecord, PageIndex, PageSize, Result,
-    SnapshotId, TransactionId, VolumeId, wire::SnapshotInfo,
+    SnapshotId, TransactionId, VolumeId,
+    wire::{NamedSnapshot, SnapshotInfo},
 };
 use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
 use serde::{Deserialize, Serialize};
@@ -118,7 +119,7 @@ pub(crate) enum VolumeOperation {
         name: String,
         snapshot: Option<SnapshotInfo>,
     },
-    DeleteName(String),
+    DeleteName(NamedSnapshot),
     SetMinimumUserVersion(Option<i32>),
     AddChunk {
         upload: UploadKey,

@@ -126,10 +126,14 @@ impl Shard {
         created.ok_or_else(|| error!(SnapshotNotFound, "snapshot {name:?} was deleted meanwhile"))
     }
 
-    /// Deletes a named or hourly snapshot.
-    pub async fn delete_named_snapshot(&self, volume_id: VolumeId, name: &str) -> Result<()> {
-        check_name(name)?;
-        self.propose_to_volume(volume_id, VolumeOperation::DeleteName(name.to_owned())).await
+    /// Deletes a named or hourly snapshot, unless its name has been given anew.
+    pub async fn delete_named_snapshot(
+        &self,
+        volume_id: VolumeId,
+        snapshot: NamedSnapshot,
+    ) -> Result<()> {
+        check_name(&snapshot.name)?;
+        self.propose_to_volume(volume_id, VolumeOperation::DeleteName(snapshot)).await
     }
 
     /// Lists named and hourly snapshots, ascending by LSN.

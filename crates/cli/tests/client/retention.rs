@@ -127,3 +127,22 @@ fn snapshot_calls_succeed_when_their_first_reply_is_lost() {
     delete_snapshot().unwrap();
     assert_eq!(delete_snapshot().unwrap_err().kind, ErrorKind::SnapshotNotFound);
 }
+
+#[test]
+fn delayed_deletion_keeps_a_new_snapshot_of_the_same_name() {
+    let volume = Volume::create(JOBS_SQL);
+    let (link, token) =
+        (volume.create_device().link, volume.cluster.get_client_config().unwrap().token);
+    let admin = Admin::new(link.clone(), token.clone(), TIMEOUT);
+    admin.create_snapshot(&volume.name, "nightly", None).unwrap();
+    admin.delete_snapshot(&volume.name, "nightly").unwrap();
+    let operation = link.take_operations().pop().unwrap();
+    assert!(matches!(operation, Operation::Admin(VolumeAdminOperation::DeleteSnapshot { .. })));
+    let successor = admin.create_snapshot(&volume.name, "nightly", None).unwrap();
+
+    let reference = VolumeRef { name: volume.name.clone(), id: None };
+    let envelope = Envelope { token, request: Request::Volume { volume: reference, operation } };
+    let frames = link.start_call(envelope, CallOptions { timeout: TIMEOUT, is_bulk: false });
+    futures::executor::block_on(frames.try_collect::<Vec<_>>()).unwrap_err();
+    assert!(admin.list_snapshots(&volume.name).unwrap().contains(&successor));
+}

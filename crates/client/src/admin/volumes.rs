@@ -1,7 +1,7 @@
 //! Management of volumes, their history, snapshots and leases, and of the cluster.
 
 use lazypage_core::{
-    ErrorKind, LeaseId, Lsn, PageSize, Result, TransactionId, VolumeId,
+    ErrorKind, LeaseId, Lsn, PageSize, Result, TransactionId, VolumeId, bail,
     limits::check_name,
     wire::{
         AdminReply, ClusterOperation, CommitInfo, Frame, LeaseInfo, NamedSnapshot, Operation,
@@ -127,11 +127,12 @@ impl Admin {
 
     /// Stops retaining the snapshot named `snapshot_name`.
     pub fn delete_snapshot(&self, name: &str, snapshot_name: &str) -> Result<()> {
-        let existed = self.find_snapshot(name, snapshot_name)?.is_some();
-        let operation = VolumeAdminOperation::DeleteSnapshot { name: snapshot_name.into() };
-        match self.manage_volume(name, operation) {
+        let Some(snapshot) = self.find_snapshot(name, snapshot_name)? else {
+            bail!(SnapshotNotFound, "no snapshot is named {snapshot_name:?}");
+        };
+        match self.manage_volume(name, VolumeAdminOperation::DeleteSnapshot { snapshot }) {
             // An earlier copy of this request may have deleted it.
-            Err(error) if error.kind == ErrorKind::SnapshotNotFound && existed => Ok(()),
+            Err(error) if error.kind == ErrorKind::SnapshotNotFound => Ok(()),
             result => result.map(drop),
         }
     }

@@ -36,8 +36,9 @@ pub enum VolumeAdminOperation {
     },
     /// Replies `Snapshots`.
     ListSnapshots,
+    /// Names the snapshot as it was listed, so that a delayed duplicate cannot delete a successor.
     DeleteSnapshot {
-        name: String,
+        snapshot: NamedSnapshot,
     },
     /// Replies `Leases`.
     ListLeases,

@@ -49,7 +49,9 @@ pub async fn run_admin_operation(
             AdminReply::Snapshots(vec![shard.create_named_snapshot(volume_id, &name, lsn).await?])
         }
         ListSnapshots => AdminReply::Snapshots(shard.list_named_snapshots(volume_id)?),
-        DeleteSnapshot { name } => return shard.delete_named_snapshot(volume_id, &name).await,
+        DeleteSnapshot { snapshot } => {
+            return shard.delete_named_snapshot(volume_id, snapshot).await;
+        }
         ListLeases => AdminReply::Leases(shard.list_leases(volume_id).await?),
         RevokeLease { lease_id } => return shard.release_leases(volume_id, vec![lease_id]).await,
         CollectGarbage => {

@@ -235,16 +235,18 @@ impl Retention {
         Ok(())
     }
 
-    /// Deletes a named or hourly snapshot.
-    pub fn delete_name(&mut self, name: &str) -> Result<()> {
-        let is_named = |snapshot: &HourlySnapshot| format_hourly_name(snapshot.lsn) == name;
-        let hourly_index = self.hourly_snapshots.iter().position(is_named);
-        let hourly = hourly_index.and_then(|index| self.hourly_snapshots.remove(index));
-        let named_lsn = self.names.remove(name).map(|(lsn, _)| lsn);
-        let Some(lsn) = named_lsn.or(hourly.map(|snapshot| snapshot.lsn)) else {
-            bail!(SnapshotNotFound, "no snapshot is named {name:?}");
-        };
-        self.unpin_snapshot(lsn);
+    /// Deletes a named or hourly snapshot, if it is still listed exactly as `snapshot`.
+    pub fn delete_name(&mut self, snapshot: &NamedSnapshot) -> Result<()> {
+        let NamedSnapshot { name, lsn, .. } = snapshot;
+        if !self.list_named_snapshots().contains(snapshot) {
+            bail!(SnapshotNotFound, "the snapshot {name:?} at LSN {lsn} is already deleted");
+        }
+        if !snapshot.is_automatic {
+            self.names.remove(name);
+        } else if let Some(index) = self.hourly_snapshots.iter().position(|it| it.lsn == *lsn) {
+            self.hourly_snapshots.remove(index);
+        }
+        self.unpin_snapshot(*lsn);
         Ok(())
     }
 

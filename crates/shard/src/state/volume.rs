@@ -164,7 +164,7 @@ impl Volume {
                 self.check_readable(snapshot.id.lsn)?;
                 self.retention.create_name(&name, snapshot, time.wall_ms)?;
             }
-            VolumeOperation::DeleteName(name) => self.retention.delete_name(&name)?,
+            VolumeOperation::DeleteName(snapshot) => self.retention.delete_name(&snapshot)?,
             VolumeOperation::SetMinimumUserVersion(user_version) => {
                 self.head.minimum_user_version = user_version;
             }

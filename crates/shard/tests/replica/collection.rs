@@ -191,9 +191,11 @@ async fn a_name_retains_a_snapshot_but_cannot_revive_one() {
     shard.collect_garbage_now(model.id).await.unwrap();
     model.verify_snapshot(&shard, 1).await.unwrap();
     assert_error(shard.create_named_snapshot(model.id, "late", Some(2)).await, SnapshotExpired);
-    shard.delete_named_snapshot(model.id, "audit").await.unwrap();
+    let mut snapshots = shard.list_named_snapshots(model.id).unwrap().into_iter();
+    let audit = snapshots.find(|snapshot| snapshot.name == "audit").unwrap();
+    shard.delete_named_snapshot(model.id, audit.clone()).await.unwrap();
     assert_error(shard.open_snapshot(model.id, 1).await, SnapshotExpired);
-    assert_error(shard.delete_named_snapshot(model.id, "audit").await, SnapshotNotFound);
+    assert_error(shard.delete_named_snapshot(model.id, audit).await, SnapshotNotFound);
 }
 
 #[tokio::test(start_paused = true)]
