@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use futures::{StreamExt, future::ready, stream};
 use lazypage_core::{
-    error,
+    ErrorKind, Result, error,
     transport::{CallOptions, FrameStream, Interceptor, Transport},
     wire::{Envelope, Frame, Operation, Request},
 };
@@ -21,8 +21,11 @@ pub enum Fault {
     /// The reply stalls after this many frames.
     StallAfter(usize),
     /// The server handles the request, and the call fails with this kind instead of the reply.
-    ReplaceReply(lazypage_core::ErrorKind),
+    ReplaceReply(ErrorKind),
 }
+
+/// Attempts of a request whose reply is hidden.
+const MAX_ATTEMPT_COUNT: usize = 4;
 
 type Policy = Box<dyn FnMut(&Operation) -> Fault + Send>;
 
@@ -65,24 +68,48 @@ impl Interceptor for Link {
         if fault == Fault::BlackHole {
             return stream::pending().boxed();
         }
-        let frames = self.inner.start_call(envelope, options);
+        let start_call = || self.inner.start_call(envelope.clone(), options.clone());
+        let collect_reply =
+            || collect_decided_reply(self.inner.clone(), envelope.clone(), options.clone());
         match fault {
             Fault::CutAfter(count) => {
-                let frames = frames.collect::<Vec<lazypage_core::Result<Frame>>>();
-                let frames = stream::once(frames).flat_map(stream::iter).take(count.max(1));
+                let frames =
+                    stream::once(collect_reply()).flat_map(stream::iter).take(count.max(1));
                 let frames = frames.skip(usize::from(count == 0));
                 frames.chain(stream::iter([Err(error!(Io, "the link was cut"))])).boxed()
             }
             Fault::StallAfter(count) => {
                 // The rest is read and dropped, since dropping the stream would cancel the call.
-                let frames = frames.enumerate().filter(move |(index, _)| ready(*index < count));
+                let frames =
+                    start_call().enumerate().filter(move |(index, _)| ready(*index < count));
                 frames.map(|(_, frame)| frame).chain(stream::pending()).boxed()
             }
             Fault::ReplaceReply(kind) => {
                 let error = lazypage_core::Error::new(kind, "the reply was replaced");
-                frames.filter(|_| ready(false)).chain(stream::iter([Err(error)])).boxed()
+                stream::once(collect_reply()).map(move |_| Err(error.clone())).boxed()
             }
-            Fault::None | Fault::BlackHole => frames,
+            Fault::None | Fault::BlackHole => start_call(),
         }
     }
+}
+
+/// Returns the whole reply. A leader can move at any time, and the client cannot repeat a request
+/// whose `Unavailable` it does not see, so this repeats it.
+async fn collect_decided_reply(
+    transport: Arc<dyn Transport>,
+    envelope: Envelope,
+    options: CallOptions,
+) -> Vec<Result<Frame>> {
+    let is_unavailable = |frame: &Result<Frame>| match frame {
+        Ok(Frame::Undecided { error, .. }) | Err(error) => error.kind == ErrorKind::Unavailable,
+        Ok(_) => false,
+    };
+    let mut frames = Vec::new();
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        frames = transport.start_call(envelope.clone(), options.clone()).collect().await;
+        if !frames.iter().any(is_unavailable) {
+            break;
+        }
+    }
+    frames
 }
