@@ -51,6 +51,19 @@ refused. A request now gives up its permit while it waits for the log, a predece
 queueing again, since refusing it then would waste its work. At 1,870 commits/s no request was refused afterwards, though
 other changes came with this one.
 
+### The collapse that this caused
+Connection shedding was triggered by requests that waited for a permit, and now hardly any did. So 10% above capacity,
+`peak.toml` fell to 626 commits/s (`results-scale-out.md`). I had not repeated the overload run after the change. Two things
+were changed together:
+- Shedding counts every unfinished request, forwarded ones too, and starts at 64 per core while the CPU is saturated.
+- Connections from other nodes have a runtime of their own. Raft replies had waited behind device requests, so the busiest
+  node lost its leaderships and forwarded everything.
+
+`peak.toml` at its full rate then completed 2,246 commits/s, 94% of its capacity, and half of its wakes. The run at three times
+capacity was not repeated. The floor of the permits rose from 12 to 32 per core before this, because VMs delay timers at 70%
+CPU, which had cut a hot volume from 4,000 to 2,700 commits/s.
+
+### Order of refusal
 A full queue used to refuse its oldest request, which is nearest to its timeout. With 3,000 writers on one volume that
 also failed each device's later writes (0.32 undecided writes per commit), so it now refuses the newest. This was not
 measured by itself.
