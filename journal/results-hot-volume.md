@@ -17,6 +17,7 @@ One run each, on one set of VMs. The later sections are from earlier builds.
 | the same at 2 and 3 times the load | 6,419 and 6,520 commits/s, with unresolved writes | |
 | `strict_loopback.toml`, `strict` | 73 commits/s; 1.12 attempts; every writer committed | 400/s: **missed** |
 | 3,000 bad-link writers at 4,000/s, beside 620/s on other volumes, `script`, 45 s | All 4,000/s after the start; commit latency 345 / 785 ms | |
+| the same for 60 s, on `45454ca` and other VMs | All 4,000/s after the start; 355 / 714 ms | |
 
 On `c24deff` and other VMs, `saturation.toml` gave 5,696/s with a p99 of 93 ms, and 8,093/s at twice the load. Whether the machines or the build
 cause the difference was not separated. The 3,000 writers reached 1,442/s on `973d585` (six servers), 1,774/s on `08f2395` and 2,693/s on `c24deff`.

@@ -8,7 +8,7 @@ saturated at about 3.3 busy cores. Commits/s are those after the first 10 s, and
 
 | Target | Result | Verdict |
 | --- | --- | --- |
-| `peak.toml`, scale 1, three 4-core machines: 3,000 commits/s, p99 at most 2.0 s | 2,370 commits/s at 1.80 s; overloaded at 3,000 | **Missed** |
+| `peak.toml`, scale 1, three 4-core machines: 3,000 commits/s, p99 at most 2.0 s | 2,404 commits/s at 1.69 s; overloaded at 3,000 | **Missed** |
 | Aim: 6,000 commits/s on them | | **Missed** |
 | 3, 6, 12 and 24 machines: 80% of linear | 122%, 90% and 99% of linear | Met |
 | Ten times the customer on at most 48 machines | 30,025 commits/s, p99 1.15 s, on 48 of 8 cores, with fewer rows | Met in one run; in the other the hot volume fell behind |
@@ -28,6 +28,12 @@ All 40 GB of data, three generators. A and B are two sets of VMs. Runs last 70 s
 | B, `038e029` | 2,400 | 2,401 | 1.17 / 2.13 | 100.0% | 0 | 542; 2 |
 | B, `038e029` | 2,700 | 1,060 | 7.42 / infinite | 43.1% | 16,811 | 707; 2 |
 | B, `038e029` | 3,000 | 723 | infinite / infinite | 17.9% | 23,362 | 739; 3 |
+| A, with the fix | 2,400 | 2,404 | 1.12 / 1.69 | 100.0% | 0 | 516; 2 |
+| A, with the fix | 3,000 for 120 s | 2,330 | 7.18 / infinite | 49.9% | 4 | 1,259; 2 |
+
+"The fix" is the change of `45454ca`, built just before that commit. B's runs at 1,500 and 750/s followed its two overloaded runs. Their first 10
+and 20 s had a p99 of 3 to 6 s, and the rest about 1.2 s. The machines were 55 to 75% busy at half the load, probably with the compaction
+that the setup's `gc` had started; that was not traced.
 
 **What limits it: CPU.** At 2,400 commits/s the machines spend 3.7 ms per commit with its 0.43 wakes, and 3,000/s allows 3.3 ms.
 
@@ -48,7 +54,7 @@ and compress some 25 pages. The nodes are **about 7 times above it**, and the pr
 `038e029` did not degrade gracefully. About 10% above capacity, commits fell to a quarter and stayed there until the load ended. Writes
 had stopped holding admission permits, so the queue that triggers connection shedding no longer formed. The runtime's backlog grew to
 seconds, Raft messages waited in it, and the busiest node lost its leaderships. It then forwarded 2,000 requests/s to the other two,
-with no limit. `overload.md` has the fix. With it, on `scale_out.toml --scale 0.5`, three different sets of three machines:
+with no limit. `overload.md` has the fix. With it, the full `peak.toml` keeps 2,330 commits/s, but only half of its wakes complete. With `scale_out.toml --scale 0.5`, on three different sets of three machines:
 
 | Shedding starts at, unfinished requests per core | 3,900/s offered: commits/s, wakes complete | 2,730/s offered: p99, s |
 | --- | --- | --- |
@@ -91,7 +97,7 @@ crossed 2 s, then bisected. All five runs of each size, in the order of their lo
 
 **Met:** 6, 12 and 24 machines reach 122%, 90% and 99% of the three machines' 928 commits/s each. The sets of VMs differ, which explains
 the 122%. Against the best set (six machines, 1,130 each), 12 and 24 reach 74% and 81%. Near the limit, a run with less load can be
-worse than one with more. The runs are short, so they contain little compaction.
+worse than one with more. These runs predate the fix for overload. They are short, so they contain little compaction.
 
 | Whole machines, ms per commit | 3 machines | 24 machines | Packets between servers per commit, 24 machines |
 | --- | --- | --- | --- |

@@ -18,8 +18,9 @@ The runs are in the order shown, on the same databases, with new devices each ti
 | `checked` | 1,491 / 1,766 | 1,793 / 2,636 | 1,683 / 1,926 | 2,119 / 3,195 | 1,497 / 1,951 | 100% | 25.7, 100.7 |
 | `script --load-multiplier 2` | 1,449 / 1,693 | 1,588 / 1,842 | 1,680 / 1,937 | 2,117 / 2,408 | 1,454 / 1,817 | 100% | 16.4, 34.3 |
 | `script --load-multiplier 0.5` | 1,430 / 1,531 | 1,554 / 1,742 | 1,647 / 1,828 | 2,095 / 2,316 | 1,434 / 1,789 | 100% | 16.6, 34.3 |
+| `script`, `45454ca`, new databases | 1,408 / 1,483 | 1,483 / 1,590 | 1,615 / 1,753 | 1,917 / 2,466 | 1,410 / 1,709 | 100% | 13.4, 27.2 |
 
-**The main number is 1.72 to 1.75 s** in `script` mode, against 2.24 to 2.27 s before, and 1.95 s in `checked`, against 8.4 s.
+**The main number is 1.71 to 1.75 s** in `script` mode, against 2.24 to 2.27 s before, and 1.95 s in `checked`, against 8.4 s.
 
 - The simulator now sends a wake's first read with its sync (`Replica::sync_and_prefetch`). An application has to make that call. With
   `--separate-sync` it does not, and the p99 is 2.08 s. So about 0.3 s of the 0.5 s gained comes from the new call, which saves a cold device
@@ -29,6 +30,7 @@ The runs are in the order shown, on the same databases, with new devices each ti
 - The warm p50 is four round trips (1.2 s: handshake, sync, one missed query, commit) plus transfer, so the link limits it. The servers were
   30% busy in `script` mode, and the nodes used 4.0 to 4.2 ms per commit with its share of a wake.
 - The generators used 464 to 529 CPU s in `script` mode and 725 in `checked`, with a p99 lag of 2 to 8 ms.
+- `45454ca` sheds connections sooner under overload. It refused none in its run.
 - In `checked`, 3 to 5% of the largest volume's writes conflict, against 14 to 20% before.
 
 `benchmarks/results/wake-latency.csv` has the p99 by load, with `peak.toml` on three 4-core servers (`results-scale-out.md`).
