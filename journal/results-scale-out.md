@@ -28,6 +28,7 @@ All 40 GB of data, three generators. A and B are two sets of VMs. Runs last 70 s
 | B, `038e029` | 2,400 | 2,401 | 1.17 / 2.13 | 100.0% | 0 | 542; 2 |
 | B, `038e029` | 2,700 | 1,060 | 7.42 / infinite | 43.1% | 16,811 | 707; 2 |
 | B, `038e029` | 3,000 | 723 | infinite / infinite | 17.9% | 23,362 | 739; 3 |
+| A, with the fix | 2,100 | 2,107 | 1.12 / 1.44 | 100.0% | 0 | 461; 2 |
 | A, with the fix | 2,400 | 2,404 | 1.12 / 1.69 | 100.0% | 0 | 516; 2 |
 | A, with the fix | 3,000 for 120 s | 2,330 | 7.18 / infinite | 49.9% | 4 | 1,259; 2 |
 
