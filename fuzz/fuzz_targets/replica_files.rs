@@ -1,0 +1,38 @@
+//! A replica's journals and page file: opening and reading them does not panic.
+#![no_main]
+
+use lazypage_replica::{MemoryStore, ReplicaState};
+
+const GENERATION: u64 = 1;
+
+/// Returns a journal with one valid frame for each of `payloads`, followed by `suffix`.
+fn build_journal(payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
+    let mut journal = [&b"lazypage\x01\0\0\0"[..], &GENERATION.to_le_bytes()].concat();
+    for payload in payloads {
+        let seed = GENERATION.rotate_left(40) ^ journal.len() as u64;
+        let compute_checksum =
+            |bytes| xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed).to_le_bytes();
+        // The payload length, then a durable length of zero.
+        let header = [&(payload.len() as u32).to_le_bytes()[..], &[0; 8]].concat();
+        let checksums = (compute_checksum(&header), compute_checksum(payload));
+        journal.extend([&header[..], &checksums.0[..4], &checksums.1, payload].concat());
+    }
+    journal.extend(suffix);
+    journal
+}
+
+libfuzzer_sys::fuzz_target!(|input: (Vec<&[u8]>, Vec<&[u8]>, &[u8])| {
+    let (state_payloads, index_payloads, raw_bytes) = input;
+    let files = [
+        ("state.0".to_owned(), build_journal(&state_payloads, raw_bytes)),
+        ("index.0".to_owned(), build_journal(&index_payloads, raw_bytes)),
+        ("pages".to_owned(), raw_bytes.to_vec()),
+    ];
+    if let Ok(mut state) = ReplicaState::open(&MemoryStore::from_files(files.into()), "v", 1 << 20)
+    {
+        let lsn = state.get_lsn().unwrap_or(0);
+        for index in 0..4 {
+            state.get_cache().read_page(index, lsn, &mut [0; 512]);
+        }
+    }
+});
