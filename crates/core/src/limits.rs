@@ -30,6 +30,9 @@ pub const MAX_HELD_PAGES: u64 = 262_144;
 pub const MAX_HELD_GROUPS: usize = 1024;
 /// Pages that one request may ask for by index.
 pub const MAX_FETCH_PAGES: u64 = 262_144;
+/// Blocks of 65,536 pages that the page sets of one message may touch: one for each held page, and
+/// all those of a volume.
+pub const MAX_PAGE_SET_BLOCKS: u64 = MAX_HELD_PAGES + 65_536;
 /// Leases that one request may release.
 pub const MAX_RELEASED_LEASES: usize = 256;
 /// Bytes of a volume, snapshot or device name.

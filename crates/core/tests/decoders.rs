@@ -212,3 +212,19 @@ fn request_length_does_not_depend_on_text_that_equals_the_token() {
         .map(|token| encode_envelope(&Envelope { token, request: request.clone() }).unwrap().len());
     assert_eq!(lengths[0], lengths[1]);
 }
+
+#[test]
+fn message_with_many_large_page_sets_is_refused() {
+    let mut pages = PageSet::default();
+    pages.insert_range(..);
+    let decode_sets = |set_count| {
+        let held = vec![HeldPages { lsn: 1, pages: pages.clone() }; set_count];
+        let operation =
+            Operation::Fetch { lsn: None, prefetch: Prefetch { held, ..Prefetch::default() } };
+        let request =
+            Request::Volume { volume: VolumeRef { name: "jobs".into(), id: None }, operation };
+        decode_envelope(&encode_envelope(&Envelope { token: String::new(), request }).unwrap())
+    };
+    assert_eq!(decode_sets(6).unwrap_err().kind, ErrorKind::LimitExceeded);
+    assert!(decode_sets(1).is_ok());
+}

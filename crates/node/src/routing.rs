@@ -27,7 +27,7 @@ use crate::{
     node::Node,
     operations::cluster::run_cluster_operation,
     request::{AuthorizedRequest, authorize_request},
-    serving::{keep_alive, send_last_frame, serve_request},
+    serving::{count_error, keep_alive, send_last_frame, serve_request},
 };
 
 /// How long a request waits for a leader before the device is told to try elsewhere.
@@ -57,6 +57,11 @@ pub fn find_shard_id(volume_name: &str, shard_count: u32) -> u32 {
 impl RequestHandler for Node {
     fn admit_connection(&self) -> bool {
         self.admission.admit_connection()
+    }
+
+    fn check_token(&self, token: &str) -> Result<()> {
+        let result = self.token_verifier.verify_token(token, self.clock.read_time());
+        result.map(drop).inspect_err(count_error)
     }
 
     async fn handle_request(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lazypage_core::{
-    ErrorKind, Result, bail,
+    Error, ErrorKind, Result, bail,
     wire::{Frame, Operation, Request, VolumeAdminOperation},
 };
 use lazypage_shard::Shard;
@@ -75,14 +75,19 @@ pub async fn keep_alive(
     }
 }
 
+/// Counts a failed request in the metrics.
+pub fn count_error(error: &Error) {
+    metrics::counter!("lazypage_request_errors_total", "kind" => error.kind.to_string())
+        .increment(1);
+}
+
 /// Ends a reply.
 pub async fn send_last_frame(sink: &FrameSink, result: Result<()>) {
     if sink.is_cancelled() {
         return;
     }
     if let Err(error) = &result {
-        metrics::counter!("lazypage_request_errors_total", "kind" => error.kind.to_string())
-            .increment(1);
+        count_error(error);
         match error.kind {
             ErrorKind::Corrupt | ErrorKind::Internal | ErrorKind::Io => {
                 tracing::error!(%error, "a request failed");

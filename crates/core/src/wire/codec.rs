@@ -18,6 +18,7 @@ use crate::{
     Result, bail, error,
     limits::{MAX_MESSAGE_BYTES, check_limit},
     page::{COMPRESSOR, DECOMPRESSOR},
+    page_set::limit_page_sets,
 };
 
 const TAG_PLAIN: u8 = 0;
@@ -87,7 +88,8 @@ fn unpack_body<'a>(input: &'a [u8], dictionary: &[u8]) -> Result<Cow<'a, [u8]>> 
 }
 
 fn decode_message<T: DeserializeOwned>(input: &[u8]) -> Result<T> {
-    match postcard::take_from_bytes(&unpack_body(input, &[])?) {
+    let body = unpack_body(input, &[])?;
+    match limit_page_sets(|| postcard::take_from_bytes(&body))? {
         Ok((message, [])) => Ok(message),
         Ok((_, rest)) => bail!(InvalidArgument, "a message has {} trailing bytes", rest.len()),
         Err(error) => bail!(InvalidArgument, "cannot decode a message: {error}"),
@@ -119,6 +121,11 @@ pub fn encode_envelope(Envelope { token, request }: &Envelope) -> Result<Bytes> 
 pub fn decode_envelope(input: &[u8]) -> Result<Envelope> {
     let (token, message) = split_envelope(input)?;
     Ok(Envelope { token: token.to_owned(), request: decode_message(message)? })
+}
+
+/// Returns the token of an encoded envelope, without decoding its request.
+pub fn read_envelope_token(input: &[u8]) -> Result<&str> {
+    Ok(split_envelope(input)?.0)
 }
 
 /// The start of a connection's first request, against which its later ones are compressed. They

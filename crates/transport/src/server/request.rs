@@ -57,6 +57,11 @@ pub trait RequestHandler: Send + Sync + 'static {
         true
     }
 
+    /// Refuses a request by its token, before it is decoded.
+    fn check_token(&self, _token: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Handles `request`. The last frame that it sends must be
     /// `Frame::Done` or `Frame::Error`.
     ///
@@ -168,7 +173,8 @@ impl RequestService {
         let result = async {
             let RequestBuffer { bytes, flags, permit: _permit } = upload?;
             let request = match &sink.session {
-                Some(session) => session.decode_request(flags, bytes.into())?,
+                Some(session) => session
+                    .decode_request(flags, bytes.into(), |token| self.handler.check_token(token))?,
                 None => DeviceRequest::decode(bytes.into())?,
             };
             let handle_request = self.handler.handle_request(request, context, sink.clone());

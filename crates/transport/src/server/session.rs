@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use lazypage_core::wire::{Frame, FrameDecoder, RequestDictionary};
+use lazypage_core::wire::{Frame, FrameDecoder, RequestDictionary, read_envelope_token};
 use lazypage_core::{Result, error};
 
 use super::DeviceRequest;
@@ -38,20 +38,27 @@ impl Session {
         }
     }
 
-    /// Decodes `encoded`, and keeps or restores its token and dictionary as `flags` ask.
-    pub fn decode_request(&self, flags: u8, encoded: Bytes) -> Result<DeviceRequest> {
+    /// Decodes `encoded`, and keeps or restores its token and dictionary as `flags` ask. Decoding
+    /// can take much memory, so `check_token` must pass first.
+    pub fn decode_request(
+        &self,
+        flags: u8,
+        encoded: Bytes,
+        check_token: impl Fn(&str) -> Result<()>,
+    ) -> Result<DeviceRequest> {
         if flags & FLAG_SHORTENED != 0 {
             let (token, dictionary) = (self.kept.get())
                 .ok_or_else(|| error!(Unavailable, "this connection has no kept request"))?;
+            check_token(token)?;
             let mut request = DeviceRequest::decode(dictionary.expand_request(&encoded)?)?;
             request.envelope.token.clone_from(token);
             return Ok(request);
         }
-        let request = DeviceRequest::decode(encoded)?;
-        let token = &request.envelope.token;
+        let token = read_envelope_token(&encoded)?;
         if flags & FLAG_KEEP != 0 && token.len() <= MAX_TOKEN_BYTES {
-            let _ = self.kept.set((token.clone(), RequestDictionary::new(&request.encoded)?));
+            let _ = self.kept.set((token.to_owned(), RequestDictionary::new(&encoded)?));
         }
-        Ok(request)
+        check_token(token)?;
+        DeviceRequest::decode(encoded)
     }
 }
