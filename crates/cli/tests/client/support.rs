@@ -27,7 +27,9 @@ pub const JOBS_SQL: &str = "
     WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 2000)
     INSERT INTO job SELECT n, n % 200, 'open', 0, randomblob(500) FROM series;";
 
-pub fn start_cluster(options: ClusterOptions) -> Arc<LocalCluster> {
+pub fn start_cluster(mut options: ClusterOptions) -> Arc<LocalCluster> {
+    // Other work on the machine must not move leaders between the steps of a test.
+    options.tuning.placement.balance_load = false;
     let binary = Some(env!("CARGO_BIN_EXE_lazypage").into());
     Arc::new(LocalCluster::start_temporary(ClusterOptions { binary, ..options }).unwrap())
 }
