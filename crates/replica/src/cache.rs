@@ -57,6 +57,10 @@ enum Record {
 }
 
 impl Checkpoint {
+    fn get_page_bytes(&self) -> usize {
+        self.identity.unwrap_or_default().page_size.as_usize()
+    }
+
     fn apply_record(&mut self, record: Record) {
         match record {
             Record::Inserted(entries) => {
@@ -90,9 +94,17 @@ impl PageCache {
     ) -> Result<Self> {
         let (journal, content) = Journal::open::<Checkpoint, Record>(store, "index")?;
         let (mut state, records) = content.ok().flatten().unwrap_or_default();
-        state.index.rebuild_slots();
-        records.into_iter().for_each(|record| state.apply_record(record));
         let page_file = store.open_file("pages")?;
+        // A slot past the end of the file is a miss, and must not determine the slot table's size.
+        let slot_count = page_file.get_length()? / state.get_page_bytes() as u64;
+        let is_stored = |entry: &Entry| u64::from(entry.slot) < slot_count;
+        state.index.rebuild_slots(is_stored);
+        for mut record in records {
+            if let Record::Inserted(entries) = &mut record {
+                entries.retain(|(_, entry)| is_stored(entry));
+            }
+            state.apply_record(record);
+        }
         let mut cache = Self { state, journal, page_file, has_unsynced_pages: true, byte_limit };
         cache.set_identity(identity)?;
         Ok(cache)
@@ -110,13 +122,9 @@ impl PageCache {
         self.page_file.truncate(0)
     }
 
-    fn get_page_bytes(&self) -> usize {
-        self.state.identity.unwrap_or_default().page_size.as_usize()
-    }
-
     /// Returns the number of page versions that fit, apart from pinned ones.
     pub fn get_capacity(&self) -> usize {
-        (self.byte_limit / self.get_page_bytes() as u64).clamp(1, u32::MAX.into()) as usize
+        (self.byte_limit / self.state.get_page_bytes() as u64).clamp(1, u32::MAX.into()) as usize
     }
 
     /// Returns the number of resident page versions.
@@ -154,7 +162,7 @@ impl PageCache {
     fn insert_batch(&mut self, pages: &[Page], lsn: Lsn) -> Result<()> {
         self.evict_for(pages.len());
         let slots = self.state.index.find_free_slots(pages.len());
-        let page_bytes = self.get_page_bytes() as u64;
+        let page_bytes = self.state.get_page_bytes() as u64;
         self.has_unsynced_pages = true;
         let mut remaining_pages = pages.iter();
         for run in slots.chunk_by(|left, right| left + 1 == *right) {
@@ -201,7 +209,7 @@ impl PageCache {
 
     fn write_checkpoint(&mut self) -> Result<()> {
         self.journal.write_checkpoint(&self.state)?;
-        let length = self.state.index.trim_slots() as u64 * self.get_page_bytes() as u64;
+        let length = self.state.index.trim_slots() as u64 * self.state.get_page_bytes() as u64;
         if length < self.page_file.get_length()? {
             self.page_file.truncate(length)?;
         }
@@ -268,3 +276,6 @@ impl PageCache {
         if self.journal.needs_checkpoint() { self.write_checkpoint() } else { self.journal.sync() }
     }
 }
+
+#[cfg(test)]
+mod tests;

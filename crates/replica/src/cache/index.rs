@@ -5,7 +5,10 @@
 //! LSN. Entries that follow the replica share one verified LSN, so applying a summary costs time
 //! for the changed pages, not for the resident ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use lazypage_core::{Lsn, PageIndex, PageSet, wire::HeldPages};
 use serde::{Deserialize, Serialize};
@@ -52,11 +55,18 @@ pub(super) struct Index {
 }
 
 impl Index {
-    /// Rebuilds the fields that are not stored.
-    pub fn rebuild_slots(&mut self) {
+    /// Rebuilds the fields that are not stored. Drops each entry that fails `is_stored`, or whose
+    /// slot already has an owner.
+    pub fn rebuild_slots(&mut self, is_stored: impl Fn(&Entry) -> bool) {
         let mut entries: Vec<_> = self.entries.iter().map(|(key, &entry)| (key, entry)).collect();
         entries.sort_unstable_by_key(|(_, entry)| entry.slot);
-        entries.into_iter().for_each(|(key, entry)| self.register_entry(key, entry));
+        for (key, entry) in entries {
+            if is_stored(&entry) && entry.slot as usize >= self.slot_owners.len() {
+                self.register_entry(key, entry);
+            } else {
+                self.entries.remove(key);
+            }
+        }
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -119,7 +129,7 @@ impl Index {
     }
 
     pub fn advance_use_count(&mut self) -> u64 {
-        self.use_count += 1;
+        self.use_count = self.use_count.saturating_add(1);
         self.use_count
     }
 
@@ -178,10 +188,19 @@ impl Index {
         groups.into_iter().map(|(lsn, pages)| HeldPages { lsn, pages }).collect()
     }
 
+    /// Returns a subset of `pages` that has all resident ones, and is no larger than the index.
+    fn narrow_to_resident<'a>(&self, pages: &'a PageSet) -> Cow<'a, PageSet> {
+        if pages.len() <= self.entries.len() as u64 {
+            return Cow::Borrowed(pages);
+        }
+        let resident_pages = self.entries.iter().map(|(key, _)| key.0);
+        Cow::Owned(resident_pages.filter(|&index| pages.contains(index)).collect())
+    }
+
     /// Extends the `held` pages that are not `changed` to `lsn`.
     pub fn apply_revalidation(&mut self, held: &[HeldPages], changed: &PageSet, lsn: Lsn) {
         for group in held {
-            for index in group.pages.iter() {
+            for index in self.narrow_to_resident(&group.pages).iter() {
                 if let Some((key, _)) = self.find_visible(index, group.lsn) {
                     self.extend_entry(key, changed.contains(index), lsn);
                 }
@@ -194,7 +213,7 @@ impl Index {
         if self.shared_count == 0 {
             self.shared_lsn = until;
         } else if (since..until).contains(&self.shared_lsn) {
-            for index in changed.iter() {
+            for index in self.narrow_to_resident(changed).iter() {
                 if let Some((key, entry)) = self.entries.find_newest(index, self.shared_lsn)
                     && entry.validity == Validity::Shared
                 {

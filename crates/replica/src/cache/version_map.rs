@@ -46,12 +46,13 @@ impl<T> VersionMap<T> {
         }
     }
 
-    /// Adds a version that the map does not have.
+    /// Adds a version, or replaces its value.
     pub fn insert(&mut self, (index, version): PageVersion, value: T) {
         let displaced = match self.newest.get(&index) {
             Some((newest_version, _)) if *newest_version > version => Some((version, value)),
             _ => self.newest.insert(index, (version, value)),
         };
+        let displaced = displaced.filter(|(version, _)| *version != self.newest[&index].0);
         self.older.extend(displaced.map(|(version, value)| ((index, version), value)));
     }
 
