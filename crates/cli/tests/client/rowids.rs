@@ -1,8 +1,9 @@
 //! A write that names a provisional rowid never applies without the insert that showed it.
 
 use lazypage_client::{
-    ErrorKind, Script, TransactionId, Value, WriteMode, WriteState, parse_script,
+    ErrorKind, Script, TransactionId, Value, WriteMode, WriteOptions, WriteState, parse_script,
 };
+use lazypage_core::wire::Operation;
 
 use crate::{link::Fault, support::*};
 
@@ -144,4 +145,20 @@ fn write_that_names_a_reassigned_rowid_is_refused() {
         assert_eq!(device.sync().unwrap().reassigned_rowids.len(), 1);
         assert_eq!(count_notes(&volume), 0.into(), "{mode:?}");
     }
+}
+
+#[test]
+fn strict_retry_after_an_expired_snapshot_does_not_apply_to_another_row() {
+    let volume = Volume::create(JOBS_SQL);
+    let (device, _, job_id) = show_provisional_rowid(&volume, WriteMode::Checked, false);
+    volume.commit_sql(RIVAL_SQL);
+    device.set_offline(false);
+    let mut expiry = Some(Fault::ReplaceReply(ErrorKind::SnapshotExpired));
+    device.link.set_policy(move |operation| {
+        expiry.take_if(|_| matches!(operation, Operation::Fetch { .. })).unwrap_or(Fault::None)
+    });
+    let options = WriteOptions { retry: true, ..create_options(WriteMode::Strict) };
+    let result = device.execute_script(&create_note(&job_id), &options);
+    assert_eq!(count_notes(&volume), 0.into());
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Blocked);
 }

@@ -143,7 +143,7 @@ impl Replica {
         loop {
             let mut pending = match self.run_attempt(script, &attempt) {
                 Err(error) if error.kind == ErrorKind::SnapshotExpired => {
-                    self.sync()?;
+                    self.sync_before_write(&[])?;
                     continue;
                 }
                 result => result
