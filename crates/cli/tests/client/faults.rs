@@ -380,3 +380,20 @@ fn directory_is_locked_while_open_and_keeps_the_outbox() {
     drop(replica);
     assert_eq!(open().unwrap().sync().unwrap().committed.len(), 1);
 }
+
+#[test]
+fn syncs_behind_an_undecided_write_hold_a_bounded_number_of_leases() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device();
+    device.queue_sql(&format_increment(1), WriteMode::Script);
+    device.link.set_fault(Fault::HideOutcomes);
+    for _ in 0..30 {
+        assert_eq!(device.sync().unwrap_err().kind, ErrorKind::Io);
+    }
+    let lease_count = volume.admin.list_leases(&volume.name).unwrap().len();
+    assert!(lease_count < 15, "{lease_count} leases");
+
+    device.link.set_fault(Fault::None);
+    assert_eq!(device.sync().unwrap().committed.len(), 1);
+    assert_eq!(device.read_value(&format_visits_query(1)), 1.into());
+}

@@ -22,6 +22,8 @@ pub enum Fault {
     StallAfter(usize),
     /// The server handles the request, and the call fails with this kind instead of the reply.
     ReplaceReply(ErrorKind),
+    /// The reply is complete, but reports each write as undecided, with `Io`.
+    HideOutcomes,
 }
 
 /// Attempts of a request whose reply is hidden.
@@ -87,6 +89,15 @@ impl Interceptor for Link {
             Fault::ReplaceReply(kind) => {
                 let error = lazypage_core::Error::new(kind, "the reply was replaced");
                 stream::once(collect_reply()).map(move |_| Err(error.clone())).boxed()
+            }
+            Fault::HideOutcomes => {
+                let hide_outcome = |frame| match frame {
+                    Ok(Frame::Outcome { id, .. }) => {
+                        Ok(Frame::Undecided { id, error: error!(Io, "the outcome was hidden") })
+                    }
+                    frame => frame,
+                };
+                stream::once(collect_reply()).flat_map(stream::iter).map(hide_outcome).boxed()
             }
             Fault::None | Fault::BlackHole => start_call(),
         }

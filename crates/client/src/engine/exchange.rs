@@ -25,6 +25,8 @@ use crate::Client;
 const MAX_UNSYNCED_WRITE_COUNT: usize = 16;
 /// A burst of writes needs no sync for each of them.
 const MAX_IMPLICIT_SYNC_COUNT: usize = 2;
+/// Complete syncs that wait for an undecided write, and that no call waits for. Each holds a lease.
+const MAX_ABANDONED_SYNC_COUNT: usize = 4;
 
 /// The new snapshot and the pinned queries that failed, once the sync has ended.
 pub(crate) type SyncHandle = Arc<OnceLock<Result<(SnapshotInfo, Vec<(String, Error)>)>>>;
@@ -62,6 +64,12 @@ pub(super) struct ExchangeCall {
 impl ExchangeCall {
     pub fn has_undecided_write(&self) -> bool {
         !self.undecided_ids.is_empty()
+    }
+
+    /// Returns whether the reply is complete, and no call waits for its sync.
+    fn is_abandoned(&self) -> bool {
+        self.stream.is_none()
+            && self.sync.as_ref().is_some_and(|(_, handle)| Arc::strong_count(handle) == 1)
     }
 }
 
@@ -127,6 +135,7 @@ impl Shared {
             self.expects_read_after_write = false;
         }
         let wish = wish.or_else(|| self.needs_sync_after(batch).then(SyncWish::default));
+        self.limit_abandoned_syncs();
         let released_leases = self.state.list_releasable_leases();
         let (request, sync) = wish
             .map(|wish| {
@@ -168,6 +177,13 @@ impl Shared {
             may_wait_for_grant,
         });
         Ok(())
+    }
+
+    /// Drops the oldest abandoned syncs above [`MAX_ABANDONED_SYNC_COUNT`].
+    fn limit_abandoned_syncs(&mut self) {
+        let abandoned_count = self.exchanges.iter().filter(|call| call.is_abandoned()).count();
+        let excess_count = abandoned_count.saturating_sub(MAX_ABANDONED_SYNC_COUNT);
+        self.exchanges.extract_if(.., |call| call.is_abandoned()).take(excess_count).for_each(drop);
     }
 
     /// Applies the frames that have arrived. Returns whether anything changed, in which case more
