@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Lsn, Result, SnapshotId, TransactionId, bail, error,
+    limits::{MAX_REQUIRED_WRITES, check_limit},
     script::{RowidRange, Script},
     wire::WriteRef,
 };
@@ -209,6 +210,11 @@ impl OutboxEntry {
             self.requires.retain(|required| !earlier.requires_id(required.id));
             self.requires.push(earlier.reference);
         }
+    }
+
+    /// Fails if the server would reject a request with this entry's requirements.
+    pub(crate) fn check_requirement_count(&self) -> Result<()> {
+        check_limit("the required write count", self.requires.len(), MAX_REQUIRED_WRITES)
     }
 
     pub(crate) fn requires_id(&self, id: TransactionId) -> bool {

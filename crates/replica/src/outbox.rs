@@ -90,7 +90,7 @@ impl ReplicaState {
             MAX_OUTBOX_BYTES,
         )?;
         check_limit("the outbox's write count", entries.len() + 1, MAX_ENTRY_COUNT)?;
-        check_limit("the required write count", entry.requires.len(), limits::MAX_REQUIRED_WRITES)?;
+        entry.check_requirement_count()?;
         if entry.pages.as_ref().is_some_and(|pages| pages.is_spilled()) {
             self.retain_spilled_pages();
         }
@@ -118,6 +118,11 @@ impl ReplicaState {
         if !std::mem::replace(&mut entry.is_recorded, true) {
             let earlier_entries = self.get_entries().split(|other| other.get_id() == id).next();
             Self::add_dependencies(earlier_entries.unwrap_or_default(), &mut entry, seen, false);
+        }
+        if let Err(error) = entry.check_requirement_count()
+            && entry.is_queued()
+        {
+            entry.state = EntryState::Cancelling(error);
         }
         self.ledger.append_change(Change::EntryStored(Box::new(entry)));
         self.cancel_dependents();
@@ -268,6 +273,7 @@ impl ReplicaState {
             for source in retry.find_rowid_sources(earlier) {
                 retry.add_requirement(source);
             }
+            retry.check_requirement_count()?;
             requeued.push(retry.clone());
             // An earlier retry of a write with the same supplied id may still be in the outbox.
             let removed_ids = [previous_id, retry.get_id()];

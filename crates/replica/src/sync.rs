@@ -56,7 +56,7 @@ impl ReplicaState {
         let mut declared = self.list_pages_to_declare();
         // Pages of earlier attempts that were cut off.
         *declared |= &*self.cache.list_pages_after(self.get_lsn(), (MAX_HELD_PAGES / 2) as usize);
-        let held = self.cache.describe_held(&declared, u64::MAX);
+        let held = self.declare_held_pages(&declared, u64::MAX);
         let held_count: u64 = held.iter().map(|group| group.pages.len()).sum();
         let has_undeclared = self
             .cache

@@ -4,8 +4,8 @@
 //! cut off therefore keeps its progress, and changes nothing that an older snapshot reads.
 
 use lazypage_core::{
-    PageContent, PageSet, Result, bail,
-    limits::MAX_HELD_PAGES,
+    Lsn, PageContent, PageSet, Result, bail,
+    limits::{MAX_HELD_GROUPS, MAX_HELD_PAGES},
     script::Script,
     wire::{FetchedPage, Frame, HeldPages, Prefetch, SnapshotInfo},
 };
@@ -50,7 +50,7 @@ impl ReplicaState {
         let lsn = snapshot.id.lsn;
         let pages = pages.into_iter().filter(|&index| index < snapshot.page_count);
         let pages: PageSet = pages.filter(|&index| !self.cache.contains_page(index, lsn)).collect();
-        let held = self.cache.describe_held(&pages, lsn);
+        let held = self.declare_held_pages(&pages, lsn);
         let transfer = PageTransfer { snapshot: Some(snapshot), ..self.start_transfer(&held) };
         (Prefetch { held, pages, ..Prefetch::default() }, transfer)
     }
@@ -66,10 +66,18 @@ impl ReplicaState {
     ) -> (Prefetch, PageTransfer) {
         let mut candidates = self.list_pages_to_declare();
         candidates.extend(touched.iter().take((MAX_HELD_PAGES / 2) as usize).chain([index]));
-        let held = self.cache.describe_held(&candidates, snapshot.id.lsn);
+        let held = self.declare_held_pages(&candidates, snapshot.id.lsn);
         let transfer = PageTransfer { snapshot: Some(snapshot), ..self.start_transfer(&held) };
         let pages = PageSet::from_iter([index]);
         (Prefetch { held, pages, scripts: vec![script], ..Prefetch::default() }, transfer)
+    }
+
+    /// Groups the resident ones of `pages` for a request at `lsn`. The oldest groups above
+    /// [`MAX_HELD_GROUPS`] are left out, so their pages arrive whole.
+    pub(crate) fn declare_held_pages(&mut self, pages: &PageSet, lsn: Lsn) -> Vec<HeldPages> {
+        let mut held = self.cache.describe_held(pages, lsn);
+        held.drain(..held.len().saturating_sub(MAX_HELD_GROUPS));
+        held
     }
 
     /// Returns the resident pages that are worth their 2 or 3 bytes in a request.

@@ -142,3 +142,24 @@ fn chain_of_ordered_entries_names_one_requirement_each() {
     }
     assert_eq!(state.get_entries()[4].requires, [state.get_entries()[3].reference]);
 }
+
+/// The server would reject every exchange that carries it, and a sent write cannot be discarded.
+#[test]
+fn recording_that_requires_too_many_writes_is_cancelled() {
+    let mut state = open_state(&MemoryStore::default());
+    let row_hashes = 0..=lazypage_core::limits::MAX_REQUIRED_WRITES as u64;
+    for row_hash in row_hashes.clone() {
+        let mut entry = create_entry(0, row_hash);
+        entry.reference.id.0 = u128::from(row_hash).to_le_bytes();
+        state.enqueue_entry(entry, &[], false).unwrap();
+    }
+    let mut unrecorded = create_entry(1, 0);
+    unrecorded.is_recorded = false;
+    let mut recording = unrecorded.script.as_deref().unwrap().clone();
+    recording.write_set.row_hashes = row_hashes.collect();
+    state.enqueue_entry(unrecorded, &[], false).unwrap();
+
+    state.amend_script(create_id(1), recording, &[]);
+    let cancellation = state.find_entry(create_id(1)).unwrap().get_cancellation();
+    assert_eq!(cancellation, Some(ErrorKind::LimitExceeded));
+}

@@ -2,6 +2,7 @@
 
 use lazypage_core::{
     ErrorKind, Outcome, PageContent, PageDelta, PageSet,
+    limits::MAX_HELD_GROUPS,
     wire::{FetchedPage, Frame, HeldPages},
 };
 use lazypage_replica::{MemoryStore, ReadAhead, ReplicaState};
@@ -46,6 +47,21 @@ fn summary_that_starts_after_the_verified_lsn_proves_nothing() {
     run_sync(&mut state, 1, &[3]);
     state.get_cache().apply_summary(2, 3, PageSet::default());
     assert_eq!(read_page(&mut state, 3, 3), None);
+}
+
+#[test]
+fn fetch_of_pages_that_changed_in_many_syncs_stays_within_the_group_limit() {
+    let mut state = open_state(&MemoryStore::default());
+    let indexes = 0..MAX_HELD_GROUPS as u32 + 100;
+    run_sync(&mut state, 1, &Vec::from_iter(indexes.clone()));
+    for (lsn, index) in (1..).zip(indexes.clone()) {
+        state.get_cache().apply_summary(lsn, lsn + 1, PageSet::from_iter([index]));
+    }
+    let (snapshot, pages) = (create_snapshot(5000), PageSet::from_iter(indexes.clone()));
+    let (by_index, _) = state.start_page_fetch(snapshot, indexes);
+    let (by_query, _) = state.start_query_fetch(snapshot, 0, Default::default(), &pages);
+    assert_eq!([by_index.held.len(), by_query.held.len()], [MAX_HELD_GROUPS; 2]);
+    assert_eq!(by_index.pages, pages);
 }
 
 #[test]
