@@ -39,3 +39,16 @@ The server could remember each device's resident set, but that is replicated sta
 or cloned one. A request instead lists the pages that matter to it, grouped by the LSN at which they were verified. Sets
 are coded as gaps and runs: about 3 bytes per scattered page, against up to 10 in Roaring's format (calculated from the
 two layouts), on an uplink that takes 34 ms per KB.
+
+## Duplicates of management requests
+
+`CreateSnapshot` and `SetMinimumUserVersion` had neither a base check nor an id. Replaying a captured request showed that a delayed
+duplicate named a snapshot again after its deletion, and lowered a minimum `user_version` from 3 back to 2.
+
+| Option | Verdict |
+| --- | --- |
+| A version counter for each volume, which the request must match | After a lost reply, the client cannot tell its own change from another administrator's |
+| Remember ids for two minutes, as for released leases | A paused node can hold a request for longer, and a refusal would not be final |
+| **Remember each shard's last 16,384 ids with their results** | Chosen. It also replaced the client's guess about whether an existing name was its own |
+
+`DeleteSnapshot` names the snapshot as it was listed instead. That also covers a request that timed out and was never applied.

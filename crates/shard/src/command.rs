@@ -102,6 +102,8 @@ pub(crate) enum Operation {
     ReissueVolumeIds {
         nonce: [u8; 16],
     },
+    /// As `Volume`, but a duplicate with the same id only repeats the first result.
+    Deduplicated(TransactionId, VolumeId, VolumeOperation),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

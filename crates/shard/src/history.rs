@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::FutureExt;
 use lazypage_core::{
-    ErrorKind, LeaseId, Lsn, Result, VolumeId, error,
+    ErrorKind, LeaseId, Lsn, Result, TransactionId, VolumeId, error,
     limits::{MAX_RELEASED_LEASES, check_limit, check_name},
     wire::{CommitInfo, LeaseInfo, NamedSnapshot},
 };
@@ -111,6 +111,7 @@ impl Shard {
     pub async fn create_named_snapshot(
         &self,
         volume_id: VolumeId,
+        transaction_id: TransactionId,
         name: &str,
         lsn: Option<Lsn>,
     ) -> Result<NamedSnapshot> {
@@ -120,7 +121,8 @@ impl Shard {
             None => None,
         };
         let operation = VolumeOperation::CreateName { name: name.to_owned(), snapshot };
-        self.propose_to_volume(volume_id, operation).await?;
+        self.propose_operation(Operation::Deduplicated(transaction_id, volume_id, operation))
+            .await?;
         let snapshots = self.list_named_snapshots(volume_id)?;
         let created = snapshots.into_iter().find(|snapshot| snapshot.name == name);
         created.ok_or_else(|| error!(SnapshotNotFound, "snapshot {name:?} was deleted meanwhile"))

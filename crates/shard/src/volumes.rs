@@ -1,7 +1,7 @@
 //! Creating, finding and deleting volumes.
 
 use lazypage_core::{
-    PageSize, Result, VolumeId,
+    PageSize, Result, TransactionId, VolumeId,
     limits::check_name,
     wire::{VolumeInfo, VolumeRef},
 };
@@ -65,13 +65,15 @@ impl Shard {
         self.propose_operation(Operation::DeleteVolume(volume_id)).await.map(drop)
     }
 
-    /// Sets [`VolumeHead::minimum_user_version`].
+    /// Sets [`VolumeHead::minimum_user_version`], once for each `transaction_id`.
     pub async fn set_minimum_user_version(
         &self,
         volume_id: VolumeId,
+        transaction_id: TransactionId,
         user_version: Option<i32>,
     ) -> Result<()> {
-        self.propose_to_volume(volume_id, VolumeOperation::SetMinimumUserVersion(user_version))
-            .await
+        let operation = VolumeOperation::SetMinimumUserVersion(user_version);
+        let operation = Operation::Deduplicated(transaction_id, volume_id, operation);
+        self.propose_operation(operation).await.map(drop)
     }
 }

@@ -100,16 +100,12 @@ impl Admin {
         lsn: Option<Lsn>,
     ) -> Result<NamedSnapshot> {
         check_name(snapshot_name)?;
-        let start_lsn = self.get_volume_info(name)?.head.id.lsn;
-        let operation = VolumeAdminOperation::CreateSnapshot { name: snapshot_name.into(), lsn };
-        let frames = match self.manage_volume(name, operation) {
-            // An earlier copy of this request may have named an earlier head.
-            Err(error) if error.kind == ErrorKind::InvalidArgument && lsn.is_none() => {
-                let found = self.find_snapshot(name, snapshot_name)?;
-                return found.filter(|it| it.lsn >= start_lsn && !it.is_automatic).ok_or(error);
-            }
-            result => result?,
+        let operation = VolumeAdminOperation::CreateSnapshot {
+            transaction_id: TransactionId(generate_id_bytes()),
+            name: snapshot_name.into(),
+            lsn,
         };
+        let frames = self.manage_volume(name, operation)?;
         find_frame(frames, "Snapshots", |frame| match frame {
             Frame::Admin(AdminReply::Snapshots(mut snapshots)) => snapshots.pop(),
             _ => None,
@@ -165,7 +161,9 @@ impl Admin {
 
     /// Refuses scripts written for a lower `user_version` from now on. `None` accepts all.
     pub fn set_minimum_user_version(&self, name: &str, user_version: Option<i32>) -> Result<()> {
-        let operation = VolumeAdminOperation::SetMinimumUserVersion { user_version };
+        let transaction_id = TransactionId(generate_id_bytes());
+        let operation =
+            VolumeAdminOperation::SetMinimumUserVersion { transaction_id, user_version };
         self.manage_volume(name, operation).map(drop)
     }
 

@@ -6,6 +6,8 @@ use super::SnapshotInfo;
 use crate::{LeaseId, Lsn, PageSize, TransactionId, VolumeId};
 
 /// Manages one volume. `Info`, `Log` and `ListSnapshots` need `read` access, the rest `admin`.
+///
+/// An operation with a `transaction_id` takes effect once, however often it is delivered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum VolumeAdminOperation {
     /// Replies `Volume`. An importing volume has no name until its first commit.
@@ -31,6 +33,7 @@ pub enum VolumeAdminOperation {
     },
     /// Names a snapshot, by default the head. Replies `Snapshots` with that one.
     CreateSnapshot {
+        transaction_id: TransactionId,
         name: String,
         lsn: Option<Lsn>,
     },
@@ -49,6 +52,7 @@ pub enum VolumeAdminOperation {
     CollectGarbage,
     /// Refuses scripts written for a lower `user_version` from now on.
     SetMinimumUserVersion {
+        transaction_id: TransactionId,
         user_version: Option<i32>,
     },
 }

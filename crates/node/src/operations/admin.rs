@@ -44,9 +44,10 @@ pub async fn run_admin_operation(
             let decision = writer.decide_write(reference, digest, &intent, None).await;
             return send_outcomes(context, vec![(id, decision)], &mut Default::default()).await;
         }
-        CreateSnapshot { name, lsn } => {
+        CreateSnapshot { transaction_id, name, lsn } => {
             check_name(&name)?;
-            AdminReply::Snapshots(vec![shard.create_named_snapshot(volume_id, &name, lsn).await?])
+            let snapshot = shard.create_named_snapshot(volume_id, transaction_id, &name, lsn);
+            AdminReply::Snapshots(vec![snapshot.await?])
         }
         ListSnapshots => AdminReply::Snapshots(shard.list_named_snapshots(volume_id)?),
         DeleteSnapshot { snapshot } => {
@@ -58,8 +59,8 @@ pub async fn run_admin_operation(
             shard.collect_garbage_now(volume_id).await?;
             describe_volume(context, volume_id)?
         }
-        SetMinimumUserVersion { user_version } => {
-            return shard.set_minimum_user_version(volume_id, user_version).await;
+        SetMinimumUserVersion { transaction_id, user_version } => {
+            return shard.set_minimum_user_version(volume_id, transaction_id, user_version).await;
         }
     };
     context.sink.send_frame(&Frame::Admin(reply)).await

@@ -3,6 +3,7 @@
 //! Nothing here performs I/O or reads a clock. Volumes are copied on write, so a checkpoint
 //! captures the state by cloning one pointer per volume.
 
+mod admin_results;
 mod floor;
 mod released;
 mod retention;
@@ -55,6 +56,7 @@ pub(crate) struct ShardHeader {
     pub watermark: Option<ObjectId>,
     tombstones: VecDeque<VolumeId>,
     released_leases: released::ReleasedLeases,
+    admin_results: admin_results::AdminResults,
 }
 
 /// Counts of applied commands, by which background work detects changes. They are not replicated.
@@ -197,6 +199,14 @@ impl ShardState {
             Operation::DeleteVolume(id) => self.delete_volume(id),
             Operation::Volume(id, operation) => {
                 return self.apply_to_volume(id, operation).map(Some);
+            }
+            Operation::Deduplicated(transaction_id, id, operation) => {
+                let result = self.header.admin_results.find_result(transaction_id);
+                result.unwrap_or_else(|| {
+                    let result = self.apply_to_volume(id, operation).map(drop);
+                    self.header.admin_results.insert_result(transaction_id, result.clone());
+                    result
+                })?;
             }
             Operation::Batch(operations) => {
                 let mut response = Ok(None);

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use lazypage_core::ErrorKind::*;
+use lazypage_core::{ErrorKind::*, TransactionId};
 use lazypage_layers::ObjectId;
 use lazypage_shard::{ShardConfig, WallClock};
 use object_store::ObjectStoreExt;
@@ -183,14 +183,27 @@ async fn a_name_retains_a_snapshot_but_cannot_revive_one() {
     for _ in 0..3 {
         model.commit_pages(&shard, 4, 0..4).await;
     }
-    for _ in 0..2 {
-        assert_eq!(shard.create_named_snapshot(model.id, "audit", Some(1)).await.unwrap().lsn, 1);
+    for attempt in 0..2 {
+        assert_eq!(
+            shard
+                .create_named_snapshot(model.id, TransactionId([attempt; 16]), "audit", Some(1))
+                .await
+                .unwrap()
+                .lsn,
+            1
+        );
     }
-    assert_error(shard.create_named_snapshot(model.id, "audit", None).await, InvalidArgument);
+    assert_error(
+        shard.create_named_snapshot(model.id, TransactionId([2; 16]), "audit", None).await,
+        InvalidArgument,
+    );
     sleep_seconds(2).await;
     shard.collect_garbage_now(model.id).await.unwrap();
     model.verify_snapshot(&shard, 1).await.unwrap();
-    assert_error(shard.create_named_snapshot(model.id, "late", Some(2)).await, SnapshotExpired);
+    assert_error(
+        shard.create_named_snapshot(model.id, TransactionId([3; 16]), "late", Some(2)).await,
+        SnapshotExpired,
+    );
     let mut snapshots = shard.list_named_snapshots(model.id).unwrap().into_iter();
     let audit = snapshots.find(|snapshot| snapshot.name == "audit").unwrap();
     shard.delete_named_snapshot(model.id, audit.clone()).await.unwrap();

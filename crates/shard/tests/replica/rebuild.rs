@@ -1,6 +1,6 @@
 //! Rebuilding a shard from object storage alone.
 
-use lazypage_core::{ErrorKind::*, wire::VolumeRef};
+use lazypage_core::{ErrorKind::*, TransactionId, wire::VolumeRef};
 use lazypage_shard::ShardConfig;
 
 use crate::support::*;
@@ -17,7 +17,7 @@ async fn a_rebuild_recovers_the_last_checkpoint_under_new_ids() {
     let shard = lost.wait_for_leader().await;
     let mut model = VolumeModel::create_volume(&shard, 1).await;
     let first_write = model.commit_pages(&shard, 100, 0..100).await;
-    shard.create_named_snapshot(model.id, "audit", None).await.unwrap();
+    shard.create_named_snapshot(model.id, TransactionId([1; 16]), "audit", None).await.unwrap();
     model.commit_pages(&shard, 100, 0..50).await;
     shard.take_lease(model.id, "tablet", 1, Vec::new()).await.unwrap();
     sleep_seconds(10).await;
