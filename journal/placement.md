@@ -95,3 +95,12 @@ Real processes, strict one-page commits from 8 clients, 4 shards, on a busy 32-c
 ## Not done
 Replicas never move for load, so a run of slow neighbours stays busier than the rest. Load is measured in commands, so a shard that only
 serves reads at old snapshots looks idle. Zones are not modelled.
+
+## Leader balancing ended reservations
+
+`reserved_migration_commits_at_its_first_attempt_beside_other_writers` failed once on an overloaded machine, with `StaleSnapshot`, about
+a second after its cluster had started. That is when a shard's first leader hands over to the preferred node, and only the leader knows
+a reservation. Leader changes were not logged, so this cause is inferred; they are logged now. A test that restarts the preferred node
+during a reserved write reproduced the transfer. An administrator's reservation now postpones balancing for its duration. A device's does
+not: a contended volume always has one, and losing it costs one retry. The client and SQL tests also wait for the preferred leaders
+before they start, since some count exchanges.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
@@ -185,6 +186,13 @@ impl GroupHandle {
     /// All replicas should be given the same value.
     pub fn set_preferred_leader(&self, node_id: Option<NodeId>) {
         *self.replica.preferred_leader.lock() = node_id;
+    }
+
+    /// Keeps this replica from transferring leadership to the preferred leader for `duration`.
+    /// A shutdown or a membership change still transfers it.
+    pub fn postpone_balancing(&self, duration: Duration) {
+        let mut resumes_at = self.replica.balancing_resumes_at.lock();
+        *resumes_at = (*resumes_at).max(tokio::time::Instant::now() + duration);
     }
 
     /// Replaces [`GroupOptions::seed_nodes`] for a recovery that is in progress.

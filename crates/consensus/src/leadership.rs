@@ -89,6 +89,9 @@ pub(crate) async fn publish_status(
         replica.status.send_if_modified(|published| {
             let recovery_blocker = published.recovery_blocker.clone();
             let status = GroupStatus { recovery_blocker, ..status };
+            if status.is_serving && !published.is_serving {
+                tracing::info!(group_id = replica.group_id, term = status.term, "leading a group");
+            }
             let is_modified = *published != status;
             *published = status;
             is_modified
@@ -155,6 +158,16 @@ pub(crate) async fn transfer_leadership(
     raft: &Raft,
     target: NodeId,
 ) -> Result<(), Error> {
+    transfer_unless_cancelled(replica, raft, target, || false).await
+}
+
+/// Checks `is_cancelled` once `target` has accepted, just before writes pause.
+async fn transfer_unless_cancelled(
+    replica: &Replica,
+    raft: &Raft,
+    target: NodeId,
+    is_cancelled: impl FnOnce() -> bool,
+) -> Result<(), Error> {
     let term = replica.get_serving_term(None)?;
     let host = &replica.host;
     if target == host.node_id {
@@ -167,6 +180,9 @@ pub(crate) async fn transfer_leadership(
     let offer = || host.router.send_request(target, replica.group_id, Request::OfferLeadership);
     if !is_voter || !is_up_to_date || !matches!(offer().await, Reply::AcceptLeadership) {
         return Err(Error::Refused(format!("node {target} is not an available, up-to-date voter")));
+    }
+    if is_cancelled() {
+        return Err(Error::Refused(format!("the transfer to node {target} was cancelled")));
     }
     raft.trigger().transfer_leader(target).await.map_err(|_| Error::Stopped)?;
     let mut status = replica.status.subscribe();
@@ -207,6 +223,7 @@ pub(crate) async fn transfer_to_any_voter(replica: &Replica, raft: &Raft) {
 /// While this replica leads, periodically offers leadership to the preferred voter.
 pub(crate) async fn balance_leadership(replica: &Replica, raft: &Raft) {
     let mut status = replica.status.subscribe();
+    let is_postponed = || tokio::time::Instant::now() < *replica.balancing_resumes_at.lock();
     while status.wait_for(|status| status.is_serving).await.is_ok() {
         sleep(replica.host.config.heartbeat_interval * 5).await;
         let Membership { voters, is_joint, is_committed, .. } = status.borrow().membership.clone();
@@ -219,7 +236,7 @@ pub(crate) async fn balance_leadership(replica: &Replica, raft: &Raft) {
             && is_disk_responsive(replica).await
         {
             // A refusal means that the preferred voter is not ready; the next round asks again.
-            let _ = transfer_leadership(replica, raft, target).await;
+            let _ = transfer_unless_cancelled(replica, raft, target, is_postponed).await;
         }
     }
 }

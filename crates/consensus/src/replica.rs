@@ -46,6 +46,8 @@ pub(crate) struct Replica {
     pub status: watch::Sender<GroupStatus>,
     pub seed_nodes: Mutex<BTreeSet<NodeId>>,
     pub preferred_leader: Mutex<Option<NodeId>>,
+    /// Before this time, leadership is not transferred to the preferred leader.
+    pub balancing_resumes_at: Mutex<tokio::time::Instant>,
     /// Set when recovery is complete. Until then the replica answers no request.
     running: OnceLock<(Raft, mpsc::Sender<InboundRequest>)>,
     /// Allows one snapshot to be loaded at a time.
@@ -71,6 +73,7 @@ impl Replica {
             status: watch::Sender::default(),
             seed_nodes: Mutex::new(options.seed_nodes),
             preferred_leader: Mutex::new(None),
+            balancing_resumes_at: Mutex::new(tokio::time::Instant::now()),
             running: OnceLock::new(),
             snapshot_loads: Semaphore::new(1),
             is_stopped: watch::Sender::new(false),

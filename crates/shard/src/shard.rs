@@ -187,6 +187,11 @@ impl Shard {
             .map(|result| result.map(drop))
     }
 
+    /// Keeps leadership on this node for `duration`, unless it fails, stops or is drained.
+    pub fn postpone_balancing(&self, duration: Duration) {
+        self.group.postpone_balancing(duration);
+    }
+
     /// Refuses more commands while checkpoints fail and the log, which is in memory, is too large.
     pub(crate) fn check_log_size(&self) -> Result<()> {
         let log_bytes = self.background.log_bytes.load(Ordering::Relaxed);

@@ -1,5 +1,6 @@
 //! The Rust client against a running cluster, with faults injected between the two.
 
+mod admin_duplicates;
 mod copies;
 mod faults;
 mod link;

@@ -5,7 +5,7 @@ use std::{
         Arc, Mutex, Weak,
         atomic::{AtomicU32, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use lazypage_client::{
@@ -13,6 +13,7 @@ use lazypage_client::{
     WriteState, admin::Admin, parse_script,
 };
 use lazypage_cluster::{ClusterOptions, LocalCluster};
+use lazypage_placement::{ClusterStatus, METADATA_GROUP_ID};
 use lazypage_transport::NativeTransport;
 
 use crate::link::Link;
@@ -31,7 +32,27 @@ pub fn start_cluster(mut options: ClusterOptions) -> Arc<LocalCluster> {
     // Other work on the machine must not move leaders between the steps of a test.
     options.tuning.placement.balance_load = false;
     let binary = Some(env!("CARGO_BIN_EXE_lazypage").into());
-    Arc::new(LocalCluster::start_temporary(ClusterOptions { binary, ..options }).unwrap())
+    let cluster = LocalCluster::start_temporary(ClusterOptions { binary, ..options }).unwrap();
+    wait_for_preferred_leaders(&cluster);
+    Arc::new(cluster)
+}
+
+/// Waits until every shard is led by its preferred node, so that no leadership transfer is due.
+pub fn wait_for_preferred_leaders(cluster: &LocalCluster) {
+    let admin = cluster.connect_admin().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        let json = admin.get_cluster_status().unwrap();
+        let status: ClusterStatus = serde_json::from_str(&json).unwrap();
+        let mut shards = status.topology.groups.iter().filter(|(id, _)| **id != METADATA_GROUP_ID);
+        if shards.all(|(id, assignment)| {
+            status.find_leader(*id).map(|(leader, _)| leader) == assignment.get_preferred_leader()
+        }) {
+            return;
+        }
+        assert!(Instant::now() < deadline, "a shard lacks its preferred leader: {json}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }
 
 fn get_shared_cluster() -> Arc<LocalCluster> {

@@ -6,6 +6,7 @@ use lazypage_client::{
     ErrorKind, MemoryStore, Outcome, TransactionId, Value, WriteMode, WriteOptions, WriteStatus,
     params, parse_script,
 };
+use lazypage_cluster::ClusterOptions;
 use lazypage_core::{
     Access,
     wire::{Operation, WriteBody},
@@ -283,6 +284,35 @@ fn reserved_migration_commits_at_its_first_attempt_beside_other_writers() {
     });
     assert_eq!(volume.read_verified(&format_visits_query(1)), Value::Integer(commit_count));
     assert_eq!(volume.read_verified("SELECT count(*) FROM sqlite_schema"), 4.into());
+}
+
+#[test]
+fn reserved_migration_keeps_its_leader_while_the_preferred_node_returns() {
+    let volume = Arc::new(Volume::create_on(start_cluster(ClusterOptions::for_tests()), JOBS_SQL));
+    let get_leader = |volume: &Volume| volume.admin.get_volume_info(&volume.name).unwrap().leader;
+    let preferred_leader = get_leader(&volume);
+    volume.cluster.stop_process(&preferred_leader).unwrap();
+    let device = volume.create_device();
+    let (sender, leaders) = std::sync::mpsc::channel();
+    let (shared_volume, mut stopped_node) = (volume.clone(), Some(preferred_leader.clone()));
+    device.link.set_policy(move |operation| {
+        if matches!(operation, Operation::Exchange(exchange) if !exchange.writes.is_empty())
+            && let Some(node) = stopped_node.take()
+        {
+            shared_volume.cluster.start_process(&node).unwrap();
+            shared_volume.cluster.wait_until_process_ready(&node).unwrap();
+            // A leader offers leadership to the preferred node twice a second.
+            std::thread::sleep(Duration::from_secs(2));
+            sender.send(get_leader(&shared_volume)).unwrap();
+        }
+        Fault::None
+    });
+    let options = WriteOptions { reserve: true, ..WriteOptions::default() };
+    device.execute("CREATE INDEX job_by_detail ON job (detail)", &[], &options).unwrap();
+    assert_ne!(leaders.try_recv().unwrap(), preferred_leader);
+
+    wait_for_preferred_leaders(&volume.cluster);
+    assert_eq!(get_leader(&volume), preferred_leader);
 }
 
 #[test]

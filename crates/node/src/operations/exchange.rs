@@ -246,6 +246,10 @@ async fn reserve_volume(
     let request = ReservationRequest { ticket, duration, is_renewable };
     let duration =
         context.permit.wait_without_permit(writer.sequencer.acquire_reservation(request)).await?;
+    if is_renewable {
+        // Only this leader knows the reservation, and a migration may run for minutes.
+        context.shard.postpone_balancing(duration);
+    }
     metrics::counter!("lazypage_reservations_total").increment(1);
     context.sink.send_frame(&Frame::Granted { duration_ms: duration.as_millis() as u32 }).await
 }
