@@ -52,3 +52,7 @@ duplicate named a snapshot again after its deletion, and lowered a minimum `user
 | **Remember each shard's last 16,384 ids with their results** | Chosen. It also replaced the client's guess about whether an existing name was its own |
 
 `DeleteSnapshot` names the snapshot as it was listed instead. That also covers a request that timed out and was never applied.
+
+Reading the other operations showed the same gap in the topology: a duplicate of `device restore` could undo a later revocation, and
+one of `cluster drain` a later activation. The topology now holds the ids of its last 1,024 changes. It does not record refusals, so
+the duplicate of a drain that was refused for lack of nodes can succeed once a node has joined.

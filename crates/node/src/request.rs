@@ -48,7 +48,7 @@ pub fn authorize_request(
         }
         Request::Cluster(operation) => {
             claims.check_access(ALL_VOLUMES, Access::Admin)?;
-            if let ClusterOperation::RevokeDevice { device } = operation {
+            if let ClusterOperation::RevokeDevice { device, .. } = operation {
                 check_name(device)?;
                 if *device == claims.device {
                     bail!(InvalidArgument, "device {device:?} cannot revoke itself");

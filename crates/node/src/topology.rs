@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture};
 use lazypage_consensus::{
     BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Network, NodeId,
 };
-use lazypage_core::{Error, Result, error};
+use lazypage_core::{Error, Result, TransactionId, error};
 use lazypage_layers::LayerStore;
 use lazypage_placement::{Change, Directory, NodeAddress, Placement, ShardHost};
 use lazypage_shard::{Shard, ShardConfig};
@@ -181,16 +181,21 @@ impl Topology {
     }
 
     /// Commits the revocation of `device`. Other nodes learn it with their next heartbeat.
-    pub async fn revoke_device(&self, device: &str) -> Result<()> {
+    pub async fn revoke_device(&self, id: TransactionId, device: &str) -> Result<()> {
         let change = Change::RevokeDevice(device.to_owned());
-        self.placement.submit_change(change).await.map_err(convert_placement_error)
+        self.submit_change(id, change).await
     }
 
     /// Commits the [`Change`] in `json`.
-    pub async fn change_topology(&self, json: &str) -> Result<()> {
+    pub async fn change_topology(&self, id: TransactionId, json: &str) -> Result<()> {
         let change = serde_json::from_str(json)
             .map_err(|error| error!(InvalidArgument, "invalid topology change: {error}"))?;
-        self.placement.submit_change(change).await.map_err(convert_placement_error)
+        self.submit_change(id, change).await
+    }
+
+    async fn submit_change(&self, id: TransactionId, change: Change) -> Result<()> {
+        let change_id = u128::from_le_bytes(id.0) as u64;
+        self.placement.submit_change(change_id, change).await.map_err(convert_placement_error)
     }
 
     /// Returns the controller's view of the nodes and their replicas, as a JSON object.

@@ -72,7 +72,9 @@ impl Controller {
         let result = match request.operation {
             Operation::GetStatus => return Outcome::Status(self.build_status()),
             Operation::GetReplicaStatus(_) => return Outcome::ReplicaStatus(None),
-            Operation::Change(change) => self.apply_change(change).await,
+            Operation::Change(change_id, change) => {
+                self.commit_change(|next| next.apply_change_once(change_id, change)).await
+            }
             Operation::Heartbeat(address, replicas, load) => {
                 let topology_version = request.topology_version;
                 let status = NodeStatus { is_live: true, topology_version, replicas, load };
@@ -97,7 +99,7 @@ impl Controller {
                 let other = &recorded.peer_address;
                 return Err(Error::Refused(format!("node {node_id} already runs at {other}")));
             }
-            self.apply_change(Change::AddNode(address)).await?;
+            self.commit_change(|next| next.apply_change(Change::AddNode(address))).await?;
         }
         if let Some(mut heartbeats) = self.lock_heartbeats() {
             heartbeats.by_node.insert(node_id, (Instant::now(), status));
@@ -145,12 +147,15 @@ impl Controller {
         observation
     }
 
-    async fn apply_change(&self, change: Change) -> Result<(), Error> {
+    async fn commit_change(
+        &self,
+        apply_change: impl FnOnce(&mut Topology) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         // A change that is already in effect commits nothing, so this proves leadership.
         self.group.read_barrier().await.map_err(Error::from_cause)?;
         self.update_topology(|current| {
             let mut next = current.clone();
-            next.apply_change(change).map(|()| next)
+            apply_change(&mut next).map(|()| next)
         })
         .await
     }

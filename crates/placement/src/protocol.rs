@@ -52,7 +52,8 @@ impl ClusterStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Heartbeat(NodeAddress, BTreeMap<GroupId, ReplicaReport>, NodeLoad),
-    Change(Change),
+    /// A change, after its id.
+    Change(u64, Change),
     GetStatus,
     /// Asks the receiver, not the controller, for the status of its replica of the group.
     GetReplicaStatus(GroupId),

@@ -149,9 +149,9 @@ impl Placement {
         Ok(encode_value(&self.0.handle_request(decode_value(&request)?).await))
     }
 
-    /// Commits `change`. Replicas then move in the background.
-    pub async fn submit_change(&self, change: Change) -> Result<(), Error> {
-        self.0.call_with_retries(Operation::Change(change)).await.map(drop)
+    /// Commits `change`, once for each `change_id`. Replicas then move in the background.
+    pub async fn submit_change(&self, change_id: u64, change: Change) -> Result<(), Error> {
+        self.0.call_with_retries(Operation::Change(change_id, change)).await.map(drop)
     }
 
     /// Returns the controller's view of the cluster. If there is no controller, the error says

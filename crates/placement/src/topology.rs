@@ -1,6 +1,6 @@
 //! The cluster's nodes, the intended location of each group, and operators' changes to them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lazypage_consensus::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use crate::{Error, planner};
 pub const METADATA_GROUP_ID: GroupId = GroupId::MAX;
 /// The limit on revoked devices. Restore a device once its tokens have expired.
 pub const MAX_REVOKED_DEVICES: usize = 10_000;
+const MAX_RECENT_CHANGES: usize = 1024;
 const MAX_NODES: usize = 1024;
 const MAX_SHARDS: u32 = 4096;
 const MAX_TEXT_BYTES: usize = 300;
@@ -100,6 +101,8 @@ pub struct Topology {
     pub groups: BTreeMap<GroupId, Assignment>,
     /// Devices whose tokens are refused.
     pub revoked_devices: BTreeSet<String>,
+    /// The ids of operators' latest changes, oldest first.
+    pub recent_change_ids: VecDeque<u64>,
 }
 
 /// An operator's request. Repeating one has no further effect.
@@ -155,6 +158,19 @@ impl Topology {
     /// Returns whether no replica is being moved.
     pub fn is_settled(&self) -> bool {
         self.groups.values().all(|assignment| assignment.moving_since.is_none())
+    }
+
+    /// Applies `change` unless `change_id` was applied before, so that a delayed duplicate cannot
+    /// undo a later change.
+    pub fn apply_change_once(&mut self, change_id: u64, change: Change) -> Result<(), Error> {
+        if !self.recent_change_ids.contains(&change_id) {
+            self.apply_change(change)?;
+            if self.recent_change_ids.len() >= MAX_RECENT_CHANGES {
+                self.recent_change_ids.pop_front();
+            }
+            self.recent_change_ids.push_back(change_id);
+        }
+        Ok(())
     }
 
     /// Applies `change` without advancing the version, or refuses it and changes nothing.

@@ -233,13 +233,19 @@ async fn nodes_are_added_drained_and_removed_without_an_unknown_outcome() {
     }
     fixture.wait_for_balance((1..=6).collect()).await;
     let placement = fixture.get_node(6).placement;
-    for change in [Change::DrainNode(1), Change::RemoveNode(2), Change::RemoveNode(3)] {
-        placement.submit_change(change).await.unwrap();
+    let changes = [Change::DrainNode(1), Change::RemoveNode(2), Change::RemoveNode(3)];
+    for (change_id, change) in (1..).zip(changes) {
+        placement.submit_change(change_id, change).await.unwrap();
     }
-    assert!(matches!(placement.submit_change(Change::DrainNode(4)).await, Err(Error::Refused(_))));
+    assert!(matches!(
+        placement.submit_change(4, Change::DrainNode(4)).await,
+        Err(Error::Refused(_))
+    ));
     let status = fixture.wait_for_balance((4..=6).collect()).await;
     assert_eq!(status.topology.removed_nodes, [2, 3].into());
-    placement.submit_change(Change::ActivateNode(1)).await.unwrap();
+    placement.submit_change(5, Change::ActivateNode(1)).await.unwrap();
+    // A delayed duplicate of the first change has no effect.
+    placement.submit_change(1, Change::DrainNode(1)).await.unwrap();
     fixture.wait_for_balance([1, 4, 5, 6].into()).await;
     assert_eq!(fixture.registry.unknown_count.load(Ordering::Relaxed), 0);
     assert!(fixture.finish_load().await < Duration::from_millis(500));
@@ -310,7 +316,7 @@ async fn revocation_reaches_every_node_and_survives_a_restart_of_all() {
     fixture
         .get_node(4)
         .placement
-        .submit_change(Change::RevokeDevice("stolen".into()))
+        .submit_change(1, Change::RevokeDevice("stolen".into()))
         .await
         .unwrap();
     sleep(Duration::from_secs(1)).await;

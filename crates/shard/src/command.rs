@@ -86,7 +86,8 @@ pub(crate) enum Operation {
     Volume(VolumeId, VolumeOperation),
     /// Operations on many volumes. Each succeeds or fails alone; the first failure is returned.
     Batch(Vec<(VolumeId, VolumeOperation)>),
-    RevokeDevice(String),
+    /// Releases the leases of a device, once for each id.
+    RevokeDevice(TransactionId, String),
     /// No later command may add a reference to an object at or below this name.
     AdvanceWatermark(ObjectId),
     /// Adds a volume of an earlier generation.

@@ -52,9 +52,9 @@ impl Shard {
         async move { proposal?.await }.boxed()
     }
 
-    /// Releases a device's leases on every volume of the shard.
-    pub async fn revoke_device_leases(&self, device: &str) -> Result<()> {
-        self.propose_operation(Operation::RevokeDevice(device.to_owned())).await.map(drop)
+    /// Releases a device's leases on every volume of the shard, once for each `id`.
+    pub async fn revoke_device_leases(&self, id: TransactionId, device: &str) -> Result<()> {
+        self.propose_operation(Operation::RevokeDevice(id, device.to_owned())).await.map(drop)
     }
 
     /// Lists leases, oldest snapshot first, with an estimate of the space that each holds.

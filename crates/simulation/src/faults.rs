@@ -52,12 +52,13 @@ pub struct FaultInjector {
     backups: BTreeMap<NodeId, DiskImage>,
     /// The node that the last partition cut off.
     isolated_node: Option<NodeId>,
+    change_count: u64,
 }
 
 impl FaultInjector {
     pub fn new(world: Arc<World>, model: FaultModel) -> Self {
         let backups = world.disks.iter().map(|(id, disk)| (*id, disk.get_image())).collect();
-        Self { world, model, damaged_node: None, backups, isolated_node: None }
+        Self { world, model, damaged_node: None, backups, isolated_node: None, change_count: 0 }
     }
 
     /// Injects one fault, and lets some time pass.
@@ -194,7 +195,7 @@ impl FaultInjector {
         }
     }
 
-    fn change_membership(&self, node_id: NodeId) {
+    fn change_membership(&mut self, node_id: NodeId) {
         let Some(node) = self.world.get_node(self.choose_node(None)) else { return };
         let topology = node.directory.get_topology();
         let active_nodes = topology.list_active_nodes();
@@ -204,9 +205,11 @@ impl FaultInjector {
             _ => Change::DrainNode(node_id),
         };
         tracing::info!(?change, "changing the topology");
-        tokio::spawn(
-            async move { node.run_until_crash(node.placement.submit_change(change)).await },
-        );
+        self.change_count += 1;
+        let change_id = self.change_count;
+        tokio::spawn(async move {
+            node.run_until_crash(node.placement.submit_change(change_id, change)).await
+        });
     }
 
     /// Ends every fault.

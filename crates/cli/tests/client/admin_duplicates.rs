@@ -3,11 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
-use lazypage_client::{ErrorKind, admin::Admin};
+use lazypage_client::{ErrorKind, TransactionId, admin::Admin};
 use lazypage_core::{
     transport::{CallOptions, Transport},
-    wire::{Envelope, Operation, Request, VolumeAdminOperation, VolumeRef},
+    wire::{ClusterOperation, Envelope, Operation, Request, VolumeAdminOperation, VolumeRef},
 };
+use lazypage_placement::ClusterStatus;
 
 use crate::{
     link::{Fault, Link},
@@ -67,10 +68,12 @@ impl RecordedAdmin {
 
     fn send_duplicate(&self, operation: VolumeAdminOperation) -> Result<(), ErrorKind> {
         let volume = VolumeRef { name: self.volume.name.clone(), id: None };
-        let envelope = Envelope {
-            token: self.volume.cluster.get_client_config().unwrap().token,
-            request: Request::Volume { volume, operation: Operation::Admin(operation) },
-        };
+        self.send_request(Request::Volume { volume, operation: Operation::Admin(operation) })
+    }
+
+    fn send_request(&self, request: Request) -> Result<(), ErrorKind> {
+        let token = self.volume.cluster.get_client_config().unwrap().token;
+        let envelope = Envelope { token, request };
         let options = CallOptions { timeout: TIMEOUT, is_bulk: false };
         let frames = self.link.start_call(envelope, options).try_collect::<Vec<_>>();
         futures::executor::block_on(frames).map(drop).map_err(|error| error.kind)
@@ -112,4 +115,31 @@ fn delayed_duplicate_does_not_lower_the_minimum_user_version() {
 
     recorded.send_duplicate(first_change).unwrap();
     assert_eq!(admin.get_volume_info(&volume.name).unwrap().minimum_user_version, Some(3));
+}
+
+#[test]
+fn delayed_duplicates_neither_revoke_a_restored_device_nor_restore_a_revoked_one() {
+    let recorded @ RecordedAdmin { volume, admin, .. } = &RecordedAdmin::create();
+    let name = format!("{}-stolen", volume.name);
+    let is_revoked = || {
+        let status: ClusterStatus =
+            serde_json::from_str(&admin.get_cluster_status().unwrap()).unwrap();
+        status.topology.revoked_devices.contains(&name)
+    };
+    let revocation = Request::Cluster(ClusterOperation::RevokeDevice {
+        transaction_id: TransactionId([1; 16]),
+        device: name.clone(),
+    });
+    let restoration = Request::Cluster(ClusterOperation::ChangeTopology {
+        transaction_id: TransactionId([2; 16]),
+        json: serde_json::json!({ "restore_device": name }).to_string(),
+    });
+    for request in [&revocation, &restoration, &revocation] {
+        recorded.send_request(request.clone()).unwrap();
+    }
+    assert!(!is_revoked());
+
+    admin.revoke_device(&name).unwrap();
+    recorded.send_request(restoration).unwrap();
+    assert!(is_revoked());
 }

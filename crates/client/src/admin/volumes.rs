@@ -170,7 +170,9 @@ impl Admin {
     /// Refuses the tokens of `device` from now on, and frees its leases.
     pub fn revoke_device(&self, device: &str) -> Result<()> {
         check_name(device)?;
-        self.manage_cluster(ClusterOperation::RevokeDevice { device: device.into() }).map(drop)
+        let transaction_id = TransactionId(generate_id_bytes());
+        let operation = ClusterOperation::RevokeDevice { transaction_id, device: device.into() };
+        self.manage_cluster(operation).map(drop)
     }
 
     /// Returns the nodes, shards, leaders, lag, hot volumes and storage, as JSON.
@@ -180,7 +182,9 @@ impl Admin {
 
     /// Submits a change of nodes or stores, and returns the server's JSON reply, if any.
     pub fn change_topology(&self, json: String) -> Result<Option<String>> {
-        Ok(read_json(self.manage_cluster(ClusterOperation::ChangeTopology { json })?).ok())
+        let transaction_id = TransactionId(generate_id_bytes());
+        let operation = ClusterOperation::ChangeTopology { transaction_id, json };
+        Ok(read_json(self.manage_cluster(operation)?).ok())
     }
 
     /// On a new cluster, adopts the volumes that a lost cluster left in object storage. Returns one

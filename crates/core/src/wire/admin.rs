@@ -1,4 +1,6 @@
 //! Management requests and their replies.
+//!
+//! An operation with a `transaction_id` takes effect once, however often it is delivered.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,8 +8,6 @@ use super::SnapshotInfo;
 use crate::{LeaseId, Lsn, PageSize, TransactionId, VolumeId};
 
 /// Manages one volume. `Info`, `Log` and `ListSnapshots` need `read` access, the rest `admin`.
-///
-/// An operation with a `transaction_id` takes effect once, however often it is delivered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum VolumeAdminOperation {
     /// Replies `Volume`. An importing volume has no name until its first commit.
@@ -63,11 +63,11 @@ pub enum ClusterOperation {
     /// Replies with any number of `Volumes`.
     ListVolumes,
     /// Refuses the device's tokens from now on and frees its leases.
-    RevokeDevice { device: String },
+    RevokeDevice { transaction_id: TransactionId, device: String },
     /// Replies `Json` with the nodes, shards, leaders, lag, hot volumes and storage.
     Status,
     /// A change of nodes or stores, as the JSON that the placement controller defines.
-    ChangeTopology { json: String },
+    ChangeTopology { transaction_id: TransactionId, json: String },
     /// On a new cluster, adopts the volumes that a lost cluster left in object storage. Replies
     /// with one `Json` report per shard.
     Rebuild,

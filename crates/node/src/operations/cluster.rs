@@ -27,10 +27,12 @@ pub async fn run_cluster_operation(
     sink: &FrameSink,
 ) -> Result<()> {
     match operation {
-        ClusterOperation::ChangeTopology { json } => {
-            return node.topology.change_topology(json).await;
+        ClusterOperation::ChangeTopology { transaction_id, json } => {
+            return node.topology.change_topology(*transaction_id, json).await;
         }
-        ClusterOperation::RevokeDevice { device } => node.topology.revoke_device(device).await?,
+        ClusterOperation::RevokeDevice { transaction_id, device } => {
+            node.topology.revoke_device(*transaction_id, device).await?
+        }
         ClusterOperation::Status => {
             return send_json(sink, collect_status(node, request).await?).await;
         }
@@ -60,7 +62,9 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
             }
             Ok(())
         }
-        ClusterOperation::RevokeDevice { device } => shard.revoke_device_leases(device).await,
+        ClusterOperation::RevokeDevice { transaction_id, device } => {
+            shard.revoke_device_leases(*transaction_id, device).await
+        }
         ClusterOperation::Rebuild => {
             send_json(sink, json!(shard.rebuild_from_object_storage().await?)).await
         }

@@ -20,7 +20,7 @@ use std::{
 };
 
 use lazypage_core::{
-    Error, LeaseId, PageSize, Result, SnapshotId, VolumeId, bail, error,
+    Error, LeaseId, PageSize, Result, SnapshotId, TransactionId, VolumeId, bail, error,
     wire::{SnapshotInfo, VolumeRef},
 };
 use lazypage_layers::ObjectId;
@@ -201,11 +201,8 @@ impl ShardState {
                 return self.apply_to_volume(id, operation).map(Some);
             }
             Operation::Deduplicated(transaction_id, id, operation) => {
-                let result = self.header.admin_results.find_result(transaction_id);
-                result.unwrap_or_else(|| {
-                    let result = self.apply_to_volume(id, operation).map(drop);
-                    self.header.admin_results.insert_result(transaction_id, result.clone());
-                    result
+                self.apply_once(transaction_id, |state| {
+                    state.apply_to_volume(id, operation).map(drop)
                 })?;
             }
             Operation::Batch(operations) => {
@@ -217,7 +214,12 @@ impl ShardState {
                 }
                 return response;
             }
-            Operation::RevokeDevice(device) => self.revoke_device(&device),
+            Operation::RevokeDevice(transaction_id, device) => {
+                self.apply_once(transaction_id, |state| {
+                    state.revoke_device(&device);
+                    Ok(())
+                })?;
+            }
             Operation::AdvanceWatermark(watermark) => {
                 self.header.watermark = self.header.watermark.max(Some(watermark));
             }
@@ -232,6 +234,19 @@ impl ShardState {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the recorded result of `id`, or runs `apply` and records its result.
+    fn apply_once(
+        &mut self,
+        id: TransactionId,
+        apply: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.header.admin_results.find_result(id).unwrap_or_else(|| {
+            let result = apply(self);
+            self.header.admin_results.insert_result(id, result.clone());
+            result
+        })
     }
 
     fn apply_expiry(&mut self, now_ms: u64) {

@@ -82,13 +82,17 @@ async fn a_lease_holds_its_snapshot_until_it_is_released_revoked_or_expired() {
 
     shard.take_lease(model.id, "a", 5, vec![1, 2]).await.unwrap();
     assert_retained(&[3, 4, 6]).await;
-    shard.revoke_device_leases("c").await.unwrap();
+    shard.revoke_device_leases(TransactionId([1; 16]), "c").await.unwrap();
     assert_retained(&[3, 6]).await;
     let view = shard.open_snapshot(model.id, 3).await.unwrap();
     sleep_seconds(102).await;
     assert_error(view.read_pages(&[0]).await, SnapshotExpired);
     assert_error(view.try_read_page(0), SnapshotExpired);
     assert_retained(&[6]).await;
+
+    shard.take_lease(model.id, "c", 6, vec![]).await.unwrap();
+    shard.revoke_device_leases(TransactionId([1; 16]), "c").await.unwrap();
+    assert_eq!(shard.list_leases(model.id).await.unwrap().len(), 1, "a duplicate has no effect");
 }
 
 #[tokio::test(start_paused = true)]
