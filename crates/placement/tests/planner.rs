@@ -54,16 +54,28 @@ fn measure_imbalance(topology: &Topology, nodes: &BTreeSet<u64>) -> [usize; 2] {
         .map(|counts: BTreeSet<_>| counts.last().unwrap() - counts.first().unwrap())
 }
 
-/// Returns the number of nodes that lead a shard of `node_id`, or follow one that it leads.
-fn count_peers(topology: &Topology, node_id: u64) -> usize {
-    let mut peers = BTreeSet::new();
-    for (_, shard) in topology.groups.range(..METADATA_GROUP_ID) {
-        match shard.get_preferred_leader().unwrap() {
-            leader if leader == node_id => peers.extend(&shard.replicas),
-            leader => peers.extend(shard.has_host(node_id).then_some(leader)),
-        }
-    }
-    peers.iter().filter(|id| **id != node_id).count()
+fn list_default_leaders(topology: &Topology) -> Vec<u64> {
+    topology.groups.range(..METADATA_GROUP_ID).map(|(_, it)| it.default_leader.unwrap()).collect()
+}
+
+fn count_leader_changes(previous_leaders: &[u64], topology: &Topology) -> usize {
+    let pairs = previous_leaders.iter().zip(list_default_leaders(topology));
+    pairs.filter(|(previous, current)| *previous != current).count()
+}
+
+/// Returns the fewest changes of `leaders` after which the counts of `nodes` differ by at most 1.
+fn count_required_leader_changes(leaders: &[u64], nodes: &BTreeSet<u64>) -> usize {
+    let (share, remainder) = (leaders.len() / nodes.len(), leaders.len() % nodes.len());
+    let counts = nodes.iter().map(|id| leaders.iter().filter(|leader| *leader == id).count());
+    let kept_surplus = counts.clone().filter(|count| *count > share).count().min(remainder);
+    leaders.len() - counts.map(|count| count.min(share)).sum::<usize>() - kept_surplus
+}
+
+/// Returns `leader` with its predecessor and successor in the cyclic order of `nodes`.
+fn list_ring_replicas(nodes: &BTreeSet<u64>, leader: u64) -> BTreeSet<u64> {
+    let predecessor = nodes.range(..leader).next_back().or(nodes.last()).unwrap();
+    let successor = nodes.range(leader + 1..).next().or(nodes.first()).unwrap();
+    [*predecessor, leader, *successor].into()
 }
 
 proptest! {
@@ -78,6 +90,7 @@ proptest! {
         let mut topology = build_topology(node_count, shard_count);
         let mut dead_nodes = BTreeSet::new();
         for (kind, id) in events {
+            let previous_leaders = list_default_leaders(&topology);
             let _ = match kind {
                 0 => topology.apply_change(Change::AddNode(build_address(id))),
                 1 => topology.apply_change(Change::DrainNode(id)),
@@ -95,9 +108,20 @@ proptest! {
                 prop_assert!(usable_nodes.len() < 3 || assignment.replicas.is_subset(&usable_nodes));
                 prop_assert!(assignment.replicas.contains(&assignment.default_leader.unwrap()));
             }
+            for (_, shard) in topology.groups.range(..METADATA_GROUP_ID) {
+                let expected = list_ring_replicas(&usable_nodes, shard.get_preferred_leader().unwrap());
+                prop_assert!(shard.replicas.len() == 3 && shard.replicas.is_superset(&expected));
+            }
+            // A node holds the shards of three consecutive leaders, and `remainder` leaders have
+            // one shard more than the others.
+            let (ring_size, remainder) = (usable_nodes.len(), shard_count as usize % usable_nodes.len());
+            let max_imbalance = remainder.min(ring_size - remainder).min(ring_size.saturating_sub(3)).min(3);
             let [replica_imbalance, leader_imbalance] = measure_imbalance(&topology, &usable_nodes);
-            prop_assert!(replica_imbalance <= 3 && leader_imbalance <= 1);
-            prop_assert!(usable_nodes.len() < 3 || usable_nodes.iter().all(|id| count_peers(&topology, *id) <= 2));
+            prop_assert!(replica_imbalance <= max_imbalance && leader_imbalance <= 1);
+            prop_assert_eq!(
+                count_leader_changes(&previous_leaders, &topology),
+                count_required_leader_changes(&previous_leaders, &usable_nodes)
+            );
         }
     }
 }
@@ -106,7 +130,9 @@ proptest! {
 fn new_node_receives_its_share_and_few_other_replicas_move() {
     let mut topology = build_topology(47, 384);
     topology.apply_change(Change::AddNode(build_address(48))).unwrap();
-    assert!(settle_topology(&mut topology, &BTreeSet::new()) <= 2 * 24);
+    // Nodes 47 and 1 keep 8 shards each, which get one new replica. Nodes 1 to 8 give up their ninth
+    // shard, which moves to nodes 47, 48 and 1: that of node 1 lacks one of them, that of node 2 two.
+    assert_eq!(settle_topology(&mut topology, &BTreeSet::new()), 2 * 8 + 1 + 2 + 6 * 3);
     assert_eq!(measure_imbalance(&topology, &topology.list_active_nodes()), [0, 0]);
 }
 
