@@ -136,6 +136,13 @@ impl Call {
     async fn relay_reply(&self, frame_sender: &mut mpsc::Sender<Frame>) -> Result<()> {
         let (mut attempt, mut frame) = self.enforce_timeout(self.find_answer()).await?;
         loop {
+            // A leader that is cut off from its peers replies so. It would hold the caller's retry
+            // until that is hedged.
+            if let Frame::Error(error) | Frame::Undecided { error, .. } = &frame
+                && error.kind == ErrorKind::Unavailable
+            {
+                self.pool.record_unavailable_node(attempt.target);
+            }
             match frame {
                 Frame::Done => break,
                 Frame::Error(error) => return Err(error),

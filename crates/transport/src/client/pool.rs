@@ -175,6 +175,15 @@ impl ConnectionPool {
         }
     }
 
+    /// Makes later calls prefer other nodes to `target`, on either protocol.
+    pub fn record_unavailable_node(&self, target: Target) {
+        let mut state = self.state.lock();
+        for is_https in [false, true] {
+            state.suspicion_times.insert(Target { is_https, ..target }, Instant::now());
+        }
+        state.routing_hints.retain(|_, index| *index != target.endpoint_index);
+    }
+
     /// Removes a connection that has stopped responding. Its calls in progress continue.
     pub fn discard_connection(&self, target: Target) {
         let mut state = self.state.lock();

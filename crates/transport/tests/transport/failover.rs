@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
+use futures::StreamExt;
 use lazypage_core::error;
-use lazypage_core::transport::Transport;
+use lazypage_core::transport::{CallOptions, Transport};
+use lazypage_core::wire::Frame;
 use lazypage_link::{BlockedPeers, Link, LinkProfile};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::{NativeTransport, Protocol, SocketFactory, TransportOptions};
@@ -39,6 +41,27 @@ async fn call_reaches_the_only_healthy_node() {
             })
             .await;
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn next_call_avoids_a_node_that_became_unavailable_during_its_reply() {
+    let error = error!(Unavailable, "no quorum");
+    let undecided = Frame::Undecided { id: Default::default(), error: error.clone() };
+    for frames in [[undecided, Frame::Done], [Frame::Pages(Vec::new()), Frame::Error(error)]] {
+        let cluster = TestCluster::start(2).await;
+        let transport = NativeTransport::new(&cluster.build_config(Protocol::Auto)).unwrap();
+        let leader_index = find_current_node(&cluster, &transport).await;
+        let hint = Frame::Route { endpoint: cluster.endpoints[leader_index].clone() };
+        *cluster.handlers[leader_index].behavior.lock() =
+            Behavior::SendFrames([&[hint], &frames[..]].concat());
+        // Two calls suffice, unless a slow handshake with the other node is hedged to the leader.
+        let mut frame_counts = Vec::new();
+        for _ in 0..10 {
+            let options = CallOptions { timeout: LONG_TIMEOUT, is_bulk: false };
+            frame_counts.push(transport.start_call(build_envelope(1, 0), options).count().await);
+        }
+        assert!(frame_counts.contains(&0), "the unavailable node answered every call");
     }
 }
 

@@ -40,6 +40,8 @@ pub enum Behavior {
     /// Sends a routing hint, and then answers.
     Route(String),
     Fail(Error),
+    /// Sends these frames, and nothing else.
+    SendFrames(Vec<Frame>),
     /// Sends keep-alive frames until the call is cancelled.
     Stall,
     /// Sends nothing until the call is cancelled.
@@ -94,6 +96,12 @@ impl ScriptedHandler {
                 sink.send_frame(&Frame::Route { endpoint: endpoint.clone() }).await?
             }
             Behavior::Fail(error) => return Err(error.clone()),
+            Behavior::SendFrames(frames) => {
+                for frame in frames {
+                    sink.send_frame(frame).await?;
+                }
+                return Ok(());
+            }
             Behavior::Ignore => sink.wait_for_cancellation().await,
             Behavior::Stall => loop {
                 sink.send_frame(&Frame::KeepAlive).await?;
