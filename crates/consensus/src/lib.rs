@@ -20,6 +20,7 @@ mod leadership;
 mod message;
 mod network;
 mod pacing;
+mod pre_vote;
 mod proposer;
 mod raft;
 mod recovery;

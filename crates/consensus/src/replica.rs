@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use crate::host::HostContext;
 use crate::message::{Reply, Request};
+use crate::pre_vote::LatestPreVote;
 use crate::proposer::{ProposalQueue, run_proposer};
 use crate::raft::{
     AppliedState, ErasedMachine, LogId, LogStore, MachineAdapter, PeerClientFactory, Raft,
@@ -56,6 +57,7 @@ pub(crate) struct Replica {
     /// While set, the replica sends no append request.
     pub is_muted: Arc<AtomicBool>,
     pub fence: Arc<AcknowledgementFence>,
+    latest_pre_vote: Arc<LatestPreVote>,
 }
 
 impl Replica {
@@ -79,6 +81,7 @@ impl Replica {
             is_stopped: watch::Sender::new(false),
             is_muted: Arc::default(),
             fence: Arc::default(),
+            latest_pre_vote: Arc::default(),
         }
     }
 
@@ -184,6 +187,7 @@ impl Replica {
                 group_id,
                 is_muted: self.is_muted.clone(),
                 fence: self.fence.clone(),
+                latest_pre_vote: self.latest_pre_vote.clone(),
             },
             LogStore { wal: host.wal.clone(), group_id },
             MachineAdapter { applied: self.applied.clone(), wal: host.wal.clone() },
@@ -266,6 +270,11 @@ impl Replica {
         request.last_log_id >= self.get_log_bound()
     }
 
+    fn may_grant_pre_vote(&self, request: &VoteRequest<Types>) -> bool {
+        self.may_support_candidate(request)
+            && !self.latest_pre_vote.has_priority_over(request, self.host.config.heartbeat_interval)
+    }
+
     async fn handle_request(&self, raft: &Raft, request: Request) -> Option<Reply> {
         if let Request::Append(AppendEntriesRequest { vote, .. })
         | Request::InstallSnapshot(vote, _) = &request
@@ -281,7 +290,7 @@ impl Replica {
             Request::Vote(request) if self.may_support_candidate(&request) => {
                 Reply::Vote(raft.vote(request).await.ok()?)
             }
-            Request::PreVote(request) if self.may_support_candidate(&request) => {
+            Request::PreVote(request) if self.may_grant_pre_vote(&request) => {
                 Reply::Vote(raft.pre_vote(request).await.ok()?)
             }
             Request::InstallSnapshot(vote, snapshot) => {

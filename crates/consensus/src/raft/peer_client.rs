@@ -19,6 +19,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
 use super::{SnapshotData, Types, Vote, get_term};
 use crate::message::{Reply, Request};
+use crate::pre_vote::LatestPreVote;
 use crate::recovery::AcknowledgementFence;
 use crate::router::Router;
 use crate::wal::Wal;
@@ -38,6 +39,7 @@ pub(crate) struct PeerClientFactory {
     pub group_id: GroupId,
     pub is_muted: Arc<AtomicBool>,
     pub fence: Arc<AcknowledgementFence>,
+    pub latest_pre_vote: Arc<LatestPreVote>,
 }
 
 impl RaftNetworkFactory<Types> for PeerClientFactory {
@@ -50,6 +52,7 @@ impl RaftNetworkFactory<Types> for PeerClientFactory {
             group_id: self.group_id,
             is_muted: self.is_muted.clone(),
             fence: self.fence.clone(),
+            latest_pre_vote: self.latest_pre_vote.clone(),
             target,
         }
     }
@@ -61,6 +64,7 @@ pub(crate) struct PeerClient {
     group_id: GroupId,
     is_muted: Arc<AtomicBool>,
     fence: Arc<AcknowledgementFence>,
+    latest_pre_vote: Arc<LatestPreVote>,
     target: NodeId,
 }
 
@@ -158,6 +162,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<Types>> {
+        self.latest_pre_vote.record_request(&request);
         self.send_vote(Request::PreVote(request)).await
     }
 

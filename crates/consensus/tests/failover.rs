@@ -1,0 +1,27 @@
+//! Elections after the loss of a leader. The clock is simulated.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::CommandList;
+use lazypage_consensus::HostConfig;
+use lazypage_consensus::testing::{TestCluster, wait_for_leader};
+
+#[tokio::test(start_paused = true)]
+async fn followers_with_equal_election_timeouts_do_not_split_the_vote() {
+    // Election timeouts are whole milliseconds, so with this interval 1 pair in 15 is equal.
+    let config = HostConfig { heartbeat_interval: Duration::from_millis(10), ..Default::default() };
+    for seed in 0..150 {
+        let cluster = TestCluster::start_with_config(3, config.clone(), seed).await;
+        let replicas = cluster.create_group(0, |_| Arc::<CommandList>::default()).await;
+        replicas[0].propose("a".into()).await.unwrap();
+        let term = replicas[0].get_status().term;
+        cluster.isolate_node(1);
+        assert_eq!(wait_for_leader(&replicas[1..]).await.get_status().term, term + 1);
+        for node_id in cluster.list_node_ids() {
+            cluster.crash_node(node_id).await;
+        }
+    }
+}
