@@ -12,6 +12,7 @@ mod retry;
 mod signal;
 mod sync;
 mod upload;
+mod watcher;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -31,9 +32,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use self::{exchange::ExchangeCall, signal::Signal};
 pub(crate) use self::{
-    exchange::{Ticket, Watcher, is_rejection},
-    retry::Retry,
-    sync::SyncWish,
+    exchange::is_rejection, reservation::Ticket, retry::Retry, sync::PendingSync, watcher::Watcher,
 };
 use crate::{Client, ReplicaOptions, view::View};
 
@@ -96,7 +95,7 @@ impl Drop for WriterGuard {
     }
 }
 
-pub(crate) fn describe_offline() -> Error {
+fn describe_offline() -> Error {
     error!(Unavailable, "the replica is offline")
 }
 
@@ -210,13 +209,20 @@ impl Engine {
 
     /// Returns the next frame of `stream`, or `None` at its end.
     pub fn receive_frame(&self, stream: &mut FrameStream, retry: &Retry) -> Result<Option<Frame>> {
-        let frame = self.wait_until(retry.get_deadline(), |shared, context| {
-            match stream.poll_next_unpin(context) {
-                Poll::Ready(frame) => Some(frame.transpose()),
-                Poll::Pending => shared.is_offline.then(|| Err(describe_offline())),
-            }
-        });
+        let frame = self.receive_frame_until(stream, retry.get_deadline());
         frame.unwrap_or_else(|| Err(retry.describe_timeout()))
+    }
+
+    /// Like [`Self::receive_frame`], but the outer result is `None` at `deadline`.
+    pub fn receive_frame_until(
+        &self,
+        stream: &mut FrameStream,
+        deadline: Duration,
+    ) -> Option<Result<Option<Frame>>> {
+        self.wait_until(deadline, |shared, context| match stream.poll_next_unpin(context) {
+            Poll::Ready(frame) => Some(frame.transpose()),
+            Poll::Pending => shared.is_offline.then(|| Err(describe_offline())),
+        })
     }
 
     /// Returns the whole reply to `operation`, retrying transient failures.

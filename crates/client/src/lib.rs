@@ -32,6 +32,7 @@ mod file_store;
 pub mod json;
 mod outbox;
 mod pages;
+mod pending_write;
 mod platform;
 mod reader;
 mod replica;
@@ -56,6 +57,7 @@ pub use lazypage_replica::{DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, Wri
 pub use lazypage_transport::ClientConfig;
 pub use outbox::{OutboxWrite, WriteState};
 pub use pages::PageTransaction;
+pub use pending_write::PendingWrite;
 pub use platform::Platform;
 #[cfg(feature = "native")]
 pub use platform::SystemPlatform;
@@ -64,7 +66,7 @@ pub use replica::{PageObserver, Replica, ReplicaOptions, ReplicaStatus, Statisti
 pub use sql::{QueryResult, ReadOptions, ReadTransaction, WriteTransaction, parse_script};
 pub use subscription::Subscription;
 pub use view::ViewInfo;
-pub use write::{PendingWrite, WriteOptions, WriteResult, WriteStatus};
+pub use write::{WriteOptions, WriteResult, WriteStatus};
 
 /// Builds positional parameters: `params![7, "done"]`.
 #[macro_export]

@@ -6,8 +6,8 @@ use lazypage_core::{PageIndex, Result, bail, script::Script};
 use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
-    PendingWrite, Replica, Statistics, ViewInfo, WriteOptions, WriteResult, reader::PageReader,
-    view::View, write::Submission,
+    PendingWrite, Replica, Statistics, ViewInfo, WriteOptions, WriteResult,
+    pending_write::Submission, reader::PageReader, view::View,
 };
 
 /// Reads and writes pages of one snapshot, plus the device's queued `strict` writes.

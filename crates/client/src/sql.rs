@@ -1,5 +1,6 @@
 //! SQL on a replica: reads, writes in the three modes, interactive transactions and pins.
 
+mod attempt;
 mod pins;
 mod read;
 mod replay;
@@ -16,7 +17,10 @@ pub use transaction::{ReadTransaction, WriteTransaction};
 /// several statements should number theirs: `?1`, `?2`.
 pub fn parse_script(sql: &str, parameters: &[Value]) -> Script {
     let statements = lazypage_script::split_statements(sql).into_iter();
-    let statements =
-        statements.map(|sql| Statement { parameters: parameters.to_vec(), ..Statement::new(sql) });
+    let statements = statements.map(|sql| create_statement(sql, parameters));
     Script { statements: statements.collect(), ..Script::default() }
+}
+
+fn create_statement(sql: &str, parameters: &[Value]) -> Statement {
+    Statement { parameters: parameters.to_vec(), ..Statement::new(sql) }
 }

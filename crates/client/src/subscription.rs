@@ -2,17 +2,13 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use lazypage_core::{
     ErrorKind, Lsn, Result, error,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
 
-use crate::{
-    Replica, SyncReport,
-    engine::{Retry, describe_offline},
-};
+use crate::{Replica, SyncReport, engine::Retry};
 
 /// Syncs a replica whenever another device has committed. Dropping it ends the subscription.
 pub struct Subscription {
@@ -45,19 +41,12 @@ impl Subscription {
                 Some(stream) => stream,
                 None => engine.start_call(Operation::Subscribe, true)?,
             };
-            let frame = engine.wait_until(deadline, |shared, context| {
-                match stream.poll_next_unpin(context) {
-                    std::task::Poll::Ready(frame) => Some(frame),
-                    std::task::Poll::Pending => {
-                        shared.is_offline.then(|| Some(Err(describe_offline())))
-                    }
-                }
-            });
-            let Some(frame) = frame else {
+            let Some(frame) = engine.receive_frame_until(&mut stream, deadline) else {
                 self.stream = Some(stream);
                 return Ok(None);
             };
-            match frame.unwrap_or_else(|| Err(error!(Unavailable, "the subscription has ended"))) {
+            let describe_end = || error!(Unavailable, "the subscription has ended");
+            match frame.and_then(|frame| frame.ok_or_else(describe_end)) {
                 Ok(frame) => {
                     if let Frame::Head(head) = frame {
                         self.announced_lsn = Some(head.lsn);

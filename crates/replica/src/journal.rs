@@ -79,8 +79,9 @@ impl Journal {
             self.checkpoint_length = checkpoint.len() as u64;
             self.length = length as u64;
             self.is_appendable = length == image.len();
-            let records = records.iter().map(|record| decode(record)).collect::<Result<_>>()?;
-            return Ok(Some((decode(checkpoint)?, records)));
+            let records =
+                records.iter().map(|record| decode_payload(record)).collect::<Result<_>>()?;
+            return Ok(Some((decode_payload(checkpoint)?, records)));
         }
         // Only the first checkpoint, which holds no data, can be torn without a predecessor.
         let is_new = images[1].is_empty()
@@ -147,6 +148,11 @@ impl Journal {
         }
         Ok(())
     }
+}
+
+/// Returns the size of `value` in a record, or `usize::MAX` if it cannot be encoded.
+pub(crate) fn count_encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).unwrap_or(usize::MAX)
 }
 
 fn read_file(file: &dyn DeviceFile) -> Result<Vec<u8>> {
@@ -220,7 +226,7 @@ fn split_frames(image: &[u8], generation: u64) -> Result<(Vec<&[u8]>, usize)> {
     Ok((payloads, length))
 }
 
-fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
+fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
     postcard::from_bytes(payload)
         .map_err(|error| error!(Corrupt, "cannot decode a record: {error}"))
 }

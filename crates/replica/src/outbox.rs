@@ -18,7 +18,9 @@ use lazypage_core::{
     script::Script,
 };
 
-use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, ledger::Change};
+use crate::{
+    EntryState, OutboxEntry, ReplicaState, WriteMode, journal::count_encoded_bytes, ledger::Change,
+};
 
 const MAX_ENTRY_COUNT: usize = 16_384;
 /// Encoded bytes of all entries, which are held in memory. Spilled pages do not count.
@@ -78,7 +80,7 @@ impl ReplicaState {
         // The id may have been chosen before the first sync.
         entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
         Self::add_dependencies(self.get_entries(), &mut entry, seen, requires_all);
-        entry.byte_count = postcard::experimental::serialized_size(&entry).unwrap_or(usize::MAX);
+        entry.byte_count = count_encoded_bytes(&entry);
         let entries = self.get_entries();
         let outbox_bytes: usize = entries.iter().map(|entry| entry.byte_count).sum();
         if entry.mode != WriteMode::Strict {
@@ -86,7 +88,7 @@ impl ReplicaState {
         }
         check_limit(
             "the outbox's size in bytes",
-            outbox_bytes + entry.byte_count,
+            outbox_bytes.saturating_add(entry.byte_count),
             MAX_OUTBOX_BYTES,
         )?;
         check_limit("the outbox's write count", entries.len() + 1, MAX_ENTRY_COUNT)?;

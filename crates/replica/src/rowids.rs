@@ -98,6 +98,12 @@ impl OutboxEntry {
 }
 
 impl ReplicaState {
+    /// Returns whether a new write may name a rowid that is still provisional.
+    pub fn has_pinned_rowids(&self) -> bool {
+        let mut entries = self.get_entries().iter();
+        entries.any(|entry| entry.is_queued() && !entry.get_pinned_rowids().is_empty())
+    }
+
     /// Returns the changes that must precede the removal or the forced retry of `id`.
     pub(crate) fn revoke_pinned_rowids(&self, id: TransactionId) -> Vec<Change> {
         let ranges = self.find_entry(id).map_or(&[][..], OutboxEntry::get_pinned_rowids);

@@ -13,6 +13,7 @@ use lazypage_core::{
 
 use crate::{
     DeviceStore, PageCache, SpillFile, VolumeIdentity,
+    journal::count_encoded_bytes,
     ledger::{Change, Ledger},
 };
 
@@ -182,7 +183,7 @@ impl ReplicaState {
         limits::check_name(name)?;
         if let Some(script) = &script {
             let pin_count = self.ledger.pins.keys().filter(|other| *other != name).count() + 1;
-            let byte_count = postcard::experimental::serialized_size(script).unwrap_or(usize::MAX);
+            let byte_count = count_encoded_bytes(script);
             limits::check_limit("the pinned query count", pin_count, MAX_PIN_COUNT)?;
             limits::check_limit("the pinned query's size in bytes", byte_count, MAX_PIN_BYTES)?;
         }

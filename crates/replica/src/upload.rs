@@ -82,13 +82,13 @@ impl ReplicaState {
         in_flight: &HashSet<TransactionId>,
         staged: Option<TransactionId>,
     ) -> UploadStep {
-        let queued: Vec<&OutboxEntry> =
+        let undecided: Vec<&OutboxEntry> =
             self.get_entries().iter().filter(|e| e.is_undecided()).collect();
         let is_in_flight = |entry: &OutboxEntry| in_flight.contains(&entry.get_id());
-        let Some(start) = queued.iter().position(|entry| !is_in_flight(entry)) else {
+        let Some(start) = undecided.iter().position(|entry| !is_in_flight(entry)) else {
             return UploadStep::Done;
         };
-        let (earlier, unsent) = queued.split_at(start);
+        let (earlier, unsent) = undecided.split_at(start);
         let first = unsent[0];
         let needs_staging = |entry: &OutboxEntry| {
             let has_chunks = entry.pages.as_ref().is_some_and(|pages| pages.get_chunk_count() > 0);
@@ -102,7 +102,7 @@ impl ReplicaState {
                 || (byte_count <= MAX_BATCH_BYTES
                     && !is_in_flight(entry)
                     && !needs_staging(entry)
-                    && !needs_earlier_outcome(entry, &queued[..index]))
+                    && !needs_earlier_outcome(entry, &undecided[..index]))
         });
         let batch: Vec<&OutboxEntry> = batch.map(|(_, entry)| *entry).collect();
         let Some((record_indexes, record_prelude)) = self.plan_inline_recording(&batch, unsent)
@@ -194,7 +194,7 @@ impl ReplicaState {
         let mut writes = Vec::new();
         for entry in entries {
             marks.extend((!entry.is_sent).then(|| Change::EntrySent(entry.get_id())));
-            let is_undecided = |required: &WriteRef| {
+            let is_uncommitted = |required: &WriteRef| {
                 self.find_entry(required.id).is_none_or(|entry| entry.get_commit().is_none())
             };
             let (body, requires) = match (entry.get_cancellation(), &entry.pages) {
@@ -205,7 +205,7 @@ impl ReplicaState {
                     WriteBody::Script(
                         entry.script.as_deref().map(Script::to_wire).unwrap_or_default().into(),
                     ),
-                    entry.requires.iter().copied().filter(is_undecided).collect(),
+                    entry.requires.iter().copied().filter(is_uncommitted).collect(),
                 ),
             };
             let after = batch.after.filter(|_| writes.is_empty());

@@ -60,7 +60,7 @@ impl Admin {
     ) -> Result<SnapshotInfo> {
         let source = SqliteFile::open(path, LOCK_TIMEOUT.min(self.timeout));
         let source = source.map_err(|error| convert_source_error(path, error))?;
-        let plan = plan_chunks(PageSize::new(source.page_size())?, source.page_count())?;
+        let plan = plan_chunks(PageSize::new(source.get_page_size())?, source.get_page_count())?;
         match self.get_volume_info(name) {
             Ok(_) => bail!(VolumeExists, "volume {name:?} already exists"),
             Err(error) if error.kind == ErrorKind::VolumeNotFound => {}
@@ -179,7 +179,7 @@ impl Import<'_> {
         mut visit_page: impl FnMut(PageIndex, &[u8]),
     ) -> Result<ContentDigest> {
         let convert_error = |error| convert_source_error(self.path, error);
-        let page_size = self.source.page_size() as usize;
+        let page_size = self.source.get_page_size() as usize;
         let pages_per_read = READ_BUFFER_BYTES / page_size;
         let mut buffer = vec![0; READ_BUFFER_BYTES];
         let mut digest = ContentDigest::default();

@@ -109,11 +109,11 @@ impl SqliteFile {
         Ok(database)
     }
 
-    pub fn page_size(&self) -> u32 {
+    pub fn get_page_size(&self) -> u32 {
         self.page_size
     }
 
-    pub fn page_count(&self) -> u32 {
+    pub fn get_page_count(&self) -> u32 {
         self.page_count
     }
 
@@ -256,5 +256,5 @@ fn read_u32(bytes: &[u8], offset: usize) -> u32 {
 }
 
 fn is_valid_page_size(page_size: u32) -> bool {
-    page_size.is_power_of_two() && (512..=65536).contains(&page_size)
+    lazypage_core::PageSize::new(page_size).is_ok()
 }

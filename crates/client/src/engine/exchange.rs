@@ -4,7 +4,7 @@
 //! attempt that is in the outbox.
 
 use std::{
-    sync::{Arc, OnceLock, Weak},
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
@@ -13,12 +13,14 @@ use futures::StreamExt;
 use lazypage_core::{
     Error, ErrorKind, LeaseId, Outcome, Result, TransactionId, error,
     transport::FrameStream,
-    wire::{Exchange, Frame, Operation, Reserve, SnapshotInfo, WriteBody},
+    wire::{Exchange, Frame, Operation, WriteBody},
 };
 use lazypage_replica::{Batch, SyncAttempt, WriteMode};
-use parking_lot::Mutex;
 
-use super::{Shared, SyncWish};
+use super::{
+    PendingSync, Shared,
+    sync::{SyncHandle, SyncResult},
+};
 use crate::Client;
 
 /// Writes that nothing reads go without a sync, until this many wait in the outbox for one.
@@ -27,25 +29,6 @@ const MAX_UNSYNCED_WRITE_COUNT: usize = 16;
 const MAX_IMPLICIT_SYNC_COUNT: usize = 2;
 /// Complete syncs that wait for an undecided write, and that no call waits for. Each holds a lease.
 const MAX_ABANDONED_SYNC_COUNT: usize = 4;
-
-/// The new snapshot and the pinned queries that failed, once the sync has ended.
-pub(crate) type SyncHandle = Arc<OnceLock<Result<(SnapshotInfo, Vec<(String, Error)>)>>>;
-
-/// A position in the volume's queue of reservations, and what to ask for with it.
-#[derive(Clone, Debug)]
-pub(crate) struct Ticket {
-    pub number: u64,
-    pub reserve: Option<Reserve>,
-}
-
-/// Receives the outcome of one write.
-#[derive(Default)]
-pub(crate) struct Watcher {
-    pub outcome: OnceLock<Outcome>,
-    pub ticket: Option<Ticket>,
-    /// The sync of the last exchange that carried the write.
-    pub sync: Mutex<Option<SyncHandle>>,
-}
 
 pub(super) struct ExchangeCall {
     /// Absent once the reply is complete.
@@ -80,32 +63,6 @@ pub(crate) fn is_rejection(error: &Error) -> bool {
 }
 
 impl Shared {
-    fn find_watcher(&self, id: TransactionId) -> Option<Arc<Watcher>> {
-        self.watchers.get(&id).and_then(Weak::upgrade)
-    }
-
-    /// Returns the watcher of the queued entry `id`, which is `new` unless it has one.
-    pub fn watch_write(&mut self, id: TransactionId, new: Watcher) -> Arc<Watcher> {
-        let watcher = self.find_watcher(id).unwrap_or_else(|| Arc::new(new));
-        self.watchers.insert(id, Arc::downgrade(&watcher));
-        watcher
-    }
-
-    /// Passes the new outcomes to their watchers. Returns whether there were any.
-    pub(super) fn deliver_outcomes(&mut self) -> bool {
-        let outcomes = self.state.take_outcomes();
-        let has_outcomes = !outcomes.is_empty();
-        for (id, outcome) in outcomes {
-            if !matches!(outcome, Outcome::Committed { .. }) {
-                self.cached_view = None;
-            }
-            if let Some(watcher) = self.watchers.remove(&id).and_then(|watcher| watcher.upgrade()) {
-                let _ = watcher.outcome.set(outcome);
-            }
-        }
-        has_outcomes
-    }
-
     /// Returns whether the reply to `batch` should bring the replica up to date.
     fn needs_sync_after(&self, batch: &Batch) -> bool {
         let mut entries = batch.ids.iter().filter_map(|&id| self.state.find_entry(id));
@@ -116,12 +73,12 @@ impl Shared {
         batch.is_last && !is_blind && sync_count < MAX_IMPLICIT_SYNC_COUNT
     }
 
-    /// Sends `batch`, which may be empty, with the sync of `wish` if there is one.
+    /// Sends `batch`, which may be empty, with `pending_sync` if there is one.
     pub(super) fn start_exchange(
         &mut self,
         client: &Client,
         batch: &Batch,
-        wish: Option<SyncWish>,
+        pending_sync: Option<PendingSync>,
     ) -> Result<()> {
         let writes = self.state.build_writes(batch)?;
         let queued = writes.iter().filter(|write| !matches!(write.body, WriteBody::Cancel(_)));
@@ -129,21 +86,25 @@ impl Shared {
         let queued = prelude.clone().filter_map(|it| it.0).chain(queued.map(|it| it.reference));
         let queued_ids = queued.map(|reference| reference.id).collect();
         let watchers: Vec<_> = batch.ids.iter().filter_map(|&id| self.find_watcher(id)).collect();
-        let ticket = wish.as_ref().and_then(|wish| wish.ticket.clone());
+        let ticket = pending_sync.as_ref().and_then(|sync| sync.ticket.clone());
         let ticket = ticket.or_else(|| watchers.iter().find_map(|watcher| watcher.ticket.clone()));
-        if std::mem::replace(&mut self.is_write_unread, wish.is_none()) && wish.is_some() {
+        if std::mem::replace(&mut self.is_write_unread, pending_sync.is_none())
+            && pending_sync.is_some()
+        {
             self.expects_read_after_write = false;
         }
-        let wish = wish.or_else(|| self.needs_sync_after(batch).then(SyncWish::default));
+        let pending_sync =
+            pending_sync.or_else(|| self.needs_sync_after(batch).then(PendingSync::default));
         self.limit_abandoned_syncs();
         let released_leases = self.state.list_releasable_leases();
-        let (request, sync) = wish
-            .map(|wish| {
+        let (request, sync) = pending_sync
+            .map(|pending_sync| {
                 self.has_read_since_sync = false;
                 let lease_id = client.generate_random_number();
                 let time_ms = client.platform.get_unix_time_ms();
-                let (request, attempt) = self.state.start_sync(lease_id, time_ms, &wish.scripts);
-                (request, (attempt, wish.handle))
+                let (request, attempt) =
+                    self.state.start_sync(lease_id, time_ms, &pending_sync.scripts);
+                (request, (attempt, pending_sync.handle))
             })
             .unzip();
         for watcher in watchers {
@@ -226,10 +187,7 @@ impl Shared {
         is_changed
     }
 
-    fn finish_sync(
-        &mut self,
-        mut attempt: SyncAttempt,
-    ) -> Result<(SnapshotInfo, Vec<(String, Error)>)> {
+    fn finish_sync(&mut self, mut attempt: SyncAttempt) -> SyncResult {
         if self.state.needs_continuation(&attempt) {
             return Err(error!(
                 Unavailable,
@@ -245,7 +203,7 @@ impl Shared {
     fn apply_frame(&mut self, call: &mut ExchangeCall, frame: Option<Frame>) -> Result<()> {
         self.is_unreachable = false;
         match frame {
-            None if !call.undecided_ids.is_empty() => {
+            None if call.has_undecided_write() => {
                 return Err(error!(Unavailable, "the reply ended without the outcome of a write"));
             }
             None => {
@@ -329,7 +287,7 @@ impl Shared {
     }
 
     fn fail_exchange(&mut self, call: &mut ExchangeCall, error: &Error) {
-        if !call.undecided_ids.is_empty() {
+        if call.has_undecided_write() {
             self.in_flight.retain(|id| !call.undecided_ids.contains(id));
             self.record_upload_failure(error.clone());
         }
@@ -350,7 +308,7 @@ impl Shared {
         self.is_unreachable = true;
         let is_stalled = |call: &mut ExchangeCall| {
             let own_handle = call.sync.as_ref().map(|(_, handle)| handle);
-            !call.undecided_ids.is_empty()
+            call.has_undecided_write()
                 || own_handle.zip(handle).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
         };
         for mut call in self.exchanges.extract_if(.., is_stalled).collect::<Vec<_>>() {

@@ -13,7 +13,7 @@ use lazypage_core::{
     wire::{Exchange, Operation, Reserve},
 };
 
-use super::{Engine, Retry, Ticket, Watcher};
+use super::{Engine, Retry, Watcher};
 
 /// Enough to download a grant's pages and upload a commit on a bad link.
 const RETRY_DURATION_MS: u32 = 2_000;
@@ -21,6 +21,13 @@ const RETRY_DURATION_MS: u32 = 2_000;
 const RENEWED_DURATION_MS: u32 = 10_000;
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A position in the volume's queue of reservations, and what to ask for with it.
+#[derive(Clone, Debug)]
+pub(crate) struct Ticket {
+    pub number: u64,
+    pub reserve: Option<Reserve>,
+}
 
 impl Engine {
     fn get_ticket_number(&self) -> u64 {

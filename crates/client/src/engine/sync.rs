@@ -1,18 +1,26 @@
 //! Syncs: those that the application asks for, and those that follow its writes.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use lazypage_core::{Error, Result, script::Script, wire::SnapshotInfo};
 use lazypage_replica::WriteMode;
 
-use super::{Engine, Retry, Shared, Ticket, exchange::SyncHandle};
+use super::{Engine, Retry, Shared, Ticket};
 
 /// After this long without progress, a read replays its own writes on the old snapshot instead.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The new snapshot, and the pinned queries that failed.
+pub(crate) type SyncResult = Result<(SnapshotInfo, Vec<(String, Error)>)>;
+/// Is set once the sync has ended.
+pub(crate) type SyncHandle = Arc<OnceLock<SyncResult>>;
+
 /// A sync that has not started yet.
 #[derive(Default)]
-pub(crate) struct SyncWish {
+pub(crate) struct PendingSync {
     /// Prefetched in addition to the working set.
     pub scripts: Vec<Script>,
     pub ticket: Option<Ticket>,
@@ -49,16 +57,16 @@ impl Engine {
         scripts: &[Script],
         ticket: Option<&Ticket>,
         retry: &mut Retry,
-    ) -> Result<(SnapshotInfo, Vec<(String, Error)>)> {
+    ) -> SyncResult {
         loop {
             let handle = SyncHandle::default();
-            let wish = SyncWish {
+            let pending_sync = PendingSync {
                 scripts: scripts.to_vec(),
                 ticket: ticket.cloned(),
                 handle: handle.clone(),
             };
             let progress_count = self.lock().progress_count;
-            match self.upload_until(retry, Some(wish), |_| handle.get().cloned())? {
+            match self.upload_until(retry, Some(pending_sync), |_| handle.get().cloned())? {
                 Err(error) => {
                     if self.lock().progress_count != progress_count {
                         retry.record_progress(self);

@@ -10,7 +10,7 @@ use lazypage_core::{
 };
 use lazypage_replica::{Batch, OutboxEntry, PageWrite, UploadStep};
 
-use super::{Engine, Retry, Shared, SyncWish, describe_offline, exchange::is_rejection};
+use super::{Engine, PendingSync, Retry, Shared, describe_offline, exchange::is_rejection};
 
 /// The window starts at one chunk, so that the first ones finish within a short wake.
 const MAX_IN_FLIGHT_CHUNK_COUNT: usize = 8;
@@ -34,9 +34,9 @@ impl Shared {
     fn start_exchanges(
         &mut self,
         engine: &Engine,
-        wish: &mut Option<SyncWish>,
+        pending_sync: &mut Option<PendingSync>,
     ) -> Result<Option<UploadStep>> {
-        if self.is_upload_idle && wish.is_none() {
+        if self.is_upload_idle && pending_sync.is_none() {
             return Ok(None);
         }
         if engine.client.get_access() == Some(Access::Read) {
@@ -46,23 +46,28 @@ impl Shared {
             engine.signal.notify_waiters();
         }
         while !self.is_preparing {
-            let (batch, wish) = match self.state.plan_upload(&self.in_flight, self.staged_id) {
-                UploadStep::Send(_) if wish.is_none() && self.is_upload_window_full() => {
+            let (batch, pending_sync) = match self
+                .state
+                .plan_upload(&self.in_flight, self.staged_id)
+            {
+                UploadStep::Send(_) if pending_sync.is_none() && self.is_upload_window_full() => {
                     self.is_upload_idle = true;
                     break;
                 }
                 UploadStep::Send(batch) => {
-                    let wish = wish.take_if(|_| batch.is_last);
-                    (batch, wish)
+                    let pending_sync = pending_sync.take_if(|_| batch.is_last);
+                    (batch, pending_sync)
                 }
-                UploadStep::Done if wish.is_some() => (Batch::default(), wish.take()),
+                UploadStep::Done if pending_sync.is_some() => {
+                    (Batch::default(), pending_sync.take())
+                }
                 UploadStep::Done | UploadStep::Wait => {
                     self.is_upload_idle = true;
                     break;
                 }
                 step => return Ok(Some(step)),
             };
-            self.start_exchange(&engine.client, &batch, wish)?;
+            self.start_exchange(&engine.client, &batch, pending_sync)?;
             // Whoever waits next must poll the new stream.
             engine.signal.notify_waiters();
         }
@@ -80,14 +85,14 @@ impl Engine {
         }
     }
 
-    /// Uploads the outbox, then starts the sync of `wish`, until `check` returns a value.
+    /// Uploads the outbox, then starts `pending_sync`, until `check` returns a value.
     pub fn upload_until<T>(
         &self,
         retry: &mut Retry,
-        mut wish: Option<SyncWish>,
+        mut pending_sync: Option<PendingSync>,
         mut check: impl FnMut(&mut Shared) -> Option<T>,
     ) -> Result<T> {
-        let handle = wish.as_ref().map(|wish| wish.handle.clone());
+        let handle = pending_sync.as_ref().map(|sync| sync.handle.clone());
         let get_failure_count = |shared: &Shared| shared.upload_failure.as_ref().map(|f| f.0);
         let (mut failure_count, mut progress_count) = {
             let shared = self.lock();
@@ -108,7 +113,7 @@ impl Engine {
                 {
                     return shared.upload_failure.clone().map(|(_, error)| Event::Failure(error));
                 }
-                match shared.start_exchanges(self, &mut wish) {
+                match shared.start_exchanges(self, &mut pending_sync) {
                     Ok(step) => step.map(|step| {
                         shared.is_preparing = true;
                         Event::Preparation(step)

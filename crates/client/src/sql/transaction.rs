@@ -11,10 +11,11 @@ use lazypage_script::{RunOptions, may_write};
 
 use super::{
     ReadOptions,
+    attempt::Attempt,
+    create_statement,
     read::create_read_options,
     replay::{RowidCheck, SentRowids},
     session::Session,
-    write::Attempt,
 };
 use crate::{PendingWrite, Replica, ViewInfo, WriteOptions, WriteResult, engine::WriterGuard};
 
@@ -71,10 +72,6 @@ impl OpenTransaction {
         }
         Ok((output.rows, output.changed_row_count))
     }
-}
-
-fn create_statement(sql: &str, parameters: &[Value]) -> Statement {
-    Statement { parameters: parameters.to_vec(), ..Statement::new(sql) }
 }
 
 /// Queries that all see the same snapshot, whatever syncs and writes happen meanwhile.

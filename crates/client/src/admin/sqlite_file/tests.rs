@@ -27,8 +27,8 @@ fn open_file(path: &Path) -> Result<SqliteFile, SourceError> {
 }
 
 fn read_all_pages(file: &SqliteFile) -> Vec<u8> {
-    let page_size = file.page_size() as usize;
-    let mut bytes = vec![0xff; file.page_count() as usize * page_size];
+    let page_size = file.get_page_size() as usize;
+    let mut bytes = vec![0xff; file.get_page_count() as usize * page_size];
     for (chunk_index, chunk) in bytes.chunks_mut(7 * page_size).enumerate() {
         file.read_pages(chunk_index as u32 * 7, chunk).unwrap();
     }
@@ -68,7 +68,7 @@ fn returns_a_rollback_journal_database_byte_for_byte() {
     for page_size in (9..=16).map(|exponent| 1u32 << exponent) {
         let (_directory, path, _) = create_database(&format!("PRAGMA page_size = {page_size}"));
         let file = open_file(&path).unwrap();
-        assert_eq!(file.page_size(), page_size);
+        assert_eq!(file.get_page_size(), page_size);
         assert!(read_all_pages(&file) == fs::read(&path).unwrap());
     }
 }
@@ -182,7 +182,7 @@ fn names_the_cause_for_other_files() {
     }
     assert!(matches!(open_file(directory.path()), Err(SourceError::NotRegularFile)));
     fs::write(&path, []).unwrap();
-    assert_eq!(open_file(&path).unwrap().page_count(), 0);
+    assert_eq!(open_file(&path).unwrap().get_page_count(), 0);
 }
 
 proptest! {
@@ -209,8 +209,8 @@ proptest! {
             fs::write(copy.path().join(name), bytes)?;
         }
         if let Ok(file) = open_file(&path) {
-            let page_count = file.page_count().min(200) as usize;
-            prop_assert!(file.read_pages(0, &mut vec![0; page_count * file.page_size() as usize]).is_ok());
+            let page_count = file.get_page_count().min(200) as usize;
+            prop_assert!(file.read_pages(0, &mut vec![0; page_count * file.get_page_size() as usize]).is_ok());
         }
     }
 }

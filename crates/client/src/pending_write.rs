@@ -1,0 +1,258 @@
+//! A write from its submission to the outbox until its outcome, whether it is SQL or raw pages.
+
+use std::sync::Arc;
+
+use lazypage_core::{
+    Access, Digest, Error, Outcome, Result, TransactionId, bail, script::Rows, wire::WriteRef,
+};
+use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite};
+
+use crate::{
+    Statistics, WriteOptions, WriteResult, WriteStatus,
+    engine::{Engine, Retry, Ticket, Watcher, is_rejection},
+    reader::PageReader,
+};
+
+/// A write that is durable in the outbox. Dropping the handle does not cancel it.
+#[must_use = "without `wait`, the outcome is reported by a later sync"]
+pub struct PendingWrite {
+    engine: Arc<Engine>,
+    /// The result so far.
+    local: WriteResult,
+    pub(crate) watcher: Arc<Watcher>,
+    /// The server returns no rows for pages.
+    is_strict: bool,
+    /// A refusal that `wait` returns also removes the write.
+    is_removed_on_refusal: bool,
+}
+
+/// How a new entry enters the outbox.
+#[derive(Default)]
+pub(crate) struct Submission {
+    /// The entry is sent at once, and removed if its caller sees it refused.
+    pub is_online: bool,
+    pub requires_earlier_writes: bool,
+    pub ticket: Option<Ticket>,
+    /// The entries that the write was built on.
+    pub seen_ids: Vec<TransactionId>,
+    pub rows: Rows,
+    pub start_statistics: Statistics,
+}
+
+impl Engine {
+    pub(crate) fn create_reference(&self, options: &WriteOptions) -> WriteRef {
+        let generate_id = || TransactionId(self.client.platform.generate_random_bytes());
+        WriteRef {
+            id: options.transaction_id.unwrap_or_else(generate_id),
+            created_lsn: self.lock().state.get_latest_known_snapshot().map(|snapshot| snapshot.lsn),
+            is_supplied: options.transaction_id.is_some(),
+        }
+    }
+
+    /// Returns the handle of the entry `id`, if the outbox has it with the same `digest`.
+    pub(crate) fn find_repeated_write(
+        self: &Arc<Self>,
+        id: TransactionId,
+        digest: Digest,
+    ) -> Result<Option<PendingWrite>> {
+        match self.lock().state.find_entry(id) {
+            Some(entry) if entry.state == EntryState::Discarding => {
+                bail!(TransactionIdReused, "the write with the id {id} has been discarded");
+            }
+            Some(entry) if entry.digest != digest => {
+                bail!(TransactionIdReused, "the outbox has another write with the id {id}");
+            }
+            _ => {}
+        }
+        Ok(PendingWrite::attach(self, id))
+    }
+
+    /// Stores `entry` durably, and sends it if the submission is online.
+    pub(crate) fn submit_entry(
+        self: &Arc<Self>,
+        mut entry: OutboxEntry,
+        submission: Submission,
+    ) -> Result<PendingWrite> {
+        let (id, is_strict) = (entry.get_id(), entry.pages.is_some());
+        // Once it is queued, `PermissionDenied` from a server leaves a write undecided.
+        let required = if is_strict { Access::Write } else { Access::Submit };
+        if let Some(access) = self.client.get_access().filter(|&access| access < required)
+            && submission.is_online
+        {
+            bail!(PermissionDenied, "the token has {access} access; {required} is required");
+        }
+        // Marking it now saves the second fsync before the request.
+        entry.is_sent = submission.is_online;
+        let (watcher, lsn) = self.update(|shared| {
+            let requires_all = submission.requires_earlier_writes;
+            shared.state.enqueue_entry(entry, &submission.seen_ids, requires_all)?;
+            let watcher = Watcher { ticket: submission.ticket, ..Watcher::default() };
+            Ok::<_, Error>((shared.watch_write(id, watcher), shared.state.get_lsn()))
+        })?;
+        if submission.is_online {
+            self.start_uploads();
+        }
+        let mut local = WriteResult::create_queued(id, lsn, submission.start_statistics);
+        local.rows = submission.rows;
+        let is_removed_on_refusal = submission.is_online;
+        let pending = PendingWrite::create_finished(self, local);
+        Ok(PendingWrite { watcher, is_strict, is_removed_on_refusal, ..pending })
+    }
+}
+
+impl PageReader {
+    /// Freezes `changes`, which were made on this reader's view.
+    pub(crate) fn build_page_write(&self, changes: &Overlay) -> Result<PageWrite> {
+        let Some(base) = self.view.base else {
+            bail!(Unavailable, "a strict write cannot follow a queued SQL write: sync first");
+        };
+        PageWrite::build(base, changes, |index, page| {
+            index < self.view.overlay.get_page_count()
+                && (self.view.overlay.read_page(index, page))
+                    .and_then(|is_read| Ok(is_read || self.read_resident(index, page)?))
+                    .unwrap_or(false)
+        })
+    }
+}
+
+impl PendingWrite {
+    /// Returns a handle for a transaction whose result is already known.
+    pub(crate) fn create_finished(engine: &Arc<Engine>, local: WriteResult) -> Self {
+        let (engine, watcher) = (engine.clone(), Arc::default());
+        Self { engine, local, watcher, is_strict: false, is_removed_on_refusal: false }
+    }
+
+    pub(crate) fn attach(engine: &Arc<Engine>, id: TransactionId) -> Option<Self> {
+        let statistics = engine.get_statistics();
+        let mut shared = engine.lock_current();
+        let mut local = WriteResult::create_queued(id, shared.state.get_lsn(), statistics);
+        let watcher = match shared.state.find_entry(id)?.state.clone() {
+            EntryState::Queued | EntryState::Cancelling(_) | EntryState::Discarding => {
+                shared.watch_write(id, Watcher::default())
+            }
+            EntryState::Committed { snapshot, .. } => {
+                (local.status, local.lsn) = (WriteStatus::Committed(snapshot), snapshot.lsn);
+                Arc::default()
+            }
+            EntryState::Refused { error, .. } | EntryState::Unknown(error) => {
+                Arc::new(Watcher { outcome: Outcome::Refused(error).into(), ..Watcher::default() })
+            }
+        };
+        Some(Self { watcher, ..Self::create_finished(engine, local) })
+    }
+
+    /// Returns the id of the write, or `None` if the transaction only read.
+    pub fn get_transaction_id(&self) -> Option<TransactionId> {
+        self.local.transaction_id
+    }
+
+    /// Returns the result so far, without using the network: a write has the status `Queued`.
+    pub fn get_local_result(&self) -> WriteResult {
+        let statistics = self.engine.get_statistics().subtract_earlier(self.local.statistics);
+        let mut result = WriteResult { statistics, ..self.local.clone() };
+        if result.status == WriteStatus::Queued {
+            // They are provisional, and only those that a statement returned are pinned.
+            result.rows.inserted_rowids.clear();
+        }
+        result
+    }
+
+    /// Returns whether [`Self::wait`] would return at once.
+    pub fn is_decided(&self) -> bool {
+        drop(self.engine.lock_current());
+        self.local.status != WriteStatus::Queued || self.watcher.outcome.get().is_some()
+    }
+
+    /// Uploads the outbox as far as this write, and returns as soon as it is acknowledged.
+    ///
+    /// An error is the write's outcome only if [`Self::is_decided`]. After any other, such as
+    /// `Unavailable` or `PermissionDenied`, the write stays queued, and this can be called again.
+    pub fn wait(&self) -> Result<WriteResult> {
+        let id = self.local.transaction_id.filter(|_| self.local.status == WriteStatus::Queued);
+        let Some(id) = id else { return Ok(self.get_local_result()) };
+        let outcome = self.wait_for_outcome(id)?;
+        let mut result = self.get_local_result();
+        let rows = match outcome {
+            Outcome::Committed { snapshot, rows } => {
+                (result.status, result.lsn) = (WriteStatus::Committed(*snapshot), snapshot.lsn);
+                rows
+            }
+            Outcome::Unchanged { lsn, rows } => {
+                (result.status, result.lsn) = (WriteStatus::Unchanged, *lsn);
+                rows
+            }
+            Outcome::Refused(error) => {
+                self.finish_refusal(id);
+                return Err(error.clone());
+            }
+        };
+        result.rows = if self.is_strict { &self.local.rows } else { rows }.clone();
+        Ok(result)
+    }
+
+    /// Like [`Self::wait`], for a caller that runs the write again if it is refused. It may be one
+    /// that an earlier process left in the outbox.
+    pub(crate) fn wait_before_retry(&mut self) -> Result<WriteResult> {
+        self.is_removed_on_refusal = true;
+        self.wait_as_latest_attempt()
+    }
+
+    /// Like [`Self::wait`], for a handle that the application does not have. A refusal that belongs
+    /// to an earlier write with the same supplied id is passed over, under the derived id.
+    pub(crate) fn wait_as_latest_attempt(&mut self) -> Result<WriteResult> {
+        while let Some(id) = self.local.transaction_id
+            && self.local.status == WriteStatus::Queued
+            && self.is_removed_on_refusal
+            && matches!(self.wait_for_outcome(id)?, Outcome::Refused(_))
+        {
+            // Watching before the lock is released ensures that the outcome is not missed.
+            let retry = self.engine.update(|shared| {
+                let retry_id = shared.state.retry_if_refusal_is_obsolete(id)?;
+                Some((Some(retry_id), shared.watch_write(retry_id, Watcher::default())))
+            });
+            let Some(retry) = retry else { break };
+            (self.local.transaction_id, self.watcher) = retry;
+        }
+        self.wait()
+    }
+
+    /// Waits if the replica is online, and otherwise leaves the write queued.
+    pub(crate) fn wait_if_online(mut self, is_online: bool) -> Result<WriteResult> {
+        if is_online || self.is_decided() {
+            self.wait_as_latest_attempt()
+        } else {
+            Ok(self.get_local_result())
+        }
+    }
+
+    /// Cancels a new write whose request is rejected as a whole, since it would be rejected again.
+    fn wait_for_outcome(&self, id: TransactionId) -> Result<&Outcome> {
+        loop {
+            let mut retry = Retry::new(&self.engine);
+            let cancel = |error: &Error| {
+                self.engine.update(|shared| shared.state.cancel_entry(id, error.clone()))
+            };
+            match self.engine.upload_until(&mut retry, None, |_| self.watcher.outcome.get()) {
+                Err(error)
+                    if self.is_removed_on_refusal && is_rejection(&error) && cancel(&error) => {}
+                Err(mut error) => {
+                    error.message += "; the write stays queued";
+                    return Err(error.with_transaction_id(id));
+                }
+                Ok(outcome) => return Ok(outcome),
+            }
+        }
+    }
+
+    /// Removes the write, or marks it as reported, since its error is about to be returned.
+    fn finish_refusal(&self, id: TransactionId) {
+        self.engine.update(|shared| {
+            let state = shared.state.find_entry(id).map(|entry| &entry.state);
+            if self.is_removed_on_refusal && matches!(state, Some(EntryState::Refused { .. })) {
+                shared.state.forget_refused_entry(id);
+            } else {
+                shared.state.mark_failures_reported(|other| other == id);
+            }
+        });
+    }
+}
