@@ -29,6 +29,7 @@ mod rebuild;
 mod shard;
 mod staging;
 mod state;
+pub mod testing;
 mod types;
 mod view;
 mod volumes;

@@ -11,7 +11,6 @@ use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 use tokio::time::sleep;
 
-use crate::object_storage::StorageConditions;
 use crate::world::World;
 
 fn choose_value<T>(values: impl IntoIterator<Item = T>) -> Option<T> {
@@ -183,13 +182,11 @@ impl FaultInjector {
             loss_probability: choose_probability(0.05),
             duplication_probability: choose_probability(0.1),
         };
-        let storage = StorageConditions {
-            max_delay: choose_duration([0, 10, 50, 400]),
-            error_probability: choose_probability(0.3),
-        };
-        tracing::info!(?link, ?storage, "changing conditions");
+        let max_storage_delay = choose_duration([0, 10, 50, 400]);
+        let storage_error_probability = choose_probability(0.3);
+        tracing::info!(?link, ?max_storage_delay, storage_error_probability, "changing conditions");
         self.world.network.set_conditions(link);
-        *self.world.storage.conditions.lock() = storage;
+        self.world.storage.set_faults(storage_error_probability, max_storage_delay);
         for disk in self.world.disks.values() {
             disk.set_max_sync_delay(choose_duration([1, 10, 40, 300]));
         }
@@ -216,7 +213,7 @@ impl FaultInjector {
     pub async fn end_faults(&mut self) {
         self.heal_network();
         self.world.network.set_conditions(LinkConditions::default());
-        *self.world.storage.conditions.lock() = StorageConditions::default();
+        self.world.storage.set_faults(0.0, Duration::ZERO);
         self.world.disks.values().for_each(|disk| disk.set_max_sync_delay(Duration::ZERO));
         self.world.start_stopped_nodes().await;
     }

@@ -11,7 +11,6 @@ mod entropy;
 mod faults;
 mod model;
 mod node;
-mod object_storage;
 mod world;
 
 use std::collections::BTreeMap;

@@ -10,6 +10,7 @@ use lazypage_consensus::{GroupId, NodeId, RecoveryBlocker};
 use lazypage_core::{PageSize, Result, VolumeId, bail};
 use lazypage_layers::CompactionPolicy;
 use lazypage_placement::{Directory, NodeAddress, PlacementConfig};
+use lazypage_shard::testing::FaultyStore;
 use lazypage_shard::{Shard, ShardConfig, WallClock};
 use parking_lot::Mutex;
 use rand::{random, random_range};
@@ -20,7 +21,6 @@ use crate::client::{Client, PAGE_BYTES};
 use crate::faults::{FaultInjector, FaultModel};
 use crate::model::VolumeModel;
 use crate::node::Node;
-use crate::object_storage::FaultyStorage;
 
 /// The counter that identifies a run's history.
 pub const HISTORY_HASH: &str = "history_hash";
@@ -37,7 +37,7 @@ pub struct Volume {
 pub struct World {
     pub network: MemoryNetwork,
     pub disks: BTreeMap<NodeId, MemoryDisk>,
-    pub storage: FaultyStorage,
+    pub storage: FaultyStore,
     pub founding_nodes: Vec<NodeAddress>,
     pub shard_config: ShardConfig,
     pub placement_config: PlacementConfig,
@@ -83,7 +83,7 @@ impl World {
         Self {
             network: MemoryNetwork::new(random()),
             disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
-            storage: FaultyStorage::default(),
+            storage: FaultyStore::new(random()),
             founding_nodes: (1..=3).map(build_address).collect(),
             shard_config: draw_shard_config(start_time),
             placement_config: PlacementConfig { dead_node_timeout, ..Default::default() },

@@ -1,16 +1,15 @@
 //! A three-node shard in memory.
 
 mod model;
-mod store;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lazypage_consensus::{GroupOptions, HostConfig, NodeId, testing::TestCluster};
 use lazypage_core::{ErrorKind, Result};
 use lazypage_layers::{CacheOptions, LayerStore};
+pub use lazypage_shard::testing::FaultyStore;
 use lazypage_shard::{Shard, ShardConfig};
 pub use model::*;
-pub use store::FaultyStore;
 use tokio::time::sleep;
 
 const SHARD_ID: u32 = 0;
