@@ -39,3 +39,59 @@ after that many commits few of the pages that its queries touch are ones that it
 If the summary does not fit, pages outside the working set cannot be read offline until
 `revalidate_cache` has fetched it. Online, a query that touches such a page revalidates that one for
 a few bytes, but may download others that it already has, since they were not declared.
+
+## Why a far device is slower than a cold one
+Once a cold device's first read shared the sync's exchange, `behind_500000` was 38 to 73 ms slower
+than `cold` in the median ([results-storage](results-storage.md)). The first guess was the upload of
+the declared pages, at 31 ms per KB. **The cause is the download for one learned query, and the
+target is still missed.**
+
+A copy of `sleeper.toml` with 150 devices in each of these two groups, at scale 0.02 (10,000 commits
+behind), `script`, `--load-multiplier 3 --duration-s 32 --shards 2`, the bad link, three nodes with
+fsync. It was a development build with temporary logging and switches, on a busy shared machine.
+Times are the range of three runs' medians. Sizes are means from the client's counters, with the handshake,
+acknowledgements and parity.
+
+| Step | Far: ms | KB up, down | Pages | Cold: ms | KB up, down | Pages |
+| --- | --- | --- | --- | --- | --- | --- |
+| Handshake, sync and `list_jobs` | 1,077 to 1,079 | 4.8, 45.0 | 43.3 | 984 to 988 | 3.9, 36.9 | 26.8 |
+| `read_job` | 381 to 385 | 0.4, 13.2 | 3.6 | 433 to 435 | 0.8, 18.1 | 8.4 |
+
+Both need the same round trips. The far device loses about 92 ms in the sync, of which its 8.1 KB
+more down explain 65, and regains 52 in `read_job`. Its 0.9 KB more up can explain at most 28 ms,
+and some of those bytes are acknowledgements.
+
+It declares 68 pages, of which 34 are still valid. `list_jobs` alone would then need 17.5 pages in
+13.3 KB of frames. The learned `read_job` adds 8.6 pages and 10.2 KB. The learned
+`read_site_history` adds **17.2 pages and 17.3 KB**: the jobs of one site are scattered over the
+table. A cold device fetches those only after its first write. The far device gets the time back
+later: in the first run, `wake_to_complete` was 4,334 ms against 4,596.
+
+The first three rows below ran alternately, three times each, and the others once. Times are p50
+of `wake_to_first_ack` in ms.
+
+| Variant | Far | Cold | Far minus cold | Far: KB of frames in the sync |
+| --- | --- | --- | --- | --- |
+| **Unchanged** | 1,804, 1,803, 1,794 | 1,772, 1,777, 1,772 | 32, 26, 23 | 40.7 |
+| The node skips the learned `read_site_history` | 1,635, 1,629, 1,634 | 1,771, 1,772, 1,780 | -136, -142, -146 | 23.5 |
+| Frames of 256 KB, not 32, so that the reply is compressed as one | 1,789, 1,798, 1,784 | 1,767, 1,770, 1,758 | 22, 28, 26 | 39.6 |
+| The node skips all learned queries | 1,576 | 1,770 | -193 | 13.3 |
+| A delta only if it is below a quarter of the stored page | 1,803 | 1,766 | 38 | 41.6 |
+
+The variants that skip queries upload the same request, so the upload is not the cause.
+
+None was kept:
+- **Skipping or limiting learned queries** removes the difference. But the device then moves to a
+  snapshot on which a query that worked offline no longer does.
+- **Returning from the sync early, and storing the move once the rest has arrived,** would use the
+  downlink while it is idle. But the application has then read the new snapshot. After a cut, the
+  device must either return to the old one, against P4, or lack its working set.
+- **Larger frames** save both groups about 1 KB, so the difference stays, and a reply that is cut
+  off would keep none of its pages.
+- **Fewer deltas.** The node compares a delta with the page as it is stored, although whole pages
+  are compressed together. I guessed that large deltas were therefore a loss. They are still a gain.
+
+Not built: an application could mark the queries that it does not need offline, so that they are not
+learned. That is the second row by its own choice, but this workload states no such thing. Prefetching
+`read_job` for all eight jobs would save the far device a round trip, but the library would have to
+guess parameters that it has never seen.

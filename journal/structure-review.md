@@ -46,3 +46,33 @@ mattered most, in the first four rows below: those were the same idea in other w
 - `ports.rs` and `health.rs` in `crates/cluster` are written by hand. No library reserves a port across a server's restart, and an HTTP
   client would be a large dependency for reading one status line.
 - `crates/store` holds the metrics and health server that the node uses too. A crate for one file was not worth it.
+
+## Second pass: `crates/replica` and `crates/client`
+
+This pass read all source of both crates but their tests, at commit `d030d82`. The search for equal lines found only signatures and
+field lists there. The defects came from two questions: who receives each report, and which of the server's limits does the client
+never check? Each has a test that failed before its fix.
+
+| Defect | Fix |
+| --- | --- |
+| **A write could be applied to another device's row.** After `SnapshotExpired`, a `strict` write with `retry` called `sync()` and dropped the report. That marked a refused insert as reported, so the write no longer depended on the insert whose provisional rowid it named | It calls `sync_before_write` |
+| A fetch of pages that had changed in more than 1,024 different syncs declared more groups than a node accepts, on every attempt | The oldest groups are not declared |
+| A write whose late recording required more than 1,024 others would make a node reject every exchange that carried it. Once sent, it could not be discarded | It is cancelled with `LimitExceeded`, which queueing already returned in that case |
+| Each sync that failed behind an undecided write stayed in memory with its lease: 31 leases after 30 syncs | At most four such syncs are kept |
+
+| Finding | Change |
+| --- | --- |
+| `client/src/write.rs`, `sql/write.rs`, `engine/exchange.rs` and `replica/src/store.rs` each had two jobs or more | `pending_write.rs`, `sql/attempt.rs`, `engine/watcher.rs` and `memory_store.rs` were split off |
+| Written twice or more: polling a stream until a deadline, the encoded size of a value, the page size check, the search for pinned rowids, building a statement | One of each |
+| `SyncWish`, getters without a verb, and variables that said `queued` for undecided entries | Renamed |
+| The shard tests and the simulation each had a faulty object store. Only one lost replies and checked that no name is reused, and only the other applied writes after their error | `lazypage_shard::testing::FaultyStore` does all three. A seed gives another history than it did before this change |
+
+Left as it is:
+- `admin.rs` has a backoff loop of its own, with the same two constants as `engine/retry.rs` and no jitter. It also draws ids from
+  `rand::random`, which repeats in a forked child, where `SystemPlatform` asks the operating system. A client does not survive `fork` anyway.
+- The list of reassigned rowids that await a report is in memory, and keeps the first 1,024. A restart, or more than that many without
+  a `sync()`, loses the check of new writes against them.
+- The digest of a raw page write leaves out its page count. Two writes with the same supplied id and pages, and different page counts,
+  count as one write and its repetition. Outcome records store that digest, so it was not changed.
+- The import takes SQLite's byte-range locks through `libc`, because the standard library locks only whole files.
+- The replica's journal is written by hand, because it must run on the six files of a `DeviceStore`, in a browser too.
