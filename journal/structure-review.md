@@ -65,7 +65,7 @@ never check? Each has a test that failed before its fix.
 | `client/src/write.rs`, `sql/write.rs`, `engine/exchange.rs` and `replica/src/store.rs` each had two jobs or more | `pending_write.rs`, `sql/attempt.rs`, `engine/watcher.rs` and `memory_store.rs` were split off |
 | Written twice or more: polling a stream until a deadline, the encoded size of a value, the page size check, the search for pinned rowids, building a statement | One of each |
 | `SyncWish`, getters without a verb, and variables that said `queued` for undecided entries | Renamed |
-| The shard tests and the simulation each had a faulty object store. Only one lost replies and checked that no name is reused, and only the other applied writes after their error | `lazypage_shard::testing::FaultyStore` does all three. A seed gives another history than it did before this change |
+| The shard tests and the simulation each had a faulty object store. Only one lost replies and checked that no name is reused, and only the other applied writes after their error | `lazypage_shard::testing::FaultyStore` does all three. A seed gives another history than it did before this change. Seeds 0 to 999 then showed no violation |
 
 Left as it is:
 - `admin.rs` has a backoff loop of its own, with the same two constants as `engine/retry.rs` and no jitter. It also draws ids from
