@@ -48,6 +48,35 @@ mostly not yet flushed, and it had about 25 reads of an old leased snapshot per 
 were added; even so, 20 s is too short for a bug that affects one case in 16. The 10 s run in the test suite is a smoke
 test.
 
+### Repeated at `d030d82`
+
+One build held all mutations, and an environment variable enabled one at a time. **None survived.** *Simulation* is seeds 0 to 199, and counts
+only violations of a promise, not assertions in openraft. *Stress* is one run of 60 s with the defaults (3,800 to 19,200 commits, all modes).
+Without a mutation both were clean. *Tests* counts the failures among the tests of the mutated crate. A dash means not run.
+
+| Mutation | Simulation: seeds, and the main violation | Stress | Tests |
+| --- | --- | --- | --- |
+| An append is acknowledged before its fsync | 10: two snapshots have one LSN; a sync goes backwards | - | 2, such as `failed_disks_never_acknowledge` |
+| The state machine skips the base check | 196: two snapshots have one LSN | Missed, as before | `a_write_needs_the_head_lsn_hash_outcome_count_and_term` |
+| The node's engine accepts a base that is one commit old | - | 394 `WrongBase` | - |
+| A flush drops one outcome record in 16 | 182: P2, the outcome of a transaction | 9 `DuplicateCommit`, 32 `OutcomeNotFinal`, 42 `DroppedWrite`, 25 `MisreportedOutcome` | 2 |
+| A read barrier skips ReadIndex | 3: a sync goes backwards | - | `isolated_leader_neither_commits_nor_confirms_a_read` |
+| A sync whose lease fails to commit returns the local head | 192: a sync goes backwards; a leased LSN is unreadable | 2 `StaleRead` | 1 |
+| A node's cache is keyed without the version | - | 105,507 `WrongPage`, 67,401 `WrongReplicaPage` | - |
+| A device's cache ignores the validity of one page in 16 | - | 17 `WrongReplicaPage` | Missed |
+| A recovering replica ignores its bound | 8: two snapshots have one LSN; a sync goes backwards | - | 6, such as `node_below_its_bound_supports_no_shorter_log` |
+| It ignores the bound only when it votes | At least 6: the same | - | The same 6 |
+| It starts after one peer's answer | 15: the same | - | 5 |
+| One lease in 16 is acknowledged but not stored | 96: a leased LSN is unreadable | 58 `LeasedSnapshotExpired` | 4 |
+| Compaction ignores the oldest lease | 132: a page is wrong | **Missed** | 8 |
+| Compaction ignores the leases on one LSN in 16 | - | Two runs: 125 and 138 `WrongPage` | - |
+
+Stress probably misses the oldest lease because no device reads it; that was not confirmed. The campaign is a weak check for the sync from
+a deposed leader: it failed in 2 of 6 runs. One had 8 `LeasedSnapshotExpired`, and the other's report was deleted unread.
+
+Trap: the first mutation seemed to survive. The scratch tree had a copied `target` directory that was newer than the edits, so Cargo had not
+compiled them.
+
 ## Bugs found
 
 None was found by random load first: each came from reading the code, or from directed cases that the reading suggested.

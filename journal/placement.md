@@ -34,8 +34,19 @@ between servers (script mode, one run). That build also had the load balancer, t
 share is not isolated.
 
 The ring's costs: a failure raises the leaderships of two neighbours by half, as in a cluster of three; replica counts differ by up to 3;
-and a change moves more replicas (from 47 to 48 nodes, at most 48 instead of 24). A dead node's replicas are replaced first, and its
+and a change moves more replicas (from 47 to 48 nodes, 37 instead of 24). A dead node's replicas are replaced first, and its
 shards drift to their new positions afterwards. Two dead machines now share a shard only if they are at most two positions apart.
+
+### Second reading of the loosened planner tests
+`4da56da` loosened two tests for the ring. Both had to change, and both were looser than the ring needs; `493f0c5` tightens them. The planner
+passed 3,000 random cases of the new assertions unchanged.
+
+| Before the ring | `4da56da` | Now |
+| --- | --- | --- |
+| Replica counts differ by at most 1 | By at most 3, and a node has at most two peers | Each shard is on exactly its leader and that node's two neighbours. With n nodes and r = shards mod n, counts differ by at most min(3, r, n - r, n - 3). A change reassigns exactly the fewest leaders |
+| A 48th node creates 24 replicas | At most 48 | Exactly 37, which was derived before the test was run |
+
+A ring could keep the counts within 1, by spacing the r leaders with an extra shard evenly. That would reassign more than the fewest leaders.
 
 ## Leadership follows load
 Machines differ in speed by a factor of two, and shards in rate. A transfer moves no data, so only leaders move for load. They are an override

@@ -37,7 +37,7 @@ Runs of 60 s with 6 volumes and 18 devices, all three modes. Every second run ha
 At `45454ca`, no violation in any mode, with the history checker. `script` and `checked` leave no unresolved write. `strict` leaves 278
 of 1,300: its devices on a 300 ms link offer more than one commit per round trip to the busiest database.
 
-## Commits resume after the leader fails (target: 2 s; missed in 1 of 70)
+## Commits resume after the leader fails (target: 2 s; missed in 1 of 70, then met in 567 of 567)
 `lazypage-sim run benchmarks/workloads/failover.toml --seed N` at `3bb46f3`, `script` mode, 100 commits/s, six runs. The figure is the
 longest time without an acknowledgement at any device.
 
@@ -48,10 +48,48 @@ longest time without an acknowledgement at any device.
 | Cut off from the other servers only | 12 | 1,046 ms | 1,081 ms | 1,141 and **2,099 ms** |
 | Paused | 6 | 1,005 ms | 1,073 ms | 1,076 and 1,092 ms |
 
-The long one is not explained, since a run that passes keeps no log. It is one second more than the others, which fits a second
-election, or a request that was hedged after 1 s to a node that still knew the old leader. Six more runs with histories, to trace
-it, on the shared 32-core machine, had 42 gaps of 974 to 1,139 ms. Four runs at `45454ca` on a VM had 28 gaps of 979 to 1,135 ms;
-that commit was not aimed at the long gap. With the earlier election timeout, 28 gaps were 1,135 to 1,335 ms.
+Six more runs had 42 gaps of 974 to 1,139 ms, and four at `45454ca` had 28 of 979 to 1,135 ms. With the earlier election timeout, 28 gaps were
+1,135 to 1,335 ms.
+
+### The long gap
+The guesses were a split vote, or a hedge to a node that still knew the old leader. To trace it, the same workload ran for 250 s with a partition
+of 3 s every 7 s, three in four from the other servers only, and with `openraft::engine::engine_impl=info` in `LAZYPAGE_LOG`. That was 15 runs
+per build, in `script` mode at 100 commits/s, in the development profile, on a 32-core machine with a load average of about 100. The two builds'
+runs overlapped for half of the time. Both guesses were wrong: **all 11 gaps above 2 s had one election, which was won by 1,141 ms.**
+
+| Path | Gap | Before | After | Change |
+| --- | --- | --- | --- | --- |
+| The retry returns to the old leader | 2,064 to 2,307 ms | 11 of 390 partitions from the servers only | 0 of 390 | `8adb118` |
+| A split vote | 1,512 to 1,727 ms | 10 of 525 | 1 of 525 | `6fcc06d` |
+| A candidate's vote takes so long to store that it campaigns again | 1,883 ms | 1 of 525 | 0 of 525 | None |
+
+| 525 gaps, ms | Median | p90 | p99 | Longest | Commit latency of a run: p99 | Maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before (`d030d82`) | 1,082 | 1,149 | 2,207 | 2,307 | 2,001 to 2,360 | 2,320 to 3,677 |
+| With both changes | 1,086 | 1,153 | 1,336 | 1,727 | 1,134 to 1,475 | 1,749 to 3,079 |
+
+With both changes, six runs of the unchanged `failover.toml` had 42 gaps of 990 to 1,140 ms. Simulation seeds 0 to 3,999 showed no violation
+(843,296 commits, 58,507 leader changes), nor did three campaign runs (44,053 commits, 97 process faults).
+
+**The retry.** A leader stops serving after 0.8 s without a quorum, and 0.3 s later sends `Undecided` for its pending writes. The transport
+took that frame as an answer: it cancelled the hedge and kept preferring that node. The retry then waited there for a leader until it was hedged,
+a second later. The gap showed this only if it happened to all 20 devices; the p99 of the commit latency shows that it was common for
+single devices. Such a node is now tried last for 5 s. The cost is a handshake with another node, also when the old leader could have forwarded.
+
+**The split vote.** Two followers whose timers expire within a round trip grant each other's pre-vote, and each votes for itself. That costs 0.4 to
+0.55 s, not a second, so a miss takes two in a row. Now the lower node id refuses the other's request for 100 ms after its own. This change alone,
+on one in-memory group with a simulated clock, 3,000 failovers per cell, from the isolation of the leader to the next commit:
+
+| Longest message delay, and fsync | Repeated elections | Above 2 s | p99, ms | Longest, ms |
+| --- | --- | --- | --- | --- |
+| 1 and 2 ms | 23, now 0 | 1, now 0 | 1,108, now 1,104 | 2,068, now 1,115 |
+| 5 and 10 ms | 67, now 5 | 3, now 0 | 1,576, now 1,175 | 2,130, now 1,603 |
+| 20 and 50 ms | 245, now 39 | 31, now 1 | 2,151, now 1,753 | 3,265, now 2,755 |
+| 1 and 300 ms | 312, now 303 | 543, now 551 | 2,295, now 2,275 | 2,785, now 2,315 |
+
+**What remains.** With slow disks the target is missed, as the last row shows: an election needs two fsyncs in turn, and is repeated if they outlast the
+candidate's timeout. And a single write can still take over 2 s, as in 8 of the 15 runs. That was not traced. By reading, a request that reaches the
+old leader after it has stopped serving still waits there until it is hedged.
 
 ## What the checks found
 Each failure was traced from its history, log or seed. `history-checker.md` has the gaps that had hidden the first ones.

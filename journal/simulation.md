@@ -58,3 +58,5 @@ openraft, which the two recovery mutations also trip.
 
 At 1.5 to 4.5% per seed, the 60 seeds of the quick test would miss one of the rarer mutations up to 40% of the time. Run a thousand
 after a change to consensus.
+
+`history-checker.md` has a repetition of these checks on later code.
