@@ -2,7 +2,14 @@
 
 use std::{fs, time::Duration};
 
+use futures::executor::block_on_stream;
 use lazypage_client::{Client, ClientConfig, ErrorKind};
+use lazypage_core::{
+    PageSet,
+    transport::{CallOptions, Transport},
+    wire::{Envelope, HeldPages, Operation, Prefetch, Request, VolumeRef},
+};
+use lazypage_transport::{NativeTransport, Protocol};
 use serde_json::json;
 
 use crate::support::{Cli, TestCluster, build_jobs_sql, wait_until};
@@ -73,6 +80,32 @@ fn expired_altered_and_revoked_tokens_are_refused() {
         cli.run_with_token(&token, "sync v --replica tablet").exit_code == 7
     });
     cli.run_ok("volume info v");
+}
+
+#[test]
+fn request_with_an_invalid_token_is_refused_before_it_is_decoded() {
+    let cluster = TestCluster::start();
+    let config = cluster.get_client_config().unwrap();
+    let expired_token = create_token(&cluster.cli, "--volume v --access read --expires 0s");
+    // Decoding fails with `LimitExceeded`, because the sets exceed `MAX_PAGE_SET_BLOCKS`.
+    let mut pages = PageSet::default();
+    pages.insert_range(..);
+    let prefetch = Prefetch { held: vec![HeldPages { lsn: 1, pages }; 6], ..Prefetch::default() };
+    let volume = VolumeRef { name: "v".into(), id: None };
+    let request = Request::Volume { volume, operation: Operation::Fetch { lsn: None, prefetch } };
+    for protocol in [Protocol::Quic, Protocol::Https] {
+        let transport = NativeTransport::new(&ClientConfig { protocol, ..config.clone() }).unwrap();
+        for (token, expected_kind) in [
+            ("text", ErrorKind::PermissionDenied),
+            (&expired_token, ErrorKind::TokenExpired),
+            (&config.token, ErrorKind::LimitExceeded),
+        ] {
+            let envelope = Envelope { token: token.to_owned(), request: request.clone() };
+            let options = CallOptions { timeout: Duration::from_secs(60), is_bulk: false };
+            let reply = block_on_stream(transport.start_call(envelope, options)).next();
+            assert_eq!(reply.unwrap().unwrap_err().kind, expected_kind, "{protocol:?}");
+        }
+    }
 }
 
 #[test]

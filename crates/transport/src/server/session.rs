@@ -55,10 +55,60 @@ impl Session {
             return Ok(request);
         }
         let token = read_envelope_token(&encoded)?;
+        check_token(token)?;
         if flags & FLAG_KEEP != 0 && token.len() <= MAX_TOKEN_BYTES {
             let _ = self.kept.set((token.to_owned(), RequestDictionary::new(&encoded)?));
         }
-        check_token(token)?;
         DeviceRequest::decode(encoded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazypage_core::ErrorKind;
+
+    use super::*;
+
+    /// Envelopes with the token `t`: one that is not valid zstd, and one that is not a request.
+    const INVALID_COMPRESSION: &[u8] = b"\x01t\x01\xff";
+    const INVALID_REQUEST: &[u8] = b"\x01t\x00\xff";
+
+    fn get_error_kind(
+        session: &Session,
+        flags: u8,
+        envelope: &'static [u8],
+        is_token_valid: bool,
+    ) -> ErrorKind {
+        let check_token = |token: &str| {
+            assert_eq!(token, "t");
+            if is_token_valid { Ok(()) } else { Err(error!(PermissionDenied, "invalid token")) }
+        };
+        session.decode_request(flags, envelope.into(), check_token).err().unwrap().kind
+    }
+
+    fn assert_token_is_checked_first(session: &Session, flags: u8) {
+        for envelope in [INVALID_COMPRESSION, INVALID_REQUEST] {
+            assert_eq!(
+                get_error_kind(session, flags, envelope, false),
+                ErrorKind::PermissionDenied
+            );
+            assert_eq!(get_error_kind(session, flags, envelope, true), ErrorKind::InvalidArgument);
+        }
+    }
+
+    #[test]
+    fn token_is_checked_before_a_complete_request_is_decompressed_or_decoded() {
+        assert_token_is_checked_first(&Session::default(), 0);
+    }
+
+    #[test]
+    fn token_is_checked_before_a_kept_request_is_decompressed_or_decoded() {
+        assert_token_is_checked_first(&Session::default(), FLAG_KEEP);
+    }
+
+    #[test]
+    fn token_is_checked_before_a_shortened_request_is_decompressed_or_decoded() {
+        let kept = ("t".to_owned(), RequestDictionary::new(INVALID_REQUEST).unwrap()).into();
+        assert_token_is_checked_first(&Session { kept, ..Session::default() }, FLAG_SHORTENED);
     }
 }
