@@ -22,7 +22,7 @@ use super::object_file::{
 use super::tombstones::Tombstones;
 use crate::membership::Membership;
 use crate::protocol::{ByteRange, CopyState, MAX_BATCH_LENGTH, ObjectInfo};
-use crate::{MAX_KEY_BYTES, StoreStatus};
+use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreStatus};
 
 const OBJECTS_DIRECTORY: &str = "objects";
 const MEMBERSHIP_FILE: &str = "membership";
@@ -96,6 +96,7 @@ impl Disk {
             }
             if let Some(info) = read_header::<ObjectInfo>(&path, MAX_HEADER_BYTES)?
                 && disk.get_path(&info.key) == path
+                && info.size <= MAX_OBJECT_BYTES as u64
             {
                 disk.index.lock().insert_entry(Entry { info, is_corrupt: false, write_time: None });
             }
@@ -123,6 +124,7 @@ impl Disk {
     /// Stores a copy durably. Returns `false` if the key has other content.
     pub fn write_object(&self, info: ObjectInfo, content: &[u8], is_repair: bool) -> Result<bool> {
         check_limit("the object name's length in bytes", info.key.len(), MAX_KEY_BYTES)?;
+        check_limit("the object size in bytes", info.size, MAX_OBJECT_BYTES as u64)?;
         if content.len() as u64 != info.size || xxh3_128(content) != info.checksum {
             bail!(Corrupt, "the content of {} does not match its checksum", info.key);
         }
@@ -302,4 +304,20 @@ fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
         let _ = fs::remove_file(&temporary_path);
         error!(Io, "cannot write {}: {cause}", path.display())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn object_above_the_size_limit_is_neither_indexed_nor_written() {
+        let directory = tempfile::tempdir().unwrap();
+        let info = ObjectInfo { size: MAX_OBJECT_BYTES as u64 + 1, ..Default::default() };
+        let path = Disk::open(directory.path()).unwrap().get_path(&info.key);
+        fs::write(path, encode_header(&info)).unwrap();
+        let disk = Disk::open(directory.path()).unwrap();
+        assert_eq!(disk.get_copy_state(&info), CopyState::Missing);
+        assert_eq!(disk.write_object(info, &[], false).unwrap_err().kind, ErrorKind::LimitExceeded);
+    }
 }
