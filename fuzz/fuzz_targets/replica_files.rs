@@ -4,6 +4,7 @@
 use lazypage_replica::{MemoryStore, ReplicaState};
 
 const GENERATION: u64 = 1;
+const PAGE_BYTES: usize = 4096;
 
 /// Returns a journal with one valid frame for each of `payloads`, followed by `suffix`.
 fn build_journal(payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
@@ -22,17 +23,22 @@ fn build_journal(payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<&[u8]>, Vec<&[u8]>, &[u8])| {
-    let (state_payloads, index_payloads, raw_bytes) = input;
+    let (mut state_payloads, index_payloads, raw_bytes) = input;
+    // Records are applied only after a checkpoint that names the volume. Zeros are empty fields.
+    let checkpoint = state_payloads.first().map(|fields| [b"\x01v", *fields, &[0; 8]].concat());
+    if let Some(checkpoint) = &checkpoint {
+        state_payloads[0] = checkpoint;
+    }
     let files = [
         ("state.0".to_owned(), build_journal(&state_payloads, raw_bytes)),
         ("index.0".to_owned(), build_journal(&index_payloads, raw_bytes)),
-        ("pages".to_owned(), raw_bytes.to_vec()),
+        ("pages".to_owned(), vec![0; 4 * PAGE_BYTES]),
     ];
     if let Ok(mut state) = ReplicaState::open(&MemoryStore::from_files(files.into()), "v", 1 << 20)
     {
         let lsn = state.get_lsn().unwrap_or(0);
         for index in 0..4 {
-            state.get_cache().read_page(index, lsn, &mut [0; 512]);
+            state.get_cache().read_page(index, lsn, &mut [0; PAGE_BYTES]);
         }
     }
 });

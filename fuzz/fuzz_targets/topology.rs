@@ -1,12 +1,11 @@
 //! A node's topology file with a valid checksum: loading it does not panic.
 #![no_main]
 
+use lazypage_fuzz::build_placement_value;
 use lazypage_placement::Directory;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let file = tempfile::NamedTempFile::new().unwrap();
-    // The format version and the checksum precede the payload.
-    let content = [&[1], &crc32c::crc32c(input).to_le_bytes()[..], input].concat();
-    std::fs::write(&file, content).unwrap();
+    std::fs::write(&file, build_placement_value(input)).unwrap();
     _ = Directory::open(Some(file.path().to_owned()), &[]).list_nodes();
 });

@@ -30,6 +30,18 @@ pub fn build_wire_messages(body: &[u8]) -> [Vec<u8>; 3] {
     [(0, body), (1, &compressed), (2, &compressed)].map(|(tag, payload)| [&[tag], payload].concat())
 }
 
+/// Returns `payload` after the placement format's version and a valid checksum.
+pub fn build_placement_value(payload: &[u8]) -> Vec<u8> {
+    [&[1], &crc32c::crc32c(payload).to_le_bytes()[..], payload].concat()
+}
+
+/// Returns `bytes`, truncated or padded with zeros to `length`.
+pub fn resize_bytes(bytes: &[u8], length: usize) -> Vec<u8> {
+    let mut resized = bytes.to_vec();
+    resized.resize(length, 0);
+    resized
+}
+
 /// Runs `future` on a new single-threaded runtime whose clock is paused.
 pub fn run_async<T>(future: impl Future<Output = T>) -> T {
     let mut builder = tokio::runtime::Builder::new_current_thread();

@@ -26,3 +26,22 @@ impl Token {
         Self { text: text.into(), access: claim.map(|claim| claim.access) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn access_is_read_only_from_complete_claims(device: String, length: prop::sample::Index) {
+            let claims = serde_json::json!({ "sub": device, "acc": "submit" });
+            let payload = BASE64_URL_SAFE_NO_PAD.encode(claims.to_string());
+            let parse_access = |payload| Token::parse(&format!("header.{payload}.signature")).access;
+            prop_assert_eq!(parse_access(&payload[..]), Some(Access::Submit));
+            prop_assert_eq!(parse_access(&payload[..length.index(payload.len())]), None);
+            prop_assert_eq!(parse_access(&device), None);
+        }
+    }
+}

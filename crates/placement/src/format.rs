@@ -9,8 +9,11 @@ use crate::Error;
 const FORMAT_VERSION: u8 = 1;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
-    let payload = postcard::to_stdvec(value).expect("the value has a postcard encoding");
-    [&[FORMAT_VERSION][..], &crc32c::crc32c(&payload).to_le_bytes(), &payload].concat().into()
+    frame_payload(&postcard::to_stdvec(value).expect("the value has a postcard encoding"))
+}
+
+fn frame_payload(payload: &[u8]) -> Bytes {
+    [&[FORMAT_VERSION][..], &crc32c::crc32c(payload).to_le_bytes(), payload].concat().into()
 }
 
 pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error> {
@@ -34,9 +37,25 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Topology;
+    use crate::protocol::{Operation, Reply, Request};
+    use crate::{Change, Topology};
 
     proptest! {
+        #[test]
+        fn request_round_trips_and_a_mutation_with_a_valid_checksum_is_decoded_or_refused(
+            topology_version: u64, device: String, index: prop::sample::Index, value: u8,
+        ) {
+            let operation = Operation::Change(Change::RevokeDevice(device));
+            let data = encode_value(&Request { topology_version, operation });
+            prop_assert_eq!(&encode_value(&decode_value::<Request>(&data)?), &data);
+            let mut payload = data[5..].to_vec();
+            *index.get_mut(&mut payload) = value;
+            let data = frame_payload(&payload);
+            for error in [decode_value::<Request>(&data).err(), decode_value::<Reply>(&data).err()] {
+                prop_assert!(matches!(error, None | Some(Error::Refused(_))));
+            }
+        }
+
         #[test]
         fn topology_round_trips_and_mutations_are_refused(
             version: u64, revoked_devices: std::collections::BTreeSet<String>,

@@ -47,3 +47,27 @@ impl<'a> ResumeFile<'a> {
 fn format_prefix(page_size: PageSize) -> String {
     format!("{FORMAT_VERSION} {} ", page_size.as_usize())
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn volume_id_round_trips_unless_truncated(id: [u8; 16], length: prop::sample::Index) {
+            let (path, page_size) = (tempfile::NamedTempFile::new()?, PageSize::default());
+            let resume_file = ResumeFile::lock_file(path.path()).unwrap();
+            resume_file.write_volume_id(VolumeId(id), page_size);
+            let read_volume_id = |page_size| {
+                let file = File::open(&path).unwrap();
+                ResumeFile { path: path.path(), file }.read_volume_id(page_size)
+            };
+            prop_assert_eq!(read_volume_id(page_size), Some(VolumeId(id)));
+            prop_assert_eq!(read_volume_id(PageSize::new(512)?), None);
+            resume_file.file.set_len(length.index(fs::read(&path)?.len()) as u64)?;
+            prop_assert_eq!(read_volume_id(page_size), None);
+        }
+    }
+}
