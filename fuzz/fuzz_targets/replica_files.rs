@@ -23,12 +23,15 @@ fn build_journal(payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<&[u8]>, Vec<&[u8]>, &[u8])| {
-    let (mut state_payloads, index_payloads, raw_bytes) = input;
-    // Records are applied only after a checkpoint that names the volume. Zeros are empty fields.
-    let checkpoint = state_payloads.first().map(|fields| [b"\x01v", *fields, &[0; 8]].concat());
-    if let Some(checkpoint) = &checkpoint {
-        state_payloads[0] = checkpoint;
+    let (state_prefixes, index_payloads, raw_bytes) = input;
+    // Zeros complete the remaining fields of a record, and the decoder ignores trailing bytes.
+    let mut state_payloads: Vec<_> =
+        state_prefixes.into_iter().map(|prefix| [prefix, &[0; 128]].concat()).collect();
+    // Records are applied only after a checkpoint that starts with the volume's name.
+    if let Some(checkpoint) = state_payloads.first_mut() {
+        checkpoint.splice(..0, *b"\x01v");
     }
+    let state_payloads: Vec<_> = state_payloads.iter().map(Vec::as_slice).collect();
     let files = [
         ("state.0".to_owned(), build_journal(&state_payloads, raw_bytes)),
         ("index.0".to_owned(), build_journal(&index_payloads, raw_bytes)),
