@@ -92,7 +92,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u16, &[u8], Vec<Record>, &[u8])| {
     fs::write(directory.path().join(side_name), side_file).unwrap();
 
     let Ok(file) = SqliteFile::open(&path, Duration::ZERO) else { return };
-    let (page_bytes, page_count) = (file.page_size() as usize, file.page_count());
+    let (page_bytes, page_count) = (file.get_page_size() as usize, file.get_page_count());
     let read_count = page_count.min(4);
     let mut pages = vec![0; read_count as usize * page_bytes];
     file.read_pages(page_count - read_count, &mut pages).unwrap();

@@ -45,7 +45,7 @@ mod tests {
         fn request_round_trips_and_a_mutation_with_a_valid_checksum_is_decoded_or_refused(
             topology_version: u64, device: String, index: prop::sample::Index, value: u8,
         ) {
-            let operation = Operation::Change(Change::RevokeDevice(device));
+            let operation = Operation::Change(topology_version, Change::RevokeDevice(device));
             let data = encode_value(&Request { topology_version, operation });
             prop_assert_eq!(&encode_value(&decode_value::<Request>(&data)?), &data);
             let mut payload = data[5..].to_vec();
