@@ -4,37 +4,30 @@
 //! So they have threads of their own: in a shared pool, enough of them would deadlock the node.
 //! Sequencers have a separate pool again, so that a flood of reads cannot delay commits.
 
-use std::sync::LazyLock;
+use std::time::Duration;
 
-use lazypage_core::{Error, Result, error};
+use lazypage_core::{Result, error};
 use tokio::{
-    runtime::{Builder, Handle, Runtime},
-    sync::Semaphore,
-    task::{JoinError, JoinHandle},
+    runtime::Handle,
+    sync::{Semaphore, oneshot},
 };
+
+use crate::thread_pool::ThreadPool;
 
 /// The threads of each pool. Most of them wait for object storage when a cache is cold.
 const MAX_THREADS: usize = 512;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-static READ_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("lazypage-read"));
-static SEQUENCER_POOL: LazyLock<Runtime> = LazyLock::new(|| create_pool("lazypage-write"));
+static READ_POOL: ThreadPool = ThreadPool::new("lazypage-read", MAX_THREADS, IDLE_TIMEOUT);
+static SEQUENCER_POOL: ThreadPool = ThreadPool::new("lazypage-write", MAX_THREADS, IDLE_TIMEOUT);
 
 /// Jobs wait here and not in the pool's queue, so a cancelled request leaves nothing behind.
 static READ_PERMITS: Semaphore = Semaphore::const_new(MAX_THREADS);
 
-fn create_pool(thread_name: &str) -> Runtime {
-    (Builder::new_current_thread().thread_name(thread_name).max_blocking_threads(MAX_THREADS))
-        .build()
-        .expect("a runtime without drivers opens no resource")
-}
-
 /// Runs `work` in `pool`, in the context of the caller's runtime.
-fn spawn_in<T: Send + 'static>(
-    pool: &Runtime,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> JoinHandle<T> {
+fn spawn_in(pool: &'static ThreadPool, work: impl FnOnce() + Send + 'static) {
     let handle = Handle::current();
-    pool.spawn_blocking(move || {
+    pool.spawn_job(move || {
         let _context = handle.enter();
         work()
     })
@@ -45,11 +38,12 @@ pub async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let permit = READ_PERMITS.acquire().await;
-    let job = spawn_in(&READ_POOL, move || {
+    let (sender, receiver) = oneshot::channel();
+    spawn_in(&READ_POOL, move || {
         let _permit = permit;
-        work()
+        let _ = sender.send(work());
     });
-    job.await.map_err(convert_join_error)?
+    receiver.await.map_err(|_| error!(Internal, "a blocking job panicked"))?
 }
 
 /// Starts the worker of a volume's sequencer. Each volume has at most one.
@@ -62,16 +56,10 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     Handle::current().block_on(future)
 }
 
-/// Reports a task that panicked, or that was cancelled by shutdown.
-pub fn convert_join_error(error: JoinError) -> Error {
-    if error.is_cancelled() {
-        return error!(Unavailable, "the node is shutting down");
-    }
-    error!(Internal, "a task failed: {error}")
-}
-
 #[cfg(test)]
 mod tests {
+    use tokio::runtime::Builder;
+
     use super::*;
 
     #[test]

@@ -21,6 +21,7 @@ mod sequencer;
 mod server;
 mod serving;
 mod telemetry;
+mod thread_pool;
 mod topology;
 
 pub use config::{NodeConfig, Tuning};
