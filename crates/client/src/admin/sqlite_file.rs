@@ -180,6 +180,15 @@ impl SqliteFile {
             )));
         }
         self.page_count = header.page_count.unwrap_or(u32::MAX).min(overlay.page_count);
+        // SQLite writes every page but the lock-byte page to one of the files.
+        let stored_count = u32::try_from(actual_bytes / page_size).unwrap_or(u32::MAX);
+        if (stored_count..self.page_count).any(|index| {
+            !overlay.page_offsets.contains_key(&index)
+                && u64::from(index) != locks::PENDING_BYTE / page_size
+        }) {
+            let expected_bytes = u64::from(self.page_count) * page_size;
+            return Err(SourceError::Truncated { expected_bytes, actual_bytes });
+        }
         Ok(())
     }
 

@@ -64,6 +64,26 @@ fn copy_as_crashed(directory: &TempDir) -> (TempDir, PathBuf) {
 }
 
 #[test]
+fn refuses_a_truncated_database_that_has_a_side_file() {
+    let grow_and_free = format!("BEGIN; {INSERT_ROWS}; DELETE FROM item WHERE id > 500; COMMIT");
+    for (pragmas, sql) in [
+        ("PRAGMA journal_mode = WAL", format!("PRAGMA wal_checkpoint(TRUNCATE); {grow_and_free}")),
+        ("PRAGMA cache_size = 5", "BEGIN; UPDATE item SET value = 0 WHERE id < 100".into()),
+    ] {
+        let (directory, _, connection) = create_database(pragmas);
+        connection.execute_batch(&sql).unwrap();
+        let (_copy, path) = copy_as_crashed(&directory);
+        let complete = open_file(&path).unwrap();
+        assert!(complete.overlay.is_some(), "{pragmas}");
+        assert_eq!(query_totals(&complete), INITIAL_TOTALS);
+
+        let bytes = fs::read(&path).unwrap();
+        fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+        assert!(matches!(open_file(&path), Err(SourceError::Truncated { .. })), "{pragmas}");
+    }
+}
+
+#[test]
 fn returns_a_rollback_journal_database_byte_for_byte() {
     for page_size in (9..=16).map(|exponent| 1u32 << exponent) {
         let (_directory, path, _) = create_database(&format!("PRAGMA page_size = {page_size}"));
