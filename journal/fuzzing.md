@@ -44,12 +44,13 @@ measured. Placement replies share `decode_value` with requests, and have only a 
 | Reading that code | A summary or revalidation looked up each page of its set, up to 2^32. The regression test took 212 s | A set that is larger than the index is first intersected with it: 0.2 s |
 | `store_files`, after about 1,750 executions | An object header with a valid checksum made a read allocate 2^54 bytes, which aborts the process | `MAX_OBJECT_BYTES` is enforced on open and on put. Only the client had checked it |
 | Writing the test of the token check | We believed that no request was decompressed before its token was checked. The first one on a QUIC connection was, for the dictionary | The check comes first. With decoding moved before it, all four tests of the order fail |
+| Reading `read_dimensions` | A truncated database with a `-wal` or hot `-journal` file was imported with zeros for its missing pages | It is refused unless the side file has those pages |
 | `store_message` | The target's own: it compared a NaN with `==` | It compares encodings |
 | Coverage | `replica_files` applied no ledger record in 3.9 million executions (16/88 lines), because the checkpoint must name the volume | The target supplies the name and pads records with zeros. It still does not reach `Change::Moved` |
 
-## Not fixed
+## Memory of a decoded request
 
-**Memory of a decoded request.** These are constructed `Record` requests of 1.1 KB that decompress to 32 MiB, run once
+These are constructed `Record` requests of 1.1 KB that decompress to 32 MiB, run once
 each through the instrumented `envelope` target:
 
 | Filled with | Peak RSS | Time |
@@ -58,13 +59,12 @@ each through the instrumented `envelope` target:
 | Empty statements in one script | 998 MB | 7.6 s |
 | NULL parameters in one statement | 1,084 MB | 7.6 s |
 
-Checking `MAX_SCRIPTS_PER_REQUEST` at the length prefix would remove only the first row. A script of 16 MiB of NULL
-parameters is within the stated limits and takes 512 MB (calculated). A fix therefore needs a new limit on the elements of
-a message. Devices must enforce it when they queue and batch writes, or a refused exchange would block their outbox.
-Revocation is checked after decoding, so a revoked device can send such a request until its token expires.
+Checking `MAX_SCRIPTS_PER_REQUEST` at the length prefix would remove only the first row. So the decoder counts the memory of
+list elements as they arrive, and stops at 128 MiB. Boxed fields and the allocator's overhead come on top. A device must never
+send such a request, or the refusal would block its outbox, so the size of a script is now the larger of its encoding and
+a quarter of that memory, on devices and nodes alike. Revocation is now checked before decoding too.
+
+## Not fixed
 
 **Page sets in a replica's journal** have no total limit. The limit for a message is too low for a whole journal, and a
 limit for each record would not bound the total, since all records are decoded before any is applied.
-
-**A truncated database with a `-wal` or hot `-journal` file** is imported with zeros for the missing pages (from reading
-`read_dimensions`). Without the side file it is refused as truncated.

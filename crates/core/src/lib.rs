@@ -3,6 +3,7 @@
 //! This crate performs no I/O and reads no clock or randomness.
 
 pub mod commit;
+mod decoded_size;
 pub mod error;
 pub mod ids;
 pub mod limits;
@@ -13,6 +14,7 @@ pub mod transport;
 pub mod wire;
 
 pub use commit::{ContentDigest, Outcome, OutcomeRecord};
+pub use decoded_size::count_message_bytes;
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{
     Access, Digest, LeaseId, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId, VolumeId,

@@ -6,6 +6,8 @@ const MIB: usize = 1 << 20;
 
 /// One request or frame, before and after decompression.
 pub const MAX_MESSAGE_BYTES: usize = 32 * MIB;
+/// The decoded lists of a message or script may take this many times its limit in bytes.
+pub const MAX_LIST_EXPANSION: usize = 4;
 /// Uncompressed page bytes of a commit that is sent inline. Larger commits are staged.
 pub const MAX_INLINE_COMMIT_BYTES: usize = 4 * MIB;
 /// Uncompressed page bytes of one staged chunk.
@@ -14,7 +16,7 @@ pub const MAX_CHUNK_BYTES: usize = 16 * MIB;
 pub const MAX_CHUNK_COUNT: u32 = 65_536;
 /// Pages of one volume.
 pub const MAX_PAGE_COUNT: u32 = u32::MAX - 1;
-/// One encoded script, with its parameters and expectations.
+/// One script, with its parameters and expectations, by [`crate::count_message_bytes`].
 pub const MAX_SCRIPT_BYTES: usize = 16 * MIB;
 /// The encoded rows kept in an outcome record.
 pub const MAX_OUTCOME_ROWS_BYTES: usize = MIB;

@@ -4,36 +4,13 @@
 //! has more than one page. `gap` counts from the end of the previous run. A sparse working set
 //! takes about 3 bytes a page, against up to 10 in Roaring's own format.
 
-use std::{
-    cell::Cell,
-    ops::{Deref, DerefMut},
-};
+use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use crate::{
-    PageIndex, Result, error,
-    limits::{MAX_PAGE_SET_BLOCKS, check_limit},
-};
-
-thread_local! {
-    /// The blocks of the page sets in the message that is being decoded, if there is one.
-    static DECODED_BLOCK_COUNT: Cell<Option<u64>> = const { Cell::new(None) };
-}
-
-/// Runs `decode`, whose page sets may together touch [`MAX_PAGE_SET_BLOCKS`] blocks. Six bytes can
-/// encode a set that takes 4 MB, so the size of a message does not limit its memory.
-pub(crate) fn limit_page_sets<T>(decode: impl FnOnce() -> T) -> Result<T> {
-    DECODED_BLOCK_COUNT.set(Some(0));
-    let value = decode();
-    check_block_count(DECODED_BLOCK_COUNT.take().unwrap_or(0)).map(|()| value)
-}
-
-fn check_block_count(block_count: u64) -> Result<()> {
-    check_limit("the number of 65,536-page blocks in page sets", block_count, MAX_PAGE_SET_BLOCKS)
-}
+use crate::{PageIndex, Result, decoded_size::add_page_set_blocks, error};
 
 /// A set of page indexes. Dereferences to [`RoaringBitmap`].
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -129,11 +106,7 @@ impl Serialize for PageSet {
 impl<'de> Deserialize<'de> for PageSet {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let set = Self::decode(&Bytes::deserialize(deserializer)?).map_err(D::Error::custom)?;
-        if let Some(earlier_count) = DECODED_BLOCK_COUNT.get() {
-            let block_count = earlier_count + u64::from(set.statistics().n_containers);
-            DECODED_BLOCK_COUNT.set(Some(block_count));
-            check_block_count(block_count).map_err(D::Error::custom)?;
-        }
+        add_page_set_blocks(set.statistics().n_containers.into()).map_err(D::Error::custom)?;
         Ok(set)
     }
 }

@@ -26,14 +26,17 @@ pub struct Statement {
     pub sql: String,
     /// Values by parameter position. A parameter past the end is looked up by name: first among
     /// the `bind` names of earlier statements, then in [`Script::parameters`].
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub parameters: Vec<Value>,
     /// Names for the leading columns of the first row, for later statements.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub bind: Vec<String>,
     /// Whether an empty `bind`, or an UPDATE or DELETE of no row, is acceptable.
     pub optional: bool,
     /// What the device saw. Set by recording; `None` in `script` mode.
     pub expect: Option<Expectation>,
     /// Rows of earlier queued writes that this statement refers to by rowid. Set by recording.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub rowid_guards: Vec<RowidGuard>,
 }
 
@@ -47,8 +50,10 @@ impl Statement {
 /// Statements that run as one transaction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Script {
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub statements: Vec<Statement>,
     /// Named parameters, without their prefix character.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub parameters: Vec<(String, Value)>,
     /// The Unix time that SQL sees.
     pub time_ms: u64,
@@ -69,6 +74,7 @@ pub struct Script {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WriteSet {
     /// Hashes of (table, key), ascending.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub row_hashes: Vec<u64>,
     /// Every later write depends on the script: it changed the schema or too many rows to list, or
     /// the application has seen a value computed from its rowids.

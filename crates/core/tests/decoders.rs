@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use lazypage_core::{
-    CompressedPage, ErrorKind, PageContent, PageDelta, PageSet, PageSize,
-    limits::MAX_MESSAGE_BYTES,
-    script::{ReadToken, Script, Statement, TokenQuery},
+    CompressedPage, ErrorKind, PageContent, PageDelta, PageSet, PageSize, count_message_bytes,
+    limits::{MAX_MESSAGE_BYTES, MAX_SCRIPT_BYTES},
+    script::{ReadToken, Rows, Script, Statement, TokenQuery, Value},
     wire::{
         Envelope, FetchedPage, Frame, FrameDecoder, HeldPages, Operation, Prefetch, Request,
         RequestDictionary, VolumeRef, decode_envelope, encode_envelope, encode_frame,
@@ -227,4 +227,42 @@ fn message_with_many_large_page_sets_is_refused() {
     };
     assert_eq!(decode_sets(6).unwrap_err().kind, ErrorKind::LimitExceeded);
     assert!(decode_sets(1).is_ok());
+}
+
+#[test]
+fn lists_decode_within_the_script_limit_and_are_refused_above_the_message_limit() {
+    let builders: [fn(usize) -> Vec<Script>; 3] = [
+        |length| vec![Script::default(); length],
+        |length| {
+            vec![Script { statements: vec![Statement::default(); length], ..Script::default() }]
+        },
+        |length| {
+            let statement =
+                Statement { parameters: vec![Value::Null; length], ..Statement::default() };
+            vec![Script { statements: vec![statement], ..Script::default() }]
+        },
+    ];
+    for build_scripts in builders {
+        let build_operation = |length| {
+            let prefetch = Prefetch { scripts: build_scripts(length), ..Prefetch::default() };
+            Operation::Fetch { lsn: None, prefetch }
+        };
+        let element_bytes = count_message_bytes(&build_operation(1000)) / 1000;
+        let decode_scripts = |byte_count: usize| {
+            let operation = build_operation(byte_count / element_bytes);
+            let request =
+                Request::Volume { volume: VolumeRef { name: "jobs".into(), id: None }, operation };
+            let encoded = encode_envelope(&Envelope { token: String::new(), request }).unwrap();
+            decode_envelope(&encoded).map(drop).map_err(|error| error.kind)
+        };
+        assert!(MAX_SCRIPT_BYTES / element_bytes > 200_000, "{element_bytes}");
+        assert_eq!(decode_scripts(MAX_SCRIPT_BYTES), Ok(()));
+        assert_eq!(decode_scripts(MAX_MESSAGE_BYTES + 1000), Err(ErrorKind::LimitExceeded));
+    }
+}
+
+#[test]
+fn values_of_rows_count_with_their_memory() {
+    let rows = Rows { rows: vec![vec![Value::Null; 100]; 100], ..Rows::default() };
+    assert!(count_message_bytes(&rows) > 10_000 * size_of::<Value>() / 4);
 }

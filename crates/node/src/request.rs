@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lazypage_core::{
-    Access, Result, bail, error,
+    Access, Result, bail,
     limits::*,
     script::Script,
     wire::{
@@ -143,7 +143,6 @@ fn check_prefetch(prefetch: &Prefetch) -> Result<()> {
 
 /// Refuses a script above [`MAX_SCRIPT_BYTES`].
 pub fn check_script_size(script: &Script) -> Result<()> {
-    let byte_count = postcard::experimental::serialized_size(script)
-        .map_err(|error| error!(Internal, "cannot measure a script: {error}"))?;
+    let byte_count = lazypage_core::count_message_bytes(script);
     check_limit("the script size in bytes", byte_count, MAX_SCRIPT_BYTES)
 }

@@ -26,7 +26,7 @@ use crate::{
     NodeAddress,
     node::Node,
     operations::cluster::run_cluster_operation,
-    request::{AuthorizedRequest, authorize_request},
+    request::{AuthorizedRequest, authorize_request, check_claims},
     serving::{count_error, keep_alive, send_last_frame, serve_request},
 };
 
@@ -61,7 +61,7 @@ impl RequestHandler for Node {
 
     fn check_token(&self, token: &str) -> Result<()> {
         let result = self.token_verifier.verify_token(token, self.clock.read_time());
-        result.map(drop).inspect_err(count_error)
+        result.and_then(|claims| check_claims(self, &claims)).inspect_err(count_error)
     }
 
     async fn handle_request(

@@ -66,7 +66,7 @@ pub struct OutboxEntry {
     pub state: EntryState,
     /// Whether the application has been told that it is refused or unknown.
     pub is_reported: bool,
-    /// Its encoded size when it was queued.
+    /// Its size when it was queued, by [`lazypage_core::count_message_bytes`].
     pub byte_count: usize,
 }
 

@@ -150,11 +150,6 @@ impl Journal {
     }
 }
 
-/// Returns the size of `value` in a record, or `usize::MAX` if it cannot be encoded.
-pub(crate) fn count_encoded_bytes(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).unwrap_or(usize::MAX)
-}
-
 fn read_file(file: &dyn DeviceFile) -> Result<Vec<u8>> {
     let mut image = vec![0; file.get_length()? as usize];
     file.read_at(0, &mut image)?;

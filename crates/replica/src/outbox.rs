@@ -18,9 +18,7 @@ use lazypage_core::{
     script::Script,
 };
 
-use crate::{
-    EntryState, OutboxEntry, ReplicaState, WriteMode, journal::count_encoded_bytes, ledger::Change,
-};
+use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, ledger::Change};
 
 const MAX_ENTRY_COUNT: usize = 16_384;
 /// Encoded bytes of all entries, which are held in memory. Spilled pages do not count.
@@ -80,7 +78,7 @@ impl ReplicaState {
         // The id may have been chosen before the first sync.
         entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
         Self::add_dependencies(self.get_entries(), &mut entry, seen, requires_all);
-        entry.byte_count = count_encoded_bytes(&entry);
+        entry.byte_count = lazypage_core::count_message_bytes(&entry);
         let entries = self.get_entries();
         let outbox_bytes: usize = entries.iter().map(|entry| entry.byte_count).sum();
         if entry.mode != WriteMode::Strict {

@@ -13,7 +13,6 @@ use lazypage_core::{
 
 use crate::{
     DeviceStore, PageCache, SpillFile, VolumeIdentity,
-    journal::count_encoded_bytes,
     ledger::{Change, Ledger},
 };
 
@@ -183,7 +182,7 @@ impl ReplicaState {
         limits::check_name(name)?;
         if let Some(script) = &script {
             let pin_count = self.ledger.pins.keys().filter(|other| *other != name).count() + 1;
-            let byte_count = count_encoded_bytes(script);
+            let byte_count = lazypage_core::count_message_bytes(script);
             limits::check_limit("the pinned query count", pin_count, MAX_PIN_COUNT)?;
             limits::check_limit("the pinned query's size in bytes", byte_count, MAX_PIN_BYTES)?;
         }

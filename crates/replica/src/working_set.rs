@@ -7,8 +7,6 @@
 use lazypage_core::{PageIndex, PageSet, script::Script};
 use serde::{Deserialize, Serialize};
 
-use crate::journal::count_encoded_bytes;
-
 /// Pages in each of the two generations of a [`RecentPages`].
 const GENERATION_PAGE_COUNT: u64 = 192;
 /// An operation that touches more pages is a scan, and is not learned.
@@ -64,7 +62,7 @@ impl WorkingSet {
     /// Learns a script that was stripped of its expectations. Of a write, whose parameters are
     /// mostly new content, only the latest variant is kept.
     pub fn learn_script(&mut self, script: Script, is_write: bool) {
-        let byte_count = count_encoded_bytes(&script);
+        let byte_count = lazypage_core::count_message_bytes(&script);
         if byte_count > MAX_LEARNED_BYTES / 2 {
             return;
         }

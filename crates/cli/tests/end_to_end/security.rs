@@ -84,8 +84,11 @@ fn expired_altered_and_revoked_tokens_are_refused() {
 
 #[test]
 fn request_with_an_invalid_token_is_refused_before_it_is_decoded() {
-    let cluster = TestCluster::start();
+    let cluster = TestCluster::create_with(|options| options.node_count = 1);
+    cluster.start_all().unwrap();
     let config = cluster.get_client_config().unwrap();
+    let revoked_token = create_token(&cluster.cli, "--volume v --access read --device stolen");
+    cluster.cli.run_ok("device revoke stolen");
     let expired_token = create_token(&cluster.cli, "--volume v --access read --expires 0s");
     // Decoding fails with `LimitExceeded`, because the sets exceed `MAX_PAGE_SET_BLOCKS`.
     let mut pages = PageSet::default();
@@ -98,6 +101,7 @@ fn request_with_an_invalid_token_is_refused_before_it_is_decoded() {
         for (token, expected_kind) in [
             ("text", ErrorKind::PermissionDenied),
             (&expired_token, ErrorKind::TokenExpired),
+            (&revoked_token, ErrorKind::PermissionDenied),
             (&config.token, ErrorKind::LimitExceeded),
         ] {
             let envelope = Envelope { token: token.to_owned(), request: request.clone() };

@@ -25,6 +25,7 @@ pub struct Expectation {
     /// Absent if the statement has no result columns.
     pub result: Option<ResultExpectation>,
     /// One entry for each table that changed, directly or through triggers and cascades.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub tables: Vec<TableExpectation>,
     /// The SQLite result code, if the statement failed and the application continued.
     pub error_code: Option<i32>,

@@ -16,6 +16,7 @@ const FORMAT_PREFIX: &str = "r1.";
 /// restarts. `to_string` and `parse` convert to and from its text form.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReadToken {
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub queries: Vec<TokenQuery>,
 }
 

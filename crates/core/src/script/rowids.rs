@@ -43,12 +43,16 @@ pub struct RowidCopy {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowidUsage {
     /// Not uploaded.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub inserted: Vec<RowidRange>,
     /// The members of `inserted` that the application has seen.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub pinned: Vec<RowidRange>,
     /// Not uploaded.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub copies: Vec<RowidCopy>,
     /// Tables whose range in `inserted` has gaps, and so may include older rows. Not uploaded.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub sparse_tables: Vec<String>,
 }
 

@@ -55,8 +55,11 @@ impl<T: Into<Value>> From<Option<T>> for Value {
 /// The result of a statement.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rows {
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub columns: Vec<String>,
+    #[serde(with = "crate::decoded_size::counted_nested_list")]
     pub rows: Vec<Vec<Value>>,
     /// In the result of a whole script: the rowids that its inserts received, by table.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub inserted_rowids: Vec<RowidRange>,
 }

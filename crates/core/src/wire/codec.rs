@@ -15,10 +15,11 @@ use super::{
     delta_filter::{apply_filter, reverse_filter},
 };
 use crate::{
-    Result, bail, error,
+    Result, bail,
+    decoded_size::limit_decoded_size,
+    error,
     limits::{MAX_MESSAGE_BYTES, check_limit},
     page::{COMPRESSOR, DECOMPRESSOR},
-    page_set::limit_page_sets,
 };
 
 const TAG_PLAIN: u8 = 0;
@@ -89,7 +90,7 @@ fn unpack_body<'a>(input: &'a [u8], dictionary: &[u8]) -> Result<Cow<'a, [u8]>> 
 
 fn decode_message<T: DeserializeOwned>(input: &[u8]) -> Result<T> {
     let body = unpack_body(input, &[])?;
-    match limit_page_sets(|| postcard::take_from_bytes(&body))? {
+    match limit_decoded_size(|| postcard::take_from_bytes(&body))? {
         Ok((message, [])) => Ok(message),
         Ok((_, rest)) => bail!(InvalidArgument, "a message has {} trailing bytes", rest.len()),
         Err(error) => bail!(InvalidArgument, "cannot decode a message: {error}"),

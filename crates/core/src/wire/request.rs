@@ -54,6 +54,7 @@ pub enum Operation {
     Record {
         lsn: Lsn,
         hash: SnapshotHash,
+        #[serde(with = "crate::decoded_size::counted_list")]
         scripts: Vec<Script>,
     },
     /// Stores one chunk of a large commit durably: no frames, or `StaleSnapshot`.
@@ -75,6 +76,7 @@ pub enum Operation {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Exchange {
     /// Decided in order. Those after an undecided one are undecided too.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub writes: Vec<Write>,
     /// The newest snapshot that the device knows. If it is not in the volume's history, no write is
     /// decided, and the exchange fails with `VolumeRecreated`.
@@ -85,6 +87,7 @@ pub struct Exchange {
     /// Includes every write of this exchange that has an outcome.
     pub sync: Option<SyncRequest>,
     /// Leases that the device no longer needs.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub released_leases: Vec<LeaseId>,
     /// The positions in `writes` of the `checked` scripts whose expectations are derived as by
     /// `Record`. If one is refused, a `Recorded` precedes its outcome.
@@ -94,6 +97,7 @@ pub struct Exchange {
     /// The device's earlier writes that `record_lsn` lacks, which the recording sees. Those
     /// without an outcome have their reference, and a recorded write requires them if it uses their
     /// rows.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub record_prelude: Vec<(Option<WriteRef>, Script)>,
 }
 
@@ -153,6 +157,7 @@ pub struct PageCommit {
     /// The new page count. `None` keeps it, or extends it to the last inline page.
     pub page_count: Option<u32>,
     /// In ascending order. A delta's `base_lsn` is the commit's.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub pages: Vec<(PageIndex, PageContent)>,
     /// The commit also has the staged chunks `0..chunk_count`.
     pub chunk_count: u32,
@@ -168,6 +173,7 @@ pub struct Chunk {
     pub base_lsn: Lsn,
     pub index: u32,
     /// In ascending order.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub pages: Vec<(PageIndex, CompressedPage)>,
 }
 
@@ -190,11 +196,14 @@ pub struct SyncRequest {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Prefetch {
     /// Disjoint sets.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub held: Vec<HeldPages>,
     pub pages: PageSet,
     /// Run first, in order, keeping their changes: the device's unconfirmed writes.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub prelude: Vec<Script>,
     /// Each runs after the prelude and is rolled back.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub scripts: Vec<Script>,
     /// The reply is truncated after about this many bytes of pages.
     pub byte_limit: Option<u32>,
