@@ -7,9 +7,11 @@
 use std::collections::BTreeMap;
 
 use lazypage_core::{
-    LeaseId, Lsn, Result, TransactionId, bail, script::Script, wire::SnapshotInfo,
+    LeaseId, Lsn, Result, TransactionId, bail,
+    script::{RowidRange, Script},
+    wire::SnapshotInfo,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
     cache::VolumeIdentity,
@@ -20,6 +22,7 @@ use crate::{
 
 /// Older unreleased leases are left to expire.
 const MAX_UNRELEASED_LEASE_COUNT: usize = 1024;
+const MAX_REASSIGNED_ROWID_COUNT: usize = 1024;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Content {
@@ -35,6 +38,16 @@ pub(crate) struct Content {
     /// In the order in which they take effect.
     pub entries: Vec<OutboxEntry>,
     pub pins: BTreeMap<String, Script>,
+    /// The pinned rowids that their committed writes did not receive, until that is reported.
+    #[serde(deserialize_with = "deserialize_optional_last_field")]
+    pub reassigned_rowids: Vec<(TransactionId, RowidRange)>,
+}
+
+/// A checkpoint may end before this field. Its checksum excludes any other cause of an error.
+fn deserialize_optional_last_field<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    deserializer: D,
+) -> std::result::Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +68,8 @@ pub(crate) enum Change {
     EntryRemoved(TransactionId),
     Pinned(String, Option<Box<Script>>),
     EntryReported(TransactionId),
+    RowidsReassigned((TransactionId, RowidRange)),
+    ReassignmentsReported,
 }
 
 impl Content {
@@ -110,6 +125,14 @@ impl Content {
             Change::EntryRemoved(id) => self.entries.retain(|entry| entry.get_id() != id),
             Change::Pinned(name, Some(script)) => drop(self.pins.insert(name, *script)),
             Change::Pinned(name, None) => drop(self.pins.remove(&name)),
+            Change::RowidsReassigned(reassignment) => {
+                // After a crash, the server may repeat the outcome.
+                if !self.reassigned_rowids.contains(&reassignment) {
+                    self.reassigned_rowids.push(reassignment);
+                }
+                self.reassigned_rowids.truncate(MAX_REASSIGNED_ROWID_COUNT);
+            }
+            Change::ReassignmentsReported => self.reassigned_rowids.clear(),
         }
     }
 

@@ -156,6 +156,10 @@ impl ReplicaState {
                 Some(EntryState::Refused { error: error.clone(), is_recorded })
             }
         };
+        // These precede the outcome in the journal, so that a crash cannot keep it without them.
+        for range in &moved_rowids {
+            self.ledger.append_change(Change::RowidsReassigned((id, range.clone())));
+        }
         self.ledger.append_change(
             state.map_or(Change::EntryRemoved(id), |state| Change::EntryDecided(id, state)),
         );
@@ -166,7 +170,7 @@ impl ReplicaState {
             let known = self.latest_commit.filter(|known| known.lsn > snapshot.lsn);
             self.latest_commit = known.or(Some(*snapshot));
         }
-        self.reassign_rowids(id, moved_rowids);
+        self.cancel_rowid_users(&moved_rowids);
         self.outcomes.push((id, outcome));
     }
 

@@ -24,7 +24,6 @@ use lazypage_core::{
 
 use crate::{OutboxEntry, ReplicaState, ledger::Change};
 
-const MAX_REASSIGNED_ROWID_COUNT: usize = 1024;
 /// A guard without columns has one digest if its row exists and one if not. This is neither.
 const FAILING_GUARD_DIGEST: u64 = u64::MAX;
 
@@ -117,20 +116,18 @@ impl ReplicaState {
         guarded.map(|entry| Change::EntryStored(Box::new(entry))).collect()
     }
 
-    /// Notes that the committed write `id` did not receive its pinned rowids `ranges`.
-    pub(crate) fn reassign_rowids(&mut self, id: TransactionId, ranges: Vec<RowidRange>) {
+    /// Cancels the entries that name `ranges`, pinned rowids that their write did not receive.
+    pub(crate) fn cancel_rowid_users(&mut self, ranges: &[RowidRange]) {
         let uncommitted = self.get_entries().iter().filter(|it| it.get_commit().is_none());
         let ids: Vec<_> =
             uncommitted.filter(|_| !ranges.is_empty()).map(OutboxEntry::get_id).collect();
-        ids.into_iter().for_each(|id| self.cancel_if_named(id, &ranges));
-        self.reassigned_rowids.extend(ranges.into_iter().map(|range| (id, range)));
-        self.reassigned_rowids.truncate(MAX_REASSIGNED_ROWID_COUNT);
+        ids.into_iter().for_each(|id| self.cancel_if_named(id, ranges));
     }
 
     /// Cancels the new entry `id` if it contains a rowid whose reassignment is not reported yet.
     pub(crate) fn check_reassigned_rowids(&mut self, id: TransactionId) {
         let ranges: Vec<_> =
-            self.reassigned_rowids.iter().map(|(_, range)| range.clone()).collect();
+            self.ledger.reassigned_rowids.iter().map(|(_, range)| range.clone()).collect();
         self.cancel_if_named(id, &ranges);
     }
 
@@ -148,11 +145,15 @@ impl ReplicaState {
 
     /// Returns the pinned rowids that their committed writes did not receive.
     pub fn get_reassigned_rowids(&self) -> &[(TransactionId, RowidRange)] {
-        &self.reassigned_rowids
+        &self.ledger.reassigned_rowids
     }
 
     /// Like [`Self::get_reassigned_rowids`], for a report to the application. It clears the list.
     pub fn take_reassigned_rowids(&mut self) -> Vec<(TransactionId, RowidRange)> {
-        std::mem::take(&mut self.reassigned_rowids)
+        let reassigned_rowids = self.ledger.reassigned_rowids.clone();
+        if !reassigned_rowids.is_empty() {
+            self.ledger.append_change(Change::ReassignmentsReported);
+        }
+        reassigned_rowids
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use lazypage_core::{
     LeaseId, Lsn, Outcome, Result, SnapshotId, TransactionId, limits,
-    script::{RowidRange, Script},
+    script::Script,
     wire::{SnapshotInfo, VolumeRef},
 };
 
@@ -33,7 +33,6 @@ pub struct ReplicaState {
     pub(crate) outcomes: Vec<(TransactionId, Outcome)>,
     /// The newest snapshot that an outcome has named since the replica was opened or reset.
     pub(crate) latest_commit: Option<SnapshotId>,
-    pub(crate) reassigned_rowids: Vec<(TransactionId, RowidRange)>,
     /// The leases of the sync attempts in progress.
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
     /// A lease's id on the wire is the stored one XOR this.
@@ -54,7 +53,6 @@ impl ReplicaState {
             ledger,
             outcomes: Vec::new(),
             latest_commit: None,
-            reassigned_rowids: Vec::new(),
             attempt_leases: Vec::new(),
             lease_mask: store.get_instance_id(),
             holds: Vec::new(),

@@ -126,18 +126,39 @@ fn write_without_resident_pages_commits_with_its_insert() {
     }
 }
 
+/// Returns an offline device, and a write that names a rowid which the server has reassigned.
+fn show_rowid_of_sent_insert(volume: &Volume) -> (Device, Script) {
+    let device = volume.create_device();
+    device.begin_write(&Default::default()).unwrap().execute(INSERT_SQL, &[]).unwrap();
+    volume.commit_sql(RIVAL_SQL);
+    device.link.set_fault(Fault::CutAfter(0));
+    device.execute(INSERT_SQL, &[], &create_options(WriteMode::Checked)).unwrap_err();
+    device.link.set_fault(Fault::None);
+    device.set_offline(true);
+    let note = create_note(&device.read_value(ROWID_SQL));
+    (device, note)
+}
+
+#[test]
+fn unreported_reassignment_survives_a_restart() {
+    let volume = Volume::create(JOBS_SQL);
+    let (device, note) = show_rowid_of_sent_insert(&volume);
+    device.set_offline(false);
+    device.sync_before_write(&[]).unwrap();
+
+    let restarted = volume.copy_device(&device);
+    let result = restarted.execute_script(&note, &WriteOptions::default());
+    assert_eq!(count_notes(&volume), 0.into());
+    assert_eq!(result.unwrap_err().kind, ErrorKind::Conflict);
+    assert_eq!(restarted.sync().unwrap().reassigned_rowids.len(), 1);
+    assert_eq!(volume.copy_device(&restarted).sync().unwrap().reassigned_rowids, []);
+}
+
 #[test]
 fn write_that_names_a_reassigned_rowid_is_refused() {
     for (mode, is_queued) in [(WriteMode::Script, true), (WriteMode::Strict, false)] {
         let volume = Volume::create(JOBS_SQL);
-        let device = volume.create_device();
-        device.begin_write(&Default::default()).unwrap().execute(INSERT_SQL, &[]).unwrap();
-        volume.commit_sql(RIVAL_SQL);
-        device.link.set_fault(Fault::CutAfter(0));
-        device.execute(INSERT_SQL, &[], &create_options(WriteMode::Checked)).unwrap_err();
-        device.link.set_fault(Fault::None);
-        device.set_offline(true);
-        let note = create_note(&device.read_value(ROWID_SQL));
+        let (device, note) = show_rowid_of_sent_insert(&volume);
         device.set_offline(is_queued);
         let pending = device.submit_script(&note, &create_options(mode)).unwrap();
         device.set_offline(false);
