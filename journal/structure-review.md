@@ -51,12 +51,14 @@ mattered most, in the first four rows below: those were the same idea in other w
 
 This pass read all source of both crates but their tests, at commit `d030d82`. The search for equal lines found only signatures and
 field lists there. The defects came from two questions: who receives each report, and which of the server's limits does the client
-never check? Each has a test that failed before its fix.
+never check? Each has a regression test.
 
 | Defect | Fix |
 | --- | --- |
 | **A write could be applied to another device's row.** After `SnapshotExpired`, a `strict` write with `retry` called `sync()` and dropped the report. That marked a refused insert as reported, so the write no longer depended on the insert whose provisional rowid it named | It calls `sync_before_write` |
 | **The same could happen after a restart**, because reassigned rowids that awaited a report were kept only in memory | The replica's journal stores them |
+| That list was also cut off at 1,024 ranges, so new writes were not checked against further ones | Above 1,024, new writes are refused until a sync |
+| The digest of a raw page write left out its page count, so a reused id with another page count counted as a retry | It includes a page count that the caller set. An inherited one would make a retry on a newer snapshot look like another write |
 | A fetch of pages that had changed in more than 1,024 different syncs declared more groups than a node accepts, on every attempt | The oldest groups are not declared |
 | A write whose late recording required more than 1,024 others would make a node reject every exchange that carried it. Once sent, it could not be discarded | It is cancelled with `LimitExceeded`, which queueing already returned in that case |
 | Each sync that failed behind an undecided write stayed in memory with its lease: 31 leases after 30 syncs | At most four such syncs are kept |
@@ -71,8 +73,5 @@ never check? Each has a test that failed before its fix.
 Left as it is:
 - `admin.rs` has a backoff loop of its own, with the same two constants as `engine/retry.rs` and no jitter. It also draws ids from
   `rand::random`, which repeats in a forked child, where `SystemPlatform` asks the operating system. A client does not survive `fork` anyway.
-- The list of reassigned rowids that await a report keeps the first 1,024. New writes are not checked against further ones.
-- The digest of a raw page write leaves out its page count. Two writes with the same supplied id and pages, and different page counts,
-  count as one write and its repetition. Outcome records store that digest, so it was not changed.
 - The import takes SQLite's byte-range locks through `libc`, because the standard library locks only whole files.
 - The replica's journal is written by hand, because it must run on the six files of a `DeviceStore`, in a browser too.

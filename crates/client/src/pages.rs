@@ -15,6 +15,8 @@ use crate::{
 /// The snapshot stays the same, whatever syncs happen meanwhile. Dropping the transaction discards
 /// its changes. Page indexes start at 0, which is SQLite's page 1.
 pub struct PageTransaction {
+    /// The last argument of [`Self::set_page_count`].
+    requested_page_count: Option<u32>,
     reader: PageReader,
     changes: Overlay,
     start_statistics: Statistics,
@@ -34,7 +36,7 @@ impl Replica {
         drop(shared);
         let changes = view.overlay.create_child();
         let reader = PageReader::new(self.engine.clone(), view, true);
-        Ok(PageTransaction { reader, changes, start_statistics })
+        Ok(PageTransaction { requested_page_count: None, reader, changes, start_statistics })
     }
 }
 
@@ -107,6 +109,7 @@ impl PageTransaction {
 
     /// Truncates the volume, or extends it with zeros.
     pub fn set_page_count(&mut self, page_count: u32) {
+        self.requested_page_count = Some(page_count);
         self.changes.set_page_count(page_count);
     }
 
@@ -126,7 +129,8 @@ impl PageTransaction {
         let engine = &self.reader.engine;
         let _writer = engine.acquire_writer()?;
         let pages = self.reader.build_page_write(&self.changes)?;
-        let (reference, digest) = (engine.create_reference(options), pages.compute_digest());
+        let reference = engine.create_reference(options);
+        let digest = pages.compute_digest(self.requested_page_count);
         if let Some(pending) = engine.find_repeated_write(reference.id, digest)? {
             return Ok(pending);
         }

@@ -20,6 +20,14 @@ impl ContentDigest {
     pub fn add_digest(&mut self, other: Self) {
         self.0 = self.0.wrapping_add(other.0);
     }
+
+    /// Returns the digest by which a retry of a raw page write is recognized. `page_count` is the
+    /// one that the caller set, if any: an inherited one differs between snapshots.
+    pub fn compute_write_digest(self, page_count: Option<u32>) -> Digest {
+        let mut bytes = self.0.to_le_bytes().to_vec();
+        bytes.extend(page_count.into_iter().flat_map(u32::to_le_bytes));
+        Digest::hash_bytes(&bytes)
+    }
 }
 
 impl SnapshotId {

@@ -11,7 +11,7 @@ use lazypage_core::{
     script::{RowidRange, Script},
     wire::SnapshotInfo,
 };
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     cache::VolumeIdentity,
@@ -22,7 +22,6 @@ use crate::{
 
 /// Older unreleased leases are left to expire.
 const MAX_UNRELEASED_LEASE_COUNT: usize = 1024;
-const MAX_REASSIGNED_ROWID_COUNT: usize = 1024;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Content {
@@ -39,15 +38,7 @@ pub(crate) struct Content {
     pub entries: Vec<OutboxEntry>,
     pub pins: BTreeMap<String, Script>,
     /// The pinned rowids that their committed writes did not receive, until that is reported.
-    #[serde(deserialize_with = "deserialize_optional_last_field")]
     pub reassigned_rowids: Vec<(TransactionId, RowidRange)>,
-}
-
-/// A checkpoint may end before this field. Its checksum excludes any other cause of an error.
-fn deserialize_optional_last_field<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
-    deserializer: D,
-) -> std::result::Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,7 +121,6 @@ impl Content {
                 if !self.reassigned_rowids.contains(&reassignment) {
                     self.reassigned_rowids.push(reassignment);
                 }
-                self.reassigned_rowids.truncate(MAX_REASSIGNED_ROWID_COUNT);
             }
             Change::ReassignmentsReported => self.reassigned_rowids.clear(),
         }

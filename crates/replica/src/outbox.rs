@@ -23,6 +23,8 @@ use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, ledger::Change};
 const MAX_ENTRY_COUNT: usize = 16_384;
 /// Encoded bytes of all entries, which are held in memory. Spilled pages do not count.
 const MAX_OUTBOX_BYTES: usize = 512 << 20;
+/// Above this many, new writes are refused. Dropping one would let a write name the wrong row.
+const MAX_UNREPORTED_REASSIGNMENTS: usize = 1024;
 
 impl ReplicaState {
     /// Returns all entries in order.
@@ -91,6 +93,11 @@ impl ReplicaState {
         )?;
         check_limit("the outbox's write count", entries.len() + 1, MAX_ENTRY_COUNT)?;
         entry.check_requirement_count()?;
+        check_limit(
+            "the number of reassigned rowid ranges that await a sync",
+            self.get_reassigned_rowids().len(),
+            MAX_UNREPORTED_REASSIGNMENTS,
+        )?;
         if entry.pages.as_ref().is_some_and(|pages| pages.is_spilled()) {
             self.retain_spilled_pages();
         }

@@ -91,8 +91,8 @@ impl PageWrite {
     }
 
     /// Returns a digest of the pages, for a write that has no SQL.
-    pub fn compute_digest(&self) -> Digest {
-        Digest::hash_bytes(&self.content_digest.0.to_le_bytes())
+    pub fn compute_digest(&self, requested_page_count: Option<u32>) -> Digest {
+        self.content_digest.compute_write_digest(requested_page_count)
     }
 
     /// Returns the volume's page count after the write.

@@ -1,6 +1,6 @@
 //! Raw pages.
 
-use lazypage_client::{ErrorKind, WriteOptions, WriteStatus};
+use lazypage_client::{ErrorKind, TransactionId, WriteOptions, WriteStatus};
 use lazypage_core::PageSize;
 
 use crate::support::*;
@@ -39,6 +39,22 @@ fn gaps_and_regrown_pages_read_as_zeros() {
     transaction.write_page(4, &[9; PAGE_BYTES]).unwrap();
     transaction.commit(&WriteOptions::default()).unwrap();
     assert_eq!(read_first_bytes(), [7, 0, 0, 0, 9]);
+}
+
+#[test]
+fn id_reused_with_another_page_count_is_refused() {
+    let volume = create_empty_volume();
+    let options =
+        WriteOptions { transaction_id: Some(TransactionId([7; 16])), ..WriteOptions::default() };
+    let resize_volume = |page_count| {
+        let device = volume.create_device();
+        let mut transaction = device.begin_pages().unwrap();
+        transaction.set_page_count(page_count);
+        transaction.commit(&options).map(drop).map_err(|error| error.kind)
+    };
+    assert_eq!([3, 3, 5].map(resize_volume), [Ok(()), Ok(()), Err(ErrorKind::TransactionIdReused)]);
+    let head = volume.admin.get_volume_info(&volume.name).unwrap().head;
+    assert_eq!((head.id.lsn, head.page_count), (1, 3));
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use lazypage_core::{
-    CompressedPage, ContentDigest, Digest, Lsn, PageContent, PageIndex, PageSet, Result,
-    SnapshotId, TransactionId, bail,
+    CompressedPage, ContentDigest, Lsn, PageContent, PageIndex, PageSet, Result, SnapshotId,
+    TransactionId, bail,
     limits::{MAX_CHUNK_BYTES, MAX_INLINE_COMMIT_BYTES, MAX_PAGE_COUNT, check_limit},
     wire::{
         Chunk, Exchange, Frame, Operation, PageCommit, Prefetch, SnapshotInfo, VolumeRef, Write,
@@ -175,7 +175,7 @@ impl Admin {
         let is_bulk = commit.chunk_count > 0;
         let write = Write {
             reference,
-            digest: Digest::hash_bytes(&content.0.to_le_bytes()),
+            digest: content.compute_write_digest(commit.page_count),
             after: None,
             requires: Vec::new(),
             body: WriteBody::Pages(PageCommit { content: Some(content), ..commit }),

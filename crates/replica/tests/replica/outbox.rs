@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use lazypage_core::{ErrorKind, Outcome, TransactionId, error, wire::WriteBody};
+use lazypage_core::{
+    ErrorKind, Outcome, TransactionId, error, script::RowidRange, wire::WriteBody,
+};
 use lazypage_replica::{MemoryStore, ReplicaState, UploadStep, WriteMode, derive_retry_id};
 
 use crate::support::*;
@@ -162,4 +164,21 @@ fn recording_that_requires_too_many_writes_is_cancelled() {
     state.amend_script(create_id(1), recording, &[]);
     let cancellation = state.find_entry(create_id(1)).unwrap().get_cancellation();
     assert_eq!(cancellation, Some(ErrorKind::LimitExceeded));
+}
+
+#[test]
+fn writes_are_refused_while_too_many_reassigned_rowids_are_unreported() {
+    let mut state = open_state(&MemoryStore::default());
+    let mut entry = create_entry(1, 0);
+    let create_range = |first| RowidRange { first, last: first, ..RowidRange::default() };
+    let script = std::sync::Arc::make_mut(entry.script.as_mut().unwrap());
+    script.rowids.pinned = (0..1025).map(create_range).collect();
+    state.enqueue_entry(entry, &[], false).unwrap();
+    let outcome = Outcome::Committed { snapshot: Default::default(), rows: Default::default() };
+    state.apply_outcome(create_id(1), outcome);
+
+    let error = state.enqueue_entry(create_entry(2, 0), &[], false).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::LimitExceeded);
+    assert_eq!(state.take_reassigned_rowids().len(), 1025);
+    state.enqueue_entry(create_entry(2, 0), &[], false).unwrap();
 }
