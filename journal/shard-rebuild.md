@@ -36,3 +36,9 @@ The first guard written refused to sweep if a referenced object was missing. It 
 the wrong case. Sweeps delete old checkpoints before layers, so a replica that can load its checkpoint has all of
 its layers. The harmful replica is one with *no* checkpoint: it refers to nothing, so nothing is missing, and it
 would delete everything. Forcing such a replica has to be refused instead.
+
+## An empty report after a leader change
+
+The end-to-end test once got a report with no volumes. The logs showed leadership transfers during the call. A retry after the adoption
+finds nothing left to adopt, and it reported that; a unit test even expected this of a repeated call. An operator would not have
+learnt what was lost. The report is now part of the command that ends the rebuild, and a repeated call returns it.

@@ -12,6 +12,7 @@ use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    RebuildReport,
     deltas::LoggedDelta,
     format::{append_value, decode_value},
     state::Volume,
@@ -95,9 +96,10 @@ pub(crate) enum Operation {
         source_generation: u32,
         volume: Arc<Volume>,
     },
-    /// Lets the sweep delete unreferenced objects from this generation on.
+    /// Ends a rebuild, and lets the sweep delete unreferenced objects from this generation on.
     AdoptGenerations {
         oldest_generation: u32,
+        report: Arc<RebuildReport>,
     },
     /// Gives every volume a new id derived from `nonce`, because its LSNs may be used again.
     ReissueVolumeIds {

@@ -46,12 +46,15 @@ impl Shard {
     /// On the leader of a new cluster, adopts the volumes of a lost cluster's last checkpoint.
     ///
     /// Each volume keeps its name, LSNs, outcome records and named snapshots, and gets a new id.
-    /// After an error the call can be repeated. The lost cluster must not be running.
+    /// A repeated call returns the same report. The lost cluster must not be running.
     pub async fn rebuild_from_object_storage(&self) -> Result<RebuildReport> {
         let names = self.reserve_names().await?;
         let own = self.ensure_generation(names.term).await?;
         let Some((source, checkpoint)) = self.find_lost_checkpoint(own).await? else {
-            return Ok(RebuildReport::default());
+            let report = self.lock_state().header.rebuild_report.clone();
+            let Some(report) = report else { return Ok(RebuildReport::default()) };
+            // The earlier call may have failed before its checkpoint.
+            return self.write_checkpoint().await.map(|_| Arc::unwrap_or_clone(report));
         };
         let lost_time = checkpoint.header.time;
         let mut report =
@@ -86,7 +89,10 @@ impl Shard {
             }
         }
         try_join_all(proposals).await?;
-        let operation = Operation::AdoptGenerations { oldest_generation: source.oldest_owned };
+        let operation = Operation::AdoptGenerations {
+            oldest_generation: source.oldest_owned,
+            report: report.clone().into(),
+        };
         self.propose_in_term(names.term, operation).await?;
         self.write_checkpoint().await?;
         Ok(report)

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use volume::Volume;
 
 use crate::{
-    VolumeHead,
+    RebuildReport, VolumeHead,
     command::{Command, Operation, Timestamp, VolumeOperation},
 };
 
@@ -54,6 +54,8 @@ pub(crate) struct ShardHeader {
     /// Absent until the first leader has looked for earlier generations.
     pub generation: Option<Generation>,
     pub watermark: Option<ObjectId>,
+    /// The report of the last rebuild, for a repeated request.
+    pub rebuild_report: Option<Arc<RebuildReport>>,
     tombstones: VecDeque<VolumeId>,
     released_leases: released::ReleasedLeases,
     admin_results: admin_results::AdminResults,
@@ -227,7 +229,8 @@ impl ShardState {
                 self.adopt_volume(source_generation, volume)?;
             }
             Operation::ReissueVolumeIds { nonce } => self.reissue_volume_ids(&nonce),
-            Operation::AdoptGenerations { oldest_generation } => {
+            Operation::AdoptGenerations { oldest_generation, report } => {
+                self.header.rebuild_report = Some(report);
                 if let Some(generation) = &mut self.header.generation {
                     generation.oldest_owned = generation.oldest_owned.min(oldest_generation);
                 }

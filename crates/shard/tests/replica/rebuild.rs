@@ -37,7 +37,8 @@ async fn a_rebuild_recovers_the_last_checkpoint_under_new_ids() {
     assert_eq!((rebuilt.previous_id, rebuilt.lsn, report.dropped_lease_count), (model.id, 2, 1));
     let old_reference = VolumeRef { name: "volume-1".into(), id: Some(model.id) };
     assert_error(shard.resolve_volume(&old_reference), VolumeRecreated);
-    assert_eq!(shard.rebuild_from_object_storage().await.unwrap().volumes, []);
+    assert_eq!(shard.rebuild_from_object_storage().await.unwrap(), report);
+    assert_eq!(shard.list_volumes().len(), 2, "the rebuilt and the unrelated volume");
 
     model.id = rebuilt.id;
     let shard = cluster.restart_all_nodes().await;
