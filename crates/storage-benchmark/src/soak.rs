@@ -1,11 +1,12 @@
-//! Whether memory, the log and the layer count level off under peak load.
+//! Whether memory, the log, the layer count and the layers per read level off under peak load.
 
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use lazypage_core::VolumeId;
 use lazypage_layers::CacheOptions;
-use lazypage_shard::ShardConfig;
+use lazypage_shard::{Shard, ShardConfig};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -29,10 +30,14 @@ pub async fn run_benchmark(directory: &Path, minutes: u64) -> Result<()> {
         writers.insert(index, writer);
     }
     println!("{} volumes; each line has the maxima of its {REPORT_MINUTES} minutes", writers.len());
-    println!("minute commits/s log_MB tail_MB layers/volume max_layers stored_MB heap_MB");
+    println!(
+        "minute commits/s log_MB tail_MB layers/volume max_layers stored_MB heap_MB \
+         mean_layers/read"
+    );
 
     let (start_time, start_counters) = (Instant::now(), cluster.get_work_counters());
     let (mut commit_count, mut page_bytes, mut maxima) = (0, 0, [0.0_f64; 6]);
+    let mut previous_reads = cluster.layer_store.get_statistics();
     for second in 1..=minutes * 60 {
         let mut pending = Vec::new();
         while start_time.elapsed() < Duration::from_secs(second) {
@@ -41,6 +46,7 @@ pub async fn run_benchmark(directory: &Path, minutes: u64) -> Result<()> {
             (commit_count, page_bytes) =
                 (commit_count + 1, page_bytes + event.batch.get_byte_count());
             let writer = writers.get_mut(&event.database_index).expect("a volume of the shard");
+            look_up_random_page(shard, writer.id).await?;
             pending.push(event.propose_commands(shard, writer)?);
         }
         try_join_all(pending).await?;
@@ -61,9 +67,21 @@ pub async fn run_benchmark(directory: &Path, minutes: u64) -> Result<()> {
         maxima = std::array::from_fn(|index| maxima[index].max(sample[index]));
         if second % (REPORT_MINUTES * 60) == 0 {
             let columns = std::mem::take(&mut maxima).map(|value| format!("{value:9.1}")).concat();
-            println!("{:6} {:9} {columns}", second / 60, commit_count / second);
+            let reads = cluster.layer_store.get_statistics();
+            let layers_per_read = (reads.probed_layers - previous_reads.probed_layers) as f64
+                / (reads.page_lookups - previous_reads.page_lookups) as f64;
+            previous_reads = reads;
+            let (minute, commit_rate) = (second / 60, commit_count / second);
+            println!("{minute:6} {commit_rate:9} {columns}{layers_per_read:9.1}");
         }
     }
     cluster.get_work_counters().print_since(&start_counters, commit_count, page_bytes);
+    Ok(())
+}
+
+/// Most pages are unchanged since the import, so their lookup continues to the oldest layer.
+async fn look_up_random_page(shard: &Shard, volume_id: VolumeId) -> Result<()> {
+    let view = shard.open_head(volume_id)?;
+    view.get_versions(&[rand::random_range(0..view.get_info().page_count)]).await?;
     Ok(())
 }
