@@ -11,6 +11,7 @@ pub mod page;
 pub mod page_set;
 pub mod script;
 pub mod transport;
+pub mod upload_priority;
 pub mod wire;
 
 pub use commit::{ContentDigest, Outcome, OutcomeRecord};
@@ -21,3 +22,4 @@ pub use ids::{
 };
 pub use page::{CompressedPage, PageContent, PageDelta, PageSize};
 pub use page_set::PageSet;
+pub use upload_priority::UploadPriority;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lazypage_core::UploadPriority;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -21,6 +22,7 @@ pub(crate) struct ObjectSink<'a> {
     lengths: HashMap<ObjectId, u64>,
     /// The write rate limit in bytes a second, and the earliest start of the next object.
     rate_limit: Option<(u64, Instant)>,
+    priority: UploadPriority,
 }
 
 /// The lengths of all objects of a sink, once they are durable.
@@ -36,12 +38,17 @@ impl<'a> ObjectSink<'a> {
             uploads: JoinSet::new(),
             lengths: HashMap::new(),
             rate_limit: None,
+            priority: UploadPriority::Normal,
         }
     }
 
     pub fn with_rate_limit(mut self, bytes_per_second: Option<u64>) -> Self {
         self.rate_limit = bytes_per_second.map(|rate| (rate.max(1), Instant::now()));
         self
+    }
+
+    pub fn with_priority(self, priority: UploadPriority) -> Self {
+        Self { priority, ..self }
     }
 
     /// Appends `bytes` to one object. The extent's `object_length` is not yet set.
@@ -74,7 +81,8 @@ impl<'a> ObjectSink<'a> {
         self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1).await?;
         let (cache, data) = (self.cache.clone(), std::mem::take(&mut self.buffer));
         self.lengths.insert(object, data.len() as u64);
-        self.uploads.spawn(async move { cache.write_object(object, data.into()).await });
+        let priority = self.priority;
+        self.uploads.spawn(async move { cache.write_object(object, data.into(), priority).await });
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 mod support;
 
-use lazypage_core::Lsn;
+use lazypage_core::{Lsn, UploadPriority};
 use lazypage_layers::{
     CacheOptions, CompactionPolicy, LayerError, Retention, VolumeFlush, plan_compaction,
     plan_compaction_during,
@@ -194,4 +194,20 @@ async fn compaction_writes_at_its_rate_limit() {
     let expected_s = written_bytes as f64 / BYTES_PER_SECOND as f64;
     let elapsed_s = start_time.elapsed().as_secs_f64();
     assert!(expected_s > 10.0 && (elapsed_s - expected_s).abs() < 1.0, "{elapsed_s} s");
+}
+
+#[tokio::test]
+async fn only_a_forced_plan_or_excess_layers_get_normal_upload_priority() {
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    for lsn in 1..=8 {
+        fixture.flush_volumes(vec![write_pages(lsn, 2, 0..2)]).await;
+    }
+    for (force, max_layer_count, expected) in [
+        (false, 8, UploadPriority::Low),
+        (false, 7, UploadPriority::Normal),
+        (true, 8, UploadPriority::Normal),
+    ] {
+        let policy = CompactionPolicy { force, max_layer_count, ..Default::default() };
+        assert_eq!(plan_compaction(&fixture.volumes, &policy)[0].priority, expected);
+    }
 }

@@ -24,6 +24,9 @@ const GOSSIP_FANOUT: usize = 4;
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store that is connected but does not answer has a stuck disk; a dead one fails sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// At full speed, an upload delays the Raft messages that share its network interface
+/// (journal/layer-upload-pacing.md).
+const PACED_UPLOAD_BYTES_PER_SECOND: u32 = 50_000_000;
 
 /// A separate TCP connection for each kind of traffic.
 #[derive(Clone, Copy)]
@@ -31,6 +34,7 @@ pub(crate) enum Lane {
     Small,
     Upload,
     Download,
+    PacedUpload,
 }
 
 /// One store, by name. The handle outlives changes of its state.
@@ -83,7 +87,10 @@ impl StoreHandle {
         request: Bytes,
         timeout: Duration,
     ) -> Result<(Reply, Bytes)> {
-        let channel = self.peers.get_channel(&self.address, Service::Store, lane as u8);
+        let pacing_rate =
+            matches!(lane, Lane::PacedUpload).then_some(PACED_UPLOAD_BYTES_PER_SECOND);
+        let channel =
+            self.peers.get_paced_channel(&self.address, Service::Store, lane as u8, pacing_rate);
         let reply = channel.call_unary(request, timeout).await;
         let reply = reply.map_err(|cause| error!(Unavailable, "store {}: {cause}", self.name))?;
         // A wrong address must not let one store count as two.

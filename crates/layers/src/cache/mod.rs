@@ -14,7 +14,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use object_store::{ObjectStore, ObjectStoreExt};
+use lazypage_core::UploadPriority;
+use object_store::{ObjectStore, ObjectStoreExt, PutOptions};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{DefaultHashBuilder, Lifecycle, Weighter};
@@ -208,9 +209,16 @@ impl BlockCache {
     }
 
     /// Stores a new object, then caches its blocks.
-    pub async fn write_object(&self, object: ObjectId, data: Bytes) -> Result<()> {
+    pub async fn write_object(
+        &self,
+        object: ObjectId,
+        data: Bytes,
+        priority: UploadPriority,
+    ) -> Result<()> {
         let path = object.to_path();
-        let request = self.store.put(&path, data.clone().into());
+        let mut options = PutOptions::default();
+        options.extensions.insert(priority);
+        let request = self.store.put_opts(&path, data.clone().into(), options);
         match tokio::time::timeout(self.options.request_timeout, request).await {
             Ok(Ok(_)) => {}
             Ok(Err(error)) => return Err(LayerError::storage(format!("put {object}: {error}"))),

@@ -6,7 +6,7 @@ mod plan;
 mod relocate;
 mod retention;
 
-use lazypage_core::Lsn;
+use lazypage_core::{Lsn, UploadPriority};
 
 pub use self::plan::{CompactionPolicy, VolumeState, plan_compaction, plan_compaction_during};
 pub use self::retention::Retention;
@@ -22,6 +22,9 @@ const PREFETCH_BYTES: u64 = 8 << 20;
 pub struct CompactionTask<K> {
     /// The key of the volume's [`VolumeState`].
     pub key: K,
+    /// `Low`, unless the plan is forced or the volume exceeds `max_layer_count`. A run uploads with
+    /// the highest priority of its tasks.
+    pub priority: UploadPriority,
     action: TaskAction,
 }
 
@@ -81,7 +84,9 @@ impl LayerStore {
         namer: &dyn ObjectNamer,
     ) -> Result<Vec<(K, Replacement)>> {
         let rate_limit = self.blocks.get_options().compaction_bytes_per_second;
-        let mut sink = ObjectSink::new(self, namer).with_rate_limit(rate_limit);
+        let priority = tasks.iter().map(|task| task.priority).max().unwrap_or_default();
+        let mut sink =
+            ObjectSink::new(self, namer).with_rate_limit(rate_limit).with_priority(priority);
         let mut replacements = Vec::new();
         let mut input_error = None;
         let mut tasks = tasks.into_iter();

@@ -10,6 +10,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use lazypage_core::UploadPriority;
+
 use super::{CompactionTask, Retention, TaskAction};
 use crate::{Layer, Manifest, ObjectId};
 
@@ -108,7 +110,9 @@ pub fn plan_compaction_during<K: Clone>(
             None => select_relocation(idle_layers, &sparse_objects),
         };
         if let Some(action) = action {
-            let task = CompactionTask { key: volume.key.clone(), action };
+            let is_urgent = policy.force || layers.len() > policy.max_layer_count;
+            let priority = if is_urgent { UploadPriority::Normal } else { UploadPriority::Low };
+            let task = CompactionTask { key: volume.key.clone(), priority, action };
             candidates.push((position, layers.len(), task));
         }
     }

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use lazypage_core::{Lsn, Result, VolumeId};
+use lazypage_core::{Lsn, Result, UploadPriority, VolumeId};
 use lazypage_layers::{
     CompactionPolicy, CompactionTask, LayerError, Retention, VolumeState, plan_compaction,
     plan_compaction_during,
@@ -119,8 +119,9 @@ impl Shard {
         }
     }
 
-    /// Plans for the whole shard and runs the short tasks. Long ones are started in `long_tasks`,
-    /// or skipped without it. Returns whether any task ran or started.
+    /// Plans for the whole shard and runs the short tasks. Long ones are started in `long_tasks`.
+    /// A requested collection passes `None`, which skips them and gives the short ones normal
+    /// upload priority. Returns whether any task ran or started.
     async fn run_plan(
         &self,
         policy: &CompactionPolicy,
@@ -138,10 +139,14 @@ impl Shard {
             busy_lsns.get(volume_id).copied().max(failed_tasks.get(volume_id).map(|task| task.0))
         };
         let (mut short_tasks, mut has_started) = (Vec::new(), false);
-        for task in plan_compaction_during(&volumes, policy, get_busy_lsn) {
+        for mut task in plan_compaction_during(&volumes, policy, get_busy_lsn) {
             let is_long = task.get_input_bytes() > LONG_TASK_BYTES;
             match &mut long_tasks {
                 None if is_long => {}
+                None => {
+                    task.priority = UploadPriority::Normal;
+                    short_tasks.push(task);
+                }
                 Some(running)
                     if is_long
                         && running.len() < MAX_LONG_TASK_COUNT
@@ -150,7 +155,7 @@ impl Shard {
                     running.spawn(BusyVolume::mark_inputs(self, &task).run_task(task));
                     has_started = true;
                 }
-                _ => short_tasks.push(task),
+                Some(_) => short_tasks.push(task),
             }
         }
         if short_tasks.is_empty() {

@@ -48,7 +48,9 @@ impl ObjectStore for StoreClient {
         if options.mode != PutMode::Overwrite || !options.attributes.is_empty() {
             return Err(build_unsupported_error("a put with a condition or attributes"));
         }
-        let stored = self.put_object(location.as_ref(), payload).await.map_err(convert_error)?;
+        let priority = options.extensions.get().copied().unwrap_or_default();
+        let stored =
+            self.put_object(location.as_ref(), payload, priority).await.map_err(convert_error)?;
         let info = stored.ok_or_else(|| Error::AlreadyExists {
             path: location.to_string(),
             source: "objects are immutable, and this one has other content".into(),

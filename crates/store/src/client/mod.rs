@@ -11,6 +11,7 @@ use futures::future::join_all;
 use lazypage_core::{Result, bail};
 use lazypage_transport::keys::PeerIdentity;
 use serde::Serialize;
+use tokio::sync::Semaphore;
 
 use crate::membership::{ACKNOWLEDGED_COPY_COUNT, Member, Membership};
 use crate::topology::Topology;
@@ -23,6 +24,7 @@ use crate::{StoreAddress, StoreState, StoreStatus};
 #[derive(Clone)]
 pub struct StoreClient {
     topology: Arc<Topology>,
+    paced_put_permits: Arc<Semaphore>,
 }
 
 /// One store that is not removed.
@@ -49,7 +51,10 @@ impl StoreReport {
 impl StoreClient {
     /// Creates a client on the current tokio runtime. `stores` need not list every store.
     pub fn new(stores: &[StoreAddress], identity: &PeerIdentity) -> Result<Self> {
-        Ok(Self { topology: Topology::start(stores, identity, None)? })
+        Ok(Self {
+            topology: Topology::start(stores, identity, None)?,
+            paced_put_permits: Arc::new(Semaphore::new(write::MAX_PACED_PUT_COUNT)),
+        })
     }
 
     /// Asks every store for its status.

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lazypage_core::limits::check_limit;
-use lazypage_core::{Result, bail, error};
+use lazypage_core::{Result, UploadPriority, bail, error};
 use object_store::PutPayload;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::StoreClient;
@@ -19,6 +20,10 @@ use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreState};
 
 /// A put that is not complete after this long goes to one more store.
 const PUT_HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// Further low-priority puts wait before they start, so that pacing does not cause hedging.
+pub(super) const MAX_PACED_PUT_COUNT: usize = 2;
+/// A low-priority put that has waited this long is sent without pacing, so compaction keeps up.
+const PACED_PUT_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a delete waits for stores beyond the two that it needs.
 const DELETE_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -28,10 +33,12 @@ impl StoreClient {
         &self,
         key: &str,
         payload: PutPayload,
+        priority: UploadPriority,
     ) -> Result<Option<ObjectInfo>> {
         check_limit("the object name's length in bytes", key.len(), MAX_KEY_BYTES)?;
         check_limit("the object size in bytes", payload.content_length(), MAX_OBJECT_BYTES)?;
         self.topology.wait_for_membership().await?;
+        let (lane, _permit) = select_lane(&self.paced_put_permits, priority).await;
         let owned_key = key.to_owned();
         let (info, request) = tokio::task::spawn_blocking(move || encode_put(owned_key, &payload))
             .await
@@ -46,7 +53,7 @@ impl StoreClient {
         // Each copy is a task, so that the third completes after the acknowledgement.
         let mut start_copy = || {
             let ((store, _), request) = (stores.next()?, request.clone());
-            Some(tokio::spawn(async move { store.send_request(Lane::Upload, request).await }))
+            Some(tokio::spawn(async move { store.send_request(lane, request).await }))
         };
         let initial_count = reachable_count.clamp(required_count, COPY_COUNT);
         let mut copies: FuturesUnordered<_> =
@@ -114,6 +121,20 @@ impl StoreClient {
     }
 }
 
+/// Returns the lane of a put, and the permit to hold until it completes.
+async fn select_lane(
+    permits: &Semaphore,
+    priority: UploadPriority,
+) -> (Lane, Option<SemaphorePermit<'_>>) {
+    if priority == UploadPriority::Low
+        && let Ok(Ok(permit)) =
+            tokio::time::timeout(PACED_PUT_QUEUE_TIMEOUT, permits.acquire()).await
+    {
+        return (Lane::PacedUpload, Some(permit));
+    }
+    (Lane::Upload, None)
+}
+
 fn encode_put(key: String, payload: &PutPayload) -> (ObjectInfo, Bytes) {
     let mut hasher = Xxh3::new();
     payload.iter().for_each(|part| hasher.update(part));
@@ -126,4 +147,23 @@ fn encode_put(key: String, payload: &PutPayload) -> (ObjectInfo, Bytes) {
         creation_unix_ms: now.as_millis() as i64,
     };
     (info.clone(), encode_message(&Request::Put { info, is_repair: false }, payload))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_low_priority_put_is_not_paced_after_the_queue_timeout() {
+        let (permits, start_time) = (Semaphore::new(1), tokio::time::Instant::now());
+        let first = select_lane(&permits, UploadPriority::Low).await;
+        assert!(matches!(first, (Lane::PacedUpload, Some(_))));
+        for (priority, expected_delay) in [
+            (UploadPriority::Normal, Duration::ZERO),
+            (UploadPriority::Low, PACED_PUT_QUEUE_TIMEOUT),
+        ] {
+            assert!(matches!(select_lane(&permits, priority).await, (Lane::Upload, None)));
+            assert_eq!(start_time.elapsed(), expected_delay);
+        }
+    }
 }

@@ -2,6 +2,8 @@
 
 mod conformance;
 mod faults;
+#[cfg(target_os = "linux")]
+mod pacing;
 mod proxy;
 mod rebalancing;
 mod seaweedfs;

@@ -25,7 +25,7 @@ use crate::tls::{PEER_SERVER_NAME, parse_server_name};
 /// After a failed connection attempt, calls fail at once for this long.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
-type ChannelKey = (String, Service, u8);
+type ChannelKey = (String, Service, u8, Option<u32>);
 
 /// A pool of channels to other servers. Clones share the pool.
 #[derive(Clone)]
@@ -48,16 +48,29 @@ impl PeerClient {
     /// Returns the channel to `service` at `address` (`host:port`). Each `lane` is a separate TCP
     /// connection: use one for small, urgent messages and others for bulk data.
     pub fn get_channel(&self, address: &str, service: Service, lane: u8) -> PeerChannel {
+        self.get_paced_channel(address, service, lane, None)
+    }
+
+    /// Like [`Self::get_channel`]. On Linux, the connection spaces its packets so that it sends at
+    /// most `pacing_rate` bytes a second. Each rate has its own connection.
+    pub fn get_paced_channel(
+        &self,
+        address: &str,
+        service: Service,
+        lane: u8,
+        pacing_rate: Option<u32>,
+    ) -> PeerChannel {
         let create_channel = || {
             PeerChannel(Arc::new(Channel {
                 address: address.to_owned(),
                 service,
+                pacing_rate,
                 connector: self.connector.clone(),
                 runtime: self.runtime.clone(),
                 state: Mutex::new(ChannelState::Idle),
             }))
         };
-        let key = (address.to_owned(), service, lane);
+        let key = (address.to_owned(), service, lane, pacing_rate);
         self.channels.lock().entry(key).or_insert_with(create_channel).clone()
     }
 
@@ -74,6 +87,7 @@ pub struct PeerChannel(Arc<Channel>);
 struct Channel {
     address: String,
     service: Service,
+    pacing_rate: Option<u32>,
     connector: TlsConnector,
     runtime: Handle,
     state: Mutex<ChannelState>,
@@ -175,6 +189,7 @@ impl PeerChannel {
                     Arc::downgrade(&self.0),
                     self.0.connector.clone(),
                     self.0.address.clone(),
+                    self.0.pacing_rate,
                     connection.clone(),
                 );
                 self.0.runtime.spawn(futures::future::select(Box::pin(task), closed));
@@ -184,12 +199,38 @@ impl PeerChannel {
     }
 }
 
+#[cfg(target_os = "linux")]
+fn set_pacing_rate(socket: &TcpStream, bytes_per_second: u32) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and the pointer and length describe `bytes_per_second`.
+    let result = unsafe {
+        libc::setsockopt(
+            std::os::fd::AsRawFd::as_raw_fd(socket),
+            libc::SOL_SOCKET,
+            libc::SO_MAX_PACING_RATE,
+            (&raw const bytes_per_second).cast(),
+            size_of::<u32>() as libc::socklen_t,
+        )
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_pacing_rate(_: &TcpStream, _: u32) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 async fn connect_tls(
     connector: TlsConnector,
     address: &str,
+    pacing_rate: Option<u32>,
 ) -> io::Result<TlsStream<BufReader<TcpStream>>> {
     let connect = async {
         let socket = prepare_socket(TcpStream::connect(address).await?)?;
+        if let Some(rate) = pacing_rate
+            && let Err(error) = set_pacing_rate(socket.get_ref(), rate)
+        {
+            tracing::debug!(address, rate, %error, "cannot set the pacing rate");
+        }
         connector.connect(parse_server_name(PEER_SERVER_NAME)?, socket).await
     };
     tokio::time::timeout(CONNECT_TIMEOUT, connect).await?
@@ -199,9 +240,10 @@ async fn run_connection(
     channel: Weak<Channel>,
     connector: TlsConnector,
     address: String,
+    pacing_rate: Option<u32>,
     connection: Arc<Connection>,
 ) {
-    let (error, next_state) = match connect_tls(connector, &address).await {
+    let (error, next_state) = match connect_tls(connector, &address, pacing_rate).await {
         Ok(stream) => {
             let handle_frame = |frame| connection.dispatch_reply(frame);
             let has_calls = || !connection.calls.lock().reply_senders.is_empty();
