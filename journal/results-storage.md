@@ -14,8 +14,8 @@ Its commits log whole pages, as `strict` ones do. The clusters ran build 038e029
 | Stored bytes at most 1.5 times those needed | 0.87 to 1.04 | Met |
 | Stored bytes fall when leases end | 8,471 to 8,330 MB by themselves, 8,315 MB after `gc` | Met |
 | Memory and log level off in 30 minutes at peak | Each node stays within 10% from minute 18 to 30, at 3.7 to 4.4 GB; the log at 44 to 56 MB | Met |
-| Layers per read level off | 1.3, 2.5 and 3.1 at minutes 3, 15 and 30; at most 20 layers in a volume | Not shown: still rising slowly |
-| Compaction raises p99 commit latency by less than 25% | 45 to 70 ms on the servers, at 2,600 commits/s: 54% | Missed |
+| Layers per read level off | 1.3, 2.5 and 3.1 at minutes 3, 15 and 30; at most 20 layers in a volume | Bounded by the merge above 24 layers; still rising slowly after 105 simulated minutes |
+| Compaction raises p99 commit latency by less than 25% | 28.6 to 31.2 ms (9%) in 17 minutes with 5 minutes of retention; 32% with 90 s and one slow VM; 54% in the earlier 30-minute run | Met in the shorter run; not repeated for 30 minutes (`layer-upload-pacing.md`) |
 | An idle volume takes at most 10 KB | 3.0 KB in the shard, and 0.15 KB for each lease | Met |
 
 ## The 20 GB volume after 500,000 commits
@@ -109,10 +109,9 @@ That is 54% more. The method overstates it, since each period does the work of t
 the steady p99 also rose from about 47 ms before minute 18 to 61 to 74 ms as compaction grew, so the target counts as missed. The 25 ms
 are 7% of the 350 ms that a commit takes on the bad link.
 
-The cause was not traced. The machines were 40% idle, and in minutes 15 to 30 the p99 followed the bytes written: 56, 57 and
-72 ms in the thirds of the samples with 2, 6 and 16 MB/s of compaction. So the stores' fsyncs of 16 MiB objects probably delay
-the log's on the same disk. The in-process benchmark below, whose object store is in memory, had shown 3 to 8%. Next to try: a
-disk of its own for the store, and a node-wide rate limit well below the present 100 MiB/s for each run.
+The machines were 40% idle, and in minutes 15 to 30 the p99 followed the bytes written: 56, 57 and 72 ms in the thirds of the
+samples with 2, 6 and 16 MB/s of compaction. The guess was that the stores' fsyncs delay the log's. A later trace refuted it:
+the slow commits coincide with the transmission of objects. `layer-upload-pacing.md` has the trace, the options and the new figures.
 
 ### One shard in simulated time
 
@@ -133,6 +132,23 @@ flushed bytes. For each 1,000 commits: 1.5 PUT, 12.6 GET, 1.1 DELETE and 0.8 LIS
 
 On an earlier build, `BENCHMARK latency` ran 3,000 commits/s on one shard with real fsync and an in-memory object store, for
 40 s without and with compaction in alternation. The p99 rose from 26.2, 27.6 and 27.1 ms by 5%, 3% and 8%.
+
+### Layers per read over a longer history
+
+`BENCHMARK soak --minutes 360`, stopped after minute 105 and 3.2 million commits. Before each commit it looks up a uniformly
+random page of that volume. Most such pages are in the oldest layer, so this is worse than the cluster's reads above.
+
+| Minutes | Layers per read: mean | Highest mean of 3 minutes | Layers of a volume: mean at the end, most |
+| --- | --- | --- | --- |
+| 0 to 30 | 7.3 | 9.1 | 9.2, 20 |
+| 30 to 60 | 8.5 | 9.7 | 9.5, 22 |
+| 60 to 90 | 9.7 | 11.3 | 9.8, 22 |
+| 90 to 105 | 9.6 | 10.3 | 10.0, 21 |
+
+The figure falls by 2 to 3.5 about every 23 minutes, and its trend still rises, so the measurement shows no plateau. The limit
+is in the code: a lookup probes each layer at most once, and `select_tier_merge` always returns a merge above `max_layer_count`,
+24. `small_changes_do_not_rewrite_the_base` checks that over 500 flushes. A volume can exceed it while compaction is behind, and
+the inputs of a running long task do not count towards it.
 
 ## A large shard
 
