@@ -114,7 +114,7 @@ impl Host {
         self.0.context.node_id
     }
 
-    /// Sets whether the machine is short of CPU. If so, commands wait up to 32 ms for their entry
+    /// Sets whether the machine is short of CPU. If so, commands wait up to 64 ms for their entry
     /// instead of 16 ms, which lowers their cost.
     pub fn set_busy(&self, is_busy: bool) {
         self.0.context.pacer.lock().is_busy = is_busy;

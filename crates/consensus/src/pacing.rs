@@ -41,7 +41,11 @@ impl Pacer {
         }
         let group_count = std::mem::take(&mut self.active_groups).len() as u64;
         let command_count = std::mem::take(&mut self.command_count);
-        let factor = if self.is_busy && group_count > 1 { 2 } else { 1 };
+        let factor = match group_count {
+            5.. if self.is_busy => 4,
+            2.. if self.is_busy => 2,
+            _ => 1,
+        };
         let period_ms =
             (group_count * MIN_PERIOD_MS * factor).min(command_count / COMMANDS_PER_PERIOD_MS);
         // Powers of two keep the instants of different periods aligned.
@@ -59,7 +63,11 @@ impl Pacer {
 
     /// Returns the number of commands for which an entry is submitted before the period ends.
     pub fn get_full_batch_size(&self) -> usize {
-        FULL_BATCH_COMMANDS * if self.is_busy { 4 } else { 1 }
+        match self.is_busy {
+            // An entry before the period ends needs an fsync and network writes of its own.
+            true => (4 * FULL_BATCH_COMMANDS).max(self.period_ms as usize),
+            false => FULL_BATCH_COMMANDS,
+        }
     }
 
     pub fn record_submission(&mut self, group_id: GroupId, command_count: usize) {
@@ -101,8 +109,9 @@ mod tests {
     }
 
     #[test]
-    fn busy_machine_doubles_the_period_unless_one_group_is_active() {
-        for (group_count, expected_ms) in [(1, None), (8, Some(32))] {
+    fn busy_machine_lengthens_the_period_unless_one_group_is_active() {
+        for (group_count, expected_ms) in [(1, None), (4, Some(16)), (8, Some(64)), (24, Some(64))]
+        {
             let (mut pacer, start) = (Pacer { is_busy: true, ..Pacer::default() }, Instant::now());
             pacer.get_period(start);
             for group_id in 0..group_count {
