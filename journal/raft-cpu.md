@@ -77,3 +77,9 @@ machine had a spurious election.
 
 End to end, devices saw gaps of up to 1.96 s, which left no margin below 2 s. With elections after 0.95 to 1.1 s instead of 1.1 to 1.3 s, and the last idle
 heartbeat up to 200 ms old, 72 failovers on the idle VM had a median of 0.91 s and a maximum of 1.10 s.
+
+## A period of 64 ms
+Above 60% CPU, a node with five or more active groups now collects commands for up to 64 ms, not 32. Switched on and off every second
+(`node-runtime.md`) during `peak.toml` at scale 1, `script`, 2,398 commits/s on three 4-core machines, that saved 1.8 ± 0.9% of the nodes' CPU
+and 2.3 ± 1.0% of the machines'. It adds 16 ms to the mean wait of a command there (calculated), so about 32 ms to a wake. Waits above QUIC's
+acknowledgement delay of 60 ms cost a datagram, and waiting requests count towards connection shedding, so a longer period was not tried.
