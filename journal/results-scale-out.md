@@ -8,7 +8,8 @@ saturated at about 3.3 busy cores. Commits/s are those after the first 10 s, and
 
 | Target | Result | Verdict |
 | --- | --- | --- |
-| `peak.toml`, scale 1, three 4-core machines: 3,000 commits/s, p99 at most 2.0 s | 2,404 commits/s at 1.69 s; overloaded at 3,000 | **Missed** |
+| `peak.toml`, scale 1, three 4-core machines: 3,000 commits/s, p99 at most 2.0 s | Default build: 3,017 commits/s at 6.68 s. Profile-guided build: 3,009 at 1.64 s | **Missed** by default; met in one 70 s run with PGO |
+| Three times their capacity | 1,091 commits/s; recovery in 7 s; 6,385 unresolved writes | **Failed** |
 | Aim: 6,000 commits/s on them | | **Missed** |
 | 3, 6, 12 and 24 machines: 80% of linear | 122%, 90% and 99% of linear | Met |
 | Ten times the customer on at most 48 machines | 30,025 commits/s, p99 1.15 s, on 48 of 8 cores, with fewer rows | Met in one run; in the other the hot volume fell behind |
@@ -16,6 +17,34 @@ saturated at about 3.3 busy cores. Commits/s are those after the first 10 s, and
 | An idle volume: no CPU, at most 10 KB | About 2 KB (below, on an earlier build) | Met |
 
 ## peak.toml at scale 1 on three 4-core machines
+All 40 GB, imported once on one set of VMs, with three generators. The rows are in the order of the runs, which last 70 s (the first, 98 s).
+The servers restarted before each setup, and a temporary patch delayed the load by 8 to 15 s, until the setup's compaction had ended.
+"New" is `d030d82` with the changes of `1da0df2` and `8d0d105` (`node-runtime.md`).
+
+| Build | Offered commits/s | Acknowledged | p50 / p99, s | Wakes complete | CPU per commit: machines, nodes, ms | Generators' CPU, s; p99 lag, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Changes switched every second | 2,400 | 2,398 | 1.13 / 1.54 | 100.0% | 3.15, 2.38 | 779; 12 |
+| New | 3,000 | 3,017 | 1.33 / 6.68 | 99.4% | 3.02, 2.19 | 675; 13 |
+| `d030d82` | 3,000 | 3,095 | 1.35 / infinite | 94.5% | 3.00, 2.20 | 689; 14 |
+| New, from `benchmarks/build-with-pgo.sh` | 3,000 | 3,009 | 1.21 / **1.64** | 100.0% | 2.64, 1.96 | 670; 15 |
+
+No write stayed unresolved. **Each build ran once, not three times**, because a run with its setup and check takes 4.5 to 5.5 minutes. The
+highest load within 2 s was not searched for. `d030d82` acknowledged more than was offered because it caught up on its first 10 s.
+
+These runs do not separate the new default build from the old one: both saturated a machine, at the same CPU per commit. The gain of about
+5% comes from the comparison within the first run. These VMs are also faster than those of the earlier runs, so do not compare across the two tables.
+
+### Three times capacity
+`peak_burst.toml`, scale 1, the new default build, the same VMs: 800 commits/s, and 8,800 from second 5 to 18. **The run failed with 6,385
+unresolved writes**, and had no violation. The load began 5 s after `gc`, while one machine still used a core. The generators' p99 lag was 22 ms.
+
+- During the burst, 1,091 commits/s were acknowledged, 36% of the rate above, and 12% of the burst's wakes completed. The machines were saturated.
+- Wakes that began 7 s after its end had a p99 of 1.83 s, and then 1.1 to 1.5 s. From second 35, when the periodic devices that had met the burst woke
+  again, it was 2.2 to 2.6 s. No node exceeded 4.7 GB or logged an error.
+- The drain wakes the burst's devices together. **Commits then fell below 50/s for 13 s**, and reached at most 625/s before its 30 s ended.
+  That looks like a collapse under simultaneous handshakes, in the servers or the generators. It was not traced, nor run on the old build.
+
+## Earlier runs of peak.toml
 All 40 GB of data, three generators. A and B are two sets of VMs. Runs last 70 s unless stated, with `--load-multiplier`.
 
 | Machines, build | Offered commits/s | Acknowledged | p50 / p99, s | Wakes complete | Unresolved writes | Generators' CPU, s; p99 lag, ms |
