@@ -42,7 +42,7 @@ unresolved writes**, and had no violation. The load began 5 s after `gc`, while 
 - Wakes that began 7 s after its end had a p99 of 1.83 s, and then 1.1 to 1.5 s. From second 35, when the periodic devices that had met the burst woke
   again, it was 2.2 to 2.6 s. No node exceeded 4.7 GB or logged an error.
 - The drain wakes the burst's devices together. **Commits then fell below 50/s for 13 s**, and reached at most 625/s before its 30 s ended.
-  That looks like a collapse under simultaneous handshakes, in the servers or the generators. It was not traced, nor run on the old build.
+  The machines used only 1.5 to 2.0 cores in those 13 s, so connection shedding or the generators may be the cause. It was not traced, nor run on the old build.
 
 ## Earlier runs of peak.toml
 All 40 GB of data, three generators. A and B are two sets of VMs. Runs last 70 s unless stated, with `--load-multiplier`.
