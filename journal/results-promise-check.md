@@ -27,17 +27,55 @@ The online writers stayed awake for the whole run. Every run had the same faults
 | 2 | Development, `021dc74` | 28, 15 | 24,692; 9,325; 25,150; 25,149 | No violation |
 | 3 | Release, `0dd111c` | 30, 15 | 25,707; 9,029; 25,161; 25,162 | No violation |
 | 4 | Release, `3bb46f3` | 29, 16 | 31,278; 8,444; 25,266; 25,263 | Histories clean. Stress failed once: a clone in memory released its original's lease |
-| 5 | Release, `45454ca`, the final code, with the seed of run 4 | 30, 17 | 27,808; 9,095; 25,266; 25,266 | No violation |
+| 5 | Release, `45454ca`, with the seed of run 4 | 30, 17 | 27,808; 9,095; 25,266; 25,266 | No violation |
+| 6 | Release, `35d18e1`, with new seeds: 92000 to 92003 | 40, 23 | 31,682; 10,487; 25,235; 25,294 | No violation |
+
+Between runs 5 and 6, another checker made one more full run, on `9aaabe7`: 89,318 commits and no violation. A run on `d030d82` was
+interrupted, and has no result.
 
 `results-faults.md` has each finding and its fix. In no run was an acknowledged commit lost, no server exited by itself, and every
 shard had a leader at the end. `checked` and `script` mode finished every write. `strict` mode cannot keep up with this load, and left
-11,500 to 13,600 writes unresolved. The auditor verified the pages of 81% to 98% of the commits in runs 2 to 5; it misses those that expire during an outage.
+10,700 to 13,600 writes unresolved. The auditor verified the pages of 81% to 98% of the commits in runs 2 to 6; it misses those that expire during an outage.
 
 A drain counts even if its command was interrupted, by a power loss or after 15 s. `cluster drain` and `cluster remove` of a store exit
-with `Unavailable` when a store is unreachable, and must be repeated; those of a node wait.
+with `Unavailable` when a store is unreachable, and must be repeated; those of a node wait. At `35d18e1`, repeating the removal of a store
+after it has taken effect exits with `InvalidArgument`, whereas that of a node succeeds.
 
 **Not covered.** Devices keep their files in memory, and the browser, Python and mobile bindings are not under fault load. Object storage
 is `lazypage store`, not S3. No disk is slow or full on these machines; the seeded simulation has those faults.
+
+## Run 6
+A new checker wrote the scripts again from the description above, so the faults are the same but their order and times are not. Hourly
+snapshots were off, and partitions lasted 7 or 10 s. The build was not profile-guided. The log of the destroyed machine was lost with it.
+
+| Promise | Checked in the four histories |
+| --- | --- |
+| P1, P2 | 92,698 commits, each attributed to one write; 87,062 verified against the hash chain; 23,752 stale refusals |
+| P3 | 3.5 million fetched pages, 2.0 million page reads from replicas, 102,228 summaries |
+| P4 | 178,450 reads of the head, 50,328 syncs |
+| P5 | All of these, over 574,738 calls |
+| P6 | 393,790 reads under a lease |
+| P7 | 121,826 queued writes, 38,713 reported refusals |
+| P8 | Not in the history. The counters, ticket numbers and rowid references of the stress workload were correct |
+
+**The simulation** on the same commit, development build, seeds 500,000 to 501,999: no violation over 423,726 commits, 49,953 crashes and
+4,681 power losses. 258 seeds ended halted after overlapping wipes, which is allowed.
+
+The shared `FaultyStore` (`fb81cf3`) changed what a seed draws, after the last mutation runs. So three mutations were repeated at `57ad4b1`, on
+seeds 0 to 199, which were clean without one. Assertions in openraft are not counted.
+
+| Mutation | Seeds that caught it before | Now |
+| --- | --- | --- |
+| Sweep without the watermark | 119 | 150 |
+| A read barrier skips ReadIndex | 3 | 4 |
+| A recovering replica ignores its bound | 8 | 11 |
+
+**Gaps, from reading `crates/history` and `crates/stress`.** Only directed tests cover these:
+- That a management request takes effect at most once. The history does not check it, and the stress administrator has no message faults.
+- The expiry of leases and outcome records, which takes 45 days, and jumps of the clock.
+- Revocation, `cluster force` and `cluster rebuild`, which no run performs.
+- The wrong rowids that `8abafd0` and `281c348` fixed. Both were found by review, and no earlier run had reported them, so random load is a weak
+  check of that part of P8.
 
 ## The first check
 Four 2-core machines, retention 2 s, and no machine added or lost. The stress workload had no retries, rowids or message faults. Run 1
