@@ -59,8 +59,8 @@ were changed together:
 - Connections from other nodes have a runtime of their own. Raft replies had waited behind device requests, so the busiest
   node lost its leaderships and forwarded everything.
 
-`peak.toml` at its full rate then completed 2,246 commits/s, 94% of its capacity, and half of its wakes. The run at three times
-capacity was not repeated. The floor of the permits rose from 12 to 32 per core before this, because VMs delay timers at 70%
+`peak.toml` at its full rate then completed 2,246 commits/s, 94% of its capacity, and half of its wakes (`results-scale-out.md` has 2,330,
+probably the same run without its first 10 s). A later run at three times capacity failed; it is in that file too. The floor of the permits rose from 12 to 32 per core before this, because VMs delay timers at 70%
 CPU, which had cut a hot volume from 4,000 to 2,700 commits/s.
 
 ### Order of refusal

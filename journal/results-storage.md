@@ -64,7 +64,7 @@ runs passed with no violation.
 Both groups are about a second faster than on build 9677ad6 (p99 3,226 and 3,307 ms; with 1%, 3,367 and 3,327 ms), and
 `cold` gained more. A p99 of 200 devices is the second or third slowest wake, but the medians differ too, by 38 and 73 ms,
 so the miss is not noise. Such a device downloads nearly as much as a cold one, presumably because all of its job pages
-have changed. The cause of the difference was not traced.
+have changed. `resident-page-revalidation.md` has the cause of the difference.
 
 ## 30 minutes at peak
 
