@@ -35,6 +35,19 @@ The runs are in the order shown, on the same databases, with new devices each ti
 
 `benchmarks/results/wake-latency.csv` has the p99 by load, with `peak.toml` on three 4-core servers (`results-scale-out.md`).
 
+### Build `35d18e1`
+
+The same command and machine sizes, `script`, on other VMs: three consecutive runs on the same databases, each with no violation, no
+unresolved write and every wake complete.
+
+| Run | customers_warm | largest_warm | customers_cold | largest_cold | largest_writers | All | Generators' CPU, s; p99 lag, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1,409 / 1,485 | 1,487 / 1,599 | 1,616 / 1,764 | 1,923 / 2,478 | 1,080 / 4,123 | 1,412 / **1,706** | 540; 2 |
+| 2 | 1,410 / 1,484 | 1,501 / 1,623 | 1,619 / 1,768 | 1,957 / 2,110 | 1,075 / 5,374 | 1,412 / **1,709** | 530; 1 |
+| 3 | 1,425 / 1,732 | 1,547 / 1,862 | 1,655 / 1,962 | 2,019 / 2,289 | 1,145 / 4,357 | 1,430 / **1,844** | 579; 12 |
+
+Run 3 is 0.09 s slower than the worst run above. Its generators lagged more, but the cause was not traced, and the builds did not alternate.
+
 ## sleeper.toml, scale 1
 
 `script`, three 4-core servers and one generator; the second run continued on the same volume after 500,000 more commits.
