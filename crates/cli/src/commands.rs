@@ -6,6 +6,7 @@ mod demo;
 mod local_cluster;
 mod outbox;
 mod page;
+mod rebuild;
 mod recovery;
 mod server;
 mod shell;

@@ -12,8 +12,9 @@ use lazypage_transport::keys::generate_keys;
 use serde_json::json;
 
 use super::{
-    local_cluster::{self, UpArguments, open_cluster},
-    recovery::{ForceArguments, force_node, rebuild_cluster},
+    local_cluster::{self, UpArguments, open_cluster, select_local_config},
+    rebuild::{RebuildArguments, run_rebuild_command},
+    recovery::{ForceArguments, force_node},
     server::load_deployment,
     status::report_status,
     topology::{self, TargetState},
@@ -92,7 +93,7 @@ pub enum ClusterCommand {
         target: ClusterTarget,
     },
     /// After all nodes have lost their data, recover the volumes from object storage
-    Rebuild(ClusterTarget),
+    Rebuild(RebuildArguments),
 }
 
 pub fn run_cluster_command(global: &GlobalArguments, command: ClusterCommand) -> Result<Report> {
@@ -115,18 +116,8 @@ pub fn run_cluster_command(global: &GlobalArguments, command: ClusterCommand) ->
         ClusterCommand::Force { arguments, target } => {
             force_node(global, target.data_dir.as_deref(), &arguments)
         }
-        ClusterCommand::Rebuild(ClusterTarget { data_dir: None }) => rebuild_cluster(global),
-        ClusterCommand::Rebuild(ClusterTarget { data_dir: Some(directory) }) => {
-            let cluster = open_cluster(&directory)?;
-            cluster.bootstrap_lost_nodes()?;
-            cluster.start_all()?;
-            rebuild_cluster(&select_local_config(global, &cluster))
-        }
+        ClusterCommand::Rebuild(arguments) => run_rebuild_command(global, &arguments),
     }
-}
-
-fn select_local_config(global: &GlobalArguments, cluster: &LocalCluster) -> GlobalArguments {
-    GlobalArguments { config: Some(cluster.layout().client_config_file()), ..global.clone() }
 }
 
 fn report_local_status(global: &GlobalArguments, cluster: &LocalCluster) -> Result<Report> {

@@ -8,6 +8,7 @@ use lazypage_cluster::{ClusterOptions, LocalCluster, ProcessStatus, Role, Tuning
 use serde_json::{Value, json};
 
 use super::server::listen_for_shutdown;
+use crate::context::GlobalArguments;
 use crate::output::{Report, format_objects, print_report};
 
 #[derive(Args)]
@@ -172,4 +173,9 @@ fn convert_process(process: &ProcessStatus) -> Value {
         "log_file": process.log_file.to_string_lossy(),
         "metrics_address": process.metrics_address.to_string(),
     })
+}
+
+/// Returns `global` with the client configuration of `cluster`.
+pub fn select_local_config(global: &GlobalArguments, cluster: &LocalCluster) -> GlobalArguments {
+    GlobalArguments { config: Some(cluster.layout().client_config_file()), ..global.clone() }
 }

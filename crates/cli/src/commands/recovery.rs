@@ -1,4 +1,4 @@
-//! `cluster force` and `cluster rebuild`: the two recoveries that can lose acknowledged commits.
+//! `cluster force`: continues from one node, which can lose acknowledged commits.
 
 use std::path::Path;
 
@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use lazypage_cluster::Role;
 use lazypage_placement::METADATA_GROUP_ID;
-use lazypage_shard::RebuildReport;
 use serde_json::json;
 
 use super::{
@@ -15,7 +14,7 @@ use super::{
 };
 use crate::{
     context::GlobalArguments,
-    output::{Report, UsageError, format_time},
+    output::{Report, UsageError},
 };
 
 #[derive(Args)]
@@ -64,32 +63,4 @@ pub fn force_node(
         if has_metadata { " and the metadata group" } else { "" }
     );
     Ok(Report::new(json!({ "shards": shards, "metadata": has_metadata }), text))
-}
-
-pub fn rebuild_cluster(global: &GlobalArguments) -> Result<Report> {
-    let (mut volumes, mut dropped_lease_count, mut dropped_upload_count) = (Vec::new(), 0, 0);
-    for shard_report in global.connect_admin()?.rebuild_cluster()? {
-        let report: RebuildReport = serde_json::from_str(&shard_report)?;
-        dropped_lease_count += report.dropped_lease_count;
-        dropped_upload_count += report.dropped_upload_count;
-        volumes.extend(report.volumes.iter().map(|volume| {
-            json!({
-                "name": volume.name,
-                "lsn": volume.lsn,
-                "id": volume.id.to_string(),
-                "previous_id": volume.previous_id.to_string(),
-                "checkpoint_time_ms": report.checkpoint_time_ms,
-                "checkpoint_time": report.checkpoint_time_ms.map(format_time),
-            })
-        }));
-    }
-    let text = format!(
-        "recovered {} volume(s). Lost: commits after each LSN, volumes created since their shard's \
-         checkpoint, {dropped_lease_count} lease(s) and {dropped_upload_count} unfinished upload(s).",
-        volumes.len()
-    );
-    let json = json!({ "dropped_lease_count": dropped_lease_count, "dropped_upload_count": dropped_upload_count });
-    let mut report = Report::from_list("volumes", volumes, &["name", "lsn", "checkpoint_time"]);
-    report.append_report(Report::new(json, text));
-    Ok(report)
 }
