@@ -4,9 +4,9 @@ use anyhow::Result;
 use clap::Subcommand;
 use lazypage_client::{
     ErrorKind, OutboxWrite, Replica, SyncReport, TransactionId,
-    json::{convert_outbox_write, format_write_status},
+    json::{add_statistics, convert_outbox, convert_sync_report, convert_write_result},
 };
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::sql::format_result;
 use crate::{
@@ -47,18 +47,11 @@ pub fn run_sync_command(replica: &Replica) -> Result<Report> {
     if let Err(error) = replica.revalidate_cache() {
         eprintln!("warning: some cached pages are not readable offline yet: {error}");
     }
-    let (lsn, statistics) = (sync.snapshot.id.lsn, replica.get_statistics());
-    let convert_commit = |(id, snapshot): &(TransactionId, lazypage_client::SnapshotId)| json!({ "transaction_id": id.to_string(), "lsn": snapshot.lsn });
-    let mut json = json!({
-        "lsn": lsn,
-        "committed": sync.committed.iter().map(convert_commit).collect::<Value>(),
-        "conflicts": sync.refused.iter().map(convert_outbox_write).collect::<Value>(),
-        "was_reset": sync.was_reset,
-        "pages_fetched": statistics.pages_fetched,
-        "bytes_down": statistics.bytes_down,
-        "bytes_up": statistics.bytes_up,
-        "round_trips": statistics.round_trips,
-    });
+    for (name, error) in &sync.failed_pins {
+        eprintln!("warning: pinned query {name:?} failed: {error}");
+    }
+    let lsn = sync.snapshot.id.lsn;
+    let mut json = add_statistics(convert_sync_report(&sync), replica.get_statistics());
     let text = format!("synced to LSN {lsn}; {} queued write(s) committed\n", sync.committed.len());
     if sync.refused.is_empty() {
         return Ok(Report::new(json, text));
@@ -76,7 +69,7 @@ pub fn run_outbox_command(global: &GlobalArguments, command: OutboxCommand) -> R
     match command {
         OutboxCommand::List(replica) => {
             let writes = replica.open_replica(global)?.list_outbox();
-            let transactions: Value = writes.iter().map(convert_outbox_write).collect();
+            let transactions = convert_outbox(&writes);
             Ok(Report::new(json!({ "transactions": transactions }), format_writes(&writes)))
         }
         OutboxCommand::Retry { replica, transaction_id, force, offline } => {
@@ -88,10 +81,7 @@ pub fn run_outbox_command(global: &GlobalArguments, command: OutboxCommand) -> R
                 pending.ok_or_else(|| lazypage_core::error!(Internal, "write {id} is lost"))?;
             let result = if offline { pending.get_local_result() } else { pending.wait()? };
             replica.wait_for_own_writes();
-            let status = format_write_status(result.status);
-            let json =
-                json!({ "status": status, "lsn": result.lsn, "transaction_id": id.to_string() });
-            Ok(Report::new(json, format_result(&result)))
+            Ok(Report::new(convert_write_result(&result), format_result(&result)))
         }
         OutboxCommand::Discard { replica, transaction_id } => {
             replica.open_replica(global)?.discard_write(transaction_id)?;

@@ -11,7 +11,7 @@ use clap::Args;
 use lazypage_client::{
     ReadToken, Replica, Rows, Script, TransactionId, Value, WriteMode, WriteOptions, WriteResult,
     WriteStatus,
-    json::{self, convert_rows, format_write_status, parse_write_mode},
+    json::{self, add_statistics, convert_write_result, parse_write_mode},
 };
 use lazypage_core::limits::{MAX_SCRIPT_BYTES, check_limit};
 use serde_json::json;
@@ -138,21 +138,9 @@ pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Re
     if !global.json {
         return Ok(Report::new(json!({}), format_result(&result)));
     }
-    let mut json = json!({
-        "status": format_write_status(result.status),
-        "lsn": result.lsn,
-        "read_token": result.read_token.map(|token| token.to_string()),
-        "transaction_id": result.transaction_id.map(|id| id.to_string()),
-        "attempt_count": result.attempt_count,
-        "pages_fetched": statistics.pages_fetched,
-        "bytes_down": statistics.bytes_down,
-        "bytes_up": statistics.bytes_up,
-        "round_trips": statistics.round_trips,
-        "queued_write_count": status.queued_write_count,
-        "refused_write_count": status.refused_write_count,
-    });
-    let mut rows = convert_rows(&result.rows);
-    (json["columns"], json["rows"]) = (rows["columns"].take(), rows["rows"].take());
+    let mut json = add_statistics(convert_write_result(&result), statistics);
+    json["queued_write_count"] = status.queued_write_count.into();
+    json["refused_write_count"] = status.refused_write_count.into();
     Ok(Report::new(json, ""))
 }
 

@@ -1,0 +1,153 @@
+//! The one serializer of the results of client calls.
+//!
+//! Each function destructures its argument, so that a new field cannot be left out unnoticed.
+
+use lazypage_core::{Error, script::Conflict};
+use serde_json::{Value as Json, json};
+
+use super::{convert_rows, convert_script};
+use crate::{
+    OutboxWrite, Replica, ReplicaStatus, Statistics, SyncReport, WriteResult, WriteStatus,
+};
+
+/// Converts an error to `{error, message}`, with `transaction_id`, `retry_after_ms` and `conflict`
+/// where they apply.
+pub fn convert_error(error: &Error) -> Json {
+    let mut json = json!({ "error": error.kind.to_string(), "message": error.message });
+    if let Some(transaction_id) = error.transaction_id {
+        json["transaction_id"] = transaction_id.to_string().into();
+    }
+    if let Some(retry_after_ms) = error.retry_after_ms {
+        json["retry_after_ms"] = retry_after_ms.into();
+    }
+    if let Some(conflict) = &error.conflict {
+        json["conflict"] = convert_conflict(conflict);
+    }
+    json
+}
+
+/// Converts the details of a `Conflict` error.
+pub fn convert_conflict(conflict: &Conflict) -> Json {
+    json!({
+        "kind": format!("{:?}", conflict.kind),
+        "statement_index": conflict.statement_index,
+        "sql": conflict.sql,
+        "table": conflict.table,
+        "expected": convert_rows(&conflict.expected),
+        "found": convert_rows(&conflict.found),
+    })
+}
+
+/// Converts an outbox entry. `error` is the kind, and `script` is in the form of [`parse_script`].
+pub fn convert_outbox_write(write: &OutboxWrite) -> Json {
+    let mut json = write.error.as_ref().map_or_else(|| json!({ "error": null }), convert_error);
+    let statements = write.script.iter().flat_map(|script| &script.statements);
+    json["transaction_id"] = write.transaction_id.to_string().into();
+    json["state"] = write.state.as_str().into();
+    json["mode"] = format!("{:?}", write.mode).to_lowercase().into();
+    json["statements"] = statements.map(|statement| statement.sql.as_str()).collect();
+    json["script"] = write.script.as_ref().map(convert_script).into();
+    json
+}
+
+/// Converts a list of outbox entries.
+pub fn convert_outbox(writes: &[OutboxWrite]) -> Json {
+    writes.iter().map(convert_outbox_write).collect()
+}
+
+/// Converts the result of a sync.
+pub fn convert_sync_report(report: &SyncReport) -> Json {
+    let SyncReport {
+        snapshot,
+        committed,
+        refused,
+        failed_pins,
+        reassigned_rowids,
+        was_reset,
+        statistics,
+    } = report;
+    let committed = committed
+        .iter()
+        .map(|(id, snapshot)| json!({ "transaction_id": id.to_string(), "lsn": snapshot.lsn }));
+    let failed_pins = failed_pins
+        .iter()
+        .map(|(name, error)| json!({ "name": name, "message": error.to_string() }));
+    let reassigned_rowids = reassigned_rowids.iter().map(|(id, range)| {
+        let (id, table) = (id.to_string(), &range.table);
+        json!({ "transaction_id": id, "table": table, "first": range.first, "last": range.last })
+    });
+    let json = json!({
+        "lsn": snapshot.id.lsn,
+        "committed": committed.collect::<Json>(),
+        "conflicts": convert_outbox(refused),
+        "failed_pins": failed_pins.collect::<Json>(),
+        "reassigned_rowids": reassigned_rowids.collect::<Json>(),
+        "was_reset": was_reset,
+    });
+    add_statistics(json, *statistics)
+}
+
+/// Converts the result of a read. The rows are those of its last statement.
+#[cfg(feature = "sql")]
+pub fn convert_query_result(result: &crate::QueryResult) -> Json {
+    let crate::QueryResult { rows, earlier_rows: _, read_token, view, statistics } = result;
+    let crate::ViewInfo { snapshot, included_write_count, missing_write_count } = view;
+    let mut json = convert_rows(rows);
+    json["read_token"] = read_token.to_string().into();
+    json["lsn"] = snapshot.id.lsn.into();
+    json["included_write_count"] = (*included_write_count).into();
+    json["missing_write_count"] = (*missing_write_count).into();
+    add_statistics(json, *statistics)
+}
+
+/// Converts the result of a transaction that may write.
+pub fn convert_write_result(result: &WriteResult) -> Json {
+    let WriteResult { status, lsn, rows, transaction_id, read_token, attempt_count, statistics } =
+        result;
+    let mut json = convert_rows(rows);
+    json["status"] = format_write_status(*status).into();
+    json["lsn"] = (*lsn).into();
+    json["transaction_id"] = transaction_id.map(|id| id.to_string()).into();
+    json["read_token"] = read_token.as_ref().map(ToString::to_string).into();
+    json["attempt_count"] = (*attempt_count).into();
+    add_statistics(json, *statistics)
+}
+
+/// Sets the network use in the object `json`.
+pub fn add_statistics(mut json: Json, statistics: Statistics) -> Json {
+    let Statistics { pages_fetched, bytes_down, bytes_up, round_trips } = statistics;
+    json["pages_fetched"] = pages_fetched.into();
+    json["bytes_down"] = bytes_down.into();
+    json["bytes_up"] = bytes_up.into();
+    json["round_trips"] = round_trips.into();
+    json
+}
+
+/// Returns the status of `replica`, with its network use so far.
+pub fn describe_status(replica: &Replica) -> Json {
+    let ReplicaStatus {
+        snapshot,
+        resident_page_count,
+        queued_write_count,
+        refused_write_count,
+        is_offline,
+    } = replica.get_status();
+    let json = json!({
+        "lsn": snapshot.map(|snapshot| snapshot.id.lsn),
+        "page_count": snapshot.map(|snapshot| snapshot.page_count),
+        "resident_page_count": resident_page_count,
+        "queued_write_count": queued_write_count,
+        "refused_write_count": refused_write_count,
+        "is_offline": is_offline,
+    });
+    add_statistics(json, replica.get_statistics())
+}
+
+/// Returns `read`, `queued` or `committed`. A write that changed nothing counts as committed.
+pub fn format_write_status(status: WriteStatus) -> &'static str {
+    match status {
+        WriteStatus::Read => "read",
+        WriteStatus::Queued => "queued",
+        WriteStatus::Committed(_) | WriteStatus::Unchanged => "committed",
+    }
+}
