@@ -6,7 +6,8 @@
 use lazypage_core::Result;
 
 /// The name of every file that a replica opens, for stores that must open them in advance.
-pub const FILE_NAMES: [&str; 6] = ["state.0", "state.1", "index.0", "index.1", "pages", "spill"];
+pub const FILE_NAMES: [&str; 8] =
+    ["state.0", "state.1", "index.0", "index.1", "pages", "spill", "outbox", "view"];
 
 /// The storage of one replica.
 pub trait DeviceStore: Send + Sync {

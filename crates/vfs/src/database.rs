@@ -136,6 +136,9 @@ impl<S: PageSource + ?Sized> Database<S> {
 
     pub(crate) fn unlock_to_shared(&mut self) {
         let previous_state = std::mem::replace(&mut self.write_state, WriteState::Idle);
+        if !matches!(previous_state, WriteState::Idle) {
+            self.source.end_write();
+        }
         if matches!(previous_state, WriteState::Writing(pages) if !pages.is_empty()) {
             self.cached_version = None;
         }

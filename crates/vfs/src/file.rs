@@ -194,8 +194,9 @@ unsafe extern "C" fn control_file(
         match (operation, get_state(file)) {
             (ffi::FCNTL_SYNC, _) => run_on_database(file, ffi::IOERR_FSYNC, Database::commit),
             (ffi::FCNTL_PRAGMA, FileState::Main(handle, functions)) => {
-                let page_size = (**handle).as_mut().get_page_size();
-                answer_pragma(&mut *argument.cast(), page_size, functions)
+                let database = (**handle).as_mut();
+                let arguments = &mut *argument.cast();
+                run_guarded(ffi::ERROR, || Ok(answer_pragma(arguments, database, functions)))
             }
             _ => ffi::NOTFOUND,
         }
@@ -206,7 +207,7 @@ unsafe extern "C" fn control_file(
 /// `arguments` are those of `SQLITE_FCNTL_PRAGMA`: the result, the name and the optional value.
 unsafe fn answer_pragma(
     arguments: &mut [*mut c_char; 3],
-    page_size: usize,
+    database: &mut Database<dyn PageSource>,
     functions: &SqliteFunctions,
 ) -> c_int {
     if arguments[2].is_null() {
@@ -214,7 +215,8 @@ unsafe fn answer_pragma(
     }
     // SAFETY: both are NUL-terminated strings.
     let [name, value] = [1, 2].map(|i| unsafe { CStr::from_ptr(arguments[i]) }.to_string_lossy());
-    let (code, text) = match intercept_pragma(&name, &value, page_size) {
+    database.source.observe_pragma(&name);
+    let (code, text) = match intercept_pragma(&name, &value, database.get_page_size()) {
         Ok(None) => return ffi::NOTFOUND,
         Ok(Some(result)) => (ffi::OK, result.to_owned()),
         Err(error) => (ffi::ERROR, error.message),

@@ -37,6 +37,12 @@ pub trait PageSource: Send {
         Ok(())
     }
 
+    /// Called once for each successful `begin_write`, after the commit or the rollback.
+    fn end_write(&mut self) {}
+
+    /// Called before SQLite compiles a pragma `name` that has a value.
+    fn observe_pragma(&mut self, _name: &str) {}
+
     /// Commits `pages` on the snapshot, and returns the version of the result, which `read_page`
     /// serves from then on. `lazypage-script` never calls this: it returns the pages instead.
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
