@@ -28,7 +28,7 @@ pub struct AdminSettings {
     pub stores: Vec<StoreAddress>,
 }
 
-/// Returns a token that is valid for at least `lifetime`, and for less than a second more.
+/// Returns a token with the claims of [`build_claims`].
 pub fn issue_token(
     issuer: &TokenIssuer,
     device: &str,
@@ -36,10 +36,20 @@ pub fn issue_token(
     access: Access,
     lifetime: Duration,
 ) -> Result<String> {
+    Ok(issuer.issue_token(&build_claims(device, volumes, access, lifetime)?)?)
+}
+
+/// Returns claims that are valid for at least `lifetime`, and for less than a second more.
+pub fn build_claims(
+    device: &str,
+    volumes: &[impl AsRef<str>],
+    access: Access,
+    lifetime: Duration,
+) -> Result<Claims> {
     let expiry = SystemTime::now().duration_since(UNIX_EPOCH)?.saturating_add(lifetime);
     let expiry_unix_s = expiry.as_secs().saturating_add((!lifetime.is_zero()).into());
     let volumes = volumes.iter().map(|name| name.as_ref().to_owned()).collect();
-    Ok(issuer.issue_token(&Claims { device: device.into(), volumes, access, expiry_unix_s })?)
+    Ok(Claims::new(device, volumes, access, expiry_unix_s))
 }
 
 /// Writes a client configuration with a new admin token, readable by its owner only.

@@ -23,7 +23,7 @@ mod ports;
 mod process;
 
 pub use control::ProcessStatus;
-pub use credentials::{AdminSettings, issue_token, write_admin_config};
+pub use credentials::{AdminSettings, build_claims, issue_token, write_admin_config};
 pub use deployment::{Deployment, Machine, Role, read_toml_file};
 pub use layout::Layout;
 pub use lazypage_node::{NodeConfig, Tuning};

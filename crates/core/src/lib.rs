@@ -10,6 +10,7 @@ pub mod limits;
 pub mod page;
 pub mod page_set;
 pub mod script;
+pub mod table_permissions;
 pub mod transport;
 pub mod upload_priority;
 pub mod wire;
@@ -22,4 +23,5 @@ pub use ids::{
 };
 pub use page::{CompressedPage, PageContent, PageDelta, PageSize};
 pub use page_set::PageSet;
+pub use table_permissions::{TableAction, TablePermissions};
 pub use upload_priority::UploadPriority;

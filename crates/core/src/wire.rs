@@ -14,4 +14,4 @@ pub use reply::*;
 pub use request::*;
 
 /// The version negotiated by ALPN, and named in the path over HTTPS.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;

@@ -273,6 +273,7 @@ async fn run_maintenance(node: &Node) {
     loop {
         interval.tick().await;
         node.sequencers.run_maintenance();
+        node.token_verifier.reload_keys();
         update_gauges(node);
     }
 }

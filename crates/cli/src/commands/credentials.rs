@@ -6,13 +6,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use clap::{Subcommand, ValueEnum};
-use lazypage_cluster::issue_token;
-use lazypage_core::{Access, TransactionId, limits::check_name};
+use clap::{Args, Subcommand, ValueEnum};
+use lazypage_cluster::build_claims;
+use lazypage_core::{Access, TablePermissions, TransactionId, limits::check_name};
 use lazypage_transport::{
     ClientConfig,
     keys::{self, CertificateRole, RotationStep},
-    token::{self, ALL_VOLUMES, TokenIssuer, TokenVerifier},
+    token::{self, ALL_VOLUMES, Claims, TokenIssuer, TokenVerifier},
 };
 use serde_json::json;
 
@@ -40,7 +40,34 @@ pub enum TokenCommand {
         /// Also write a client configuration that holds this token and no other secret
         #[arg(long, value_name = "FILE")]
         write_config: Option<PathBuf>,
+        /// The token's `aud`, for an issuer key that requires one
+        #[arg(long, value_name = "NAME")]
+        audience: Option<String>,
+        #[command(flatten)]
+        tables: TableArguments,
     },
+}
+
+/// With any of these, a `submit` token may make only the listed changes.
+#[derive(Args)]
+pub struct TableArguments {
+    /// Tables that a submit token may insert into, or '*'. With none of the --allow flags, it may change any table
+    #[arg(long, value_name = "TABLE", value_delimiter = ',')]
+    allow_insert: Vec<String>,
+    /// Tables that a submit token may update, or '*'
+    #[arg(long, value_name = "TABLE", value_delimiter = ',')]
+    allow_update: Vec<String>,
+    /// Tables that a submit token may delete from, or '*'
+    #[arg(long, value_name = "TABLE", value_delimiter = ',')]
+    allow_delete: Vec<String>,
+}
+
+impl TableArguments {
+    fn into_permissions(self) -> Option<TablePermissions> {
+        let Self { allow_insert: insert, allow_update: update, allow_delete: delete } = self;
+        Some(TablePermissions { insert, update, delete })
+            .filter(|permissions| *permissions != TablePermissions::default())
+    }
 }
 
 #[derive(Subcommand)]
@@ -62,6 +89,12 @@ pub enum KeysCommand {
     RemoveIssuer {
         #[arg(allow_hyphen_values = true)]
         key_id: String,
+    },
+    /// Refuse the tokens of a key unless their `aud` names AUDIENCE; without it, ignore `aud`
+    SetAudience {
+        #[arg(allow_hyphen_values = true)]
+        key_id: String,
+        audience: Option<String>,
     },
     /// Perform one step of a certificate rotation; distribute the files after each
     Rotate { certificate: Certificate, step: Step },
@@ -86,15 +119,27 @@ pub enum Step {
 }
 
 pub fn run_token_command(global: &GlobalArguments, command: TokenCommand) -> Result<Report> {
-    let TokenCommand::Create { volumes, access, device, expires, issuer_key, write_config } =
-        command;
+    let TokenCommand::Create {
+        volumes,
+        access,
+        device,
+        expires,
+        issuer_key,
+        write_config,
+        audience,
+        tables,
+    } = command;
     volumes.iter().try_for_each(|volume| check_name(volume))?;
     let issuer = match issuer_key {
         Some(path) => TokenIssuer::load_file(&path)?,
         None => load_admin_issuer(global)?,
     };
     let device = device.unwrap_or_else(|| format!("device-{}", TransactionId(rand::random())));
-    let token = issue_token(&issuer, &device, &volumes, access, expires)?;
+    let token = issuer.issue_token(&Claims {
+        tables: tables.into_permissions().map(Into::into),
+        audiences: audience.into_iter().collect(),
+        ..build_claims(&device, &volumes, access, expires)?
+    })?;
     if let Some(path) = write_config {
         let config = ClientConfig { token: token.clone(), ..global.load_client_config()? };
         keys::write_private_file(&path, &config.encode_toml()?)?;
@@ -112,7 +157,7 @@ fn load_admin_issuer(global: &GlobalArguments) -> Result<TokenIssuer> {
 }
 
 pub fn run_keys_command(key_directory: &Path, command: KeysCommand) -> Result<Report> {
-    const NEXT_STEP: &str = "copy the changed files to every machine and restart its servers";
+    const NEXT_STEP: &str = "copy token-keys.toml to every node, which reloads it";
     if !matches!(command, KeysCommand::Generate) {
         token::list_token_keys(key_directory).context("--key-dir is not a key directory")?;
     }
@@ -123,7 +168,11 @@ pub fn run_keys_command(key_directory: &Path, command: KeysCommand) -> Result<Re
         }
         KeysCommand::ListIssuers => {
             let issuers = token::list_token_keys(key_directory)?.into_iter().map(|key| json!(key));
-            Report::from_list("issuers", issuers.collect(), &["id", "max_access", "public_key"])
+            Report::from_list(
+                "issuers",
+                issuers.collect(),
+                &["id", "max_access", "audience", "public_key"],
+            )
         }
         KeysCommand::AddIssuer { max_access, output } => {
             ensure!(!output.exists(), "{} exists; a key is never overwritten", output.display());
@@ -133,6 +182,10 @@ pub fn run_keys_command(key_directory: &Path, command: KeysCommand) -> Result<Re
         KeysCommand::RemoveIssuer { key_id } => {
             token::remove_token_key(key_directory, &key_id)?;
             Report::new(json!({ "id": key_id }), format!("removed issuer {key_id}; {NEXT_STEP}"))
+        }
+        KeysCommand::SetAudience { key_id, audience } => {
+            token::set_token_key_audience(key_directory, &key_id, audience)?;
+            Report::new(json!({ "id": key_id }), format!("changed issuer {key_id}; {NEXT_STEP}"))
         }
         KeysCommand::Rotate { certificate, step } => {
             let role = match certificate {
@@ -145,7 +198,10 @@ pub fn run_keys_command(key_directory: &Path, command: KeysCommand) -> Result<Re
                 Step::Retire => RotationStep::Retire,
             };
             keys::rotate_certificate(key_directory, role, step)?;
-            Report::new(json!({}), format!("done; {NEXT_STEP}"))
+            Report::new(
+                json!({}),
+                "done; copy the changed files to every machine and restart its servers",
+            )
         }
     })
 }

@@ -176,10 +176,21 @@ fn a_backend_key_issues_tokens_up_to_its_level_until_it_is_removed() {
     let admin_token = create_token(cli, &format!("{flags} --access admin"));
     cli.run_with_token(&admin_token, "volume info v").expect_error(7, "PermissionDenied");
 
+    let is_refused_by_every_node = |token: &str| {
+        let config = ClientConfig { token: token.into(), ..cluster.get_client_config().unwrap() };
+        config.endpoints.iter().all(|endpoint| {
+            let config = ClientConfig { endpoints: vec![endpoint.clone()], ..config.clone() };
+            let result = Client::connect(&config).unwrap().get_admin().read_page("v", 0, None);
+            result.is_err_and(|error| error.kind == ErrorKind::PermissionDenied)
+        })
+    };
+    let token = create_token(cli, &format!("{flags} --access read"));
+    cli.run_ok(&format!("{keys} set-audience {} sync", issuer["id"]));
+    wait_until("a token without `aud` is refused", || is_refused_by_every_node(&token));
+    let token = create_token(cli, &format!("{flags} --access read --audience sync"));
+    cli.run_with_token(&token, "volume info v").expect_success();
     cli.run_ok(&format!("{keys} remove-issuer {}", issuer["id"]));
-    cluster.stop_all().unwrap();
-    cluster.start_all().unwrap();
-    cli.run("volume info v --config device.toml").expect_error(7, "PermissionDenied");
+    wait_until("the key's tokens are refused", || is_refused_by_every_node(&token));
 }
 
 #[test]

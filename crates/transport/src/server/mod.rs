@@ -3,6 +3,7 @@
 //! Connections, handshakes, streams and buffered request bytes are all bounded here.
 //! Authentication is the handler's job, since the token is part of each request.
 
+mod certificate;
 mod https;
 mod quic;
 mod request;
@@ -13,32 +14,22 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use rustls::server::{ClientHello, ResolvesServerCert};
-use rustls::sign::CertifiedKey;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+pub use certificate::BrowserCertificate;
+use certificate::{BrowserKey, CertificateResolver};
 use request::RequestService;
 pub use request::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
 
 use crate::QuicTuning;
 use crate::keys::{DEVICE_SERVER_FILE, load_certified_key, read_key_file};
 use crate::quic::bind_udp_socket;
-use crate::tls::{DEVICE_SERVER_NAME, build_crypto_provider};
+use crate::tls::build_crypto_provider;
 
 /// With port 0, how often to look for a port that is free for both TCP and UDP.
 const MAX_BIND_ATTEMPTS: usize = 32;
 const MAX_DEFAULT_SOCKET_COUNT: usize = 16;
-
-/// A certificate that browsers trust, as PEM files.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BrowserCertificate {
-    /// The certificate chain, leaf first.
-    pub certificate_file: PathBuf,
-    /// Its private key.
-    pub key_file: PathBuf,
-}
 
 /// Settings of a [`DeviceServer`].
 #[derive(Clone, Debug)]
@@ -92,9 +83,7 @@ impl DeviceServer {
     ) -> io::Result<Self> {
         let identity_path = config.key_directory.join(DEVICE_SERVER_FILE);
         let cluster_key = load_certified_key(&identity_path, &identity_path)?;
-        let browser_key = (config.browser_certificate.as_ref())
-            .map(|files| load_certified_key(&files.certificate_file, &files.key_file))
-            .transpose()?;
+        let browser_key = config.browser_certificate.clone().map(BrowserKey::load).transpose()?;
         let (listener, sockets) = bind_sockets(&config).await.map_err(|error| {
             io::Error::new(
                 error.kind(),
@@ -113,6 +102,9 @@ impl DeviceServer {
         let quic_server = quic::QuicServer::new(&config, quic_tls, &reset_secret, service.clone())?;
         for socket in sockets {
             tasks.spawn(quic_server.clone().serve_socket(socket));
+        }
+        if let Some(browser_key) = &browser_key {
+            tasks.spawn(browser_key.clone().reload_periodically());
         }
         let https_tls = build_tls_config(CertificateResolver { cluster_key, browser_key })?;
         tasks.spawn(https::serve_listener(listener, https_tls, config.max_connections, service));
@@ -152,18 +144,4 @@ fn build_tls_config(resolver: CertificateResolver) -> io::Result<rustls::ServerC
         .with_cert_resolver(Arc::new(resolver));
     config.send_tls13_tickets = 0;
     Ok(config)
-}
-
-#[derive(Debug)]
-struct CertificateResolver {
-    cluster_key: Arc<CertifiedKey>,
-    browser_key: Option<Arc<CertifiedKey>>,
-}
-
-impl ResolvesServerCert for CertificateResolver {
-    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let is_native_client = hello.server_name() == Some(DEVICE_SERVER_NAME);
-        let browser_key = self.browser_key.as_ref().filter(|_| !is_native_client);
-        Some(browser_key.unwrap_or(&self.cluster_key).clone())
-    }
 }

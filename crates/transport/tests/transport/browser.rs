@@ -17,8 +17,17 @@ fn get_provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::aws_lc_rs::default_provider())
 }
 
+fn build_connector(root: &CertificateDer<'static>) -> tokio_rustls::TlsConnector {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(root.clone()).unwrap();
+    let builder = rustls::ClientConfig::builder_with_provider(get_provider());
+    let config =
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    Arc::new(config.with_no_client_auth()).into()
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn browser_gets_the_operator_certificate_and_cors_headers() {
+async fn browser_gets_cors_headers_and_the_operator_certificate_also_after_its_renewal() {
     let directory = tempfile::tempdir().unwrap();
     let browser_key = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let files = BrowserCertificate {
@@ -30,12 +39,7 @@ async fn browser_gets_the_operator_certificate_and_cors_headers() {
     let cluster =
         TestCluster::start_with(1, |config| config.browser_certificate = Some(files.clone())).await;
 
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(browser_key.cert.der().clone()).unwrap();
-    let builder = rustls::ClientConfig::builder_with_provider(get_provider());
-    let config =
-        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-    let connector = tokio_rustls::TlsConnector::from(Arc::new(config.with_no_client_auth()));
+    let connector = build_connector(browser_key.cert.der());
     let send_request = async |request_line: &str, body: &[u8]| {
         let socket = tokio::net::TcpStream::connect(&cluster.endpoints[0]).await.unwrap();
         let mut stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
@@ -51,15 +55,30 @@ async fn browser_gets_the_operator_certificate_and_cors_headers() {
         response
     };
     assert!(
-        send_request("OPTIONS /lazypage/v1", b"")
+        send_request("OPTIONS /lazypage/v2", b"")
             .await
             .contains("access-control-allow-methods: POST")
     );
-    assert!(send_request("POST /lazypage/v999", b"").await.starts_with("HTTP/1.1 404"));
-    assert!(send_request("GET /lazypage/v1", b"").await.starts_with("HTTP/1.1 405"));
+    assert!(send_request("POST /lazypage/v1", b"").await.starts_with("HTTP/1.1 404"));
+    assert!(send_request("GET /lazypage/v2", b"").await.starts_with("HTTP/1.1 405"));
     let response =
-        send_request("POST /lazypage/v1", &encode_envelope(&build_envelope(10, 0)).unwrap()).await;
+        send_request("POST /lazypage/v2", &encode_envelope(&build_envelope(10, 0)).unwrap()).await;
     assert!(response.contains(&*String::from_utf8_lossy(&encode_frame(&Frame::Done).unwrap())));
+
+    let renewed_key = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    std::fs::write(&files.certificate_file, renewed_key.cert.pem()).unwrap();
+    std::fs::write(&files.key_file, renewed_key.signing_key.serialize_pem()).unwrap();
+    let connector = build_connector(renewed_key.cert.der());
+    let connect_until_verified = async {
+        loop {
+            let socket = tokio::net::TcpStream::connect(&cluster.endpoints[0]).await.unwrap();
+            if connector.connect("localhost".try_into().unwrap(), socket).await.is_ok() {
+                break;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(LONG_TIMEOUT, connect_until_verified).await.unwrap();
 
     let native_transport = NativeTransport::new(&cluster.build_config(Protocol::Https)).unwrap();
     run_exchange(&native_transport, 1, 1).await.unwrap();

@@ -4,17 +4,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use lazypage_core::{Access, ErrorKind, Result};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use jsonwebtoken::{Algorithm, EncodingKey};
+use lazypage_core::{Access, ErrorKind, Result, TableAction};
 use lazypage_transport::keys::*;
 use lazypage_transport::server::{DeviceServer, DeviceServerConfig};
 use lazypage_transport::token::*;
 use lazypage_transport::{ClientConfig, NativeTransport, Protocol};
 use proptest::prelude::*;
+use serde_json::{Value, json};
 
 use crate::support::*;
 
 fn build_claims(access: Access) -> Claims {
-    Claims { device: "tablet".into(), volumes: vec!["jobs".into()], access, expiry_unix_s: 1000 }
+    Claims::new("tablet", vec!["jobs".into()], access, 1000)
 }
 
 fn verify_at(verifier: &TokenVerifier, token: &str, unix_s: u64) -> Result<Claims, ErrorKind> {
@@ -62,6 +65,76 @@ fn capped_key_cannot_exceed_its_level_and_can_be_removed() {
     assert_eq!(verify_access(Access::Write), Err(ErrorKind::PermissionDenied));
     remove_token_key(keys.path(), &key_id).unwrap();
     assert_eq!(verify_access(Access::Read), Err(ErrorKind::PermissionDenied));
+}
+
+/// Signs a valid token with the fields of `header` and `claims` added, as another library would.
+fn sign_foreign_token(key_directory: &Path, header: Value, claims: Value) -> String {
+    let key_id = &list_token_keys(key_directory).unwrap()[0].id;
+    let parts = [
+        (json!({ "alg": "EdDSA", "typ": "JWT", "kid": key_id }), header),
+        (json!({ "sub": "tablet", "vol": ["jobs"], "acc": "submit", "exp": 1000 }), claims),
+    ];
+    let message = parts.map(|(mut part, fields)| {
+        part.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+        BASE64_URL_SAFE_NO_PAD.encode(part.to_string())
+    });
+    let message = message.join(".");
+    let pem = std::fs::read(key_directory.join(TOKEN_ISSUER_FILE)).unwrap();
+    let key = EncodingKey::from_ed_pem(&pem).unwrap();
+    let signature = jsonwebtoken::crypto::sign(message.as_bytes(), &key, Algorithm::EdDSA);
+    format!("{message}.{}", signature.unwrap())
+}
+
+#[test]
+fn tokens_of_other_libraries_are_accepted_unless_they_would_permit_too_much() {
+    let keys = create_key_directory();
+    let verifier = TokenVerifier::load(keys.path()).unwrap();
+    let verify = |header, claims| {
+        let token = sign_foreign_token(keys.path(), header, claims);
+        verifier.verify_token(&token, UNIX_EPOCH + Duration::from_secs(500))
+    };
+    verify(json!({ "alg": "Ed25519" }), json!({})).unwrap();
+    verify(json!({}), json!({ "aud": "api", "iss": "backend", "iat": 1.5, "nbf": 530.5 })).unwrap();
+    verify(json!({}), json!({ "aud": ["api", "sync"] })).unwrap();
+    assert_eq!(verify(json!({}), json!({ "exp": 1000.75 })).unwrap().expiry_unix_s, 1000);
+    let claims = verify(json!({}), json!({ "tbl": { "insert": ["Note"], "update": ["*"] } }));
+    let tables = claims.unwrap().tables.clone().unwrap();
+    assert!(
+        tables.permits(TableAction::Insert, "note") && tables.permits(TableAction::Update, "job")
+    );
+    assert!(
+        !tables.permits(TableAction::Insert, "job") && !tables.permits(TableAction::Delete, "note")
+    );
+
+    for (header, claims, expected_text) in [
+        (json!({ "alg": "none" }), json!({}), "`alg`"),
+        (json!({ "crit": ["b64"] }), json!({}), "`crit`"),
+        (json!({}), json!({ "exp": 1_800_000_000_000u64 }), "milliseconds"),
+        (json!({}), json!({ "nbf": 900 }), "`nbf`"),
+        (json!({}), json!({ "tbl": { "inserts": ["note"] } }), "`inserts`"),
+        (json!({}), json!({ "acc": "write", "tbl": {} }), "require submit"),
+    ] {
+        let error = verify(header, claims).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::PermissionDenied);
+        assert!(error.message.contains(expected_text), "{error}");
+    }
+}
+
+#[test]
+fn reloaded_audience_applies_to_cached_tokens_and_an_invalid_file_changes_nothing() {
+    let keys = create_key_directory();
+    let verifier = TokenVerifier::load(keys.path()).unwrap();
+    let tokens = [json!({}), json!({ "aud": "api" }), json!({ "aud": ["api", "sync"] })]
+        .map(|claims| sign_foreign_token(keys.path(), json!({}), claims));
+    let list_validity = || tokens.each_ref().map(|token| verify_at(&verifier, token, 0).is_ok());
+    assert_eq!(list_validity(), [true; 3]);
+    let key_id = &list_token_keys(keys.path()).unwrap()[0].id;
+    set_token_key_audience(keys.path(), key_id, Some("sync".into())).unwrap();
+    verifier.reload_keys();
+    assert_eq!(list_validity(), [false, false, true]);
+    std::fs::write(keys.path().join(TOKEN_KEYS_FILE), "version = ").unwrap();
+    verifier.reload_keys();
+    assert_eq!(list_validity(), [false, false, true]);
 }
 
 #[test]
