@@ -7,11 +7,13 @@ mod codec;
 mod delta_filter;
 mod reply;
 mod request;
+mod staged_script;
 
 pub use admin::*;
 pub use codec::*;
 pub use reply::*;
 pub use request::*;
+pub use staged_script::*;
 
 /// The version negotiated by ALPN, and named in the path over HTTPS.
 pub const PROTOCOL_VERSION: u32 = 2;

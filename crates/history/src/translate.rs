@@ -46,14 +46,18 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
         Operation::Admin(VolumeAdminOperation::Restore { transaction_id, .. }) => {
             request.writes.push(Write { id: *transaction_id, ..Write::default() });
         }
-        Operation::Admin(_) | Operation::ListStagedChunks { .. } | Operation::Subscribe => {}
+        Operation::Admin(_)
+        | Operation::ListStagedChunks { .. }
+        | Operation::Subscribe
+        | Operation::StageValue(_)
+        | Operation::ListStagedValues(_) => {}
     }
     request
 }
 
 fn translate_write(write: &wire::Write) -> Write {
     let commit = match &write.body {
-        WriteBody::Script(_) | WriteBody::Cancel(_) => None,
+        WriteBody::Script(_) | WriteBody::StagedScript(_) | WriteBody::Cancel(_) => None,
         WriteBody::Pages(commit) => Some(PageCommit {
             base_lsn: commit.base_lsn,
             base_hash: commit.base_hash,

@@ -75,7 +75,10 @@ pub fn get_operation_name(request: &Request) -> &'static str {
         Operation::Fetch { .. } => "fetch",
         Operation::Changes { .. } => "changes",
         Operation::Record { .. } => "record",
-        Operation::Stage(_) | Operation::ListStagedChunks { .. } => "stage",
+        Operation::Stage(_)
+        | Operation::ListStagedChunks { .. }
+        | Operation::StageValue(_)
+        | Operation::ListStagedValues(_) => "stage",
         Operation::FindOutcome(_) => "find_outcome",
         Operation::Subscribe => "subscribe",
         Operation::Admin(_) => "admin",
@@ -88,12 +91,15 @@ fn get_required_access(operation: &Operation) -> Access {
         Operation::Exchange(exchange) => {
             let writes = exchange.writes.iter().map(|write| match write.body {
                 WriteBody::Pages(_) => Access::Write,
-                WriteBody::Script(_) | WriteBody::Cancel(_) => Access::Submit,
+                WriteBody::Script(_) | WriteBody::StagedScript(_) | WriteBody::Cancel(_) => {
+                    Access::Submit
+                }
             });
             let reservation = exchange.reserve.iter().map(|_| Access::Submit);
             writes.chain(reservation).max().unwrap_or(Access::Read)
         }
         Operation::Stage(_) | Operation::ListStagedChunks { .. } => Access::Write,
+        Operation::StageValue(_) | Operation::ListStagedValues(_) => Access::Submit,
         Operation::Fetch { .. }
         | Operation::Changes { .. }
         | Operation::Record { .. }

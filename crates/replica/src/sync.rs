@@ -85,7 +85,16 @@ impl ReplicaState {
             from: from.map(|snapshot| snapshot.id),
             lease_id: *lease_id ^ self.lease_mask,
             summary_byte_limit: if has_undeclared { SUMMARY_BYTE_LIMIT } else { 0 },
-            prefetch: Prefetch { held, pages, prelude: Vec::new(), scripts, byte_limit },
+            prefetch: Prefetch {
+                held,
+                pages,
+                scripts,
+                byte_limit,
+                pinned_script_count: self.ledger.pins.len() as u16,
+                prelude: Vec::new(),
+            },
+            only_if_refused: false,
+            slot_owner: None,
         };
         let attempt = SyncAttempt {
             lease_id,

@@ -118,6 +118,7 @@ impl Shared {
             sync: request,
             released_leases: released_leases.clone(),
             record_indexes: batch.record_indexes.clone(),
+            record_equivalent_lsn: None,
             record_lsn: self.state.get_lsn().unwrap_or(0),
             record_prelude: prelude
                 .map(|(reference, script)| (*reference, script.to_wire()))

@@ -64,6 +64,10 @@ pub enum Frame {
     Admin(AdminReply),
     /// A write waits behind others that are committing, so no other node would answer sooner.
     Progress,
+    /// For each digest of `ListStagedValues`, the indexes of the chunks that are stored.
+    StagedValues(#[serde(with = "crate::decoded_size::counted_list")] Vec<PageSet>),
+    /// The slot of `SyncRequest::slot_owner`, from which the replica allocates rowids.
+    RowidSlot(u32),
 }
 
 /// What a reader needs to know about a snapshot.

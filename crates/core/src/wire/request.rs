@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterOperation, VolumeAdminOperation};
+use super::{ClusterOperation, StagedScript, ValueChunk, VolumeAdminOperation};
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, PageContent, PageIndex, PageSet,
     SnapshotHash, SnapshotId, TransactionId, VolumeId, script::Script,
@@ -34,6 +34,7 @@ pub struct VolumeRef {
 
 /// An operation on one volume, with the frames of its reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the common one")]
 pub enum Operation {
     /// One `Outcome` or `Undecided` per write, then any `Granted`, then the reply to the sync.
     Exchange(Exchange),
@@ -70,6 +71,11 @@ pub enum Operation {
     /// One `Head` now and one whenever the head has moved, coalesced. Takes no lease.
     Subscribe,
     Admin(VolumeAdminOperation),
+    /// Stores part of a value of a [`StagedScript`] durably, for the token's device: no frames. The
+    /// value outlives a refusal of its write.
+    StageValue(ValueChunk),
+    /// One `StagedValues`, for the values with these digests.
+    ListStagedValues(Vec<Digest>),
 }
 
 /// Uploads writes, then optionally waits for a reservation, then optionally syncs.
@@ -99,6 +105,9 @@ pub struct Exchange {
     /// rows.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub record_prelude: Vec<(Option<WriteRef>, Script)>,
+    /// The snapshot whose content is that of `record_lsn` with `record_prelude` applied. While it is
+    /// the head, a write needs no separate recording.
+    pub record_equivalent_lsn: Option<Lsn>,
 }
 
 /// Queues `Exchange::ticket` for a reservation, which delays all other writers of the volume.
@@ -146,6 +155,9 @@ pub enum WriteBody {
     Script(Box<Script>),
     /// Records a refusal of this kind, unless the id already has an outcome, which is returned.
     Cancel(crate::ErrorKind),
+    /// Like `Script`. If a chunk is missing, the write is undecided with `NotResident`. No
+    /// `Recorded` is sent for it.
+    StagedScript(StagedScript),
 }
 
 /// Pages built on one snapshot. Committing to an importing volume gives it its name.
@@ -187,6 +199,11 @@ pub struct SyncRequest {
     /// The exact summary since `from` is sent only if it is encoded in at most this many bytes.
     pub summary_byte_limit: u32,
     pub prefetch: Prefetch,
+    /// The sync is skipped, with its lease, unless a write of the exchange is refused.
+    pub only_if_refused: bool,
+    /// A random id of this copy of the replica. If the token permits writes, `RowidSlot` follows
+    /// `Snapshot`. The same id gets the same slot.
+    pub slot_owner: Option<u64>,
 }
 
 /// Asks for pages: `Revalidated`, then any `Pages`, `ScriptFailed` and `Truncated`.
@@ -205,6 +222,9 @@ pub struct Prefetch {
     /// Each runs after the prelude and is rolled back.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub scripts: Vec<Script>,
+    /// The number of leading `scripts` that are pinned. For those, the reply also has the pages
+    /// that an edit of their rows needs.
+    pub pinned_script_count: u16,
     /// The reply is truncated after about this many bytes of pages.
     pub byte_limit: Option<u32>,
 }

@@ -45,6 +45,7 @@ pub async fn run_exchange(
         record_indexes,
         record_lsn,
         record_prelude,
+        ..
     } = exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
@@ -167,6 +168,10 @@ async fn decide_write(
         (WriteBody::Script(script), None) => Intent::Script(Arc::from(script)),
         (WriteBody::Script(_), Some(Ok(recorded))) => Intent::Script(Arc::new(recorded.to_wire())),
         (WriteBody::Script(_), Some(Err(error))) => Intent::Refused(error.clone()),
+        (WriteBody::StagedScript(_), _) => Intent::Refused(lazypage_core::error!(
+            InvalidArgument,
+            "this node does not stage values"
+        )),
         (WriteBody::Cancel(kind), _) => {
             Intent::Refused(lazypage_core::Error::new(kind, "a device cancelled this write"))
         }

@@ -118,6 +118,9 @@ pub async fn run_operation(
             };
             sink.send_frame(&Frame::Outcome { id: reference.id, outcome: record.outcome }).await
         }
+        Operation::StageValue(_) | Operation::ListStagedValues(_) => {
+            bail!(InvalidArgument, "this node does not stage values")
+        }
         Operation::Subscribe => send_heads(context, volume).await,
         Operation::Admin(operation) => admin::run_admin_operation(context, volume, operation).await,
     }

@@ -31,7 +31,7 @@ pub async fn send_prefetch(
     prefetch: Prefetch,
     sink: &FrameSink,
 ) -> Result<()> {
-    let Prefetch { held, mut pages, prelude, scripts, byte_limit } = prefetch;
+    let Prefetch { held, mut pages, prelude, scripts, byte_limit, .. } = prefetch;
     let info = view.get_info();
     let bases = futures::future::try_join_all(held.iter().map(|held| find_changed(view, held)));
     let bases = bases.await?;
