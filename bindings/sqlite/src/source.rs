@@ -100,6 +100,9 @@ impl ReplicaSource {
         if pages.is_empty() {
             return Ok(base_version);
         }
+        if shared.replica.get_status().is_offline {
+            bail!(Unavailable, "a COMMIT needs the network; use lazypage_submit while offline");
+        }
         writer.set_page_count(pages.get_page_count());
         for entry in pages.iter() {
             let (index, page) = entry?;

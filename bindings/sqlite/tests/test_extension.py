@@ -95,31 +95,13 @@ class PythonTest(VolumeTest):
             connection.execute("UPDATE job SET counter = 1 WHERE id = ?", [job_id])
         self.assert_content("UPDATE job SET counter = 1 WHERE id % 4000 = 0")
 
-    def test_offline_write_survives_reopening(self) -> None:
+    def test_offline_commit_fails_and_queues_nothing(self) -> None:
         connection = self.volume.connect("tablet")
         query_value(connection, READ_COUNTER)
         call_function(connection, "set_offline", 1)
-        connection.execute(INCREMENT)
-        connection.execute(INCREMENT)
-        connection.close()
-        connection = self.volume.connect("tablet", "&offline=1")
-        self.assertEqual(query_value(connection, READ_COUNTER), 2)
-        self.assertEqual(call_function(connection, "status")["queued_write_count"], 2)
-        connection.close()
-        self.volume.connect("tablet")
-        self.assert_content(INCREMENT, INCREMENT)
-
-    def test_stale_offline_write_is_reported_and_kept(self) -> None:
-        connection = self.volume.connect("tablet")
-        query_value(connection, READ_COUNTER)
-        call_function(connection, "set_offline", 1)
-        connection.execute(INCREMENT)
-        self.volume.run_sql("DELETE FROM job WHERE id = 2")
-        call_function(connection, "set_offline", 0)
-        (conflict,) = call_function(connection, "sync")["conflicts"]
-        self.assertEqual((conflict["state"], conflict["error"]), ("refused", "StaleSnapshot"))
+        self.assert_fails("Unavailable", connection, INCREMENT)
         self.assertEqual(query_value(connection, READ_COUNTER), 0)
-        self.assert_content("DELETE FROM job WHERE id = 2")
+        self.assertEqual(call_function(connection, "status")["queued_write_count"], 0)
 
     def test_submits_scripts_with_a_read_token(self) -> None:
         connection = self.volume.connect("tablet")
