@@ -197,8 +197,9 @@ impl Controller {
             return Err(Error::Unavailable("the controller has not learnt the topology".into()));
         }
         let mut next = build_next(&current)?;
-        // The first topology is only in the nodes' directories until it is committed here.
-        if next == *current && current.version > 1 {
+        // This also commits the first topology, which is only in the nodes' directories until then.
+        next.cluster_id.get_or_insert_with(rand::random);
+        if next == *current {
             return Ok(());
         }
         next.version += 1;

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Error;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
     frame_payload(&postcard::to_stdvec(value).expect("the value has a postcard encoding"))
@@ -21,12 +21,17 @@ pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error>
         Some(([version, checksum @ ..], payload))
             if crc32c::crc32c(payload).to_le_bytes() == *checksum =>
         {
-            if *version != FORMAT_VERSION {
-                return Err(Error::Refused(format!(
-                    "placement data has format version {version}; expected {FORMAT_VERSION}"
-                )));
-            }
-            postcard::from_bytes(payload).map_err(|error| Error::Refused(error.to_string()))
+            let value = match *version {
+                FORMAT_VERSION => postcard::from_bytes(payload),
+                // Only topologies were stored. Version 2 appends `cluster_id`, and 0 encodes `None`.
+                1 => postcard::from_bytes(&[payload, &[0]].concat()),
+                _ => {
+                    return Err(Error::Refused(format!(
+                        "placement data has format version {version}; expected {FORMAT_VERSION}"
+                    )));
+                }
+            };
+            value.map_err(|error| Error::Refused(error.to_string()))
         }
         _ => Err(Error::Refused("placement data is truncated or fails its checksum".into())),
     }
@@ -39,6 +44,19 @@ mod tests {
     use super::*;
     use crate::protocol::{Operation, Reply, Request};
     use crate::{Change, Topology};
+
+    #[test]
+    fn topology_of_version_1_has_no_cluster_id() {
+        let payload = [7, 0, 0, 0, 1, 1, b'a', 1, 9];
+        let data = [&[1][..], &crc32c::crc32c(&payload).to_le_bytes(), &payload].concat();
+        let expected = Topology {
+            version: 7,
+            revoked_devices: ["a".to_owned()].into(),
+            recent_change_ids: [9].into(),
+            ..Default::default()
+        };
+        assert_eq!(decode_value(&data), Ok(expected));
+    }
 
     proptest! {
         #[test]

@@ -103,6 +103,8 @@ pub struct Topology {
     pub revoked_devices: BTreeSet<String>,
     /// The ids of operators' latest changes, oldest first.
     pub recent_change_ids: VecDeque<u64>,
+    /// A random id, which the controller sets in the first topology that it commits without one.
+    pub cluster_id: Option<[u8; 16]>,
 }
 
 /// An operator's request. Repeating one has no further effect.
