@@ -18,7 +18,7 @@ pub enum LayerError {
     #[error("corrupt layer: {0}")]
     Corrupt(String),
     /// The layer was written in a format version that this build does not read.
-    #[error("layer format version {found} is not supported; this build reads version {supported}")]
+    #[error("layer format version {found} is not supported; the newest is {supported}")]
     UnsupportedVersion { found: u8, supported: u8 },
     /// The arguments violate a documented precondition.
     #[error("invalid input: {0}")]

@@ -9,15 +9,15 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use lazypage_core::{Digest, Error, Result, bail, error};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::task::coop::consume_budget;
 
 use crate::{
-    format::{append_value, decode_value, strip_version, take_value},
-    state::{ShardHeader, ShardState, Volume},
+    format::{append_value, decode_value, split_version, take_value},
+    state::{ShardHeader, ShardState, Volume, version1},
 };
 
-const CHECKPOINT_VERSION: u8 = 1;
+const CHECKPOINT_VERSION: u8 = 2;
 const POINTER_VERSION: u8 = 1;
 const FORMAT_NAME: &str = "shard checkpoint";
 
@@ -55,7 +55,8 @@ impl CheckpointId {
     }
 
     pub fn decode_pointer(pointer: &[u8]) -> Result<Self> {
-        decode_value("checkpoint pointer", POINTER_VERSION, pointer)
+        let format = "checkpoint pointer";
+        decode_value(format, split_version(format, POINTER_VERSION, pointer)?.1)
     }
 }
 
@@ -94,18 +95,28 @@ impl Checkpoint {
     }
 
     pub(crate) async fn decode(input: &[u8]) -> Result<Self> {
-        strip_version(FORMAT_NAME, CHECKPOINT_VERSION, input)?;
+        let (version, _) = split_version(FORMAT_NAME, CHECKPOINT_VERSION, input)?;
         let verified = input
             .split_last_chunk()
             .filter(|(content, digest)| Digest::hash_bytes(content) == Digest(**digest));
         let Some(([_, body @ ..], _)) = verified else {
             bail!(Corrupt, "a {FORMAT_NAME} of {} bytes does not match its digest", input.len());
         };
-        let mut body = body;
-        let (header, volume_count): (_, usize) = take_value(FORMAT_NAME, &mut body)?;
+        match version {
+            1 => Self::decode_body::<version1::ShardHeader, version1::Volume>(body).await,
+            _ => Self::decode_body::<ShardHeader, Volume>(body).await,
+        }
+    }
+
+    async fn decode_body<H, V>(mut body: &[u8]) -> Result<Self>
+    where
+        H: DeserializeOwned + Into<ShardHeader>,
+        V: DeserializeOwned + Into<Volume>,
+    {
+        let header = take_value::<H>(FORMAT_NAME, &mut body)?.into();
         let mut volumes = Vec::new();
-        for _ in 0..volume_count {
-            volumes.push(take_value(FORMAT_NAME, &mut body)?);
+        for _ in 0..take_value::<usize>(FORMAT_NAME, &mut body)? {
+            volumes.push(Arc::new(take_value::<V>(FORMAT_NAME, &mut body)?.into()));
             consume_budget().await;
         }
         Ok(Self { header, volumes })

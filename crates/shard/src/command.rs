@@ -14,11 +14,12 @@ use serde::{Deserialize, Serialize};
 use crate::{
     RebuildReport,
     deltas::LoggedDelta,
-    format::{append_value, decode_value},
-    state::Volume,
+    format::{append_value, decode_value, split_version},
+    state::{Volume, version1},
 };
 
-const COMMAND_VERSION: u8 = 1;
+const COMMAND_VERSION: u8 = 2;
+const FORMAT_NAME: &str = "shard command";
 
 /// The time at which the leader proposed a command.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,7 +53,10 @@ impl Command {
     }
 
     pub fn decode(input: &[u8]) -> Result<Self> {
-        decode_value("shard command", COMMAND_VERSION, input)
+        match split_version(FORMAT_NAME, COMMAND_VERSION, input)? {
+            (1, body) => decode_value::<version1::Command>(FORMAT_NAME, body).map(Into::into),
+            (_, body) => decode_value(FORMAT_NAME, body),
+        }
     }
 }
 

@@ -8,13 +8,17 @@ pub(crate) fn append_value(output: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, output).expect("every stored type has a postcard encoding")
 }
 
-/// Returns the bytes after the version byte, which must be `version`.
-pub(crate) fn strip_version<'a>(format: &str, version: u8, input: &'a [u8]) -> Result<&'a [u8]> {
+/// Returns the version byte, which must be from 1 to `max_version`, and the bytes after it.
+pub(crate) fn split_version<'a>(
+    format: &str,
+    max_version: u8,
+    input: &'a [u8],
+) -> Result<(u8, &'a [u8])> {
     match input.split_first() {
-        Some((&found, body)) if found == version => Ok(body),
+        Some((&found, body)) if (1..=max_version).contains(&found) => Ok((found, body)),
         Some((found, _)) => bail!(
             UnsupportedVersion,
-            "{format} version {found} is not supported; this build reads version {version}"
+            "{format} version {found} is not supported; the newest is {max_version}"
         ),
         None => bail!(Corrupt, "a {format} is empty"),
     }
@@ -28,13 +32,8 @@ pub(crate) fn take_value<T: DeserializeOwned>(format: &str, input: &mut &[u8]) -
     Ok(value)
 }
 
-/// Decodes a version byte and exactly one value.
-pub(crate) fn decode_value<T: DeserializeOwned>(
-    format: &str,
-    version: u8,
-    input: &[u8],
-) -> Result<T> {
-    let mut body = strip_version(format, version, input)?;
+/// Decodes exactly one value.
+pub(crate) fn decode_value<T: DeserializeOwned>(format: &str, mut body: &[u8]) -> Result<T> {
     let value = take_value(format, &mut body)?;
     if !body.is_empty() {
         bail!(Corrupt, "a {format} has {} trailing bytes", body.len());

@@ -9,7 +9,7 @@ use lazypage_core::{
 };
 
 use crate::{
-    PageVersion, Shard,
+    PageVersion, RawPage, Shard,
     deltas::resolve_deltas,
     state::{TailPage, Volume},
 };
@@ -175,6 +175,29 @@ impl SnapshotView {
             None => Some(Default::default()),
         };
         in_layer.map(|in_layer| merge_versions(in_tail, in_layer, self.info.page_size)).transpose()
+    }
+
+    /// Returns an uncompressed page if it is in memory, without waiting.
+    pub fn try_read_raw_page(&self, index: PageIndex) -> Result<Option<RawPage>> {
+        self.try_read_page(index)?.map(|found| self.decompress_page(found)).transpose()
+    }
+
+    /// Like [`Self::read_pages`], but the pages are uncompressed.
+    pub async fn read_raw_pages(&self, indexes: &[PageIndex]) -> Result<Vec<RawPage>> {
+        let pages = self.read_pages(indexes).await?;
+        pages.into_iter().map(|found| self.decompress_page(found)).collect()
+    }
+
+    fn decompress_page(&self, PageVersion { version, page }: PageVersion) -> Result<RawPage> {
+        Ok(RawPage { version, bytes: page.decompress(self.info.page_size)? })
+    }
+
+    /// Returns the version of a page if it is known without waiting.
+    pub fn try_get_version(&self, index: PageIndex) -> Result<Option<Lsn>> {
+        if index >= self.info.page_count {
+            return Ok(None);
+        }
+        Ok(self.try_read_page(index)?.map(|found| found.version))
     }
 
     /// Returns versions in the order of `indexes`, which may be past the end. It reads no page.

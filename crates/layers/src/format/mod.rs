@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LayerError, Result};
 
-/// The version of the layer format that this build reads and writes.
-pub const FORMAT_VERSION: u8 = 1;
+/// The version of the layer format that this build writes. It also reads every earlier one.
+pub const FORMAT_VERSION: u8 = 2;
 
 /// The position of a blob within its layer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

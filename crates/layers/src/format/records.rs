@@ -3,7 +3,7 @@
 //! A filter covers 64 consecutive blocks, and maps 32-bit fingerprints of transaction ids to
 //! blocks. It has no false negatives.
 
-use lazypage_core::{Lsn, OutcomeRecord, SnapshotHash, TransactionId};
+use lazypage_core::{Lsn, OutcomeRecord, SnapshotHash, TransactionId, version1};
 use serde::{Deserialize, Serialize};
 
 use super::{BlobRange, Metadata, append_value, take_value};
@@ -24,10 +24,39 @@ pub struct CommitRecord {
     pub page_count: u32,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(from = "StoredRecord<OutcomeRecord>")]
 pub(crate) enum Record {
     Commit(CommitRecord),
     Outcome(OutcomeRecord),
+}
+
+/// The encoding of a [`Record`]. A merge rewrites the outcomes of version 1 as version 2.
+#[derive(Serialize, Deserialize)]
+enum StoredRecord<T> {
+    Commit(CommitRecord),
+    OutcomeVersion1(version1::OutcomeRecord),
+    Outcome(T),
+}
+
+impl From<StoredRecord<OutcomeRecord>> for Record {
+    fn from(stored: StoredRecord<OutcomeRecord>) -> Self {
+        match stored {
+            StoredRecord::Commit(commit) => Self::Commit(commit),
+            StoredRecord::OutcomeVersion1(outcome) => Self::Outcome(outcome.into()),
+            StoredRecord::Outcome(outcome) => Self::Outcome(outcome),
+        }
+    }
+}
+
+impl Serialize for Record {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Commit(commit) => StoredRecord::Commit(*commit),
+            Self::Outcome(outcome) => StoredRecord::Outcome(outcome),
+        }
+        .serialize(serializer)
+    }
 }
 
 impl Record {

@@ -87,7 +87,7 @@ impl Root {
 impl Metadata for Root {
     fn decode_payload(mut payload: &[u8]) -> Result<Self> {
         let found = take_value(&mut payload)?;
-        if found != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&found) {
             return Err(LayerError::UnsupportedVersion { found, supported: FORMAT_VERSION });
         }
         let root: Self = take_value(&mut payload)?;

@@ -3,24 +3,24 @@
 //! Nothing here performs I/O or reads a clock. Volumes are copied on write, so a checkpoint
 //! captures the state by cloning one pointer per volume.
 
-mod admin_results;
 mod floor;
 mod released;
 mod retention;
 mod tail;
 #[cfg(test)]
 mod tests;
+pub(crate) mod version1;
 mod volume;
 
 pub(crate) use tail::TailPage;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use lazypage_core::{
-    Error, LeaseId, PageSize, Result, SnapshotId, TransactionId, VolumeId, bail, error,
+    Error, ErrorKind, LeaseId, PageSize, RecentIds, Result, SnapshotId, TransactionId, VolumeId, bail, error,
     wire::{SnapshotInfo, VolumeRef},
 };
 use lazypage_layers::ObjectId;
@@ -35,6 +35,13 @@ use crate::{
 
 /// The number of deleted volume ids that a shard remembers, to refuse late duplicates of a create.
 const MAX_TOMBSTONE_COUNT: usize = 65_536;
+/// The number of results of management operations that a shard remembers.
+const MAX_ADMIN_RESULT_COUNT: usize = 16_384;
+
+/// The kind and message of the error, if any, of each operation that has no base check. Without
+/// them, a delayed duplicate would undo a later change, such as the deletion of a snapshot name.
+type AdminResults = RecentIds<TransactionId, MAX_ADMIN_RESULT_COUNT, Option<(ErrorKind, String)>>;
+type Tombstones = RecentIds<VolumeId, MAX_TOMBSTONE_COUNT>;
 
 /// Separates the objects of this cluster from those of lost clusters in the same object storage.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,9 +63,9 @@ pub(crate) struct ShardHeader {
     pub watermark: Option<ObjectId>,
     /// The report of the last rebuild, for a repeated request.
     pub rebuild_report: Option<Arc<RebuildReport>>,
-    tombstones: VecDeque<VolumeId>,
+    tombstones: Tombstones,
     released_leases: released::ReleasedLeases,
-    admin_results: admin_results::AdminResults,
+    admin_results: AdminResults,
 }
 
 /// Counts of applied commands, by which background work detects changes. They are not replicated.
@@ -245,11 +252,12 @@ impl ShardState {
         id: TransactionId,
         apply: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        self.header.admin_results.find_result(id).unwrap_or_else(|| {
-            let result = apply(self);
-            self.header.admin_results.insert_result(id, result.clone());
-            result
-        })
+        let error = self.header.admin_results.get_value(&id).cloned().unwrap_or_else(|| {
+            let error = apply(self).err().map(|error| (error.kind, error.message));
+            self.header.admin_results.insert_id(id, error.clone());
+            error
+        });
+        error.map_or(Ok(()), |(kind, message)| Err(Error::new(kind, message)))
     }
 
     fn apply_expiry(&mut self, now_ms: u64) {
@@ -360,7 +368,7 @@ impl ShardState {
             return Ok(());
         }
         self.check_name_is_free(name)?;
-        if self.header.tombstones.contains(&id) {
+        if self.header.tombstones.contains_id(&id) {
             bail!(VolumeNotFound, "the volume with the id {id} was deleted; use a new id");
         }
         let now_ms = self.header.time.clock_ms;
@@ -383,13 +391,7 @@ impl ShardState {
 
     fn delete_volume(&mut self, id: VolumeId) {
         self.remove_volume(id);
-        let tombstones = &mut self.header.tombstones;
-        if !tombstones.contains(&id) {
-            if tombstones.len() == MAX_TOMBSTONE_COUNT {
-                tombstones.pop_front();
-            }
-            tombstones.push_back(id);
-        }
+        self.header.tombstones.insert_id(id, ());
     }
 
     fn revoke_device(&mut self, device: &str) {
@@ -414,7 +416,7 @@ impl ShardState {
 
     fn adopt_volume(&mut self, source_generation: u32, volume: Arc<Volume>) -> Result<()> {
         let id = volume.head.snapshot.volume_id;
-        if self.volumes.contains_key(&id) || self.header.tombstones.contains(&id) {
+        if self.volumes.contains_key(&id) || self.header.tombstones.contains_id(&id) {
             return Ok(());
         }
         if self.header.generation.is_none_or(|own| own.oldest_owned <= source_generation) {
