@@ -9,10 +9,12 @@ pub mod ids;
 pub mod limits;
 pub mod page;
 pub mod page_set;
+mod recent_ids;
 pub mod script;
 pub mod table_permissions;
 pub mod transport;
 pub mod upload_priority;
+pub mod version1;
 pub mod wire;
 
 pub use commit::{ContentDigest, Outcome, OutcomeRecord};
@@ -23,5 +25,6 @@ pub use ids::{
 };
 pub use page::{CompressedPage, PageContent, PageDelta, PageSize};
 pub use page_set::PageSet;
+pub use recent_ids::RecentIds;
 pub use table_permissions::{TableAction, TablePermissions};
 pub use upload_priority::UploadPriority;
