@@ -20,7 +20,8 @@ use std::{
 };
 
 use lazypage_core::{
-    Error, ErrorKind, LeaseId, PageSize, RecentIds, Result, SnapshotId, TransactionId, VolumeId, bail, error,
+    Error, ErrorKind, LeaseId, PageSize, RecentIds, Result, SnapshotId, TransactionId, VolumeId,
+    bail, error,
     wire::{SnapshotInfo, VolumeRef},
 };
 use lazypage_layers::ObjectId;
