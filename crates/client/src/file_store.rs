@@ -1,13 +1,28 @@
 //! A replica's files in a directory, locked against other openers.
+//!
+//! Invariant: a file that lazypage did not create is never written. The marker file is created
+//! before all others, and only if none of their names is taken.
+
+pub(crate) mod system;
 
 use std::{
-    fs::{self, File, OpenOptions, TryLockError},
+    fs::{self, File},
     io,
     path::{Path, PathBuf},
 };
 
 use lazypage_core::{Error, Result, bail, error};
-use lazypage_replica::{DeviceFile, DeviceStore};
+use lazypage_replica::{DeviceFile, DeviceStore, FILE_NAMES};
+use system::{open_or_create, sync_directory};
+
+/// An empty file, which states that the files named in [`FILE_NAMES`] belong to a replica.
+const MARKER_NAME: &str = "lazypage-replica";
+const LOCK_NAME: &str = "lock";
+/// The files of a replica of release 0.1.0, which has no marker file.
+const VERSION_1_NAMES: [&str; 7] =
+    [LOCK_NAME, "state.0", "state.1", "index.0", "index.1", "pages", "spill"];
+/// The first bytes of at least one state file of such a replica.
+const VERSION_1_MAGIC: [u8; 8] = *b"lazypage";
 
 /// A [`DeviceStore`] in a directory. The operating system drops its lock when the process ends.
 #[derive(Debug)]
@@ -15,12 +30,12 @@ pub struct FileStore {
     directory: PathBuf,
     lock_file: File,
     process_id: u32,
-    /// That of the directory. The device number is left out, since it can change at a reboot.
-    inode: u64,
+    directory_id: u64,
 }
 
 impl FileStore {
-    /// Creates `directory` if needed, and locks it. Fails with `ReplicaLocked` if it is in use.
+    /// Creates `directory` if needed, and locks it. Fails with `ReplicaLocked` if it is in use,
+    /// and with `InvalidArgument` if it is not a replica but has a file that a replica would write.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = directory.as_ref();
         let add_path = |cause| describe_failure(directory, cause);
@@ -32,16 +47,42 @@ impl FileStore {
         builder.recursive(true).create(&directory).map_err(add_path)?;
         let mut parents = directory.ancestors().skip(1).take(new_count);
         parents.try_for_each(sync_directory).map_err(add_path)?;
-        let lock_file = open_or_create(&directory.join("lock")).map_err(add_path)?;
-        let inode = std::os::unix::fs::MetadataExt::ino(&directory.metadata().map_err(add_path)?);
-        match lock_file.try_lock() {
-            Ok(()) => Ok(Self { directory, lock_file, inode, process_id: std::process::id() }),
-            Err(TryLockError::WouldBlock) => {
-                bail!(ReplicaLocked, "replica {} is already open", directory.display())
-            }
-            Err(TryLockError::Error(cause)) => Err(add_path(cause)),
+        mark_directory(&directory)?;
+        let lock_file = open_or_create(&directory.join(LOCK_NAME)).map_err(add_path)?;
+        let directory_id = system::read_file_id(&directory).map_err(add_path)?;
+        if !system::try_lock_file(&lock_file).map_err(add_path)? {
+            bail!(ReplicaLocked, "replica {} is already open", directory.display());
         }
+        Ok(Self { directory, lock_file, directory_id, process_id: std::process::id() })
     }
+}
+
+/// Creates the marker file in `directory`, unless a file of the replica would replace another one.
+fn mark_directory(directory: &Path) -> Result<()> {
+    let has_entry = |name: &str| directory.join(name).symlink_metadata().is_ok();
+    let is_version_1 = ["state.0", "state.1"].iter().any(|name| {
+        let (path, mut magic) = (directory.join(name), [0; VERSION_1_MAGIC.len()]);
+        let read_magic = |file| system::read_exact_at(&file, &mut magic, 0);
+        path.is_file() && File::open(path).and_then(read_magic).is_ok() && magic == VERSION_1_MAGIC
+    });
+    let is_foreign =
+        |name: &&str| has_entry(name) && !(is_version_1 && VERSION_1_NAMES.contains(name));
+    let foreign_name = FILE_NAMES.into_iter().chain([LOCK_NAME]).find(is_foreign);
+    // The marker is tested last, because a concurrent opener creates it first.
+    if has_entry(MARKER_NAME) {
+        return Ok(());
+    }
+    if let Some(name) = foreign_name {
+        bail!(
+            InvalidArgument,
+            "a replica in {} would overwrite the existing file {name:?}; \
+             move that file, or use a new or empty directory",
+            directory.display()
+        );
+    }
+    let marker_path = directory.join(MARKER_NAME);
+    let result = open_or_create(&marker_path).and_then(|_| sync_directory(directory));
+    result.map_err(|cause| describe_failure(&marker_path, cause))
 }
 
 impl Drop for FileStore {
@@ -49,7 +90,7 @@ impl Drop for FileStore {
         // Closing is not enough while a child that was forked meanwhile still has the descriptor.
         // That child, if it drops its copy of the store, must leave the parent's lock alone.
         if std::process::id() == self.process_id {
-            let _ = self.lock_file.unlock();
+            let _ = system::unlock_file(&self.lock_file);
         }
     }
 }
@@ -74,16 +115,8 @@ impl DeviceStore for FileStore {
     }
 
     fn get_instance_id(&self) -> u64 {
-        self.inode
+        self.directory_id
     }
-}
-
-fn open_or_create(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)
-}
-
-fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
 }
 
 fn describe_failure(path: &Path, cause: io::Error) -> Error {
@@ -103,11 +136,11 @@ impl NativeFile {
 
 impl DeviceFile for NativeFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        self.add_path(std::os::unix::fs::FileExt::read_exact_at(&self.file, buffer, offset))
+        self.add_path(system::read_exact_at(&self.file, buffer, offset))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.add_path(std::os::unix::fs::FileExt::write_all_at(&self.file, bytes, offset))
+        self.add_path(system::write_all_at(&self.file, bytes, offset))
     }
 
     fn get_length(&self) -> Result<u64> {
@@ -120,5 +153,46 @@ impl DeviceFile for NativeFile {
 
     fn sync(&self) -> Result<()> {
         self.add_path(self.file.sync_data())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazypage_core::ErrorKind;
+
+    use super::*;
+
+    #[test]
+    fn a_directory_with_a_foreign_file_is_refused_and_unchanged() {
+        for name in FILE_NAMES.into_iter().chain([LOCK_NAME]) {
+            for content in ["", "application data"] {
+                let directory = tempfile::tempdir().unwrap();
+                fs::write(directory.path().join(name), content).unwrap();
+                let error = FileStore::open(&directory).unwrap_err();
+                assert_eq!(error.kind, ErrorKind::InvalidArgument);
+                assert!(error.message.contains(name), "{error}");
+                assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+                assert_eq!(fs::read_to_string(directory.path().join(name)).unwrap(), content);
+            }
+        }
+    }
+
+    #[test]
+    fn a_store_has_one_opener_and_keeps_its_files() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("notes.txt"), "unrelated").unwrap();
+        let store = FileStore::open(&directory).unwrap();
+        let instance_id = store.get_instance_id();
+        store.open_file("pages").unwrap().write_at(3, b"page").unwrap();
+        assert_eq!(FileStore::open(&directory).unwrap_err().kind, ErrorKind::ReplicaLocked);
+        drop(store);
+
+        let store = FileStore::open(&directory).unwrap();
+        let (file, mut bytes) = (store.open_file("pages").unwrap(), [1; 7]);
+        file.read_at(0, &mut bytes).unwrap();
+        assert_eq!((&bytes, store.get_instance_id()), (b"\0\0\0page", instance_id));
+        assert_eq!(file.read_at(1, &mut bytes).unwrap_err().kind, ErrorKind::Io);
+        let other_store = FileStore::open(directory.path().join("other")).unwrap();
+        assert_ne!(other_store.get_instance_id(), instance_id);
     }
 }

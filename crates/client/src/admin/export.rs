@@ -1,11 +1,12 @@
 //! Writes one snapshot of a volume as a plain SQLite file.
 
-use std::{io, os::unix::fs::FileExt, path::Path};
+use std::{io, path::Path};
 
 use atomic_write_file::AtomicWriteFile;
 use lazypage_core::{Lsn, Result, bail, error, wire::SnapshotInfo};
 
 use super::{Admin, Progress, sqlite_file::find_side_file, transfer::TransferPlan};
+use crate::file_store::system::write_all_at;
 
 const RANGE_BYTES: usize = 4 << 20;
 
@@ -35,7 +36,7 @@ impl Admin {
         plan.run_transfer(on_progress, |_, indexes| {
             let offset = u64::from(indexes.start) * page_size.as_usize() as u64;
             let bytes = self.read_page_range(name, &snapshot, indexes)?;
-            output.as_file().write_all_at(&bytes, offset).map_err(convert_error)
+            write_all_at(output.as_file(), &bytes, offset).map_err(convert_error)
         })?;
 
         output.commit().map_err(convert_error)?;

@@ -6,11 +6,12 @@
 use std::{
     fs::{self, File},
     io::Read,
-    os::unix::fs::FileExt,
     path::Path,
 };
 
 use lazypage_core::{PageSize, VolumeId};
+
+use crate::file_store::system::{open_or_create, try_lock_file, write_all_at};
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 100;
@@ -24,8 +25,8 @@ impl<'a> ResumeFile<'a> {
     /// Opens or creates `path`. Returns `None` if that fails, or another import has the file.
     pub fn lock_file(path: &'a Path) -> Option<Self> {
         fs::create_dir_all(path.parent()?).ok()?;
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
-        Some(Self { path, file: file.ok().filter(|file| file.try_lock().is_ok())? })
+        let file = open_or_create(path).ok()?;
+        try_lock_file(&file).ok()?.then_some(Self { path, file })
     }
 
     /// Returns the remembered volume, if it has `page_size`.
@@ -36,7 +37,7 @@ impl<'a> ResumeFile<'a> {
 
     pub fn write_volume_id(&self, volume_id: VolumeId, page_size: PageSize) {
         let text = format!("{}{volume_id}", format_prefix(page_size));
-        let _ = self.file.set_len(0).and_then(|()| self.file.write_all_at(text.as_bytes(), 0));
+        let _ = self.file.set_len(0).and_then(|()| write_all_at(&self.file, text.as_bytes(), 0));
     }
 
     pub fn delete_file(self) {
@@ -60,13 +61,14 @@ mod tests {
             let (path, page_size) = (tempfile::NamedTempFile::new()?, PageSize::default());
             let resume_file = ResumeFile::lock_file(path.path()).unwrap();
             resume_file.write_volume_id(VolumeId(id), page_size);
+            drop(resume_file);
             let read_volume_id = |page_size| {
                 let file = File::open(&path).unwrap();
                 ResumeFile { path: path.path(), file }.read_volume_id(page_size)
             };
             prop_assert_eq!(read_volume_id(page_size), Some(VolumeId(id)));
             prop_assert_eq!(read_volume_id(PageSize::new(512)?), None);
-            resume_file.file.set_len(length.index(fs::read(&path)?.len()) as u64)?;
+            path.as_file().set_len(length.index(fs::read(&path)?.len()) as u64)?;
             prop_assert_eq!(read_volume_id(page_size), None);
         }
     }

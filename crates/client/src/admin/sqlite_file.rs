@@ -17,11 +17,12 @@ mod wal;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use header::{DatabaseHeader, HEADER_BYTES};
+
+use crate::file_store::system::read_exact_at;
 
 /// The page size of a volume imported from an empty file: SQLite's default.
 const EMPTY_FILE_PAGE_SIZE: u32 = 4096;
@@ -253,7 +254,7 @@ fn read_existing_bytes(file: &File, buffer: &mut [u8], offset: u64) -> Result<()
 
 /// Fills `buffer` from `offset`, or returns false if the file ends first.
 fn try_read_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-    match file.read_exact_at(buffer, offset) {
+    match read_exact_at(file, buffer, offset) {
         Ok(()) => Ok(true),
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
         Err(error) => Err(error),

@@ -1,9 +1,7 @@
 //! Indexes the original pages in a hot rollback journal, as SQLite's `pager_playback` reads them.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
 use std::fs::File;
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use super::{Overlay, SourceError, is_valid_page_size, read_u32, try_read_at};
@@ -90,5 +88,13 @@ fn is_committed(file: &File) -> Result<bool, SourceError> {
         return Ok(false);
     }
     let mut name = vec![0; name_bytes as usize];
-    Ok(try_read_at(file, &mut name, name_offset)? && !Path::new(OsStr::from_bytes(&name)).exists())
+    if !try_read_at(file, &mut name, name_offset)? {
+        return Ok(false);
+    }
+    #[cfg(unix)]
+    let name = <std::ffi::OsString as std::os::unix::ffi::OsStringExt>::from_vec(name);
+    // SQLite's file names on Windows are UTF-8.
+    #[cfg(windows)]
+    let Ok(name) = String::from_utf8(name) else { return Ok(false) };
+    Ok(!Path::new(&name).exists())
 }
