@@ -2,16 +2,11 @@
 //!
 //! None of them takes a lease. All block the calling thread.
 
-#[cfg(unix)]
 mod export;
-#[cfg(unix)]
 mod import;
 mod pages;
-#[cfg(unix)]
 mod resume_file;
-#[cfg(unix)]
 mod sqlite_file;
-#[cfg(unix)]
 mod transfer;
 mod volumes;
 
@@ -24,7 +19,6 @@ use lazypage_core::{
     wire::{Envelope, Frame, Operation, Request, VolumeRef},
 };
 pub use pages::ChangeSummary;
-#[cfg(unix)]
 pub use transfer::Progress;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
