@@ -115,6 +115,11 @@ impl<S: PageSource + 'static> PooledConnection<'_, S> {
     pub fn get_source_mut(&mut self) -> &mut S {
         self.deref_mut().get_source_mut().get_source_mut()
     }
+
+    /// Keeps the connection out of the pool, because its caches may be incomplete.
+    pub fn prevent_reuse(&mut self) {
+        self.key = None;
+    }
 }
 
 impl<S: PageSource + 'static> Deref for PooledConnection<'_, S> {

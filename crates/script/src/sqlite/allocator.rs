@@ -50,6 +50,7 @@ mod native {
     use libsqlite3_sys::{SQLITE_CONFIG_GETMALLOC, SQLITE_CONFIG_MALLOC, sqlite3_mem_methods};
 
     use super::{REMAINING_BYTES, STACK_FLOOR, get_stack_address};
+    use crate::budget::{abandon_short_run, permits_block};
     use crate::sqlite::ffi;
 
     /// Also the alignment that SQLite requires.
@@ -70,13 +71,17 @@ mod native {
         }
     }
 
-    /// Counts `growth` bytes against the allowance. Returns false if they exceed it.
-    fn charge_bytes(growth: c_int) -> bool {
-        let remaining = REMAINING_BYTES.get() - i64::from(growth);
-        let is_allowed =
-            growth <= 0 || (remaining >= 0 && get_stack_address() >= STACK_FLOOR.get());
+    /// Counts a block's change of size against the allowance. Returns false if it exceeds a limit.
+    fn charge_bytes(old_size: c_int, size: c_int) -> bool {
+        let remaining = REMAINING_BYTES.get() - i64::from(size - old_size);
+        let is_allowed = size <= old_size
+            || (remaining >= 0
+                && get_stack_address() >= STACK_FLOOR.get()
+                && permits_block(size as usize));
         if is_allowed {
             REMAINING_BYTES.set(remaining);
+        } else {
+            abandon_short_run();
         }
         is_allowed
     }
@@ -108,7 +113,7 @@ mod native {
     }
 
     unsafe extern "C" fn allocate_block(size: c_int) -> *mut c_void {
-        if !charge_bytes(size) {
+        if !charge_bytes(0, size) {
             return std::ptr::null_mut();
         }
         // SAFETY: the layout is not empty.
@@ -119,7 +124,7 @@ mod native {
         // SAFETY: SQLite passes a live block of this allocator.
         unsafe {
             let size = get_block_size(block);
-            charge_bytes(-size);
+            charge_bytes(size, 0);
             dealloc(block.byte_sub(HEADER_BYTES).cast(), create_layout(size));
         }
     }
@@ -128,7 +133,7 @@ mod native {
         // SAFETY: SQLite passes a live block of this allocator.
         unsafe {
             let old_size = get_block_size(block);
-            if !charge_bytes(size - old_size) {
+            if !charge_bytes(old_size, size) {
                 return std::ptr::null_mut();
             }
             let (start, layout) = (block.byte_sub(HEADER_BYTES).cast(), create_layout(old_size));
