@@ -1,16 +1,19 @@
 //! Compiles a private copy of SQLite from the amalgamation that `libsqlite3-sys` ships.
 //!
-//! The recorder needs `SQLITE_ENABLE_PREUPDATE_HOOK`. The matching feature of `libsqlite3-sys`
-//! requires libclang, and an environment variable in `.cargo/config.toml` reaches neither
-//! `cargo install --git` nor dependent crates. Every public symbol of the copy gets the prefix
+//! The copy has the changes in `sqlite-patches/`. Every public symbol of it gets the prefix
 //! `lazypage_`, so its options and global configuration are independent of any other SQLite in
-//! the process. On wasm32 the copy in `sqlite-wasm-rs` already has the hook and is used directly.
+//! the process. On wasm32, `sqlite-wasm-rs` compiles SQLite: `bindings/browser/build` gives it the
+//! patched source.
+
+#[path = "build/patch_sqlite.rs"]
+mod patch_sqlite;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::{env, fs};
 
 const SYMBOL_PREFIX: &str = "lazypage_";
+const PATCH_DIRECTORY: &str = "sqlite-patches";
 
 /// Options that affect query plans or results match those of `sqlite-wasm-rs`, so that a browser
 /// and a node execute a script identically.
@@ -32,7 +35,9 @@ const COMPILE_OPTIONS: &[&str] = &[
 ];
 
 fn main() {
-    println!("cargo:rerun-if-changed=build.rs");
+    for path in ["build.rs", PATCH_DIRECTORY] {
+        println!("cargo:rerun-if-changed={path}");
+    }
     if env::var("CARGO_CFG_TARGET_FAMILY").is_ok_and(|family| family.contains("wasm")) {
         println!("cargo:rustc-env=LAZYPAGE_SQLITE_PREFIX=");
         return;
@@ -42,19 +47,20 @@ fn main() {
     let source_directory = PathBuf::from(
         env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys must have the `bundled` feature"),
     );
-    let amalgamation = fs::read_to_string(source_directory.join("sqlite3.c"))
-        .expect("libsqlite3-sys must ship sqlite3.c");
+    let amalgamation =
+        patch_sqlite::patch_amalgamation(&source_directory, PATCH_DIRECTORY.as_ref(), true);
     let mut wrapper: String = find_public_symbols(&amalgamation)
         .into_iter()
         .map(|symbol| format!("#define {symbol} {SYMBOL_PREFIX}{symbol}\n"))
         .collect();
-    wrapper.push_str("#include \"sqlite3.c\"\n");
+    wrapper.push_str(&amalgamation);
     wrapper.push_str(include_str!("src/sqlite/quadratic_functions.c"));
+    wrapper.push_str(include_str!("src/sqlite/call_guard.c"));
     let wrapper_path = PathBuf::from(env::var("OUT_DIR").expect("OUT_DIR")).join("wrapper.c");
     fs::write(&wrapper_path, wrapper).expect("OUT_DIR must be writable");
 
     let mut build = cc::Build::new();
-    build.file(wrapper_path).include(source_directory).warnings(false).opt_level(2);
+    build.file(wrapper_path).warnings(false).opt_level(2);
     for option in COMPILE_OPTIONS {
         build.flag(format!("-D{option}"));
     }

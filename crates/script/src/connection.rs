@@ -34,7 +34,7 @@ impl<S: PageSource> Drop for SharedDatabase<S> {
 pub struct Connection<S: PageSource + 'static> {
     transaction: Option<Transaction>,
     /// Declared before `database`, so that it is dropped first.
-    session: Session,
+    pub(crate) session: Session,
     database: SharedDatabase<S>,
     sandbox: Option<Sandbox>,
     cache_bytes: usize,
@@ -240,7 +240,7 @@ impl<S: PageSource + 'static> Connection<S> {
         unsafe { self.database.0.as_mut() }
     }
 
-    fn get_overlay(&mut self) -> &mut Overlay<S> {
+    pub(crate) fn get_overlay(&mut self) -> &mut Overlay<S> {
         &mut self.get_database().source
     }
 
@@ -264,7 +264,7 @@ impl<S: PageSource + 'static> Connection<S> {
 
     /// Calls `operation` with the connection's environment and limits installed in this thread.
     /// Afterwards, rolls back unless an interactive transaction is open.
-    fn run_in_environment<T>(
+    pub(crate) fn run_in_environment<T>(
         &mut self,
         operation: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {

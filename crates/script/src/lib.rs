@@ -23,6 +23,7 @@ mod transaction;
 mod variables;
 mod verification;
 
+pub use budget::attempt_short_run;
 pub use connection::Connection;
 pub use lazypage_vfs::{ContentVersion, DirtyPages, MemorySource, PageSource, SourceSnapshot};
 pub use lexer::{Verb, find_verb, is_complete_sql, may_write, split_statements};

@@ -104,7 +104,7 @@ fn initialize_library() -> Result<()> {
 
 /// An open connection, in defensive mode.
 pub struct Handle {
-    raw: *mut ffi::sqlite3,
+    pub(crate) raw: *mut ffi::sqlite3,
     /// SQLite holds a pointer to this.
     pub callbacks: Rc<CallbackState>,
 }
