@@ -125,6 +125,7 @@ pub async fn run_node(
     let node = Arc::new(start_node(&config, consensus)?);
     register_peer_handlers(&peer_server, &node);
     let device_config = DeviceServerConfig {
+        node_id: config.id,
         browser_certificate: config.tuning.browser_certificate.clone(),
         ..DeviceServerConfig::new(config.device_listen, &config.key_dir)
     };

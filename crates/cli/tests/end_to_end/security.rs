@@ -155,8 +155,8 @@ fn the_keys_of_another_cluster_are_not_trusted() {
     let mut config = cluster.get_client_config().unwrap();
     config.ca = other_config.ca;
     fs::write(cli.get_path("other-roots.toml"), config.encode_toml().unwrap()).unwrap();
-    let output = cli.run("volume list --config other-roots.toml");
-    assert_ne!(output.exit_code, 0);
+    let output = cli.run("volume list --config other-roots.toml --timeout 5s");
+    assert_eq!(output.exit_code, 6);
     assert!(output.json["message"].as_str().unwrap().contains("certificate"), "{output:?}");
 }
 

@@ -343,10 +343,16 @@ impl Call {
             };
             match event {
                 Some(None) => bail!(Unavailable, "the reply ended before its last frame"),
-                Some(Some(event)) => {
+                Some(Some(Err(error))) => {
+                    if attempt.connection.take_stall() {
+                        self.pool.record_stall(attempt.target);
+                    }
+                    return Err(error);
+                }
+                Some(Some(Ok(event))) => {
                     self.record_progress();
                     attempt.is_uploaded = true;
-                    if let ReplyEvent::Data(data) = event? {
+                    if let ReplyEvent::Data(data) = event {
                         attempt.decoder.push_bytes(&data);
                         attempt.has_partial_frame = true;
                     }

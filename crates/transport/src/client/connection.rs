@@ -1,17 +1,21 @@
 //! What the call logic needs from a connection, whichever protocol it uses.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use lazypage_core::wire::{Envelope, encode_envelope};
 use lazypage_core::{Result, error};
 use rustls::RootCertStore;
+use rustls::pki_types::UnixTime;
+use rustls::time_provider::TimeProvider;
 
 use crate::tls::build_crypto_provider;
+
+/// The start of 2026. No correct clock shows an earlier time.
+const MIN_UNIX_TIME: Duration = Duration::from_secs(1_767_225_600);
 
 /// An envelope, ready to be sent on any connection.
 pub(super) struct EncodedRequest {
@@ -44,6 +48,22 @@ pub(super) trait Connection: Send + Sync {
     /// Grows while the server acknowledges an upload.
     fn get_received_bytes(&self) -> u64;
     fn is_closed(&self) -> bool;
+    /// Returns whether the connection has ended in silence during a request. True at most once.
+    fn take_stall(&self) -> bool {
+        false
+    }
+}
+
+/// The system's time, but not before [`MIN_UNIX_TIME`], so that a device whose clock was reset
+/// accepts the cluster's certificate.
+#[derive(Debug)]
+struct BoundedClock;
+
+impl TimeProvider for BoundedClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Some(UnixTime::since_unix_epoch(time.max(MIN_UNIX_TIME)))
+    }
 }
 
 pub(super) fn build_tls_config(
@@ -51,34 +71,30 @@ pub(super) fn build_tls_config(
     post_quantum: bool,
     alpn: Vec<u8>,
 ) -> io::Result<rustls::ClientConfig> {
-    let mut config =
-        rustls::ClientConfig::builder_with_provider(build_crypto_provider(post_quantum))
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .map_err(io::Error::other)?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+    let mut config = rustls::ClientConfig::builder_with_details(
+        build_crypto_provider(post_quantum),
+        Arc::new(BoundedClock),
+    )
+    .with_protocol_versions(&[&rustls::version::TLS13])
+    .map_err(io::Error::other)?
+    .with_root_certificates(roots)
+    .with_no_client_auth();
     config.alpn_protocols = vec![alpn];
     // Resumption would save no round trip, and rustls cannot store a ticket across restarts.
     config.resumption = rustls::client::Resumption::disabled();
     Ok(config)
 }
 
-/// Prefers IPv4, which a server that listens on `0.0.0.0` or `127.0.0.1` requires.
-pub(super) async fn resolve_endpoint(endpoint: &str) -> Result<SocketAddr> {
-    let addresses = tokio::net::lookup_host(endpoint).await.map_err(convert_network_error)?;
-    addresses
-        .min_by_key(SocketAddr::is_ipv6)
-        .ok_or_else(|| error!(Unavailable, "the host has no address"))
-}
-
 pub(super) fn convert_network_error(cause: impl std::fmt::Display) -> lazypage_core::Error {
     error!(Unavailable, "{cause}")
 }
 
+/// Whoever sent the certificate is not authenticated, and may be a captive portal.
 pub(super) fn build_certificate_error(cause: impl std::fmt::Display) -> lazypage_core::Error {
     error!(
-        PermissionDenied,
-        "the server's certificate is not signed by the configured `ca`: {cause}"
+        Unavailable,
+        "the server's certificate is not signed by the configured `ca`; the network may intercept \
+         connections, or `ca` is outdated: {cause}"
     )
 }
 

@@ -26,6 +26,7 @@ use super::connection::{
     Connection, EncodedRequest, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
     build_version_error, convert_network_error,
 };
+use super::proxy::Tunnel;
 use crate::tls::{DEVICE_SERVER_NAME, parse_server_name};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,8 +38,10 @@ const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 128 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
+/// With a `tunnel`, `address` is that of its proxy.
 pub(super) async fn connect_https(
     address: SocketAddr,
+    tunnel: Option<&Tunnel>,
     roots: Arc<RootCertStore>,
     post_quantum: bool,
     counters: Arc<ByteCounters>,
@@ -46,8 +49,12 @@ pub(super) async fn connect_https(
     let received_bytes = Arc::new(AtomicU64::new(0));
     let start_time = Instant::now();
     let connect_tls = async {
-        let socket = TcpStream::connect(address).await?;
+        let mut socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
+        if let Some(tunnel) = tunnel {
+            socket =
+                tunnel.establish(socket).await.map_err(|error| io::Error::other(error.message))?;
+        }
         let socket = CountingSocket { socket, counters, received_bytes: received_bytes.clone() };
         let config = build_tls_config(roots, post_quantum, b"h2".to_vec())?;
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);

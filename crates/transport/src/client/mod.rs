@@ -1,10 +1,12 @@
 //! The native [`Transport`]: connection pool, failover and hedging, over QUIC or HTTPS.
 
+mod addresses;
 mod call;
 mod config;
 mod connection;
 mod https;
 mod pool;
+mod proxy;
 mod quic;
 
 use std::io;
@@ -14,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use hyper_util::client::proxy::matcher::Matcher;
 use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
 use lazypage_core::wire::Envelope;
 use lazypage_core::{Result, error};
@@ -44,6 +47,8 @@ pub struct TransportOptions {
     /// How long a handshake may take before another endpoint is tried too, while the round-trip
     /// time is unknown.
     pub connect_hedge_delay: Duration,
+    /// The URL of an HTTP proxy for HTTPS, in place of `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`.
+    pub proxy_url: Option<String>,
     /// QUIC parameters.
     pub tuning: QuicTuning,
 }
@@ -54,8 +59,16 @@ impl Default for TransportOptions {
             runtime: None,
             socket_factory: None,
             connect_hedge_delay: Duration::from_millis(500),
+            proxy_url: None,
             tuning: QuicTuning::default(),
         }
+    }
+}
+
+impl TransportOptions {
+    fn build_proxy_matcher(&self) -> Matcher {
+        (self.proxy_url.as_ref())
+            .map_or_else(Matcher::from_env, |url| Matcher::builder().https(url).build_lossy())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,9 @@ use rustls::RootCertStore;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use super::connection::{Connection, resolve_endpoint};
+use super::addresses::{race_addresses, resolve_endpoint};
+use super::connection::Connection;
+use super::proxy::Tunnel;
 use super::{ByteCounters, ClientConfig, Protocol, TransportOptions, https, quic};
 use crate::tls::parse_roots;
 
@@ -25,6 +28,9 @@ const MAX_FORWARDED_CALL_COUNT: u32 = 12;
 const CHEAP_HANDSHAKE_RTT: Duration = Duration::from_millis(10);
 /// After a fallback to HTTPS, new connections try HTTPS first for this long.
 const HTTPS_PREFERENCE_DURATION: Duration = Duration::from_secs(300);
+/// A second QUIC connection that stalls within this time of another causes a fallback to HTTPS. One
+/// alone suggests a dead node.
+const STALL_WINDOW: Duration = Duration::from_secs(60);
 /// A target that lost a race or failed is tried last for this long, whatever the hints say.
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 /// A connection is closed after one to two of these periods without a call.
@@ -71,6 +77,9 @@ struct PoolState {
     forwarded_call_count: u32,
     suspicion_times: HashMap<Target, Instant>,
     https_fallback_time: Option<Instant>,
+    stall_time: Option<Instant>,
+    /// The address of each target, or of its proxy, that answered last.
+    addresses: HashMap<Target, SocketAddr>,
     last_rtt: Option<Duration>,
     /// Until when no handshake is started, and the delay that led to it.
     refusal: Option<(Instant, Duration)>,
@@ -158,20 +167,34 @@ impl ConnectionPool {
         let mut state = self.state.lock();
         state.current_endpoint_index = winner.endpoint_index;
         let losers = attempted.iter().take_while(|target| **target != winner);
-        let mut has_quic_failed = false;
+        let (mut has_quic_failed, mut has_https_failed) = (false, false);
         for &loser in losers {
             state.suspicion_times.insert(loser, Instant::now());
             has_quic_failed |= !loser.is_https;
+            has_https_failed |= loser.is_https;
             // A hint outlives the suspicion, and a dead node would delay every later wake.
             if loser.endpoint_index != winner.endpoint_index {
                 state.routing_hints.retain(|_, index| *index != loser.endpoint_index);
             }
         }
         state.suspicion_times.remove(&winner);
-        if !winner.is_https {
-            state.https_fallback_time = None;
-        } else if has_quic_failed {
+        if winner.is_https && has_quic_failed {
             state.https_fallback_time = Some(Instant::now());
+        } else if !winner.is_https && has_https_failed {
+            state.https_fallback_time = None;
+        }
+    }
+
+    /// Records that a QUIC connection fell silent after its handshake.
+    pub fn record_stall(&self, target: Target) {
+        let mut state = self.state.lock();
+        state.suspicion_times.insert(target, Instant::now());
+        let previous_time = state.stall_time.replace(Instant::now());
+        if self.protocol == Protocol::Auto
+            && previous_time.is_some_and(|time| time.elapsed() < STALL_WINDOW)
+        {
+            state.https_fallback_time = Some(Instant::now());
+            state.connections.retain(|target, _| target.is_https);
         }
     }
 
@@ -259,7 +282,7 @@ impl ConnectionPool {
                     Some((target, Err(error))) => {
                         let error = self.add_target(target, error);
                         report_attempt(target, Some(&error));
-                        // A refused certificate or version says more than a closed port.
+                        // A refused version says more than a closed port.
                         if last_error.kind.is_transient() {
                             last_error = error;
                         }
@@ -317,20 +340,13 @@ impl ConnectionPool {
         {
             return Err(Error::overloaded("a node has refused a connection recently", delay));
         }
-        let address = resolve_endpoint(&self.endpoints[target.endpoint_index]).await?;
-        let (roots, counters) = (self.roots.clone(), self.counters.clone());
-        let connection = SharedConnection::from(if target.is_https {
-            https::connect_https(address, roots, self.post_quantum, counters).await?
-        } else {
-            let mut options = self.options.clone();
-            options.tuning.protect_client_hello &= !is_hedge;
-            quic::connect_quic(address, roots, self.post_quantum, &options, counters)
-                .await
-                .map_err(|error| self.record_refusal(target, error))?
-        });
+        let (address, connection) = (self.run_handshake(target, is_hedge).await)
+            .map_err(|error| self.record_refusal(target, error))?;
+        let connection = SharedConnection::from(connection);
         let mut state = self.state.lock();
         if *self.generation.borrow() == generation {
             state.refusal = None;
+            state.addresses.insert(target, address);
             state.last_rtt = Some(connection.get_rtt());
             let pooled = PooledConnection { connection: connection.clone(), was_used: true };
             state.connections.insert(target, pooled);
@@ -341,6 +357,36 @@ impl ConnectionPool {
             ));
         }
         Ok(connection)
+    }
+
+    async fn run_handshake(
+        &self,
+        target: Target,
+        is_hedge: bool,
+    ) -> Result<(SocketAddr, Box<dyn Connection>)> {
+        let endpoint = &self.endpoints[target.endpoint_index];
+        let tunnel = match target.is_https {
+            true => Tunnel::find(&self.options.build_proxy_matcher(), endpoint)?,
+            false => None,
+        };
+        let (previous_address, rtt) = {
+            let state = self.state.lock();
+            (state.addresses.get(&target).copied(), state.last_rtt)
+        };
+        let next_hop = tunnel.as_ref().map_or(endpoint, |tunnel| &tunnel.proxy_endpoint);
+        let addresses = resolve_endpoint(next_hop, previous_address).await?;
+        let mut options = self.options.clone();
+        options.tuning.protect_client_hello &= !is_hedge;
+        let (tunnel, options) = (tunnel.as_ref(), &options);
+        let connect = |address| async move {
+            let (roots, counters) = (self.roots.clone(), self.counters.clone());
+            if target.is_https {
+                https::connect_https(address, tunnel, roots, self.post_quantum, counters).await
+            } else {
+                quic::connect_quic(address, roots, self.post_quantum, options, counters).await
+            }
+        };
+        race_addresses(addresses, rtt, connect).await
     }
 }
 

@@ -12,7 +12,7 @@ use lazypage_core::wire::RequestDictionary;
 use lazypage_core::{Error, Result};
 use parking_lot::Mutex;
 use quinn_proto::crypto::rustls::QuicClientConfig;
-use quinn_proto::{ConnectionError, TransportErrorCode};
+use quinn_proto::{ConnectionError, RandomConnectionIdGenerator, TransportErrorCode};
 use rustls::{AlertDescription, RootCertStore};
 
 use super::connection::{
@@ -22,7 +22,7 @@ use super::connection::{
 use super::{ByteCounters, TransportOptions};
 use crate::quic::{
     FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, QuicConnection, QuicEndpoint, QuicStream, Side,
-    StreamInput, bind_udp_socket, get_alpn,
+    StreamInput, bind_udp_socket, build_endpoint_config, get_alpn,
 };
 
 /// Longer requests gain too little from a dictionary to be compressed twice.
@@ -45,7 +45,9 @@ pub(super) async fn connect_quic(
             None if address.is_ipv4() => bind_udp_socket((Ipv4Addr::UNSPECIFIED, 0).into(), false)?,
             None => bind_udp_socket((Ipv6Addr::UNSPECIFIED, 0).into(), false)?,
         };
-        let endpoint_config = Arc::new(Side::Client.build_endpoint_config());
+        // A client has one socket per connection, so it needs no connection id.
+        let endpoint_config =
+            Arc::new(build_endpoint_config(|| RandomConnectionIdGenerator::new(0)));
         let protocol = quinn_proto::Endpoint::new(endpoint_config, None, false, None);
         QuicEndpoint::new(protocol, socket, options.tuning.clone(), counters)
             .start_connection(config, address)
@@ -158,6 +160,10 @@ impl Connection for ClientConnection {
 
     fn is_closed(&self) -> bool {
         self.quic.is_closed()
+    }
+
+    fn take_stall(&self) -> bool {
+        self.quic.take_stall()
     }
 }
 

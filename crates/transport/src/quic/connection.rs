@@ -34,6 +34,8 @@ pub(super) struct ConnectionState {
     pub hold_deadline: Option<Instant>,
     pub driver_waker: Option<Waker>,
     pub is_established: bool,
+    /// The connection was ended because the peer fell silent during a request.
+    pub has_stalled: bool,
     /// 1-RTT datagrams that overtook the end of the handshake, which quinn would discard.
     early_datagrams: Vec<ConnectionEvent>,
     pub received_bytes: u64,
@@ -61,6 +63,7 @@ impl QuicConnection {
             hold_deadline: None,
             driver_waker: None,
             is_established: false,
+            has_stalled: false,
             early_datagrams: Vec::new(),
             received_bytes: first_datagram.len() as u64,
             receive_time: None,
@@ -108,6 +111,11 @@ impl QuicConnection {
 
     pub fn is_closed(&self) -> bool {
         self.state.lock().error.is_some()
+    }
+
+    /// Returns and clears [`ConnectionState::has_stalled`].
+    pub fn take_stall(&self) -> bool {
+        std::mem::take(&mut self.state.lock().has_stalled)
     }
 
     /// Fails all streams, and notifies the peer with one datagram.

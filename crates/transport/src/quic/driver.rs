@@ -12,6 +12,7 @@ use quinn_proto::{ConnectionError, ConnectionHandle, EndpointEvent, Transmit};
 
 use super::connection::ConnectionState;
 use super::flight::{FlightProtector, MIN_PROTECTED_RTT};
+use super::silence::{SilenceAction, SilenceDetector};
 use super::{QuicConnection, QuicEndpoint};
 
 /// A driver yields after this many system calls.
@@ -36,6 +37,7 @@ pub(super) fn drive_connection(
         blocked_transmit: None,
         sent_bytes: 0,
         protector: FlightProtector::default(),
+        silence: SilenceDetector::default(),
         data_frame_count: 0,
     };
     async move {
@@ -65,6 +67,7 @@ struct Driver {
     blocked_transmit: Option<Transmit>,
     sent_bytes: u64,
     protector: FlightProtector,
+    silence: SilenceDetector,
     /// Frames sent so far whose loss would delay the peer. Other datagrams get no parity.
     data_frame_count: u64,
 }
@@ -87,6 +90,7 @@ impl Driver {
         state.driver_waker = Some(context.waker().clone());
         state.protocol.handle_timeout(now);
         state.dispatch_events(now, self.endpoint.tuning.coalesce_first_request);
+        let silence_deadline = self.check_silence(&mut state, now);
         state.hold_deadline.take_if(|deadline| *deadline <= now);
         if state.hold_deadline.is_none() {
             self.transmit_datagrams(&mut state, context, now);
@@ -98,13 +102,38 @@ impl Driver {
             // A server keeps the draining period, so that a late datagram starts nothing new.
             state.protocol.side().is_client() || *error == ConnectionError::LocallyClosed
         });
-        let deadlines =
-            [state.protocol.poll_timeout(), state.hold_deadline, self.protector.get_deadline()];
+        let deadlines = [
+            state.protocol.poll_timeout(),
+            state.hold_deadline,
+            self.protector.get_deadline(),
+            silence_deadline,
+        ];
         drop(state);
         self.forward_events(events);
         let deadline =
             deadlines.into_iter().flatten().min().unwrap_or(now + Duration::from_secs(1));
         (!is_closed && !self.is_drained).then_some(deadline)
+    }
+
+    /// Probes and then ends a client's connection that is silent. Returns the next deadline.
+    fn check_silence(&mut self, state: &mut ConnectionState, now: Instant) -> Option<Instant> {
+        let has_requests = state.protocol.side().is_client() && !state.streams.is_empty();
+        loop {
+            match self.silence.poll_action(
+                now,
+                has_requests,
+                state.receive_time,
+                state.protocol.rtt(),
+            ) {
+                SilenceAction::WaitUntil(deadline) => return deadline,
+                SilenceAction::SendPing => state.protocol.ping(),
+                SilenceAction::Fail => {
+                    state.has_stalled = true;
+                    state.set_error(ConnectionError::TimedOut);
+                    return None;
+                }
+            }
+        }
     }
 
     /// The caller must not hold the connection's lock.

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
@@ -19,6 +19,7 @@ use quinn_proto::{
     EndpointEvent, FixedLengthConnectionIdParser, Incoming, PartialDecode,
 };
 
+use super::connection_id::find_endpoint_index;
 use super::driver::drive_connection;
 use super::parity::{ParityDecoder, is_parity};
 use super::{QuicConnection, QuicTuning};
@@ -54,6 +55,8 @@ pub(crate) struct QuicEndpoint {
     pub(super) socket: Arc<dyn AsyncUdpSocket>,
     pub(super) tuning: QuicTuning,
     pub(super) counters: Arc<ByteCounters>,
+    /// All endpoints on this port, by the index in their connection ids.
+    group: OnceLock<Vec<Weak<Self>>>,
     state: Mutex<EndpointState>,
 }
 
@@ -86,7 +89,28 @@ impl QuicEndpoint {
             handles_by_address: HashMap::new(),
             accepted_connections: Vec::new(),
         };
-        Arc::new(Self { socket, tuning, counters, state: Mutex::new(state) })
+        Arc::new(Self {
+            socket,
+            tuning,
+            counters,
+            group: OnceLock::new(),
+            state: Mutex::new(state),
+        })
+    }
+
+    /// Makes `endpoints` pass each datagram to the one whose index its connection id names.
+    #[cfg(feature = "server")]
+    pub fn form_group(endpoints: &[Arc<Self>]) {
+        for endpoint in endpoints {
+            endpoint.group.get_or_init(|| endpoints.iter().map(Arc::downgrade).collect());
+        }
+    }
+
+    /// Returns the endpoint that `datagram` belongs to, unless that is this one.
+    fn find_other_owner(&self, datagram: &[u8]) -> Option<Arc<Self>> {
+        let group = self.group.get()?;
+        let owner = &group[find_endpoint_index(datagram, group.len())?];
+        if std::ptr::eq(owner.as_ptr(), self) { None } else { owner.upgrade() }
     }
 
     /// Starts a client connection, and one task that runs it and then releases the endpoint.
@@ -149,9 +173,14 @@ impl QuicEndpoint {
             let count = ready!(self.socket.poll_recv(context, &mut slices, &mut metadata))?;
             let mut state = self.state.lock();
             let now = Instant::now();
+            let mut foreign_datagrams = Vec::new();
             for (slice, metadata) in slices.iter().zip(&metadata).take(count) {
                 self.counters.received.fetch_add(metadata.len as u64, Relaxed);
                 for datagram in slice[..metadata.len].chunks(metadata.stride.max(1)) {
+                    if let Some(owner) = self.find_other_owner(datagram) {
+                        foreign_datagrams.push((owner, metadata, datagram));
+                        continue;
+                    }
                     if !is_parity(datagram) {
                         self.handle_datagram(&mut state, now, metadata, datagram, admit_connection);
                         continue;
@@ -172,6 +201,10 @@ impl QuicEndpoint {
             for (handle, connection, serve) in accepted_connections {
                 tokio::spawn(drive_connection(connection.clone(), self.clone(), handle));
                 serve(connection);
+            }
+            for (owner, metadata, datagram) in foreign_datagrams {
+                let mut state = owner.state.lock();
+                owner.handle_datagram(&mut state, now, metadata, datagram, admit_connection);
             }
             Poll::Ready(Ok(()))
         })

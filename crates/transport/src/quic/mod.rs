@@ -8,21 +8,25 @@
 
 mod congestion;
 mod connection;
+mod connection_id;
 mod driver;
 mod endpoint;
 mod flight;
 mod galois;
 mod parity;
+mod silence;
 mod stream;
 mod tuning;
 
 pub(crate) use connection::QuicConnection;
 #[cfg(feature = "server")]
+pub(crate) use connection_id::RoutedIdGenerator;
+#[cfg(feature = "server")]
 pub(crate) use endpoint::Admission;
 pub(crate) use endpoint::QuicEndpoint;
 pub(crate) use stream::{QuicStream, StreamInput};
 pub use tuning::QuicTuning;
-pub(crate) use tuning::{Side, bind_udp_socket};
+pub(crate) use tuning::{Side, bind_udp_socket, build_endpoint_config};
 
 // The first byte of a request stream is a set of these flags.
 /// The reply is sent after those of other streams.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use quinn::{AsyncUdpSocket, Runtime};
 use quinn_proto::congestion::{ControllerFactory, CubicConfig};
 use quinn_proto::{
-    AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig, VarInt,
+    AckFrequencyConfig, ConnectionIdGenerator, EndpointConfig, TransportConfig, VarInt,
 };
 
 use super::congestion::LossTolerantFactory;
@@ -115,16 +115,14 @@ impl QuicTuning {
     }
 }
 
-impl Side {
-    /// A client has one socket per connection, so it needs no connection id.
-    pub fn build_endpoint_config(self) -> EndpointConfig {
-        let id_length = if self == Side::Client { 0 } else { 8 };
-        let mut config = EndpointConfig::default();
-        // The fixed bit distinguishes QUIC packets from parity datagrams.
-        config.grease_quic_bit(false);
-        config.cid_generator(move || Box::new(RandomConnectionIdGenerator::new(id_length)));
-        config
-    }
+pub(crate) fn build_endpoint_config<G: ConnectionIdGenerator + 'static>(
+    create_id_generator: impl Fn() -> G + Send + Sync + 'static,
+) -> EndpointConfig {
+    let mut config = EndpointConfig::default();
+    // The fixed bit distinguishes QUIC packets from parity datagrams.
+    config.grease_quic_bit(false);
+    config.cid_generator(move || Box::new(create_id_generator()));
+    config
 }
 
 /// Binds a socket on the current tokio runtime. With `share_port`, the kernel distributes clients

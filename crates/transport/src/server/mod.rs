@@ -36,6 +36,8 @@ const MAX_DEFAULT_SOCKET_COUNT: usize = 16;
 pub struct DeviceServerConfig {
     /// Bound for UDP (QUIC) and TCP (HTTPS).
     pub listen_address: SocketAddr,
+    /// Distinguishes nodes that listen on the same address, such as `0.0.0.0:7400`.
+    pub node_id: u64,
     /// Holds `device-server.pem`.
     pub key_directory: PathBuf,
     /// Presented over HTTPS to every client that does not ask for the cluster's fixed server name.
@@ -58,6 +60,7 @@ impl DeviceServerConfig {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             listen_address,
+            node_id: 0,
             key_directory: key_directory.into(),
             browser_certificate: None,
             socket_count: core_count.min(MAX_DEFAULT_SOCKET_COUNT),
@@ -98,10 +101,11 @@ impl DeviceServer {
             cluster_key: cluster_key.clone(),
             browser_key: None,
         })?;
-        let reset_secret = format!("{local_address} {}", read_key_file(&identity_path)?);
+        let reset_secret =
+            format!("{} {local_address} {}", config.node_id, read_key_file(&identity_path)?);
         let quic_server = quic::QuicServer::new(&config, quic_tls, &reset_secret, service.clone())?;
-        for socket in sockets {
-            tasks.spawn(quic_server.clone().serve_socket(socket));
+        for endpoint in quic_server.create_endpoints(sockets) {
+            tasks.spawn(quic_server.clone().serve_endpoint(endpoint));
         }
         if let Some(browser_key) = &browser_key {
             tasks.spawn(browser_key.clone().reload_periodically());

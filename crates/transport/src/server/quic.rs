@@ -11,7 +11,7 @@ use bytes::Bytes;
 use lazypage_core::{Result, bail};
 use quinn::AsyncUdpSocket;
 use quinn_proto::crypto::rustls::QuicServerConfig;
-use quinn_proto::{EndpointConfig, Incoming, ServerConfig};
+use quinn_proto::{Incoming, ServerConfig};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
@@ -23,7 +23,7 @@ use super::{DeviceServerConfig, FrameSink, RequestContext};
 use crate::QuicTuning;
 use crate::quic::{
     Admission, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, QuicConnection, QuicEndpoint, QuicStream,
-    Side, StreamInput, get_alpn,
+    RoutedIdGenerator, Side, StreamInput, build_endpoint_config, get_alpn,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,7 +31,7 @@ const REMEMBERED_REFUSAL_COUNT: usize = 4096;
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct QuicServer {
-    endpoint_config: Arc<EndpointConfig>,
+    reset_key: Arc<hmac::Key>,
     server_config: Arc<ServerConfig>,
     tuning: QuicTuning,
     connection_permits: Arc<Semaphore>,
@@ -55,6 +55,7 @@ impl Drop for CloseGuard {
 
 impl QuicServer {
     /// `reset_secret` must survive a restart, so that old clients get a stateless reset at once.
+    /// It must differ between nodes, or one would reveal the reset tokens of another.
     pub fn new(
         config: &DeviceServerConfig,
         mut tls_config: rustls::ServerConfig,
@@ -66,12 +67,8 @@ impl QuicServer {
         let mut server_config = ServerConfig::with_crypto(Arc::new(crypto));
         server_config.transport_config(config.tuning.build_transport_config(Side::Server));
         server_config.validation_token.sent(0);
-        let mut endpoint_config = Side::Server.build_endpoint_config();
-        endpoint_config
-            .reset_key(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, reset_secret.as_bytes())));
-        endpoint_config.min_reset_interval(Duration::from_millis(1));
         Ok(Arc::new(Self {
-            endpoint_config: Arc::new(endpoint_config),
+            reset_key: Arc::new(hmac::Key::new(hmac::HMAC_SHA256, reset_secret.as_bytes())),
             server_config: Arc::new(server_config),
             tuning: config.tuning.clone(),
             connection_permits: Arc::new(Semaphore::new(config.max_connections)),
@@ -83,12 +80,27 @@ impl QuicServer {
         }))
     }
 
-    pub async fn serve_socket(self: Arc<Self>, socket: Arc<dyn AsyncUdpSocket>) {
-        let server_config = Some(self.server_config.clone());
-        let protocol =
-            quinn_proto::Endpoint::new(self.endpoint_config.clone(), server_config, false, None);
-        let guard =
-            CloseGuard(QuicEndpoint::new(protocol, socket, self.tuning.clone(), Arc::default()));
+    /// Returns an endpoint for each of `sockets`, which share a port.
+    pub fn create_endpoints(
+        &self,
+        sockets: Vec<Arc<dyn AsyncUdpSocket>>,
+    ) -> Vec<Arc<QuicEndpoint>> {
+        let endpoint_count = sockets.len();
+        let create_endpoint = |(endpoint_index, socket)| {
+            let mut config =
+                build_endpoint_config(move || RoutedIdGenerator { endpoint_index, endpoint_count });
+            config.reset_key(self.reset_key.clone()).min_reset_interval(Duration::from_millis(1));
+            let server_config = Some(self.server_config.clone());
+            let protocol = quinn_proto::Endpoint::new(config.into(), server_config, false, None);
+            QuicEndpoint::new(protocol, socket, self.tuning.clone(), Arc::default())
+        };
+        let endpoints: Vec<_> = sockets.into_iter().enumerate().map(create_endpoint).collect();
+        QuicEndpoint::form_group(&endpoints);
+        endpoints
+    }
+
+    pub async fn serve_endpoint(self: Arc<Self>, endpoint: Arc<QuicEndpoint>) {
+        let guard = CloseGuard(endpoint);
         loop {
             let error = guard.0.receive_datagrams(|incoming| self.admit_connection(incoming)).await;
             tracing::warn!(%error, "cannot receive from the UDP socket");

@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use jsonwebtoken::{Algorithm, EncodingKey};
+use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_core::{Access, ErrorKind, Result, TableAction};
 use lazypage_transport::keys::*;
 use lazypage_transport::server::{DeviceServer, DeviceServerConfig};
@@ -160,7 +161,10 @@ async fn call_new_server(key_directory: &Path, ca: &str, protocol: Protocol) -> 
     let server = DeviceServer::bind(server_config, Arc::<ScriptedHandler>::default()).await?;
     let endpoints = vec![server.get_local_address().to_string()];
     let config = ClientConfig { endpoints, ca: ca.to_owned(), protocol, ..ClientConfig::default() };
-    run_exchange(&NativeTransport::new(&config)?, 1, 1).await
+    let transport = NativeTransport::new(&config)?;
+    // An unverified certificate is retried until the timeout.
+    let options = CallOptions { timeout: Duration::from_secs(5), is_bulk: false };
+    verify_reply(transport.start_call(build_envelope(1, 1), options), 1).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -178,7 +182,8 @@ async fn rotation_keeps_updated_devices_working_and_others_get_a_clear_error() {
     call_new_server(keys.path(), &both_roots, Protocol::Auto).await.unwrap();
     for protocol in [Protocol::Auto, Protocol::Quic, Protocol::Https] {
         let error = call_new_server(keys.path(), &old_roots, protocol).await.unwrap_err();
-        assert_eq!(error.kind, ErrorKind::PermissionDenied, "{error}");
+        assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+        assert!(error.message.contains("not signed by the configured `ca`"), "{error}");
     }
     rotate(RotationStep::Retire).unwrap();
     let new_roots = read_device_roots(keys.path()).unwrap();

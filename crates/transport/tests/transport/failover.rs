@@ -1,4 +1,4 @@
-//! Calls while nodes are dead, stuck or unreachable over UDP.
+//! Calls while nodes are dead or stuck.
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::SeqCst;
@@ -12,7 +12,6 @@ use lazypage_link::{BlockedPeers, Link, LinkProfile};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::{NativeTransport, Protocol, SocketFactory, TransportOptions};
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use crate::support::*;
 
@@ -138,29 +137,6 @@ async fn client_that_stays_connected_moves_to_the_hinted_node() {
         }
     };
     tokio::time::timeout(LONG_TIMEOUT, run_calls).await.expect("the hint was not followed");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn blocked_udp_falls_back_to_https_through_a_proxy() {
-    let cluster = TestCluster::start(1).await;
-    let node_address = cluster.servers[0].get_local_address();
-    let (listener, _unread_socket) = loop {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
-            break (listener, socket);
-        }
-    };
-    let mut config = cluster.build_config(Protocol::Auto);
-    config.endpoints = vec![listener.local_addr().unwrap().to_string()];
-    tokio::spawn(async move {
-        while let Ok((mut client, _)) = listener.accept().await {
-            let mut node = TcpStream::connect(node_address).await.unwrap();
-            tokio::spawn(
-                async move { tokio::io::copy_bidirectional(&mut client, &mut node).await },
-            );
-        }
-    });
-    run_exchange(&NativeTransport::new(&config).unwrap(), 1000, 100_000).await.unwrap();
 }
 
 struct RecordingFactory {

@@ -4,5 +4,6 @@ mod browser;
 mod calls;
 mod credentials;
 mod failover;
+mod networks;
 mod peer;
 mod support;
