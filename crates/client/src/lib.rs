@@ -63,7 +63,7 @@ pub use platform::Platform;
 pub use platform::SystemPlatform;
 pub use replica::{PageObserver, Replica, ReplicaOptions, ReplicaStatus, Statistics, SyncReport};
 #[cfg(feature = "sql")]
-pub use sql::{QueryResult, ReadOptions, ReadTransaction, WriteTransaction, parse_script};
+pub use sql::*;
 pub use subscription::Subscription;
 pub use view::ViewInfo;
 pub use write::{WriteOptions, WriteResult, WriteStatus};

@@ -98,6 +98,8 @@ pub struct ReplicaStatus {
 #[derive(Clone)]
 pub struct Replica {
     pub(crate) engine: Arc<Engine>,
+    #[cfg(feature = "sql")]
+    pub(crate) settings: crate::ConnectionSettings,
 }
 
 impl fmt::Debug for Replica {
@@ -125,7 +127,11 @@ impl Replica {
         store: Arc<dyn DeviceStore>,
         options: ReplicaOptions,
     ) -> Result<Self> {
-        Ok(Self { engine: Arc::new(Engine::open(client, volume, store, options)?) })
+        Ok(Self {
+            engine: Arc::new(Engine::open(client, volume, store, options)?),
+            #[cfg(feature = "sql")]
+            settings: Default::default(),
+        })
     }
 
     /// Uploads the outbox, moves to the latest snapshot and refreshes the working set, usually in

@@ -2,15 +2,19 @@
 
 mod attempt;
 mod pins;
+mod pragma;
 mod read;
 mod replay;
 mod session;
+mod settings;
 mod transaction;
 mod write;
 
 use lazypage_core::script::{Script, Statement, Value};
+pub use lazypage_script::{Aggregate, Collation, UserFunction};
 pub use read::{QueryResult, ReadOptions};
 pub(crate) use session::ConnectionPool;
+pub use settings::ConnectionSettings;
 pub use transaction::{ReadTransaction, WriteTransaction};
 
 /// Splits `sql` into the statements of one transaction. Each one receives all of `parameters`, so

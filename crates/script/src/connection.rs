@@ -17,6 +17,8 @@ use crate::{
     ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };
 
+mod device;
+
 /// Owns the database that SQLite's open file also points to.
 struct SharedDatabase<S: PageSource>(NonNull<Database<Overlay<S>>>);
 

@@ -31,3 +31,4 @@ pub use options::{
     ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };
 pub use pool::{AttachedSource, ConnectionPool, PooledConnection};
+pub use sqlite::functions::{Aggregate, Collation, UserDefinitions, UserFunction};

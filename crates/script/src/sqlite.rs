@@ -3,6 +3,7 @@
 pub mod allocator;
 mod callbacks;
 mod ffi;
+pub mod functions;
 mod statement;
 mod value;
 

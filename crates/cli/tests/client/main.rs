@@ -11,5 +11,6 @@ mod reads;
 mod reservations;
 mod retention;
 mod rowids;
+mod settings;
 mod support;
 mod writes;

@@ -37,7 +37,8 @@ pub(super) struct Attempt<'a> {
 impl<'a> Attempt<'a> {
     pub fn new(replica: &Replica, options: &'a WriteOptions, may_send: bool) -> Self {
         let is_online = may_send && !replica.engine.lock().is_offline;
-        let default_mode = if is_online { WriteMode::Strict } else { WriteMode::Checked };
+        let default_mode =
+            if is_online { replica.get_default_write_mode() } else { WriteMode::Checked };
         Self {
             options,
             mode: options.mode.unwrap_or(default_mode),
@@ -76,11 +77,20 @@ impl Replica {
     /// Runs `script` on the device as far as its mode requires, and puts it in the outbox. The
     /// caller holds the writer guard.
     pub(super) fn run_attempt(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {
+        let (replica, script) = self.extract_settings(script)?;
+        replica.run_statements(&script, attempt)
+    }
+
+    fn run_statements(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {
         let engine = &self.engine;
         if !script.statements.iter().any(|statement| may_write(&statement.sql)) {
             let query = self.query_script(script, ReadOptions::default())?;
             let lsn = query.view.snapshot.id.lsn;
             return Ok(self.finish_read(lsn, query.rows, Some(query.read_token), attempt));
+        }
+        self.settings.check_writable()?;
+        if attempt.mode != WriteMode::Strict {
+            self.settings.check_portable(&script.statements)?;
         }
         let digest = script.compute_digest();
         if let Some(pending) = engine.find_repeated_write(attempt.reference.id, digest)? {
@@ -133,7 +143,7 @@ impl Replica {
     }
 
     pub(super) fn prepare_script(&self, script: &Script, options: &WriteOptions) -> Script {
-        let mut script = self.engine.pin_script_environment(script);
+        let mut script = self.pin_script_environment(script);
         if let Some(read_token) = options.based_on.clone() {
             script.based_on.get_or_insert_default().merge(read_token);
         }
@@ -160,6 +170,9 @@ impl Replica {
             && self.engine.lock().state.collect_prelude(None).is_some();
         let mut session =
             Session::open_with_writes(&self.engine, may_fetch && !is_recordable, &[])?;
+        if attempt.mode == WriteMode::Strict {
+            session = session.add_definitions(self)?;
+        }
         let lacks_write =
             session.get_reader().view.needs_pages && attempt.mode != WriteMode::Strict;
         let result =

@@ -12,7 +12,9 @@ impl Replica {
     /// Keeps everything that `script` touches available offline, from now on if the replica is
     /// online and otherwise from the next sync. A pinned write is run and rolled back.
     pub fn pin_query(&self, name: &str, script: &Script) -> Result<()> {
-        let script = normalize_script(script);
+        self.settings.check_portable(&script.statements)?;
+        let mut script = normalize_script(script);
+        self.settings.apply_to_script(&mut script);
         match self.dry_run_script(&script) {
             Err(error) if !matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {
                 return Err(error);
@@ -43,7 +45,7 @@ impl Replica {
     pub fn dry_run_write(&self, script: &Script, mode: WriteMode) -> Result<()> {
         self.ensure_snapshot_for(Some(script))?;
         self.engine.refresh_after_writes();
-        let script = Arc::new(self.engine.pin_script_environment(script));
+        let script = Arc::new(self.pin_script_environment(script));
         let mut session = Session::open_with_writes(&self.engine, true, &[])?;
         let execution = session.run_script(&script, RunOptions::default())?;
         if mode != WriteMode::Script {
@@ -66,7 +68,7 @@ impl Replica {
         session.get_reader().is_pinning = true;
         session.get_connection().start_page_trace();
         let result = scripts.iter().try_for_each(|script| {
-            let script = Arc::new(self.engine.pin_script_environment(script));
+            let script = Arc::new(self.pin_script_environment(script));
             match session.run_script(&script, RunOptions::default()) {
                 Err(e) if e.kind != ErrorKind::NotResident && !is_terminal_error(&e) => Err(e),
                 _ => Ok(()),

@@ -51,8 +51,13 @@ impl Replica {
 
     /// Like [`Self::query`], for statements with named parameters and `bind` names.
     pub fn query_script(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
+        let (replica, script) = self.extract_settings(script)?;
+        replica.run_query(&script, options)
+    }
+
+    fn run_query(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
         let start = self.engine.get_statistics();
-        let script = Arc::new(self.engine.pin_script_environment(script));
+        let script = Arc::new(self.pin_script_environment(script));
         let (mut hidden_ids, mut sent_rowids) = (Vec::new(), SentRowids::Sync);
         loop {
             let mut session = self.open_read_session(Some(&script), options, &hidden_ids)?;
@@ -84,13 +89,18 @@ impl Replica {
         options: ReadOptions,
         hidden_ids: &[lazypage_core::TransactionId],
     ) -> Result<Session> {
-        self.ensure_snapshot_for(script)?;
-        self.engine.refresh_after_writes();
-        if options.confirmed_only {
-            let view = View::create_confirmed(&mut self.engine.lock_current())?;
-            return Session::open(&self.engine, view, true);
+        let may_fetch = !self.settings.is_local_only;
+        if may_fetch {
+            self.ensure_snapshot_for(script)?;
+            self.engine.refresh_after_writes();
         }
-        Session::open_with_writes(&self.engine, true, hidden_ids)
+        let session = if options.confirmed_only {
+            let view = View::create_confirmed(&mut self.engine.lock_current())?;
+            Session::open(&self.engine, view, may_fetch)?
+        } else {
+            Session::open_with_writes(&self.engine, may_fetch, hidden_ids)?
+        };
+        session.add_definitions(self)
     }
 
     pub(super) fn ensure_snapshot_for(&self, script: Option<&Script>) -> Result<()> {

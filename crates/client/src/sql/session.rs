@@ -9,10 +9,11 @@ use lazypage_core::{
 use lazypage_replica::{MAX_LEARNED_PAGE_COUNT, Overlay};
 use lazypage_script::{
     Connection, ConnectionOptions, DirtyPages, Execution, PageSource, RunOptions, SourceSnapshot,
+    UserDefinitions,
 };
 use parking_lot::Mutex;
 
-use crate::{engine::Engine, reader::PageReader, view::View};
+use crate::{Replica, engine::Engine, reader::PageReader, view::View};
 
 const MAX_IDLE_CONNECTION_COUNT: usize = 4;
 /// A longer parameter of a write is new content, which does not say what pages it needs.
@@ -20,6 +21,8 @@ const MAX_LEARNED_PARAMETER_BYTES: usize = 40;
 
 pub(super) struct Source {
     page_size: PageSize,
+    /// The functions and collations that the connection has.
+    definitions: Option<Arc<UserDefinitions>>,
     /// Absent while the connection is idle.
     reader: Option<PageReader>,
 }
@@ -51,7 +54,8 @@ pub(crate) struct ConnectionPool(Mutex<Vec<Connection<Source>>>);
 
 impl ConnectionPool {
     pub fn close_idle(&self) {
-        self.0.lock().clear();
+        let idle = std::mem::take(&mut *self.0.lock());
+        drop(idle);
     }
 }
 
@@ -61,19 +65,58 @@ pub(super) struct Session {
 }
 
 impl Session {
+    /// Opens a session that has only SQLite's own functions and collations, as the server does.
     pub fn open(engine: &Arc<Engine>, view: View, may_fetch: bool) -> Result<Self> {
-        let page_size = view.snapshot.page_size;
-        let idle = engine.connections.0.lock().pop();
-        let mut connection = match idle.filter(|idle| idle.get_source().page_size == page_size) {
+        Self::attach_reader(PageReader::new(engine.clone(), view, may_fetch), None)
+    }
+
+    /// Moves the session to a connection that has the functions and collations of `replica`.
+    pub fn add_definitions(mut self, replica: &Replica) -> Result<Self> {
+        let Some(definitions) = &replica.settings.definitions else { return Ok(self) };
+        let reader = self.release_connection().expect("a session has a reader");
+        Self::attach_reader(reader, Some(definitions))
+    }
+
+    fn attach_reader(
+        reader: PageReader,
+        definitions: Option<&Arc<UserDefinitions>>,
+    ) -> Result<Self> {
+        let page_size = reader.view.snapshot.page_size;
+        let is_suitable = |connection: &Connection<Source>| {
+            let source = connection.get_source();
+            source.page_size == page_size
+                && source.definitions.as_ref().map(Arc::as_ptr) == definitions.map(Arc::as_ptr)
+        };
+        let mut idle = reader.engine.connections.0.lock();
+        let reused = idle.iter().rposition(is_suitable).map(|index| idle.remove(index));
+        drop(idle);
+        let mut connection = match reused {
             Some(connection) => connection,
             None => {
-                let temporary_directory = engine.store.get_temporary_directory();
+                let temporary_directory = reader.engine.store.get_temporary_directory();
                 let options = ConnectionOptions { temporary_directory, ..Default::default() };
-                Connection::open(Source { page_size, reader: None }, &options)?
+                let source = Source { page_size, definitions: definitions.cloned(), reader: None };
+                let mut connection = Connection::open(source, &options)?;
+                definitions.into_iter().try_for_each(|it| connection.install_definitions(it))?;
+                connection
             }
         };
-        connection.get_source_mut().reader = Some(PageReader::new(engine.clone(), view, may_fetch));
+        connection.get_source_mut().reader = Some(reader);
         Ok(Self { connection: Some(connection) })
+    }
+
+    /// Rolls back, returns the connection to the pool, and returns its reader.
+    fn release_connection(&mut self) -> Option<PageReader> {
+        let mut connection = self.connection.take()?;
+        connection.rollback_transaction();
+        let reader = connection.get_source_mut().reader.take()?;
+        let mut idle = reader.engine.connections.0.lock();
+        idle.push(connection);
+        let evicted = (idle.len() > MAX_IDLE_CONNECTION_COUNT).then(|| idle.remove(0));
+        // Closing a connection drops the application's functions, so it happens outside the lock.
+        drop(idle);
+        drop(evicted);
+        Some(reader)
     }
 
     pub fn get_connection(&mut self) -> &mut Connection<Source> {
@@ -119,13 +162,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        let Some(mut connection) = self.connection.take() else { return };
-        connection.rollback_transaction();
-        let Some(reader) = connection.get_source_mut().reader.take() else { return };
-        let mut idle = reader.engine.connections.0.lock();
-        if idle.len() < MAX_IDLE_CONNECTION_COUNT {
-            idle.push(connection);
-        }
+        self.release_connection();
     }
 }
 
@@ -154,15 +191,16 @@ pub(super) fn copy_changes(changes: &DirtyPages, overlay: &mut Overlay) -> Resul
         .try_for_each(|page| page.and_then(|(index, page)| overlay.write_page(index, &page)))
 }
 
-impl Engine {
-    /// Returns a copy of `script` with the current time and a random seed, unless it has its own.
+impl Replica {
+    /// Returns a copy of `script` with the settings, the time and a random seed, unless it has its own.
     pub(super) fn pin_script_environment(&self, script: &Script) -> Script {
         let mut script = script.clone();
+        self.settings.apply_to_script(&mut script);
         if script.time_ms == 0 {
-            script.time_ms = self.client.platform.get_unix_time_ms();
+            script.time_ms = self.engine.client.platform.get_unix_time_ms();
         }
         if script.seed == 0 {
-            script.seed = self.client.generate_random_number();
+            script.seed = self.engine.client.generate_random_number();
         }
         script
     }

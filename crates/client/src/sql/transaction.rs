@@ -10,7 +10,7 @@ use lazypage_replica::WriteMode;
 use lazypage_script::{RunOptions, may_write};
 
 use super::{
-    ReadOptions,
+    ConnectionSettings, ReadOptions,
     attempt::Attempt,
     create_statement,
     read::create_read_options,
@@ -93,7 +93,7 @@ impl Replica {
     /// Begins a read transaction.
     pub fn begin_read(&self, options: ReadOptions) -> Result<ReadTransaction> {
         let session = self.open_read_session(None, options, &[])?;
-        let script = self.engine.pin_script_environment(&Script::default());
+        let script = self.pin_script_environment(&Script::default());
         OpenTransaction::begin(session, script, create_read_options()).map(ReadTransaction)
     }
 
@@ -105,7 +105,10 @@ impl Replica {
         let _writer = self.engine.acquire_writer()?;
         let attempt = Attempt::new(self, options, true);
         self.prepare_snapshot(None, &attempt, attempt.is_online)?;
-        let session = Session::open_with_writes(&self.engine, attempt.is_online, &[])?;
+        let mut session = Session::open_with_writes(&self.engine, attempt.is_online, &[])?;
+        if attempt.mode == WriteMode::Strict {
+            session = session.add_definitions(self)?;
+        }
         let script = self.prepare_script(&Script::default(), options);
         // Only a recording has each statement's own named parameters, which a retry needs.
         let run_options = attempt.get_run_options(&script);
@@ -160,6 +163,23 @@ impl WriteTransaction {
         statement: &Statement,
         named: &[(String, Value)],
     ) -> Result<Rows> {
+        let mut settings = self.replica.settings.clone();
+        if let Some(rows) = settings.run_pragma(&statement.sql)? {
+            let mut script = Script::default();
+            settings.apply_to_script(&mut script);
+            if script.foreign_keys != self.open.script.foreign_keys {
+                self.open.run_statement(statement, named)?;
+                self.open.script.foreign_keys = script.foreign_keys;
+            }
+            (self.replica.settings, self.changed_row_count) = (settings, 0);
+            return Ok(rows);
+        }
+        if may_write(&statement.sql) {
+            settings.check_writable()?;
+        }
+        if self.options.mode != Some(WriteMode::Strict) {
+            settings.check_portable(std::slice::from_ref(statement))?;
+        }
         let rows;
         (rows, self.changed_row_count) = self.open.run_statement(statement, named)?;
         Ok(rows)
@@ -168,6 +188,16 @@ impl WriteTransaction {
     /// Returns the number of rows that the last statement inserted, updated or deleted.
     pub fn get_changed_row_count(&self) -> u64 {
         self.changed_row_count
+    }
+
+    /// Returns the rowid of the transaction's last insert, or 0.
+    pub fn get_last_insert_rowid(&mut self) -> i64 {
+        self.open.session.get_connection().get_last_insert_rowid()
+    }
+
+    /// Returns the settings, with the pragmas that the transaction has run.
+    pub fn get_settings(&self) -> &ConnectionSettings {
+        &self.replica.settings
     }
 
     /// Returns `false` once an error has rolled the whole transaction back.

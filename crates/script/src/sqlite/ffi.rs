@@ -75,6 +75,35 @@ declare_functions! {
     fn result_int64(context: *mut sqlite3_context, value: i64);
     fn result_blob64(context: *mut sqlite3_context, bytes: *const u8, length: u64, mode: isize);
     fn result_error_toobig(context: *mut sqlite3_context);
+    fn result_error(context: *mut sqlite3_context, message: *const u8, length: c_int);
+    fn result_double(context: *mut sqlite3_context, value: f64);
+    fn result_text64(
+        context: *mut sqlite3_context,
+        text: *const u8,
+        length: u64,
+        mode: isize,
+        encoding: u8
+    );
+    fn aggregate_context(context: *mut sqlite3_context, size: c_int) -> *mut c_void;
+    fn create_function_v2(
+        db: *mut sqlite3,
+        name: *const c_char,
+        argument_count: c_int,
+        flags: c_int,
+        data: *mut c_void,
+        function: Option<ScalarFunction>,
+        step: Option<ScalarFunction>,
+        finalize: Option<unsafe extern "C" fn(*mut sqlite3_context)>,
+        destroy: unsafe extern "C" fn(*mut c_void)
+    ) -> c_int;
+    fn create_collation_v2(
+        db: *mut sqlite3,
+        name: *const c_char,
+        encoding: c_int,
+        data: *mut c_void,
+        compare: unsafe extern "C" fn(*mut c_void, c_int, *const u8, c_int, *const u8) -> c_int,
+        destroy: unsafe extern "C" fn(*mut c_void)
+    ) -> c_int;
 
     fn prepare_v2(
         db: *mut sqlite3,

@@ -1,0 +1,118 @@
+//! Pragmas, functions and collations that a replica handle carries.
+
+use std::sync::Arc;
+
+use lazypage_client::{
+    Aggregate, ConnectionSettings, ErrorKind, Result, UserFunction, Value, WriteMode,
+};
+
+use crate::support::*;
+
+const FAMILY_SQL: &str = "
+    CREATE TABLE parent (id INTEGER PRIMARY KEY, name TEXT);
+    CREATE TABLE child (parent_id REFERENCES parent ON DELETE CASCADE);
+    INSERT INTO parent VALUES (1, 'a'), (2, 'B'), (3, 'c'), (4, 'D'), (5, 'e'), (6, 'F');
+    INSERT INTO child SELECT id FROM parent;";
+
+fn create_settings(pragmas: &[&str]) -> ConnectionSettings {
+    let mut settings = ConnectionSettings::default();
+    pragmas.iter().for_each(|sql| drop(settings.run_pragma(sql).unwrap().unwrap()));
+    settings
+}
+
+#[test]
+fn pragmas_are_read_back_as_in_plain_sqlite() {
+    let directory = tempfile::tempdir().unwrap();
+    let plain = rusqlite::Connection::open(directory.path().join("plain.db")).unwrap();
+    let mut settings = ConnectionSettings::default();
+    for (name, assignment) in [
+        ("foreign_keys", "= OFF"),
+        ("main.\"Foreign_Keys\"", "('yes');"),
+        ("synchronous", "= NORMAL"),
+        ("temp_store", "= 2"),
+        ("cache_size", "= -64000"),
+        ("busy_timeout", "= 250"),
+        ("journal_mode", "= TRUNCATE"),
+        ("query_only", "= true"),
+    ] {
+        for sql in [format!("PRAGMA {name} {assignment}"), format!("PRAGMA {name}")] {
+            let mut statement = plain.prepare(&sql).unwrap();
+            let read_row = |row: &rusqlite::Row| {
+                let text = row.get::<_, String>(0).map(Value::Text);
+                Ok(vec![text.or_else(|_| row.get(0).map(Value::Integer))?])
+            };
+            let expected = statement.query_map([], read_row).unwrap().map(Result::unwrap);
+            let actual = settings.run_pragma(&sql).unwrap().unwrap().rows;
+            assert_eq!(actual, Vec::from_iter(expected), "{sql}");
+        }
+    }
+    for sql in ["SELECT 1", "PRAGMA user_version = 3", "PRAGMA table_info(job)", "PRAGMA"] {
+        assert_eq!(settings.run_pragma(sql).unwrap(), None);
+    }
+    let error = settings.run_pragma("PRAGMA foreign_keys = maybe").unwrap_err();
+    assert_eq!(error.kind, ErrorKind::SqlError);
+}
+
+#[test]
+fn pragmas_apply_to_their_handle_alone_in_every_mode() {
+    let volume = Volume::create(FAMILY_SQL);
+    let device = volume.create_device();
+    let unchecked = device.with_settings(create_settings(&["PRAGMA foreign_keys = OFF"]));
+    let read_only = device.with_settings(create_settings(&["PRAGMA query_only = ON"]));
+    for (mode, id) in MODES.into_iter().zip([1, 3, 5]) {
+        let (sql, options) = ("DELETE FROM parent WHERE id = ?", create_options(mode));
+        let error = read_only.execute(sql, &[id.into()], &options).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::SqlError);
+        let error = device.execute("PRAGMA foreign_keys = OFF", &[], &options).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::SqlError);
+        unchecked.execute(sql, &[id.into()], &options).unwrap();
+        device.execute(sql, &[(id + 1).into()], &options).unwrap();
+    }
+    assert_eq!(volume.read_verified("SELECT group_concat(parent_id) FROM child"), "1,3,5".into());
+}
+
+struct Product(i64);
+
+impl Aggregate for Product {
+    fn add_row(&mut self, arguments: &[Value]) -> Result<()> {
+        let [Value::Integer(factor)] = arguments else { panic!("{arguments:?}") };
+        self.0 *= factor;
+        Ok(())
+    }
+
+    fn finish(self: Box<Self>) -> Result<Value> {
+        Ok(self.0.into())
+    }
+}
+
+#[test]
+fn functions_and_collations_serve_reads_and_strict_writes_only() {
+    let volume = Volume::create(FAMILY_SQL);
+    let device = volume.create_device();
+    let mut settings = ConnectionSettings::default();
+    let lower = UserFunction::Scalar(Arc::new(|values| Ok(format!("<{}>", values[0]).into())));
+    let product = UserFunction::Aggregate(Arc::new(|| Ok(Box::new(Product(1)))));
+    settings.set_function("Lower", 1, true, Some(lower)).unwrap();
+    settings.set_function("product", -1, false, Some(product)).unwrap();
+    settings.set_collation("reversed", Some(Arc::new(|left, right| right.cmp(left)))).unwrap();
+    let extended = device.with_settings(settings);
+    let read_value = |sql| extended.query(sql, &[]).map(|result| result.rows.rows[0][0].clone());
+
+    assert_eq!(read_value("SELECT product(id) FROM parent").unwrap(), 720.into());
+    assert_eq!(read_value("SELECT product(id) FROM parent WHERE 0").unwrap(), 1.into());
+    assert_eq!(read_value("SELECT min(name COLLATE reversed) FROM parent").unwrap(), "e".into());
+    assert_eq!(read_value("SELECT product('text')").unwrap_err().kind, ErrorKind::SqlError);
+    assert_eq!(device.read_value("SELECT lower('A')"), "a".into());
+
+    let sql = "UPDATE parent SET name = lower(id) WHERE id = 2";
+    for mode in [WriteMode::Checked, WriteMode::Script] {
+        let options = create_options(mode);
+        assert_eq!(extended.execute(sql, &[], &options).unwrap_err().kind, ErrorKind::SqlError);
+        extended.execute("UPDATE parent SET name = upper(name)", &[], &options).unwrap();
+    }
+    extended.execute(sql, &[], &create_options(WriteMode::Strict)).unwrap();
+    assert_eq!(
+        volume.read_verified("SELECT group_concat(name, '') FROM parent"),
+        "A<2>CDEF".into()
+    );
+}

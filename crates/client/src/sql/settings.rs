@@ -1,0 +1,171 @@
+//! The settings of one logical connection, which a [`Replica`] handle carries.
+//!
+//! Invariant: no setting is stored on a pooled SQLite connection. Those that can change a result
+//! are copied into every script, so the device and the server run it alike.
+
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+
+use lazypage_core::{
+    Access, Result, bail,
+    script::{Rows, Script, Statement},
+};
+use lazypage_replica::WriteMode;
+use lazypage_script::{Collation, UserDefinitions, UserFunction};
+
+use super::pragma::{CLIENT_PRAGMAS, Domain, Pragma, QUERY_ONLY};
+use crate::Replica;
+
+/// Pragmas, functions and collations, as one SQLite connection would hold them. It is cheap to
+/// clone. Pass it to [`Replica::with_settings`].
+#[derive(Clone, Default)]
+pub struct ConnectionSettings {
+    /// The pragmas that have been set, by name.
+    pragmas: Arc<BTreeMap<String, i64>>,
+    /// Replaced by every change, so that its address identifies the content.
+    pub(super) definitions: Option<Arc<UserDefinitions>>,
+    user_version: Option<i32>,
+    pub(super) is_local_only: bool,
+}
+
+impl ConnectionSettings {
+    /// Sets or reads a pragma of the connection, and returns the rows that SQLite would.
+    /// Returns `None` if `sql` is any other statement.
+    pub fn run_pragma(&mut self, sql: &str) -> Result<Option<Rows>> {
+        Pragma::parse(sql).map_or(Ok(None), |pragma| self.apply_pragma(pragma))
+    }
+
+    pub(super) fn apply_pragma(&mut self, pragma: Pragma) -> Result<Option<Rows>> {
+        let (domain, default, is_echoed) =
+            match CLIENT_PRAGMAS.iter().find(|known| known.name == pragma.name) {
+                Some(known) => (known.domain, known.default, known.is_echoed),
+                None if pragma.name == "foreign_keys" => (Domain::Boolean, 1, false),
+                None => return Ok(None),
+            };
+        if let Some(value) = domain.parse_argument(&pragma)? {
+            Arc::make_mut(&mut self.pragmas).insert(pragma.name.clone(), value);
+        }
+        let mut rows = Rows::default();
+        if is_echoed || pragma.argument.is_none() {
+            let value = self.pragmas.get(&pragma.name).map_or(default, |&value| value);
+            (rows.columns, rows.rows) = (vec![pragma.name], vec![vec![domain.format_value(value)]]);
+        }
+        Ok(Some(rows))
+    }
+
+    /// States the `user_version` that the application was written for. A volume that requires
+    /// another one refuses its writes. With `None`, a write carries the database's own.
+    pub fn set_user_version(&mut self, user_version: Option<i32>) {
+        self.user_version = user_version;
+    }
+
+    /// Makes reads fail with `NotResident` instead of waiting for the network.
+    pub fn set_local_only(&mut self, is_local_only: bool) {
+        self.is_local_only = is_local_only;
+    }
+
+    /// Adds, replaces or removes a SQL function, for reads and `Strict` writes. An
+    /// `argument_count` of -1 accepts any number of arguments.
+    pub fn set_function(
+        &mut self,
+        name: &str,
+        argument_count: i32,
+        is_deterministic: bool,
+        function: Option<UserFunction>,
+    ) -> Result<()> {
+        self.change_definitions(|definitions| {
+            definitions.set_function(name, argument_count, is_deterministic, function)
+        })
+    }
+
+    /// Adds, replaces or removes a collation, for reads and `Strict` writes.
+    pub fn set_collation(&mut self, name: &str, collation: Option<Collation>) -> Result<()> {
+        self.change_definitions(|definitions| definitions.set_collation(name, collation))
+    }
+
+    fn change_definitions(
+        &mut self,
+        change: impl FnOnce(&mut UserDefinitions) -> Result<()>,
+    ) -> Result<()> {
+        let mut definitions = self.definitions.as_deref().cloned().unwrap_or_default();
+        change(&mut definitions)?;
+        self.definitions = Some(Arc::new(definitions));
+        Ok(())
+    }
+
+    /// Copies the settings that travel into `script`, unless it has its own.
+    pub(super) fn apply_to_script(&self, script: &mut Script) {
+        script.user_version = script.user_version.or(self.user_version);
+        script.foreign_keys &= self.pragmas.get("foreign_keys") != Some(&0);
+    }
+
+    /// Fails if `PRAGMA query_only` is on.
+    pub(super) fn check_writable(&self) -> Result<()> {
+        if self.pragmas.get(QUERY_ONLY) == Some(&1) {
+            bail!(SqlError, "attempt to write a readonly database");
+        }
+        Ok(())
+    }
+
+    /// Fails if one of `statements`, which the server is to run, uses a function or collation of
+    /// the application.
+    pub(super) fn check_portable(&self, statements: &[Statement]) -> Result<()> {
+        let Some(definitions) = &self.definitions else { return Ok(()) };
+        if let Some(name) = statements.iter().find_map(|each| definitions.find_use(&each.sql)) {
+            bail!(
+                SqlError,
+                "{name} is defined by the application, so the server cannot run it; use it only \
+                 in reads and in strict mode"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Replica {
+    /// Returns another handle on this replica, whose calls use `settings`.
+    pub fn with_settings(&self, settings: ConnectionSettings) -> Self {
+        Self { settings, ..self.clone() }
+    }
+
+    /// Returns the settings of this handle.
+    pub fn get_settings(&self) -> &ConnectionSettings {
+        &self.settings
+    }
+
+    /// Returns the mode of a write that names none: `Checked` while the replica is offline or if
+    /// the token has `submit` access, and otherwise `Strict`.
+    pub fn get_default_write_mode(&self) -> WriteMode {
+        let is_submit_only = self.engine.client.get_access() == Some(Access::Submit);
+        if is_submit_only || self.engine.lock().is_offline {
+            WriteMode::Checked
+        } else {
+            WriteMode::Strict
+        }
+    }
+
+    /// Moves the pragmas that `script` begins with into the settings of a new handle.
+    pub(super) fn extract_settings<'a>(
+        &self,
+        script: &'a Script,
+    ) -> Result<(Self, Cow<'a, Script>)> {
+        let (mut replica, mut pragma_count) = (self.clone(), 0);
+        while let Some(statement) = script.statements.get(pragma_count)
+            && let Some(pragma) = Pragma::parse(&statement.sql).filter(|it| it.argument.is_some())
+            && replica.settings.apply_pragma(pragma)?.is_some()
+        {
+            pragma_count += 1;
+        }
+        let mut script = Cow::Borrowed(script);
+        if pragma_count > 0 {
+            if pragma_count == script.statements.len() {
+                bail!(
+                    SqlError,
+                    "a pragma lasts for one call, and no statement follows this one; put it \
+                     before the statements that need it, or run it on a connection"
+                );
+            }
+            script.to_mut().statements.drain(..pragma_count);
+        }
+        Ok((replica, script))
+    }
+}
