@@ -260,7 +260,8 @@ fn expired_token_is_refreshed_within_the_call() {
     device.queue_sql(&format_increment(1), WriteMode::Script);
     assert_eq!(device.sync().unwrap().committed.len(), 1);
 
-    let error = device.execute(&format_increment(1), &[], &WriteOptions::default()).unwrap_err();
+    let error =
+        device.execute(&format_increment(1), &[], &create_options(WriteMode::Strict)).unwrap_err();
     assert_eq!((error.kind, device.list_outbox()), (ErrorKind::PermissionDenied, vec![]));
     assert_eq!(volume.read_verified(&format_visits_query(1)), 1.into());
 }
