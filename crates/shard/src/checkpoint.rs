@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use lazypage_core::{Digest, Error, Result, bail, error};
+use lazypage_core::{Digest, Error, Result, UploadPriority, bail, error};
+use lazypage_layers::create_object;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::task::coop::consume_budget;
@@ -43,8 +44,9 @@ impl CheckpointId {
         Path::from(format!("{prefix}/{:016x}-{:016x}", self.epoch, self.sequence))
     }
 
-    fn parse_path(shard: u32, path: &Path) -> Option<Self> {
-        let (epoch, sequence) = path.filename()?.split_once('-')?;
+    pub fn parse_path(path: &Path) -> Option<Self> {
+        let (shard, name) = path.as_ref().strip_prefix("checkpoints/")?.split_once('/')?;
+        let (shard, (epoch, sequence)) = (u32::from_str_radix(shard, 16).ok()?, name.split_once('-')?);
         let parse_hex = |text| u64::from_str_radix(text, 16).ok();
         let id = Self { shard, epoch: parse_hex(epoch)?, sequence: parse_hex(sequence)? };
         (id.to_path() == *path).then_some(id)
@@ -67,7 +69,7 @@ pub(crate) async fn list_checkpoints(
 ) -> Result<Vec<CheckpointId>> {
     let listing = store.list(Some(&CheckpointId::get_shard_prefix(shard)));
     let objects: Vec<_> = listing.try_collect().await.map_err(convert_storage_error)?;
-    Ok(objects.iter().filter_map(|meta| CheckpointId::parse_path(shard, &meta.location)).collect())
+    Ok(objects.iter().filter_map(|meta| CheckpointId::parse_path(&meta.location)).collect())
 }
 
 /// The state of a shard after one command.
@@ -130,7 +132,8 @@ impl Checkpoint {
     ) -> Result<u64> {
         let bytes = self.encode().await;
         let byte_count = bytes.len() as u64;
-        store.put(&id.to_path(), bytes.into()).await.map_err(convert_storage_error)?;
+        let result = create_object(store, &id.to_path(), bytes, UploadPriority::Normal).await;
+        result.map_err(convert_storage_error)?;
         Ok(byte_count)
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lazypage_core::{
-    CompressedPage, ContentDigest, LeaseId, Lsn, OutcomeRecord, PageIndex, PageSize, Result,
+    CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageIndex, PageSize, Result,
     SnapshotId, TransactionId, VolumeId,
     wire::{NamedSnapshot, SnapshotInfo},
 };
@@ -15,7 +15,7 @@ use crate::{
     RebuildReport,
     deltas::LoggedDelta,
     format::{append_value, decode_value, split_version},
-    state::{Volume, version1},
+    state::{ValuePart, Volume, version1},
 };
 
 const COMMAND_VERSION: u8 = 2;
@@ -87,7 +87,8 @@ pub(crate) enum Operation {
         page_size: PageSize,
         import_timeout_ms: Option<u64>,
     },
-    DeleteVolume(VolumeId),
+    /// Destroys a volume, deleted or not.
+    PurgeVolume(VolumeId),
     Volume(VolumeId, VolumeOperation),
     /// Operations on many volumes. Each succeeds or fails alone; the first failure is returned.
     Batch(Vec<(VolumeId, VolumeOperation)>),
@@ -121,6 +122,8 @@ pub(crate) enum VolumeOperation {
         device: String,
         duration_ms: u64,
         released: Vec<LeaseId>,
+        /// Gets or keeps a rowid slot for as long as the lease.
+        slot_owner: Option<u64>,
     },
     ReleaseLeases(Vec<LeaseId>),
     /// Without `snapshot`, names the head.
@@ -143,6 +146,33 @@ pub(crate) enum VolumeOperation {
         layers: Vec<Layer>,
     },
     Compact(Box<Replacement>),
+    /// Hides the volume and frees its name. It is purged after `retention_ms`.
+    Delete {
+        device: String,
+        retention_ms: u64,
+    },
+    /// Records that the deleted volume may get further commits.
+    BeginUndelete(TransactionId),
+    /// Follows a checkpoint that has the `BeginUndelete` with the same id.
+    FinishUndelete(TransactionId),
+    /// Lets a device without a lease read from the head on.
+    RegisterDevice {
+        device: String,
+        duration_ms: u64,
+    },
+    AddValuePart {
+        device: String,
+        digest: Digest,
+        value_bytes: u32,
+        part: ValuePart,
+        timeout_ms: u64,
+    },
+    /// Makes staged values expire within `timeout_ms`.
+    ReleaseValues {
+        device: String,
+        digests: Vec<Digest>,
+        timeout_ms: u64,
+    },
 }
 
 /// The one kind of entry that changes a volume's content or records an outcome.

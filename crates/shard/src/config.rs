@@ -10,6 +10,8 @@ use std::{
 use lazypage_layers::CompactionPolicy;
 use tokio::runtime::Handle;
 
+use crate::Ownership;
+
 const MIB: u64 = 1 << 20;
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -45,6 +47,13 @@ pub struct ShardConfig {
     pub min_outcome_retention: Duration,
     /// An upload or import that receives no chunk for this long is deleted.
     pub upload_timeout: Duration,
+    /// A staged value that receives no chunk for this long is deleted.
+    pub value_timeout: Duration,
+    /// How long a deleted volume can be undeleted.
+    pub deleted_volume_retention: Duration,
+    /// The node's view of who owns the object storage. With `None`, this must be the only cluster
+    /// that ever uses the storage, as in a benchmark.
+    pub ownership: Option<Ownership>,
     /// The tails are flushed when they hold this many bytes.
     pub flush_bytes: u64,
     /// The tails are flushed at most this long after a write. Each checkpoint flushes too.
@@ -81,6 +90,9 @@ impl Default for ShardConfig {
             hourly_retention: 7 * DAY,
             min_outcome_retention: 45 * DAY,
             upload_timeout: DAY,
+            value_timeout: 14 * DAY,
+            deleted_volume_retention: 7 * DAY,
+            ownership: None,
             flush_bytes: 32 * MIB,
             flush_interval: Duration::from_secs(60),
             idle_delay: Duration::from_secs(2),

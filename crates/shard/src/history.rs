@@ -31,17 +31,34 @@ impl Shard {
         lease_id: LeaseId,
         released: Vec<LeaseId>,
     ) -> Pending<SnapshotView> {
+        let lease = self.take_lease_with_slot(volume_id, device, lease_id, released, None);
+        lease.map(|result| result.map(|(view, _)| view)).boxed()
+    }
+
+    /// Like [`Self::take_lease`], and returns the rowid slot of `slot_owner`. An owner keeps its
+    /// slot for as long as it repeats the call within the lease duration.
+    pub fn take_lease_with_slot(
+        &self,
+        volume_id: VolumeId,
+        device: &str,
+        lease_id: LeaseId,
+        released: Vec<LeaseId>,
+        slot_owner: Option<u64>,
+    ) -> Pending<(SnapshotView, Option<u32>)> {
         let duration_ms = convert_to_millis(self.config.lease_duration);
         let proposal = check_released(&released).map(|()| {
             let device = device.to_owned();
-            let operation = VolumeOperation::TakeLease { lease_id, device, duration_ms, released };
+            let operation =
+                VolumeOperation::TakeLease { lease_id, device, duration_ms, released, slot_owner };
             self.propose_operation(Operation::Volume(volume_id, operation))
         });
         let shard = self.clone();
         Box::pin(async move {
             let info =
                 proposal?.await?.ok_or_else(|| error!(Internal, "a lease has no snapshot"))?;
-            Ok(SnapshotView { shard, info })
+            let slot = slot_owner
+                .and_then(|owner| shard.lock_state().get_volume(volume_id).ok()?.slots.get_slot(owner));
+            Ok((SnapshotView { shard, info }, slot))
         })
     }
 
@@ -160,13 +177,15 @@ impl Shard {
                     transaction_id: record.transaction_id,
                 })
                 .collect();
-            let manifest = volume.manifest.clone();
+            let (manifest, record_floor) = (volume.manifest.clone(), volume.retention.get_record_floor());
             Ok(async move {
                 let remaining_count = limit - commits.len();
                 if remaining_count > 0 {
                     let older = self.layer_store.list_commits(&manifest, until, remaining_count);
                     commits.extend(older.await?);
                 }
+                // Compaction drops expired records from some layers before others.
+                commits.retain(|commit| commit.lsn >= record_floor);
                 Ok(commits)
             })
         });

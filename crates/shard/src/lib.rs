@@ -10,6 +10,7 @@
 //! - A read takes retention, tail and manifest from one applied state.
 //! - An object is deleted only if a committed checkpoint does not refer to it, and its name is at
 //!   or below that checkpoint's watermark, so that no later command can refer to it either.
+//! - Only the cluster that owns the object storage deletes objects (`ownership`).
 //!
 //! `docs/storage.md` describes the behaviour and the stored formats.
 
@@ -20,17 +21,23 @@ mod checkpoint;
 mod clock;
 mod command;
 mod config;
+mod deletion;
 mod deltas;
+mod devices;
+mod faults;
 mod format;
+mod generation;
 mod history;
 mod machine;
 mod naming;
+mod ownership;
 mod rebuild;
 mod shard;
 mod staging;
 mod state;
 pub mod testing;
 mod types;
+mod values;
 mod view;
 mod volumes;
 mod writes;
@@ -38,8 +45,9 @@ mod writes;
 pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
 pub use machine::ShardMachine;
+pub use ownership::{ClusterId, Ownership};
 pub use shard::{Pending, Shard};
 pub use staging::StagedPages;
-pub use state::{MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS};
+pub use state::{MAX_DEVICE_VALUE_BYTES, MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS, MAX_VOLUME_VALUE_BYTES};
 pub use types::*;
 pub use view::SnapshotView;

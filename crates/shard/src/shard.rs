@@ -113,6 +113,7 @@ impl Shard {
     /// On the leader, waits until everything committed before the call is applied.
     pub async fn read_barrier(&self) -> Result<()> {
         self.group.read_barrier().await.map_err(|cause| convert_propose_error(self.id, cause))?;
+        self.check_fence()?;
         self.group.get_state_machine().check_running()
     }
 
@@ -122,7 +123,8 @@ impl Shard {
         statistics.log_bytes = self.group.get_metrics().log_bytes;
         for volume in self.lock_state().iter_volumes() {
             let layer_count = volume.manifest.get_layers().len() as u64;
-            statistics.volume_count += 1;
+            statistics.volume_count += u64::from(volume.deletion.is_none());
+            statistics.deleted_volume_count += u64::from(volume.deletion.is_some());
             statistics.lease_count += volume.retention.get_leases().len() as u64;
             statistics.layer_count += layer_count;
             statistics.max_layers_per_volume = statistics.max_layers_per_volume.max(layer_count);
@@ -139,6 +141,7 @@ impl Shard {
     /// Returns the term in which this replica serves as leader.
     pub(crate) fn get_serving_term(&self) -> Result<u64> {
         self.group.get_state_machine().check_running()?;
+        self.check_fence()?;
         let GroupStatus { is_serving, term, leader, .. } = self.get_status();
         if !is_serving {
             return Err(convert_propose_error(self.id, ProposeError::NotLeader { leader }));
@@ -223,7 +226,7 @@ impl Shard {
         Read: Future<Output = Result<T, LayerError>>,
     {
         for _ in 0..MAX_READ_ATTEMPTS {
-            let read = start_read(self.lock_state().get_volume(volume_id)?)?;
+            let read = start_read(self.lock_state().get_stored_volume(volume_id)?)?;
             match read.await {
                 Err(LayerError::ObjectMissing(object)) => {
                     self.wait_until_unreferenced(volume_id, object).await?;
@@ -236,7 +239,7 @@ impl Shard {
 
     async fn wait_until_unreferenced(&self, volume_id: VolumeId, object: ObjectId) -> Result<()> {
         let is_unreferenced = |state: &ShardState| {
-            let volume = state.get_volume(volume_id);
+            let volume = state.get_stored_volume(volume_id);
             !volume.is_ok_and(|volume| volume.iter_extents().any(|extent| extent.object == object))
         };
         if !self.catch_up_until(is_unreferenced).await? {

@@ -1,7 +1,7 @@
 //! An object store in memory that injects faults, for tests and the simulation.
 //!
 //! Any request may be delayed or fail. A write outlives its caller, may lose its reply, and may
-//! take effect after it has returned an error. Reusing the name of a stored object panics.
+//! take effect after it has returned an error. Each object must be created conditionally.
 
 use std::{fmt, sync::Arc, time::Duration};
 
@@ -111,11 +111,14 @@ impl fmt::Display for FaultyStore {
 
 #[async_trait]
 impl ObjectStore for FaultyStore {
-    async fn put_opts(&self, path: &Path, data: PutPayload, _: PutOptions) -> Result<PutResult> {
+    async fn put_opts(&self, path: &Path, data: PutPayload, options: PutOptions) -> Result<PutResult> {
+        assert_eq!(options.mode, PutMode::Create, "the put of {path} could overwrite an object");
         let (objects, path) = (self.objects.clone(), path.clone());
         let create_object = async move {
-            let result = objects.put_opts(&path, data, PutMode::Create.into()).await;
-            Ok(result.expect("an object name is never reused"))
+            let result = objects.put_opts(&path, data, options).await;
+            // Nodes race for a name only under `owners/`.
+            assert!(result.is_ok() || path.prefix_matches(&"owners".into()), "{path} is reused");
+            result
         };
         self.clone().run_write(create_object).await
     }

@@ -88,6 +88,8 @@ pub struct RawPage {
 pub struct ShardStatistics {
     /// Volumes, importing ones included.
     pub volume_count: u64,
+    /// Volumes that can still be undeleted.
+    pub deleted_volume_count: u64,
     /// Held (lease id, LSN) pairs.
     pub lease_count: u64,
     /// Layers of all volumes.
@@ -135,6 +137,43 @@ pub struct RebuildReport {
     pub dropped_lease_count: u64,
     /// Unfinished imports and uploads that were dropped.
     pub dropped_upload_count: u64,
+    /// The recovered volumes that are deleted, and can be undeleted.
+    pub deleted_volumes: Vec<RebuiltVolume>,
+    /// What is damaged or could not be adopted.
+    pub failures: Vec<RebuildFailure>,
+}
+
+impl RebuildReport {
+    pub(crate) fn append_report(mut self, other: Self) -> Self {
+        self.volumes.extend(other.volumes);
+        self.deleted_volumes.extend(other.deleted_volumes);
+        self.failures.extend(other.failures);
+        self.dropped_lease_count += other.dropped_lease_count;
+        self.dropped_upload_count += other.dropped_upload_count;
+        self
+    }
+}
+
+/// A volume that a rebuild could not recover whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RebuildFailure {
+    /// Absent if the shard's checkpoint is lost, and with it the names of its volumes.
+    pub volume: Option<String>,
+    /// The first fault that was found.
+    pub reason: String,
+    /// The volume was adopted all the same, because `allow_damaged` was set.
+    pub is_adopted: bool,
+}
+
+/// A lasting failure of a shard's use of object storage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageFault {
+    /// The work that fails, such as `flush`.
+    pub step: String,
+    /// The latest error.
+    pub message: String,
+    /// The node cannot read or store data, so it reports itself as not ready.
+    pub blocks_readiness: bool,
 }
 
 /// One recovered volume. Commits after `lsn` are lost.

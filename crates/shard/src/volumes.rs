@@ -1,4 +1,4 @@
-//! Creating, finding and deleting volumes.
+//! Creating and finding volumes.
 
 use lazypage_core::{
     PageSize, Result, TransactionId, VolumeId,
@@ -37,7 +37,7 @@ impl Shard {
     /// Describes the named volumes in the applied state. `leader` is left empty.
     pub fn list_volumes(&self) -> Vec<VolumeInfo> {
         let state = self.lock_state();
-        let named = state.iter_volumes().filter(|volume| !volume.head.is_importing);
+        let named = state.iter_volumes().filter(|volume| volume.is_named());
         named.map(|volume| volume.get_info()).collect()
     }
 
@@ -50,6 +50,8 @@ impl Shard {
         is_importing: bool,
     ) -> Result<()> {
         check_name(name)?;
+        // A cluster that does not own its object storage gets no volume, and so takes no commit.
+        self.ensure_generation(self.get_serving_term()?).await?;
         let import_timeout_ms = is_importing.then(|| convert_to_millis(self.config.upload_timeout));
         let operation = Operation::CreateVolume {
             id: volume_id,
@@ -58,11 +60,6 @@ impl Shard {
             import_timeout_ms,
         };
         self.propose_operation(operation).await.map(drop)
-    }
-
-    /// Deletes a volume, if it exists. Its objects are deleted after the next checkpoint.
-    pub async fn delete_volume(&self, volume_id: VolumeId) -> Result<()> {
-        self.propose_operation(Operation::DeleteVolume(volume_id)).await.map(drop)
     }
 
     /// Sets [`VolumeHead::minimum_user_version`], once for each `transaction_id`.

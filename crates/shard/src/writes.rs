@@ -67,6 +67,7 @@ impl Shard {
         }
         self.check_backlog("unflushed tail", unflushed_bytes, self.config.max_backlog_bytes)?;
         self.check_log_size()?;
+        self.check_fence()?;
 
         let (mut commit, mut reservation) = (None, None);
         if let Some(change) = change {

@@ -27,17 +27,17 @@ fn render_metrics(recorder: &PrometheusHandle) -> String {
 }
 
 /// Installs the process's metrics recorder, and returns a future that serves `/metrics`,
-/// `/health/live` and `/health/ready` until it is dropped.
+/// `/health/live` and `/health/ready` until it is dropped. An error of `check_readiness` is the
+/// body of a reply with status 503.
 pub fn serve_monitoring(
     listener: TcpListener,
-    is_ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
+    check_readiness: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
 ) -> impl Future<Output = ()> + Send {
     let recorder = RECORDER.as_ref();
     let get_readiness = move || {
-        std::future::ready(if is_ready() {
-            StatusCode::OK
-        } else {
-            StatusCode::SERVICE_UNAVAILABLE
+        std::future::ready(match check_readiness() {
+            Ok(()) => (StatusCode::OK, String::new()),
+            Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
         })
     };
     let router = Router::new()

@@ -4,13 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use lazypage_shard::RebuildReport;
-use serde_json::json;
+use lazypage_core::{error, wire::RebuildOptions};
+use lazypage_shard::{RebuildFailure, RebuildReport, RebuiltVolume};
+use serde_json::{Value, json};
 
 use super::local_cluster::{open_cluster, select_local_config};
 use crate::{
     context::GlobalArguments,
-    output::{Report, format_time},
+    output::{Report, describe_failure, format_time},
 };
 
 #[derive(Args)]
@@ -18,43 +19,102 @@ pub struct RebuildArguments {
     /// The directory of a cluster on this machine [default: the cluster in --config]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// Only verify the objects and report; safe while the cluster that owns them is running
+    #[arg(long, conflicts_with = "force")]
+    dry_run: bool,
+    /// Take over from a cluster that is still running; it stops serving, and its latest commits are lost
+    #[arg(long)]
+    force: bool,
+    /// Check that each object exists and has its length, without reading it
+    #[arg(long)]
+    skip_checksums: bool,
+    /// Also recover the volumes that lack an object; a read of a lost page fails
+    #[arg(long)]
+    allow_damaged: bool,
 }
 
 pub fn run_rebuild_command(
     global: &GlobalArguments,
     arguments: &RebuildArguments,
 ) -> Result<Report> {
-    let Some(directory) = &arguments.data_dir else { return rebuild_cluster(global) };
+    let Some(directory) = &arguments.data_dir else { return rebuild_cluster(global, arguments) };
     let cluster = open_cluster(directory)?;
     cluster.bootstrap_lost_nodes()?;
     cluster.start_all()?;
-    rebuild_cluster(&select_local_config(global, &cluster))
+    rebuild_cluster(&select_local_config(global, &cluster), arguments)
 }
 
-fn rebuild_cluster(global: &GlobalArguments) -> Result<Report> {
-    let (mut volumes, mut dropped_lease_count, mut dropped_upload_count) = (Vec::new(), 0, 0);
-    for shard_report in global.connect_admin()?.rebuild_cluster()? {
-        let report: RebuildReport = serde_json::from_str(&shard_report)?;
-        dropped_lease_count += report.dropped_lease_count;
-        dropped_upload_count += report.dropped_upload_count;
-        volumes.extend(report.volumes.iter().map(|volume| {
+fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Result<Report> {
+    let RebuildArguments { dry_run: is_dry_run, force, skip_checksums, allow_damaged, .. } = *arguments;
+    let admin = global.connect_admin()?;
+    if !is_dry_run {
+        admin.take_over_storage(force)?;
+    }
+    let shards = admin.rebuild_volumes(RebuildOptions { is_dry_run, skip_checksums, allow_damaged })?;
+    let shards = shards.iter().map(|json| serde_json::from_str(json));
+    let shards = shards.collect::<Result<Vec<RebuildReport>, _>>()?;
+
+    let volumes = convert_volumes(&shards, |shard| &shard.volumes);
+    let deleted_volumes = convert_volumes(&shards, |shard| &shard.deleted_volumes);
+    let lease_count: u64 = shards.iter().map(|shard| shard.dropped_lease_count).sum();
+    let upload_count: u64 = shards.iter().map(|shard| shard.dropped_upload_count).sum();
+    let text = format!(
+        "{} {} volume(s) and {} deleted one(s). Lost: commits after each LSN, volumes created since \
+         their shard's checkpoint, all leases of volumes that are not deleted, and unfinished uploads.",
+        if is_dry_run { "a rebuild would recover" } else { "recovered" },
+        volumes.len(),
+        deleted_volumes.len(),
+    );
+    let json = json!({
+        "deleted_volumes": deleted_volumes,
+        "dropped_lease_count": lease_count,
+        "dropped_upload_count": upload_count,
+    });
+    let mut report = Report::from_list("volumes", volumes, &["name", "lsn", "checkpoint_time"]);
+    report.append_report(Report::new(json, text));
+    Ok(report_failures(report, shards.into_iter().flat_map(|shard| shard.failures).collect()))
+}
+
+fn convert_volumes(
+    shards: &[RebuildReport],
+    select_volumes: fn(&RebuildReport) -> &Vec<RebuiltVolume>,
+) -> Vec<Value> {
+    let volumes = shards.iter().flat_map(|shard| {
+        select_volumes(shard).iter().map(|volume| {
             json!({
                 "name": volume.name,
                 "lsn": volume.lsn,
                 "id": volume.id.to_string(),
                 "previous_id": volume.previous_id.to_string(),
-                "checkpoint_time_ms": report.checkpoint_time_ms,
-                "checkpoint_time": report.checkpoint_time_ms.map(format_time),
+                "checkpoint_time_ms": shard.checkpoint_time_ms,
+                "checkpoint_time": shard.checkpoint_time_ms.map(format_time),
             })
-        }));
+        })
+    });
+    volumes.collect()
+}
+
+/// Adds `failures` to `report`, which becomes an error if one of them is not adopted.
+fn report_failures(mut report: Report, failures: Vec<RebuildFailure>) -> Report {
+    if failures.is_empty() {
+        report.json["failures"] = json!([]);
+        return report;
     }
-    let text = format!(
-        "recovered {} volume(s). Lost: commits after each LSN, volumes created since their shard's \
-         checkpoint, {dropped_lease_count} lease(s) and {dropped_upload_count} unfinished upload(s).",
-        volumes.len()
-    );
-    let json = json!({ "dropped_lease_count": dropped_lease_count, "dropped_upload_count": dropped_upload_count });
-    let mut report = Report::from_list("volumes", volumes, &["name", "lsn", "checkpoint_time"]);
-    report.append_report(Report::new(json, text));
-    Ok(report)
+    let rows = failures.iter().map(|failure| json!(failure)).collect();
+    report.append_report(Report::from_list("failures", rows, &["volume", "is_adopted", "reason"]));
+    let lost_names: Vec<_> = (failures.iter().filter(|failure| !failure.is_adopted))
+        .map(|failure| failure.volume.as_deref().unwrap_or("(a whole shard)"))
+        .collect();
+    if !lost_names.is_empty() {
+        let error = error!(
+            Corrupt,
+            "not recovered: {}. Their remaining objects are kept. Remove the cause and repeat the \
+             rebuild, or pass --allow-damaged",
+            lost_names.join(", ")
+        );
+        let failure = describe_failure(&error.into());
+        report.exit_code = failure.exit_code;
+        report.append_report(failure);
+    }
+    report
 }

@@ -1,7 +1,10 @@
 //! The cluster's own view of its nodes, shards, hot volumes and stores.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use lazypage_placement::{ClusterStatus, METADATA_GROUP_ID};
+use lazypage_shard::StorageFault;
 use lazypage_store::StoreReport;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -18,12 +21,21 @@ struct VolumeTotals {
     stored_bytes: u64,
     unflushed_bytes: u64,
     hot_volumes: Vec<Value>,
+    shards: Vec<ShardReport>,
+}
+
+/// What a shard's leader reports, if it answers.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct ShardReport {
+    leader: String,
+    storage_faults: Vec<StorageFault>,
 }
 
 pub fn report_status(global: &GlobalArguments) -> Result<Report> {
     let reply = global.connect_admin()?.get_cluster_status()?;
     let status: ClusterStatus = serde_json::from_str(&reply).context("cannot parse the status")?;
-    let VolumeTotals { volume_count, stored_bytes, unflushed_bytes, hot_volumes } =
+    let VolumeTotals { volume_count, stored_bytes, unflushed_bytes, hot_volumes, shards } =
         serde_json::from_str(&reply)?;
 
     let node_columns = [
@@ -42,6 +54,11 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
     if !blocked_replicas.is_empty() {
         let columns = ["shard", "node", "reason"];
         report.append_report(Report::from_list("blocked_replicas", blocked_replicas, &columns));
+    }
+    let storage_faults = list_storage_faults(&shards);
+    if !storage_faults.is_empty() {
+        let columns = ["node", "step", "shard_count", "message"];
+        report.append_report(Report::from_list("storage_faults", storage_faults, &columns));
     }
     let totals = json!({ "volume_count": volume_count, "stored_bytes": stored_bytes, "unflushed_bytes": unflushed_bytes });
     report.append_report(Report::from_fields(
@@ -99,6 +116,20 @@ fn list_nodes(status: &ClusterStatus) -> Vec<Value> {
         })
     });
     nodes.collect()
+}
+
+/// Lists each step that fails on a node once, with the error of one of its shards.
+fn list_storage_faults(shards: &[ShardReport]) -> Vec<Value> {
+    let mut faults = BTreeMap::new();
+    for shard in shards {
+        for StorageFault { step, message, .. } in &shard.storage_faults {
+            faults.entry((&shard.leader, step)).or_insert((0, message)).0 += 1;
+        }
+    }
+    let rows = faults.into_iter().map(|((node, step), (shard_count, message))| {
+        json!({ "node": node, "step": step, "shard_count": shard_count, "message": message })
+    });
+    rows.collect()
 }
 
 /// Lists the replicas whose recovery makes no progress.

@@ -4,8 +4,8 @@ use anyhow::Result;
 use clap::Subcommand;
 use lazypage_client::admin::Admin;
 use lazypage_core::{
-    LeaseId, Lsn, PageSize, TransactionId,
-    wire::{LeaseInfo, NamedSnapshot, VolumeInfo},
+    LeaseId, Lsn, PageSize, TransactionId, VolumeId,
+    wire::{DeletedVolume, LeaseInfo, NamedSnapshot, VolumeInfo},
 };
 use lazypage_placement::Change;
 use serde_json::{Value, json};
@@ -27,9 +27,28 @@ pub enum VolumeCommand {
     /// Show the latest LSN, the size and the leader
     Info { volume: String },
     /// List all volumes
-    List,
-    /// Delete a volume with its snapshots and leases
-    Delete { volume: String },
+    List {
+        /// List the deleted volumes that can still be undeleted instead
+        #[arg(long)]
+        deleted: bool,
+    },
+    /// Delete a volume; `volume undelete` recovers it for 7 days
+    Delete {
+        volume: String,
+        /// Destroy it for good, with its snapshots and leases; it may already be deleted
+        #[arg(long)]
+        purge: bool,
+        /// Which of several volumes with this name to purge, from `volume list --deleted`
+        #[arg(long, value_name = "UUID", requires = "purge")]
+        id: Option<VolumeId>,
+    },
+    /// Recover a deleted volume with its id, snapshots and leases
+    Undelete {
+        volume: String,
+        /// From `volume list --deleted` [default: the last one deleted]
+        #[arg(long, value_name = "UUID")]
+        id: Option<VolumeId>,
+    },
     /// List commits, newest first
     Log {
         volume: String,
@@ -99,14 +118,26 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
             report_volume(&admin.create_volume(&volume, page_size)?)
         }
         VolumeCommand::Info { volume } => report_volume(&admin.get_volume_info(&volume)?),
-        VolumeCommand::List => {
+        VolumeCommand::List { deleted: true } => {
+            let volumes = admin.list_deleted_volumes()?.iter().map(convert_deleted_volume).collect();
+            let columns = ["name", "lsn", "stored_bytes", "deleted_at", "deleted_by", "purge_at", "volume_id"];
+            Report::from_list("volumes", volumes, &columns)
+        }
+        VolumeCommand::List { deleted: false } => {
             let volumes = admin.list_volumes()?.iter().map(convert_volume).collect();
             Report::from_list("volumes", volumes, VOLUME_FIELDS)
         }
-        VolumeCommand::Delete { volume } => {
-            admin.delete_volume(&volume)?;
-            Report::new(json!({ "name": volume }), format!("deleted volume {volume}"))
+        VolumeCommand::Delete { volume, purge: true, id } => {
+            let id = admin.purge_volume(&volume, id)?;
+            let json = json!({ "name": volume, "volume_id": id.to_string() });
+            Report::new(json, format!("purged volume {volume} with the id {id}"))
         }
+        VolumeCommand::Delete { volume, purge: false, .. } => {
+            admin.delete_volume(&volume)?;
+            let text = format!("deleted volume {volume}; `lazypage volume undelete` recovers it until it is purged");
+            Report::new(json!({ "name": volume }), text)
+        }
+        VolumeCommand::Undelete { volume, id } => report_volume(&admin.undelete_volume(&volume, id)?),
         VolumeCommand::Log { volume, until, limit } => {
             let commits = admin.list_commits(&volume, until, limit)?.into_iter().map(|commit| {
                 json!({
@@ -205,6 +236,14 @@ fn convert_volume(info: &VolumeInfo) -> Value {
         "stored_bytes": info.stored_bytes,
         "minimum_user_version": info.minimum_user_version,
     })
+}
+
+fn convert_deleted_volume(volume: &DeletedVolume) -> Value {
+    let mut json = convert_volume(&volume.info);
+    json["deleted_by"] = json!(volume.deleted_by);
+    json["deleted_at"] = json!(format_time(volume.deleted_at_ms));
+    json["purge_at"] = json!(format_time(volume.purge_at_ms));
+    json
 }
 
 fn convert_snapshot(snapshot: &NamedSnapshot) -> Value {

@@ -1,10 +1,10 @@
 //! Management of volumes, their history, snapshots and leases, and of the cluster.
 
 use lazypage_core::{
-    ErrorKind, LeaseId, Lsn, PageSize, Result, TransactionId, VolumeId, bail,
+    ErrorKind, LeaseId, Lsn, PageSize, Result, TransactionId, VolumeId, bail, error,
     limits::check_name,
     wire::{
-        AdminReply, ClusterOperation, CommitInfo, Frame, LeaseInfo, NamedSnapshot, Operation,
+        AdminReply, ClusterOperation, CommitInfo, DeletedVolume, RebuildOptions, Frame, LeaseInfo, NamedSnapshot, Operation,
         Request, VolumeAdminOperation, VolumeInfo, VolumeRef,
     },
 };
@@ -36,19 +36,51 @@ impl Admin {
         Ok(volumes)
     }
 
-    /// Deletes a volume with all its snapshots and leases.
+    /// Deletes a volume and frees its name. [`Self::undelete_volume`] recovers it for 7 days.
     pub fn delete_volume(&self, name: &str) -> Result<()> {
-        let id = Some(self.get_volume_info(name)?.head.volume_id);
-        self.delete_volume_by_id(&VolumeRef { name: name.to_owned(), id })
+        let transaction_id = TransactionId(generate_id_bytes());
+        let id = self.get_volume_info(name)?.head.volume_id;
+        self.manage_volume_by_id(name, id, VolumeAdminOperation::Delete { transaction_id }).map(drop)
     }
 
+    /// Returns the volumes that can be undeleted, ordered by name and then by the time of deletion.
+    pub fn list_deleted_volumes(&self) -> Result<Vec<DeletedVolume>> {
+        let mut volumes = read_deleted_volumes(self.manage_cluster(ClusterOperation::ListDeletedVolumes)?);
+        volumes.sort_by(|left, right| left.info.name.cmp(&right.info.name));
+        Ok(volumes)
+    }
+
+    /// Recovers a deleted volume with its id, snapshots, outcomes and leases: the one with `id`, by
+    /// default the last one deleted. Fails with `VolumeExists` if the name is taken.
+    pub fn undelete_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeInfo> {
+        let operation = VolumeAdminOperation::Undelete { transaction_id: TransactionId(generate_id_bytes()) };
+        let id = self.find_deleted_volume(name, id)?;
+        self.manage_volume_by_id(name, id, operation).and_then(read_volume_info)
+    }
+
+    /// Destroys a volume for good, and returns its id. Without `id`, that is the volume that has
+    /// the name, or else the last deleted one that had it.
+    pub fn purge_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeId> {
+        let id = match self.get_volume_info(name).map(|info| info.head.volume_id) {
+            Ok(named_id) if id.is_none_or(|id| id == named_id) => named_id,
+            Err(error) if error.kind != ErrorKind::VolumeNotFound => return Err(error),
+            _ => self.find_deleted_volume(name, id)?,
+        };
+        self.manage_volume_by_id(name, id, VolumeAdminOperation::Purge).and(Ok(id))
+    }
+
+    fn find_deleted_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeId> {
+        let volumes = read_deleted_volumes(self.manage_volume(name, VolumeAdminOperation::ListDeleted)?);
+        let mut ids = volumes.iter().map(|volume| volume.info.head.volume_id);
+        ids.rfind(|found| id.is_none_or(|id| id == *found)).ok_or_else(|| match id {
+            Some(id) => error!(VolumeNotFound, "no deleted volume {name:?} has the id {id}"),
+            None => error!(VolumeNotFound, "no deleted volume is named {name:?}"),
+        })
+    }
+
+    /// Destroys the volume of an import that has failed.
     pub(super) fn delete_volume_by_id(&self, volume: &VolumeRef) -> Result<()> {
-        use ErrorKind::{VolumeNotFound, VolumeRecreated};
-        match self.send_operation(volume, Operation::Admin(VolumeAdminOperation::Delete), false) {
-            // An earlier copy of this request may have deleted it.
-            Err(error) if !matches!(error.kind, VolumeNotFound | VolumeRecreated) => Err(error),
-            _ => Ok(()),
-        }
+        self.send_operation(volume, Operation::Admin(VolumeAdminOperation::Purge), false).map(drop)
     }
 
     /// Returns up to `limit` commits at or before `until` (by default the head), newest first.
@@ -187,15 +219,41 @@ impl Admin {
         Ok(read_json(self.manage_cluster(operation)?).ok())
     }
 
-    /// On a new cluster, adopts the volumes that a lost cluster left in object storage. Returns one
-    /// JSON report per shard.
+    /// On a new cluster, takes over the object storage of a lost cluster and adopts its volumes.
+    /// Returns one JSON report per shard. Fails with `Corrupt` if a volume is not recovered.
     pub fn rebuild_cluster(&self) -> Result<Vec<String>> {
-        let frames = self.manage_cluster(ClusterOperation::Rebuild)?;
+        self.take_over_storage(false)?;
+        let reports = self.rebuild_volumes(RebuildOptions::default())?;
+        let parse_report = |report: &String| serde_json::from_str::<serde_json::Value>(report).ok();
+        let failures: Vec<_> = (reports.iter().filter_map(parse_report))
+            .flat_map(|report| report["failures"].as_array().cloned().unwrap_or_default())
+            .collect();
+        if !failures.is_empty() {
+            bail!(Corrupt, "not every volume is recovered: {}", serde_json::Value::from(failures));
+        }
+        Ok(reports)
+    }
+
+    /// Makes this cluster the owner of its object storage, and fences the previous owner. Without
+    /// `force`, it waits a few seconds and fails if that one is running.
+    pub fn take_over_storage(&self, force: bool) -> Result<()> {
+        self.manage_cluster(ClusterOperation::TakeOverStorage { force }).map(drop)
+    }
+
+    /// After [`Self::take_over_storage`], verifies and adopts the previous owner's volumes. Returns
+    /// one JSON report per shard, whose `failures` name the volumes that are not recovered.
+    pub fn rebuild_volumes(&self, options: RebuildOptions) -> Result<Vec<String>> {
+        let frames = self.manage_cluster(ClusterOperation::Rebuild(options))?;
         Ok(frames.into_iter().filter_map(|frame| read_json(vec![frame]).ok()).collect())
     }
 
     fn manage_volume(&self, name: &str, operation: VolumeAdminOperation) -> Result<Vec<Frame>> {
         self.send_operation(&reference_by_name(name), Operation::Admin(operation), false)
+    }
+
+    fn manage_volume_by_id(&self, name: &str, id: VolumeId, operation: VolumeAdminOperation) -> Result<Vec<Frame>> {
+        let volume = VolumeRef { name: name.to_owned(), id: Some(id) };
+        self.send_operation(&volume, Operation::Admin(operation), true)
     }
 
     fn manage_cluster(&self, operation: ClusterOperation) -> Result<Vec<Frame>> {
@@ -208,6 +266,14 @@ fn read_volume_info(frames: Vec<Frame>) -> Result<VolumeInfo> {
         Frame::Admin(AdminReply::Volume(info)) => Some(info),
         _ => None,
     })
+}
+
+fn read_deleted_volumes(frames: Vec<Frame>) -> Vec<DeletedVolume> {
+    let batches = frames.into_iter().filter_map(|frame| match frame {
+        Frame::Admin(AdminReply::DeletedVolumes(batch)) => Some(batch),
+        _ => None,
+    });
+    batches.flatten().collect()
 }
 
 fn read_json(frames: Vec<Frame>) -> Result<String> {

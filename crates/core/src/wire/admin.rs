@@ -18,8 +18,19 @@ pub enum VolumeAdminOperation {
     },
     /// Replies `Volume`, linearizably.
     Info,
-    /// Needs `VolumeRef::id`, so that a delayed duplicate cannot delete a successor.
-    Delete,
+    /// Hides the volume until it is undeleted or purged. Needs `VolumeRef::id`, so that a delayed
+    /// duplicate cannot delete a successor.
+    Delete {
+        transaction_id: TransactionId,
+    },
+    /// Replies `DeletedVolumes` with those that had this name, in the order of their deletion.
+    ListDeleted,
+    /// Gives a deleted volume its name again. Needs `VolumeRef::id`. Replies `Volume`.
+    Undelete {
+        transaction_id: TransactionId,
+    },
+    /// Destroys a volume, deleted or not. Needs `VolumeRef::id`.
+    Purge,
     /// Replies `Log` with up to `limit` commits at or before `until`, newest first.
     Log {
         until: Option<Lsn>,
@@ -68,9 +79,25 @@ pub enum ClusterOperation {
     Status,
     /// A change of nodes or stores, as the JSON that the placement controller defines.
     ChangeTopology { transaction_id: TransactionId, json: String },
-    /// On a new cluster, adopts the volumes that a lost cluster left in object storage. Replies
-    /// with one `Json` report per shard.
-    Rebuild,
+    /// Makes this cluster the owner of its object storage. Without `force`, it fails if the
+    /// previous owner is running.
+    TakeOverStorage { force: bool },
+    /// After `TakeOverStorage`, adopts the volumes that a lost cluster left in object storage.
+    /// Replies with one `Json` report per shard.
+    Rebuild(RebuildOptions),
+    /// Replies with any number of `DeletedVolumes`.
+    ListDeletedVolumes,
+}
+
+/// How a rebuild treats the objects of the lost cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RebuildOptions {
+    /// Only verifies and reports. It needs no takeover, and changes nothing.
+    pub is_dry_run: bool,
+    /// Checks the length of each object, and reads none.
+    pub skip_checksums: bool,
+    /// Also adopts the volumes that lack an object. A read of a lost page fails with `Corrupt`.
+    pub allow_damaged: bool,
 }
 
 /// The payload of `Frame::Admin`.
@@ -82,6 +109,7 @@ pub enum AdminReply {
     Snapshots(Vec<NamedSnapshot>),
     Leases(Vec<LeaseInfo>),
     Json(String),
+    DeletedVolumes(Vec<DeletedVolume>),
 }
 
 /// The state of a volume.
@@ -94,6 +122,17 @@ pub struct VolumeInfo {
     /// Per copy.
     pub stored_bytes: u64,
     pub minimum_user_version: Option<i32>,
+}
+
+/// A volume that can still be undeleted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeletedVolume {
+    pub info: VolumeInfo,
+    /// The device named in the token that deleted it.
+    pub deleted_by: String,
+    pub deleted_at_ms: u64,
+    /// The earliest Unix time at which it is purged.
+    pub purge_at_ms: u64,
 }
 
 /// One line of a volume's log.

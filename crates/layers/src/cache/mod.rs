@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use lazypage_core::UploadPriority;
-use object_store::{ObjectStore, ObjectStoreExt, PutOptions};
+use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{DefaultHashBuilder, Lifecycle, Weighter};
@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 
 use self::disk::DiskCache;
 pub use self::options::{CacheOptions, StorageStatistics};
-use crate::{Extent, LayerError, ObjectId, Result};
+use crate::{Extent, LayerError, ObjectId, Result, create_object};
 
 const BLOCK_SIZE: u64 = 32 << 10;
 /// The most blocks in one request. Longer ranges are split into parallel requests.
@@ -216,11 +216,9 @@ impl BlockCache {
         priority: UploadPriority,
     ) -> Result<()> {
         let path = object.to_path();
-        let mut options = PutOptions::default();
-        options.extensions.insert(priority);
-        let request = self.store.put_opts(&path, data.clone().into(), options);
+        let request = create_object(&*self.store, &path, data.clone(), priority);
         match tokio::time::timeout(self.options.request_timeout, request).await {
-            Ok(Ok(_)) => {}
+            Ok(Ok(())) => {}
             Ok(Err(error)) => return Err(LayerError::storage(format!("put {object}: {error}"))),
             Err(_) => return Err(LayerError::storage(format!("put {object}: timed out"))),
         }

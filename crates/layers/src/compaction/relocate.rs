@@ -5,9 +5,7 @@
 
 use std::sync::Arc;
 
-use crate::format::index::IndexBlock;
-use crate::format::root::Root;
-use crate::format::{BlobRange, verify_checksum};
+use crate::format::verify_checksum;
 use crate::sink::ObjectSink;
 use crate::{Extent, Layer, LayerStore, Result};
 
@@ -18,7 +16,7 @@ pub(super) async fn relocate_extents(
     layer: &Layer,
     extent_indexes: &[usize],
 ) -> Result<Layer> {
-    let blobs = list_blobs(store, layer).await?;
+    let blobs = store.list_blobs(layer).await?;
     let mut output = layer.clone();
     for &index in extent_indexes {
         let (start, extent) = layer.extents[index];
@@ -33,20 +31,4 @@ pub(super) async fn relocate_extents(
         Arc::make_mut(&mut output.extents)[index].1 = sink.append_bytes(&bytes).await?;
     }
     Ok(output)
-}
-
-/// Returns every blob that a read of `layer` can reach, by ascending offset.
-async fn list_blobs(store: &LayerStore, layer: &Layer) -> Result<Vec<BlobRange>> {
-    let root: Arc<Root> = store.load_block(layer, layer.root).await?;
-    let mut blobs = vec![layer.root];
-    blobs.extend(&root.filters);
-    blobs.extend(root.record_blocks.iter().map(|entry| entry.blob));
-    for entry in &root.index_blocks {
-        let block: Arc<IndexBlock> = store.load_block(layer, entry.blob).await?;
-        blobs.push(entry.blob);
-        blobs.extend((0..block.pages.len()).map(|chain| block.get_chain_range(chain)));
-        tokio::task::coop::consume_budget().await;
-    }
-    blobs.sort_by_key(|blob| blob.offset);
-    Ok(blobs)
 }

@@ -1,9 +1,9 @@
 //! Manages one volume.
 
 use lazypage_core::{
-    Digest, Result, VolumeId, bail,
+    Digest, Result, TransactionId, VolumeId, bail, error,
     limits::check_name,
-    wire::{AdminReply, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef},
+    wire::{AdminReply, DeletedVolume, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef},
 };
 
 use super::{
@@ -28,11 +28,17 @@ pub async fn run_admin_operation(
             shard.create_volume(&volume.name, id, page_size, is_importing).await?;
             id
         }
-        Delete => return delete_volume(context, volume).await,
+        Delete { transaction_id } => return delete_volume(context, volume, transaction_id).await,
+        Purge => return purge_volume(context, volume).await,
+        Undelete { transaction_id } => undelete_volume(context, volume, transaction_id).await?,
+        ListDeleted => {
+            let volumes = list_deleted_volumes(context, &volume.name).await?;
+            return context.sink.send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes))).await;
+        }
         _ => context.resolve_linearizably(volume).await?,
     };
     let reply = match operation {
-        Create { .. } | Info | Delete => describe_volume(context, volume_id)?,
+        Create { .. } | Info | Delete { .. } | Undelete { .. } | Purge | ListDeleted => describe_volume(context, volume_id)?,
         Log { until, limit } => {
             AdminReply::Log(shard.list_commits(volume_id, until, limit.min(MAX_LOG_LENGTH)).await?)
         }
@@ -71,15 +77,47 @@ fn describe_volume(context: &Context<'_>, volume_id: VolumeId) -> Result<AdminRe
     Ok(AdminReply::Volume(VolumeInfo { leader: context.node.name.clone(), ..info }))
 }
 
+/// Returns the id that an operation needs, so that a delayed duplicate cannot affect a successor.
+fn require_id(volume: &VolumeRef) -> Result<VolumeId> {
+    volume.id.ok_or_else(|| error!(InvalidArgument, "the request lacks the id of {:?}", volume.name))
+}
+
+async fn list_deleted_volumes(context: &Context<'_>, name: &str) -> Result<Vec<DeletedVolume>> {
+    context.shard.read_barrier().await?;
+    let mut volumes = context.shard.list_deleted_volumes()?;
+    volumes.retain(|volume| volume.info.name == name);
+    Ok(volumes)
+}
+
+/// Returns the id of `volume` if a volume with that name has it, deleted or not. The token covers
+/// only the name.
+async fn find_stored_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<Option<VolumeId>> {
+    let id = require_id(volume)?;
+    context.shard.read_barrier().await?;
+    Ok(context.shard.has_stored_volume(id, &volume.name).then_some(id))
+}
+
 /// Succeeds also if the volume is already deleted, since a request may be delivered twice.
-async fn delete_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<()> {
-    use lazypage_core::ErrorKind::{VolumeNotFound, VolumeRecreated};
-    if volume.id.is_none() {
-        bail!(InvalidArgument, "deleting volume {:?} requires its id", volume.name);
-    }
-    match context.resolve_linearizably(volume).await {
-        Ok(volume_id) => context.shard.delete_volume(volume_id).await,
-        Err(error) if matches!(error.kind, VolumeNotFound | VolumeRecreated) => Ok(()),
-        Err(error) => Err(error),
-    }
+async fn delete_volume(context: &Context<'_>, volume: &VolumeRef, transaction_id: TransactionId) -> Result<()> {
+    let Some(id) = find_stored_volume(context, volume).await? else { return Ok(()) };
+    let device = &context.claims.device;
+    context.shard.delete_volume(id, transaction_id, device).await?;
+    tracing::warn!(volume = volume.name, %id, device, "deleted a volume");
+    Ok(())
+}
+
+async fn undelete_volume(context: &Context<'_>, volume: &VolumeRef, transaction_id: TransactionId) -> Result<VolumeId> {
+    let Some(id) = find_stored_volume(context, volume).await? else {
+        bail!(VolumeNotFound, "no deleted volume {:?} has that id", volume.name);
+    };
+    context.shard.undelete_volume(id, transaction_id).await?;
+    tracing::warn!(volume = volume.name, %id, device = context.claims.device, "undeleted a volume");
+    Ok(id)
+}
+
+async fn purge_volume(context: &Context<'_>, volume: &VolumeRef) -> Result<()> {
+    let Some(id) = find_stored_volume(context, volume).await? else { return Ok(()) };
+    context.shard.purge_volume(id).await?;
+    tracing::warn!(volume = volume.name, %id, device = context.claims.device, "purged a volume");
+    Ok(())
 }

@@ -7,6 +7,7 @@ use lazypage_core::{
     Result, error,
     wire::{AdminReply, ClusterOperation, Frame, FrameDecoder, VolumeInfo},
 };
+use lazypage_shard::{Ownership, Shard};
 use lazypage_transport::server::FrameSink;
 use serde_json::{Value, json};
 
@@ -36,7 +37,10 @@ pub async fn run_cluster_operation(
         ClusterOperation::Status => {
             return send_json(sink, collect_status(node, request).await?).await;
         }
-        ClusterOperation::ListVolumes | ClusterOperation::Rebuild => {}
+        ClusterOperation::ListVolumes
+        | ClusterOperation::ListDeletedVolumes
+        | ClusterOperation::TakeOverStorage { .. }
+        | ClusterOperation::Rebuild(_) => {}
     }
     let mut replies = stream::iter(0..node.topology.get_shard_count())
         .map(|shard_id| ask_shard(node, shard_id, request))
@@ -46,13 +50,46 @@ pub async fn run_cluster_operation(
             sink.send_frame(&Frame::Admin(reply)).await?;
         }
     }
+    if let ClusterOperation::TakeOverStorage { force } = operation {
+        get_ownership(node).take_over_storage(*force).await?;
+    }
+    Ok(())
+}
+
+fn get_ownership(node: &Node) -> &Ownership {
+    node.topology.local.config.ownership.as_ref().expect("a node's shards have an ownership")
+}
+
+/// Probes object storage and follows its owner, until it is dropped.
+pub async fn run_storage_monitor(node: &Node) {
+    let mut topology = node.topology.directory.watch_topology();
+    let cluster_id = async move {
+        let cluster_id = topology.wait_for(|it| it.cluster_id.is_some()).await.ok().and_then(|it| it.cluster_id);
+        cluster_id.expect("the directory outlives the node")
+    };
+    get_ownership(node).run_monitor(cluster_id).await;
+}
+
+/// Returns why the node should get no requests, if it should not.
+pub fn check_readiness(node: &Node) -> Result<(), String> {
+    let shards = node.topology.list_shards();
+    let mut faults = shards.iter().flat_map(Shard::list_storage_faults);
+    if let Some(fault) = faults.find(|fault| fault.blocks_readiness) {
+        return Err(format!("{}: {}", fault.step, fault.message));
+    }
+    if !node.topology.placement.is_ready() {
+        return Err("a replica has not caught up with its group".to_owned());
+    }
     Ok(())
 }
 
 /// Serves one shard's part of `operation`, on its leader.
 pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation) -> Result<()> {
     let Context { node, shard, sink, .. } = *context;
-    shard.read_barrier().await?;
+    // These two also describe a shard that a takeover has fenced.
+    if !matches!(operation, ClusterOperation::Status | ClusterOperation::TakeOverStorage { .. }) {
+        shard.read_barrier().await?;
+    }
     match operation {
         ClusterOperation::ListVolumes => {
             for volumes in shard.list_volumes().chunks(VOLUMES_PER_FRAME) {
@@ -65,8 +102,15 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
         ClusterOperation::RevokeDevice { transaction_id, device } => {
             shard.revoke_device_leases(*transaction_id, device).await
         }
-        ClusterOperation::Rebuild => {
-            send_json(sink, json!(shard.rebuild_from_object_storage().await?)).await
+        ClusterOperation::ListDeletedVolumes => {
+            for volumes in shard.list_deleted_volumes()?.chunks(VOLUMES_PER_FRAME) {
+                sink.send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes.to_vec()))).await?;
+            }
+            Ok(())
+        }
+        ClusterOperation::TakeOverStorage { .. } => shard.check_takeover().await,
+        ClusterOperation::Rebuild(options) => {
+            send_json(sink, json!(shard.rebuild_from_object_storage(*options).await?)).await
         }
         ClusterOperation::Status => send_json(sink, describe_shard(context)).await,
         ClusterOperation::ChangeTopology { .. } => Ok(()),
@@ -80,7 +124,12 @@ fn describe_shard(context: &Context<'_>) -> Value {
         .take(HOT_VOLUME_COUNT)
         .map(|(name, writes_per_s)| json!({ "name": name, "commits_per_s": writes_per_s }))
         .collect();
-    json!({ "leader": node.name, "hot_volumes": hot_volumes, "storage": shard.get_statistics() })
+    json!({
+        "leader": node.name,
+        "hot_volumes": hot_volumes,
+        "storage": shard.get_statistics(),
+        "storage_faults": shard.list_storage_faults(),
+    })
 }
 
 async fn collect_status(node: &Node, request: &AuthorizedRequest) -> Result<Value> {

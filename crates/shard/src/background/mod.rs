@@ -12,6 +12,7 @@ mod shared_step;
 mod sweep;
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -20,7 +21,7 @@ use std::{
 };
 
 pub(crate) use flush::{convert_tail, read_bases};
-use lazypage_core::{Result, VolumeId};
+use lazypage_core::{Error, Result, VolumeId};
 use parking_lot::Mutex;
 use shared_step::SharedStep;
 pub(crate) use sweep::list_layer_objects;
@@ -31,7 +32,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Shard, ShardStatistics, command::Operation, machine::CheckpointSummary};
+use crate::{Shard, ShardStatistics, StorageFault, command::Operation, faults::FaultTracker, machine::CheckpointSummary};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -55,6 +56,9 @@ pub(crate) struct Background {
     /// The parts of a requested collection before and after the volume's own compaction.
     requested_flush: SharedStep,
     requested_sweep: SharedStep,
+    requested_checkpoint: SharedStep,
+    /// By step, in the current term.
+    faults: Mutex<BTreeMap<&'static str, FaultTracker>>,
     compaction: compaction::CompactionState,
     /// The newest checkpoint that this replica stored and knows to be committed.
     committed_checkpoint: watch::Sender<Option<Arc<CheckpointSummary>>>,
@@ -91,6 +95,34 @@ impl Shard {
         self.background.requested_sweep.run_step(sweep).await
     }
 
+    /// Returns once a checkpoint of the state at the call, or of a later one, is committed.
+    pub(crate) async fn request_checkpoint(&self) -> Result<()> {
+        let step = async { self.write_checkpoint().await.map(drop) };
+        self.background.requested_checkpoint.run_step(step).await
+    }
+
+    /// Returns the lasting failures of this replica's use of object storage.
+    pub fn list_storage_faults(&self) -> Vec<StorageFault> {
+        let describe_fault = |step: &str, error: Error, blocks_readiness| StorageFault {
+            step: step.to_owned(),
+            message: error.message,
+            blocks_readiness,
+        };
+        if let Err(error) = self.check_fence() {
+            return vec![describe_fault("ownership", error, true)];
+        }
+        let read_fault = self.config.ownership.as_ref().and_then(|it| it.get_read_fault());
+        let mut faults = Vec::from_iter(read_fault.map(|error| describe_fault("read", error, true)));
+        for (&step, tracker) in self.background.faults.lock().iter() {
+            // A damaged volume, a rebuild that is due or a late sweep leaves the node usable.
+            faults.extend(tracker.get_lasting_fault().map(|error| {
+                let is_outage = error.kind.is_transient() && !matches!(step, "sweep" | "compaction");
+                describe_fault(step, error, is_outage)
+            }));
+        }
+        faults
+    }
+
     /// Runs the loops during each term in which this replica serves as leader.
     async fn supervise_terms(self) {
         let mut status = self.group.watch_status();
@@ -114,6 +146,7 @@ impl Shard {
                 is_open = term_end => if !is_open { return },
                 _ = loops => return,
             }
+            self.background.faults.lock().clear();
         }
     }
 
@@ -142,8 +175,11 @@ impl Shard {
 
     /// Returns the value of a step. After an error, it reports that and waits before returning.
     async fn finish_step<T>(&self, step: &'static str, result: Result<T>) -> Option<T> {
+        let is_new = self.background.faults.lock().entry(step).or_default().record_result(&result);
         if let Err(error) = &result {
-            tracing::warn!(shard = self.id, step, %error, "a background step failed; retrying");
+            if is_new {
+                tracing::warn!(shard = self.id, step, %error, "a background step failed; retrying");
+            }
             self.background.counters.lock().background_error_count += 1;
             sleep(self.get_poll_interval() * RETRY_POLL_COUNT).await;
         }

@@ -3,13 +3,14 @@
 //! Replaced layers, deleted volumes, abandoned uploads and the output of crashed leaders are all
 //! one case: a listed object that the checkpoint does not refer to, at or below its watermark.
 //! That proof never becomes false, so a deposed or paused leader may still act on it.
+//! It holds for a rebuilt cluster too, if the checkpoint was stored before that one took over.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::Result;
 use lazypage_layers::ObjectId;
-use object_store::{ObjectStore, path::Path};
+use object_store::{ObjectMeta, ObjectStore, path::Path};
 use tokio::time::sleep;
 
 use crate::{
@@ -19,14 +20,15 @@ use crate::{
     naming::extract_generation,
 };
 
-/// Lists the layer objects of `shard`, of all generations.
+/// Lists the layer objects of `shard`, of all generations, with their lengths.
 pub(crate) async fn list_layer_objects(
     store: &dyn ObjectStore,
     shard: u32,
-) -> Result<Vec<ObjectId>> {
+) -> Result<HashMap<ObjectId, u64>> {
     let listing = store.list(Some(&ObjectId::get_shard_prefix(shard)));
     let objects: Vec<_> = listing.try_collect().await.map_err(convert_storage_error)?;
-    Ok(objects.iter().filter_map(|meta| ObjectId::from_path(&meta.location)).collect())
+    let parse_meta = |meta: &ObjectMeta| Some((ObjectId::from_path(&meta.location)?, meta.size));
+    Ok(objects.iter().filter_map(parse_meta).collect())
 }
 
 impl CheckpointSummary {
@@ -60,6 +62,7 @@ impl Shard {
 
     pub(super) async fn sweep_objects(&self, checkpoint: &CheckpointSummary) -> Result<()> {
         self.background.counters.lock().list_count += 2;
+        self.confirm_storage_owner().await?;
         // Older checkpoints go first, so that none remains whose objects are gone.
         let checkpoints = list_checkpoints(&*self.object_store, self.id).await?;
         let garbage = checkpoints.into_iter().filter(|&id| checkpoint.is_garbage_checkpoint(id));
@@ -67,7 +70,7 @@ impl Shard {
 
         let objects = list_layer_objects(&*self.object_store, self.id).await?;
         let garbage: BTreeSet<_> =
-            objects.into_iter().filter(|&object| checkpoint.is_garbage_object(object)).collect();
+            objects.into_keys().filter(|&object| checkpoint.is_garbage_object(object)).collect();
         if !garbage.is_empty() {
             self.layer_store
                 .evict_objects(|object| object.shard == self.id && garbage.contains(&object));

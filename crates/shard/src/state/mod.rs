@@ -3,12 +3,15 @@
 //! Nothing here performs I/O or reads a clock. Volumes are copied on write, so a checkpoint
 //! captures the state by cloning one pointer per volume.
 
+mod devices;
 mod floor;
 mod released;
 mod retention;
+mod slots;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod values;
 pub(crate) mod version1;
 mod volume;
 
@@ -27,14 +30,16 @@ use lazypage_core::{
 use lazypage_layers::ObjectId;
 pub use retention::{MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS};
 use serde::{Deserialize, Serialize};
-pub(crate) use volume::Volume;
+pub use values::{MAX_DEVICE_VALUE_BYTES, MAX_VOLUME_VALUE_BYTES};
+pub(crate) use values::{StoredValue, ValuePart};
+pub(crate) use volume::{Deletion, Volume};
 
 use crate::{
     RebuildReport, VolumeHead,
     command::{Command, Operation, Timestamp, VolumeOperation},
 };
 
-/// The number of deleted volume ids that a shard remembers, to refuse late duplicates of a create.
+/// The number of purged volume ids that a shard remembers, to refuse late duplicates of a create.
 const MAX_TOMBSTONE_COUNT: usize = 65_536;
 /// The number of results of management operations that a shard remembers.
 const MAX_ADMIN_RESULT_COUNT: usize = 16_384;
@@ -59,7 +64,7 @@ pub(crate) struct Generation {
 pub(crate) struct ShardHeader {
     /// The highest shard clock so far, and the Unix time of the last command.
     pub time: Timestamp,
-    /// Absent until the first leader has looked for earlier generations.
+    /// Absent until the cluster owns the object storage.
     pub generation: Option<Generation>,
     pub watermark: Option<ObjectId>,
     /// The report of the last rebuild, for a repeated request.
@@ -113,7 +118,7 @@ struct IndexedFields {
 impl IndexedFields {
     fn extract(volume: &Volume) -> Self {
         Self {
-            is_named: !volume.head.is_importing,
+            is_named: volume.is_named(),
             deadline_ms: volume.get_next_deadline(),
             tail_bytes: volume.tail.get_byte_count(),
         }
@@ -153,8 +158,26 @@ impl ShardState {
         state
     }
 
+    /// Returns a volume that is not deleted.
     pub fn get_volume(&self, id: VolumeId) -> Result<&Arc<Volume>> {
+        let volume = self.volumes.get(&id).filter(|volume| volume.deletion.is_none());
+        volume.ok_or_else(|| create_not_found_error(id))
+    }
+
+    /// Returns a volume, deleted or not.
+    pub fn get_stored_volume(&self, id: VolumeId) -> Result<&Arc<Volume>> {
         self.volumes.get(&id).ok_or_else(|| create_not_found_error(id))
+    }
+
+    /// Returns whether the shard has a volume with `id`, or has recently purged one.
+    pub fn has_had_volume(&self, id: VolumeId) -> bool {
+        self.volumes.contains_key(&id) || self.header.tombstones.contains_id(&id)
+    }
+
+    /// Returns the result of the management operation `id`, if it was applied.
+    pub fn find_admin_result(&self, id: TransactionId) -> Option<Result<()>> {
+        let error = self.header.admin_results.get_value(&id)?.clone();
+        Some(error.map_or(Ok(()), |(kind, message)| Err(Error::new(kind, message))))
     }
 
     pub fn iter_volumes(&self) -> impl ExactSizeIterator<Item = &Arc<Volume>> {
@@ -178,7 +201,7 @@ impl ShardState {
     pub fn resolve_volume(&self, reference: &VolumeRef) -> Result<&Arc<Volume>> {
         let name = reference.name.as_str();
         let by_id = reference.id.and_then(|id| self.volumes.get(&id));
-        if let Some(volume) = by_id.filter(|volume| *volume.name == *name) {
+        if let Some(volume) = by_id.filter(|it| *it.name == *name && it.deletion.is_none()) {
             return Ok(volume);
         }
         match (self.indexes.names.get(name), reference.id) {
@@ -206,7 +229,7 @@ impl ShardState {
             Operation::CreateVolume { id, name, page_size, import_timeout_ms } => {
                 self.create_volume(id, &name, page_size, import_timeout_ms)?;
             }
-            Operation::DeleteVolume(id) => self.delete_volume(id),
+            Operation::PurgeVolume(id) => self.purge_volume(id),
             Operation::Volume(id, operation) => {
                 return self.apply_to_volume(id, operation).map(Some);
             }
@@ -253,19 +276,19 @@ impl ShardState {
         id: TransactionId,
         apply: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let error = self.header.admin_results.get_value(&id).cloned().unwrap_or_else(|| {
-            let error = apply(self).err().map(|error| (error.kind, error.message));
-            self.header.admin_results.insert_id(id, error.clone());
-            error
-        });
-        error.map_or(Ok(()), |(kind, message)| Err(Error::new(kind, message)))
+        self.find_admin_result(id).unwrap_or_else(|| {
+            let result = apply(self);
+            let error = result.clone().err().map(|error| (error.kind, error.message));
+            self.header.admin_results.insert_id(id, error);
+            result
+        })
     }
 
     fn apply_expiry(&mut self, now_ms: u64) {
         while let Some(&(deadline_ms, id)) = self.indexes.deadlines.first()
             && deadline_ms <= now_ms
         {
-            if self.volumes[&id].import_deadline_ms.is_some_and(|deadline| deadline <= now_ms) {
+            if self.volumes[&id].get_purge_deadline().is_some_and(|deadline| deadline <= now_ms) {
                 self.remove_volume(id);
             } else {
                 _ = self.update_volume(id, |volume| volume.apply_expiry(now_ms));
@@ -278,6 +301,7 @@ impl ShardState {
         id: VolumeId,
         mut operation: VolumeOperation,
     ) -> Result<SnapshotInfo> {
+        self.check_deletion(id, &operation)?;
         match &operation {
             VolumeOperation::Write(write) => {
                 self.change_counts.writes += 1;
@@ -286,7 +310,7 @@ impl ShardState {
                     volume.check_base(write)?;
                     // Deleting the volume makes the refusal final.
                     let name = volume.name.clone();
-                    self.check_name_is_free(&name).inspect_err(|_| self.delete_volume(id))?;
+                    self.check_name_is_free(&name).inspect_err(|_| self.purge_volume(id))?;
                 }
             }
             VolumeOperation::Flush { .. } | VolumeOperation::Compact(_) => {
@@ -307,6 +331,19 @@ impl ShardState {
         })?
     }
 
+    /// Refuses what a deleted volume does not permit, and an undelete whose name is taken.
+    fn check_deletion(&self, id: VolumeId, operation: &VolumeOperation) -> Result<()> {
+        use VolumeOperation::*;
+        let volume = self.get_stored_volume(id)?;
+        match operation {
+            Delete { .. } if volume.head.is_importing => Err(create_not_found_error(id)),
+            _ if volume.deletion.is_none() => Ok(()),
+            BeginUndelete(_) | FinishUndelete(_) => self.check_name_is_free(&volume.name),
+            Delete { .. } | Flush { .. } | Compact(_) | ReleaseLeases(_) => Ok(()),
+            _ => Err(create_not_found_error(id)),
+        }
+    }
+
     fn record_releases(&mut self, id: VolumeId, lease_ids: &[LeaseId]) {
         self.header.released_leases.insert_leases(id, lease_ids, self.header.time.clock_ms);
     }
@@ -324,7 +361,7 @@ impl ShardState {
         let result = update(volume);
         self.indexes.update_volume(volume, old_fields, IndexedFields::extract(volume));
         self.change_counts.storage += volume.retention.get_release_count() - old_release_count;
-        if volume.head != old_head {
+        if volume.head != old_head || volume.is_named() != old_fields.is_named {
             self.changed_heads.push(id);
         }
         Ok(result)
@@ -381,32 +418,28 @@ impl ShardState {
                 is_importing: import_timeout_ms.is_some(),
                 ..VolumeHead::default()
             },
-            manifest: Default::default(),
-            tail: Default::default(),
             retention: retention::Retention::new(now_ms),
-            uploads: BTreeMap::new(),
             import_deadline_ms: import_timeout_ms.map(|timeout| now_ms.saturating_add(timeout)),
+            ..Volume::default()
         }));
         Ok(())
     }
 
-    fn delete_volume(&mut self, id: VolumeId) {
+    fn purge_volume(&mut self, id: VolumeId) {
         self.remove_volume(id);
         self.header.tombstones.insert_id(id, ());
     }
 
     fn revoke_device(&mut self, device: &str) {
-        let holders = self.volumes.iter().filter(|(_, volume)| volume.retention.has_device(device));
+        let holders = self.volumes.iter().filter(|(_, volume)| volume.has_device(device));
         for id in holders.map(|(&id, _)| id).collect::<Vec<_>>() {
-            _ = self.update_volume(id, |volume| {
-                volume.retention.release_matching_leases(|lease| *lease.device == *device);
-            });
+            _ = self.update_volume(id, |volume| volume.remove_device(device));
         }
     }
 
     fn reissue_volume_ids(&mut self, nonce: &[u8]) {
         for volume in self.volumes.values().cloned().collect::<Vec<_>>() {
-            self.delete_volume(volume.head.snapshot.volume_id);
+            self.purge_volume(volume.head.snapshot.volume_id);
             if !volume.head.is_importing {
                 let mut volume = Arc::unwrap_or_clone(volume);
                 volume.reissue_id(nonce);
@@ -417,13 +450,15 @@ impl ShardState {
 
     fn adopt_volume(&mut self, source_generation: u32, volume: Arc<Volume>) -> Result<()> {
         let id = volume.head.snapshot.volume_id;
-        if self.volumes.contains_key(&id) || self.header.tombstones.contains_id(&id) {
+        if self.has_had_volume(id) {
             return Ok(());
         }
         if self.header.generation.is_none_or(|own| own.oldest_owned <= source_generation) {
             bail!(InvalidArgument, "generation {source_generation} is already subject to sweeps");
         }
-        self.check_name_is_free(&volume.name)?;
+        if volume.is_named() {
+            self.check_name_is_free(&volume.name)?;
+        }
         self.insert_volume(volume);
         self.change_counts.storage += 1;
         Ok(())

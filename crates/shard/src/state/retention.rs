@@ -269,17 +269,16 @@ impl Retention {
         snapshots
     }
 
-    /// Moves the deadlines from a clock that reads `old_ms` to one that reads `new_ms`. The volume
-    /// must have no lease.
-    pub fn move_to_new_clock(&mut self, old_ms: u64, new_ms: u64) {
-        let translate =
-            |deadline_ms: u64| deadline_ms.saturating_sub(old_ms).saturating_add(new_ms);
+    /// Translates every deadline to another clock, which reads `now_ms`.
+    pub fn translate_deadlines(&mut self, translate: impl Fn(u64) -> u64 + Copy, now_ms: u64) {
+        self.leases.values_mut().for_each(|it| it.deadline_ms = translate(it.deadline_ms));
+        self.lease_deadline_ms = self.lease_deadline_ms.map(translate);
         self.snapshot_floor.translate_deadlines(translate);
         self.record_floor.translate_deadlines(translate);
         for snapshot in &mut self.hourly_snapshots {
             snapshot.deadline_ms = translate(snapshot.deadline_ms);
         }
-        self.last_hourly_ms = new_ms;
+        self.last_hourly_ms = now_ms;
     }
 
     /// Returns a time at or before the next expiry.

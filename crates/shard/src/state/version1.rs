@@ -14,7 +14,7 @@ use lazypage_layers::{Layer, Manifest, ObjectId, Replacement};
 use serde::Deserialize;
 
 use super::{
-    AdminResults, Generation, Tombstones, released::ReleasedLeases, retention::Retention,
+    AdminResults, Generation, Tombstones, devices::Devices, released::ReleasedLeases, retention::Retention,
     volume::Upload,
 };
 use crate::{
@@ -116,7 +116,7 @@ impl From<Operation> for command::Operation {
             CreateVolume { id, name, page_size, import_timeout_ms } => {
                 Self::CreateVolume { id, name, page_size, import_timeout_ms }
             }
-            DeleteVolume(id) => Self::DeleteVolume(id),
+            DeleteVolume(id) => Self::PurgeVolume(id),
             Volume(id, operation) => Self::Volume(id, operation.into()),
             Batch(operations) => {
                 Self::Batch(operations.into_iter().map(|(id, it)| (id, it.into())).collect())
@@ -148,7 +148,7 @@ impl From<VolumeOperation> for command::VolumeOperation {
                 entry: write.entry.into(),
             })),
             TakeLease { lease_id, device, duration_ms, released } => {
-                Self::TakeLease { lease_id, device, duration_ms, released }
+                Self::TakeLease { lease_id, device, duration_ms, released, slot_owner: None }
             }
             ReleaseLeases(released) => Self::ReleaseLeases(released),
             CreateName { name, snapshot } => Self::CreateName { name, snapshot },
@@ -178,6 +178,7 @@ impl From<RebuildReport> for crate::RebuildReport {
             volumes: report.volumes,
             dropped_lease_count: report.dropped_lease_count,
             dropped_upload_count: report.dropped_upload_count,
+            ..Self::default()
         }
     }
 }
@@ -199,6 +200,10 @@ impl From<ShardHeader> for super::ShardHeader {
 impl From<Volume> for super::Volume {
     fn from(volume: Volume) -> Self {
         let entries = volume.tail.into_iter().map(|entry| Arc::new(entry.into()));
+        let mut devices = Devices::default();
+        for ((_, lsn), lease) in volume.retention.get_leases() {
+            devices.register_device(&lease.device, *lsn, lease.deadline_ms);
+        }
         Self {
             name: volume.name,
             head: volume.head,
@@ -207,6 +212,8 @@ impl From<Volume> for super::Volume {
             retention: volume.retention,
             uploads: volume.uploads,
             import_deadline_ms: volume.import_deadline_ms,
+            devices,
+            ..Self::default()
         }
     }
 }

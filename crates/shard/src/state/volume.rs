@@ -10,14 +10,14 @@ use std::{
 };
 
 use lazypage_core::{
-    Digest, Lsn, Result, SnapshotId, VolumeId, bail, error,
+    Digest, Lsn, Result, SnapshotId, TransactionId, VolumeId, bail, error,
     limits::check_limit,
     wire::{SnapshotInfo, VolumeInfo},
 };
 use lazypage_layers::{Extent, Layer, Manifest, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use super::{floor::round_deadline, retention::Retention, tail::Tail};
+use super::{devices::Devices, floor::round_deadline, retention::Retention, slots::RowidSlots, tail::Tail, values::StagedValues};
 use crate::{
     VolumeHead,
     command::{StoredChunk, Timestamp, UploadKey, VolumeOperation, Write},
@@ -35,7 +35,18 @@ pub(crate) struct Upload {
     deadline_ms: u64,
 }
 
+/// The state of a volume that is deleted but not yet purged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Deletion {
+    pub device: String,
+    pub time: Timestamp,
+    /// When the volume is purged.
+    pub deadline_ms: u64,
+    /// The undelete that may have taken effect after any checkpoint that has this id.
+    undelete_id: Option<TransactionId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Volume {
     pub name: Arc<str>,
     pub head: VolumeHead,
@@ -45,9 +56,28 @@ pub(crate) struct Volume {
     pub uploads: BTreeMap<UploadKey, Upload>,
     /// When the volume is deleted if it is still importing.
     pub import_deadline_ms: Option<u64>,
+    pub deletion: Option<Deletion>,
+    pub devices: Devices,
+    pub slots: RowidSlots,
+    pub values: StagedValues,
 }
 
 impl Volume {
+    /// Returns whether the volume holds its name.
+    pub fn is_named(&self) -> bool {
+        !self.head.is_importing && self.deletion.is_none()
+    }
+
+    /// Returns whether, in a shard's newest checkpoint, the volume is known to have no later commit.
+    pub fn has_final_head(&self) -> bool {
+        self.deletion.as_ref().is_some_and(|deletion| deletion.undelete_id.is_none())
+    }
+
+    /// Returns when the volume is purged, if it is importing or deleted.
+    pub fn get_purge_deadline(&self) -> Option<u64> {
+        self.import_deadline_ms.or(self.deletion.as_ref().map(|deletion| deletion.deadline_ms))
+    }
+
     /// Returns the outcome count before the first write of the tail.
     pub fn get_flushed_outcome_count(&self) -> u64 {
         self.head.outcome_count - self.tail.get_entries().len() as u64
@@ -58,7 +88,7 @@ impl Volume {
         let staged = self.tail.get_staged_layers().iter().flat_map(|(_, l)| l.iter_extents());
         let chunks = self.uploads.values().flat_map(|upload| upload.chunks.values());
         let uploaded = chunks.flat_map(|chunk| chunk.location.iter_extents());
-        self.manifest.iter_extents().chain(staged).chain(uploaded)
+        self.manifest.iter_extents().chain(staged).chain(uploaded).chain(self.values.iter_extents())
     }
 
     /// Returns the bytes that the volume has in object storage, per copy.
@@ -127,19 +157,59 @@ impl Volume {
             head.id = SnapshotId::create_initial(head.volume_id);
         }
         self.retention.release_matching_leases(|_| true);
-        self.uploads.clear();
+        self.drop_uploads();
+        self.slots.skip_lost_slots();
+    }
+
+    /// Drops the staged chunks and values, which their devices upload again.
+    pub fn drop_uploads(&mut self) {
+        (self.uploads, self.values) = Default::default();
+    }
+
+    /// Moves the deadlines from a clock that reads `old_ms` to one that reads `new_ms`. The volume
+    /// must have no upload.
+    pub fn move_to_new_clock(&mut self, old_ms: u64, new_ms: u64) {
+        let translate = |time_ms: u64| time_ms.saturating_sub(old_ms).saturating_add(new_ms);
+        self.retention.translate_deadlines(translate, new_ms);
+        self.devices.translate_deadlines(translate);
+        self.slots.translate_deadlines(translate);
+        if let Some(deletion) = &mut self.deletion {
+            deletion.deadline_ms = translate(deletion.deadline_ms);
+        }
     }
 
     /// Returns a time at or before the next expiry.
     pub fn get_next_deadline(&self) -> Option<u64> {
+        let deadlines = [
+            self.get_purge_deadline(),
+            self.retention.get_next_deadline(),
+            self.devices.get_next_deadline(),
+            self.values.get_next_deadline(),
+        ];
         let uploads = self.uploads.values().map(|upload| upload.deadline_ms);
-        uploads.chain(self.import_deadline_ms).chain(self.retention.get_next_deadline()).min()
+        uploads.chain(deadlines.into_iter().flatten()).min()
     }
 
-    /// Expires the snapshots, records, leases and uploads that are due at `now_ms`.
+    /// Expires the snapshots, records, leases, devices and uploads that are due at `now_ms`.
     pub fn apply_expiry(&mut self, now_ms: u64) {
         self.retention.apply_expiry(now_ms);
+        self.devices.apply_expiry(now_ms);
+        self.values.apply_expiry(now_ms);
         self.uploads.retain(|_, upload| upload.deadline_ms > now_ms);
+    }
+
+    /// Returns whether [`Self::remove_device`] would change anything.
+    pub fn has_device(&self, device: &str) -> bool {
+        self.retention.has_device(device)
+            || self.devices.get_record(device).is_some()
+            || self.values.has_device(device)
+    }
+
+    /// Frees the leases and staged values of a revoked device.
+    pub fn remove_device(&mut self, device: &str) {
+        self.retention.release_matching_leases(|lease| *lease.device == *device);
+        self.devices.remove_device(device);
+        self.values.remove_device(device);
     }
 
     /// Applies `operation`. After an error the volume's content is unchanged.
@@ -151,10 +221,14 @@ impl Volume {
     ) -> Result<()> {
         match operation {
             VolumeOperation::Write(write) => self.apply_write(*write, time, watermark)?,
-            VolumeOperation::TakeLease { lease_id, device, duration_ms, released } => {
+            VolumeOperation::TakeLease { lease_id, device, duration_ms, released, slot_owner } => {
                 released.into_iter().for_each(|id| self.retention.release_lease(id));
                 let deadline_ms = round_deadline(time.clock_ms, duration_ms, LEASE_STEP_COUNT);
                 self.retention.take_lease(lease_id, &device, self.head.snapshot, deadline_ms)?;
+                self.devices.register_device(&device, self.head.snapshot.id.lsn, deadline_ms);
+                if let Some(owner) = slot_owner {
+                    self.slots.assign_slot(owner, time.clock_ms, deadline_ms);
+                }
             }
             VolumeOperation::ReleaseLeases(released) => {
                 released.into_iter().for_each(|id| self.retention.release_lease(id));
@@ -184,6 +258,33 @@ impl Volume {
             VolumeOperation::Compact(replacement) => {
                 self.check_extents(replacement.get_output().iter_extents(), watermark)?;
                 self.manifest.apply_replacement(&replacement)?;
+            }
+            VolumeOperation::Delete { device, retention_ms } => {
+                let deadline_ms = time.clock_ms.saturating_add(retention_ms);
+                self.deletion.get_or_insert(Deletion { device, time, deadline_ms, undelete_id: None });
+            }
+            VolumeOperation::BeginUndelete(id) => {
+                self.deletion.iter_mut().for_each(|deletion| deletion.undelete_id = Some(id));
+            }
+            VolumeOperation::FinishUndelete(id) => {
+                if self.deletion.as_ref().is_some_and(|deletion| deletion.undelete_id != Some(id)) {
+                    bail!(InvalidArgument, "another request is undeleting volume {:?}", self.name);
+                }
+                self.deletion = None;
+            }
+            VolumeOperation::RegisterDevice { device, duration_ms } => {
+                let deadline_ms = round_deadline(time.clock_ms, duration_ms, LEASE_STEP_COUNT);
+                self.devices.register_device(&device, self.head.snapshot.id.lsn, deadline_ms);
+            }
+            VolumeOperation::AddValuePart { device, digest, value_bytes, part, timeout_ms } => {
+                self.check_extents([part.extent].into_iter(), watermark)?;
+                let deadline_ms = round_deadline(time.clock_ms, timeout_ms, LEASE_STEP_COUNT);
+                self.values.add_part(&device, digest, value_bytes, part, deadline_ms)?;
+            }
+            VolumeOperation::ReleaseValues { device, digests, timeout_ms } => {
+                let deadline_ms = round_deadline(time.clock_ms, timeout_ms, LEASE_STEP_COUNT);
+                self.values.release_values(&device, &digests, deadline_ms);
+                self.values.apply_expiry(time.clock_ms);
             }
         }
         Ok(())

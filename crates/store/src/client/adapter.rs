@@ -45,8 +45,9 @@ impl ObjectStore for StoreClient {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        if options.mode != PutMode::Overwrite || !options.attributes.is_empty() {
-            return Err(build_unsupported_error("a put with a condition or attributes"));
+        // No mode overwrites an object, and both accept a repetition with the same content.
+        if matches!(options.mode, PutMode::Update(_)) || !options.attributes.is_empty() {
+            return Err(build_unsupported_error("an update, or a put with attributes"));
         }
         let priority = options.extensions.get().copied().unwrap_or_default();
         let stored =
