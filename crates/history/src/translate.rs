@@ -39,7 +39,9 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
         }
         Operation::FindOutcome(reference) => request.lookup_id = Some(reference.id),
         Operation::Admin(VolumeAdminOperation::Info) => request.target = Target::Head,
-        Operation::Admin(VolumeAdminOperation::Delete) => request.is_deletion = true,
+        Operation::Admin(VolumeAdminOperation::Delete { .. } | VolumeAdminOperation::Purge) => {
+            request.is_deletion = true;
+        }
         Operation::Admin(VolumeAdminOperation::RevokeLease { lease_id }) => {
             request.released_leases.push(*lease_id);
         }

@@ -45,6 +45,9 @@ pub struct Tuning {
     /// How long outcome records answer retries, if that is longer than `lease`.
     #[serde(with = "humantime_serde")]
     pub outcome_retention: Duration,
+    /// How long a deleted volume can be undeleted.
+    #[serde(with = "humantime_serde")]
+    pub deleted_volume_retention: Duration,
     /// A shard flushes when its unflushed writes have this size, or this age.
     pub flush_bytes: u64,
     #[serde(with = "humantime_serde")]
@@ -79,6 +82,7 @@ impl Default for Tuning {
             lease: shard.lease_duration,
             hourly_retention: shard.hourly_retention,
             outcome_retention: shard.min_outcome_retention,
+            deleted_volume_retention: shard.deleted_volume_retention,
             flush_bytes: shard.flush_bytes,
             flush_interval: shard.flush_interval,
             checkpoint_interval: shard.checkpoint_interval,

@@ -8,7 +8,7 @@ use futures::{FutureExt, future::OptionFuture};
 use lazypage_consensus::{ConsensusThread, FileDisk, GroupId, Host, HostConfig};
 use lazypage_layers::{CacheOptions, LayerStore};
 use lazypage_placement::{Directory, METADATA_GROUP_ID, Placement, bootstrap_cluster};
-use lazypage_shard::{ShardConfig, WallClock, encode_forced_recovery_command};
+use lazypage_shard::{Ownership, ShardConfig, WallClock, encode_forced_recovery_command};
 use lazypage_store::{ObjectStorageConfig, open_object_storage, serve_monitoring};
 use lazypage_transport::{
     keys::PeerIdentity,
@@ -27,6 +27,7 @@ use crate::{
     admission::Admission,
     clock::Clock,
     node::Node,
+    operations::cluster::{check_readiness, run_storage_monitor},
     routing::handle_forwarded_request,
     runtimes::{get_background_runtime, get_peer_runtime},
     telemetry::update_gauges,
@@ -133,15 +134,16 @@ pub async fn run_node(
         .await
         .with_context(|| format!("cannot listen on device_listen {}", config.device_listen))?;
     let listener = OptionFuture::from(config.metrics_listen.map(TcpListener::bind)).await;
-    let placement = node.topology.placement.clone();
+    let monitored_node = node.clone();
     let monitoring = (listener.transpose().context("cannot listen on metrics_listen")?)
-        .map(|listener| serve_monitoring(listener, move || placement.is_ready()));
+        .map(|listener| serve_monitoring(listener, move || check_readiness(&monitored_node)));
     tracing::info!(name = node.name, address = %config.device_listen, "the node is listening");
 
     tokio::select! {
         () = shutdown => {}
         error = host.wait_for_failure() => return Err(error.into()),
         () = run_maintenance(&node) => {}
+        () = run_storage_monitor(&node) => {}
         Some(()) = OptionFuture::from(monitoring) => {}
         Some(()) = OptionFuture::from(follow_clock_offset(&config, &node.clock)) => {}
     }
@@ -183,6 +185,8 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
     let shard_clock = clock.clone();
     let shard_config = ShardConfig {
         shard_count: config.shard_count,
+        ownership: Some(Ownership::new(object_store.clone(), config.shard_count)),
+        deleted_volume_retention: tuning.deleted_volume_retention,
         snapshot_retention: tuning.retention,
         lease_duration: tuning.lease,
         hourly_retention: tuning.hourly_retention,

@@ -7,6 +7,7 @@ mod garbage_collection;
 
 mod cluster_commands;
 mod conformance;
+mod deletion;
 mod documentation;
 mod import_export;
 mod monitoring;
@@ -15,6 +16,7 @@ mod operations;
 mod raw_pages;
 mod rebuild;
 mod restored_servers;
+mod s3;
 mod security;
 mod sql_commands;
 mod stored_formats;
