@@ -260,7 +260,7 @@ impl Run<'_> {
     fn delete_databases(&self) -> Result<()> {
         let admin = self.connection.create_admin(UNTIMED_TIMEOUT);
         self.map_databases(REQUEST_THREAD_COUNT, |context| {
-            Ok(admin.delete_volume(&context.format_volume_name())?)
+            Ok(admin.purge_volume(&context.format_volume_name(), None)?)
         })
         .map(drop)
     }
