@@ -9,14 +9,18 @@ mod config;
 mod membership;
 mod monitoring;
 mod protocol;
+mod s3;
 mod server;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
 mod topology;
 
 pub use client::{StoreClient, StoreReport};
 pub use config::{
-    ObjectStorageConfig, S3Config, StoreAddress, StoreConfig, StoreTuning, open_object_storage,
+    ObjectStorageConfig, StoreAddress, StoreConfig, StoreTuning, open_object_storage,
 };
 pub use membership::StoreState;
 pub use monitoring::serve_monitoring;
 pub use protocol::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreStatus};
+pub use s3::S3Config;
 pub use server::{StoreServer, run_store};

@@ -111,6 +111,8 @@ pub struct StoreStatus {
     pub unconfirmed_object_count: Option<u64>,
     /// Changes when the store restarts or loses a copy, which starts a repair round on the others.
     pub repair_epoch: u64,
+    /// Why it cannot store objects, for example on a full disk.
+    pub write_fault: Option<String>,
 }
 
 pub(crate) fn encode_message<'a>(

@@ -55,9 +55,10 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
         let columns = ["shard", "node", "reason"];
         report.append_report(Report::from_list("blocked_replicas", blocked_replicas, &columns));
     }
-    let storage_faults = list_storage_faults(&shards);
+    let stores = Stores::connect(global).and_then(|stores| stores.list_stores());
+    let storage_faults = list_storage_faults(&shards, stores.as_deref().unwrap_or_default());
     if !storage_faults.is_empty() {
-        let columns = ["node", "step", "shard_count", "message"];
+        let columns = ["process", "step", "shard_count", "message"];
         report.append_report(Report::from_list("storage_faults", storage_faults, &columns));
     }
     let totals = json!({ "volume_count": volume_count, "stored_bytes": stored_bytes, "unflushed_bytes": unflushed_bytes });
@@ -65,7 +66,7 @@ pub fn report_status(global: &GlobalArguments) -> Result<Report> {
         totals,
         &["volume_count", "stored_bytes", "unflushed_bytes"],
     ));
-    match Stores::connect(global).and_then(|stores| stores.list_stores()) {
+    match stores {
         Ok(stores) if stores.is_empty() => {}
         Ok(stores) => {
             let columns = [
@@ -118,8 +119,9 @@ fn list_nodes(status: &ClusterStatus) -> Vec<Value> {
     nodes.collect()
 }
 
-/// Lists each step that fails on a node once, with the error of one of its shards.
-fn list_storage_faults(shards: &[ShardReport]) -> Vec<Value> {
+/// Lists each step that fails on a node once, with the error of one of its shards, and each
+/// store that cannot write.
+fn list_storage_faults(shards: &[ShardReport], stores: &[StoreReport]) -> Vec<Value> {
     let mut faults = BTreeMap::new();
     for shard in shards {
         for StorageFault { step, message, .. } in &shard.storage_faults {
@@ -127,9 +129,13 @@ fn list_storage_faults(shards: &[ShardReport]) -> Vec<Value> {
         }
     }
     let rows = faults.into_iter().map(|((node, step), (shard_count, message))| {
-        json!({ "node": node, "step": step, "shard_count": shard_count, "message": message })
+        json!({ "process": node, "step": step, "shard_count": shard_count, "message": message })
     });
-    rows.collect()
+    let store_rows = stores.iter().filter_map(|store| {
+        let message = store.status.as_ref()?.write_fault.as_ref()?;
+        Some(json!({ "process": store.name, "step": "write", "message": message }))
+    });
+    rows.chain(store_rows).collect()
 }
 
 /// Lists the replicas whose recovery makes no progress.

@@ -13,7 +13,7 @@ use crate::support::{TestCluster, wait_until};
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 
 /// Returns the status code and the whole response.
-fn send_get_request(cluster: &TestCluster, process_name: &str, path: &str) -> (u16, String) {
+pub fn send_get_request(cluster: &TestCluster, process_name: &str, path: &str) -> (u16, String) {
     let address = cluster.get_process(process_name).unwrap().metrics_address;
     let mut stream = TcpStream::connect(address).unwrap();
     write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
@@ -22,7 +22,7 @@ fn send_get_request(cluster: &TestCluster, process_name: &str, path: &str) -> (u
     (response.split(' ').nth(1).unwrap().parse().unwrap(), response)
 }
 
-fn list_field<'a>(status: &'a Value, list: &str, field: &str) -> Vec<&'a Value> {
+pub fn list_field<'a>(status: &'a Value, list: &str, field: &str) -> Vec<&'a Value> {
     status[list].as_array().into_iter().flatten().map(|item| &item[field]).collect()
 }
 

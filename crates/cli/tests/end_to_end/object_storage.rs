@@ -7,6 +7,7 @@ use rand::RngCore;
 use serde_json::{Value, json};
 
 use crate::{
+    monitoring::{list_field, send_get_request},
     support::{PAGE_SIZE, TestCluster, wait_until},
     transfer_load::TransferLoad,
 };
@@ -104,4 +105,24 @@ fn every_store_process_is_replaced_under_load() {
     cluster.start_all().unwrap();
     assert_eq!(cli.read_page_byte("idle 0"), 7);
     load.assert_bank_content();
+}
+
+#[test]
+fn a_store_that_cannot_write_shows_in_readiness_and_status() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    cli.run_ok("volume create jobs");
+    // A file in place of the directory fails every write, as a full disk does.
+    let directory = cluster.get_process("store2").unwrap().data_dir.join("objects");
+    wait_until("the directory is replaced", || {
+        std::fs::remove_dir_all(&directory).and_then(|()| std::fs::write(&directory, "")).is_ok()
+    });
+    cli.commit_pages("jobs", "--base 0", &[(0, 7)]).expect_success();
+    let get_readiness = || send_get_request(&cluster, "store2", "/health/ready").0;
+    wait_until("the fault is reported", || {
+        list_field(&cli.run_ok("cluster status"), "storage_faults", "process") == ["store2"]
+            && get_readiness() == 503
+    });
+    std::fs::remove_file(&directory).unwrap();
+    wait_until("the store is ready", || get_readiness() == 200);
 }

@@ -250,7 +250,7 @@ async fn deleted_volumes_and_orphans_are_swept_without_a_request() {
     let orphan = ObjectId { sequence: 1000, ..ObjectId::from_path(&objects[0].location).unwrap() };
     cluster.store.objects.put(&orphan.to_path(), vec![0; 50_000].into()).await.unwrap();
     let shard = cluster.restart_all_nodes().await;
-    shard.delete_volume(deleted.id).await.unwrap();
+    shard.purge_volume(deleted.id).await.unwrap();
     sleep_seconds(15).await;
     assert!(cluster.store.count_layer_bytes().await < 4096);
     kept.verify_snapshot(&shard, 1).await.unwrap();

@@ -2,8 +2,12 @@
 //! Time is simulated, so the results do not depend on the machine's load.
 
 mod collection;
+mod deletion;
+mod devices;
+mod ownership;
 mod random_faults;
 mod rebuild;
 mod staging;
 mod support;
 mod writes;
+mod values;

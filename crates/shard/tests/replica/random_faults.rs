@@ -174,7 +174,7 @@ impl Scenario {
         assert_eq!(leader.get_statistics(), statistics, "background work has ended");
         assert!(self.cluster.store.count_layer_bytes().await <= statistics.stored_bytes * 5 / 4);
         for model in &self.models {
-            leader.delete_volume(model.id).await.unwrap();
+            leader.purge_volume(model.id).await.unwrap();
         }
         sleep_seconds(2).await;
         assert_eq!(self.cluster.store.count_layer_bytes().await, 0);

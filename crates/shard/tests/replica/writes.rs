@@ -22,12 +22,12 @@ async fn a_deleted_id_stays_deleted_and_its_name_is_free() {
     assert_error(shard.create_volume("jobs", second, page_size, false).await, VolumeExists);
     let mut head = shard.watch_head(first).unwrap();
 
-    shard.delete_volume(first).await.unwrap();
+    shard.purge_volume(first).await.unwrap();
     assert!(head.changed().await.is_err());
     assert_error(resolve_name(None), VolumeNotFound);
     assert_error(shard.create_volume("jobs", first, page_size, false).await, VolumeNotFound);
     shard.create_volume("jobs", second, page_size, false).await.unwrap();
-    shard.delete_volume(first).await.unwrap();
+    shard.purge_volume(first).await.unwrap();
     assert_eq!(resolve_name(None).unwrap().snapshot.volume_id, second);
     assert_error(resolve_name(Some(first)), VolumeRecreated);
 }

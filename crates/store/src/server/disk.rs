@@ -29,6 +29,8 @@ const MEMBERSHIP_FILE: &str = "membership";
 const TEMPORARY_EXTENSION: &str = "tmp";
 const KEY_LOCK_COUNT: usize = 1024;
 const VERIFY_STEP_BYTES: u64 = 64 << 10;
+/// Nodes and repair repeat a failed write, so one that has not failed for this long is obsolete.
+const WRITE_FAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Disk {
     data_directory: PathBuf,
@@ -43,6 +45,14 @@ struct Index {
     entries: BTreeMap<String, Entry>,
     tombstones: Tombstones,
     status: StoreStatus,
+    failed_write: Option<FailedWrite>,
+}
+
+/// A fault lasts until a write of this size succeeds, since a full disk may accept smaller ones.
+struct FailedWrite {
+    time: Instant,
+    byte_count: u64,
+    message: String,
 }
 
 #[derive(Clone)]
@@ -118,7 +128,9 @@ impl Disk {
     }
 
     pub fn get_status(&self) -> StoreStatus {
-        self.index.lock().status.clone()
+        let index = self.index.lock();
+        let failed_write = index.failed_write.as_ref().filter(|it| it.time.elapsed() < WRITE_FAULT_TIMEOUT);
+        StoreStatus { write_fault: failed_write.map(|it| it.message.clone()), ..index.status.clone() }
     }
 
     /// Stores a copy durably. Returns `false` if the key has other content.
@@ -138,9 +150,17 @@ impl Disk {
             // A client's put replaces an equal copy, whose put id may have a tombstone elsewhere.
             CopyState::Present | CopyState::Missing => {}
         }
-        replace_file(&self.get_path(&info.key), &[&encode_preamble(&info, content), content])?;
-        let entry = Entry { info, is_corrupt: false, write_time: Some(Instant::now()) };
-        self.index.lock().insert_entry(entry);
+        let result = replace_file(&self.get_path(&info.key), &[&encode_preamble(&info, content), content]);
+        let (mut index, time, byte_count) = (self.index.lock(), Instant::now(), info.size);
+        if let Err(error) = result {
+            let message = error.message.clone();
+            if index.failed_write.replace(FailedWrite { time, byte_count, message }).is_none() {
+                tracing::error!(%error, "cannot store an object");
+            }
+            return Err(error);
+        }
+        index.failed_write.take_if(|failed| failed.byte_count <= byte_count);
+        index.insert_entry(Entry { info, is_corrupt: false, write_time: Some(time) });
         Ok(true)
     }
 

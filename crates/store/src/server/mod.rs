@@ -104,7 +104,10 @@ impl StoreServer {
             let listener = TcpListener::bind(address).await;
             let listener =
                 listener.map_err(|cause| error!(Io, "cannot listen on {address}: {cause}"))?;
-            tasks.spawn(serve_monitoring(listener, || true));
+            // A connection may outlive the server, and must not keep the disk locked.
+            let store = Arc::downgrade(&store);
+            let get_fault = move || store.upgrade()?.disk.get_status().write_fault;
+            tasks.spawn(serve_monitoring(listener, move || get_fault().map_or(Ok(()), Err)));
         }
         tasks.spawn(store.clone().run_repair());
         tasks.spawn(store.clone().run_scrub());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_store::{ObjectStorageConfig, open_object_storage};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::proxy::Proxy;
 use crate::support::*;
@@ -19,6 +19,7 @@ pub async fn run_conformance_suite(
     proxies: &[Arc<Proxy>],
 ) {
     check_reads(storage).await;
+    check_creation(storage).await;
     check_absence(storage).await;
     check_listings(storage).await;
     check_outage(outage_storage, proxies).await;
@@ -52,6 +53,13 @@ async fn check_reads(storage: &dyn ObjectStore) {
     }
     let past_end = storage.get_range(&path, 20_001..20_002).await;
     assert!(past_end.is_err_and(|error| !matches!(error, Error::NotFound { .. })));
+}
+
+async fn check_creation(storage: &dyn ObjectStore) {
+    let path = Path::from("creation/object");
+    let create_object = |content: &'static str| storage.put_opts(&path, content.into(), PutMode::Create.into());
+    create_object("first").await.unwrap();
+    assert!(matches!(create_object("second").await, Err(Error::AlreadyExists { .. })));
 }
 
 async fn check_absence(storage: &dyn ObjectStore) {

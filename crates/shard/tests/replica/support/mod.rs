@@ -5,12 +5,12 @@ mod model;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lazypage_consensus::{GroupOptions, HostConfig, NodeId, testing::TestCluster};
-use lazypage_core::{ErrorKind, Result};
+use lazypage_core::{ErrorKind, Result, wire::RebuildOptions};
 use lazypage_layers::{CacheOptions, LayerStore};
 pub use lazypage_shard::testing::FaultyStore;
-use lazypage_shard::{Shard, ShardConfig};
+use lazypage_shard::{ClusterId, Ownership, RebuildReport, Shard, ShardConfig};
 pub use model::*;
-use tokio::time::sleep;
+use tokio::{task::AbortHandle, time::sleep};
 
 const SHARD_ID: u32 = 0;
 
@@ -34,6 +34,9 @@ pub struct TestShard {
     /// The settings of nodes that start from now on.
     pub config: ShardConfig,
     pub replicas: BTreeMap<NodeId, Shard>,
+    cluster_id: ClusterId,
+    /// Each running node's view of the storage's owner, and its monitor.
+    pub ownerships: BTreeMap<NodeId, (Ownership, AbortHandle)>,
 }
 
 impl TestShard {
@@ -43,7 +46,8 @@ impl TestShard {
 
     pub async fn start_on_store(config: ShardConfig, store: FaultyStore, seed: u64) -> Self {
         let cluster = TestCluster::start_with_config(3, HostConfig::default(), seed).await;
-        let mut shard = Self { cluster, store, config, replicas: BTreeMap::new() };
+        let (replicas, ownerships) = Default::default();
+        let mut shard = Self { cluster, store, config, replicas, ownerships, cluster_id: rand::random() };
         let node_ids = shard.cluster.list_node_ids();
         for &node_id in &node_ids {
             shard
@@ -66,8 +70,12 @@ impl TestShard {
         let layer_store = LayerStore::open(store.clone(), cache).unwrap();
         let options = GroupOptions { seed_nodes: self.cluster.list_node_ids() };
         let host = self.cluster.get_host(node_id);
-        let replica =
-            Shard::open(&host, SHARD_ID, options, store, layer_store, self.config.clone());
+        let ownership = Ownership::new(store.clone(), self.config.shard_count);
+        let (monitored, cluster_id) = (ownership.clone(), self.cluster_id);
+        let monitor = tokio::spawn(async move { monitored.run_monitor(async { cluster_id }).await });
+        self.ownerships.insert(node_id, (ownership.clone(), monitor.abort_handle()));
+        let config = ShardConfig { ownership: Some(ownership), ..self.config.clone() };
+        let replica = Shard::open(&host, SHARD_ID, options, store, layer_store, config);
         self.replicas.insert(node_id, replica.unwrap());
     }
 
@@ -102,6 +110,7 @@ impl TestShard {
 
     pub async fn crash_node(&mut self, node_id: NodeId) {
         self.replicas.remove(&node_id).inspect(Shard::stop_background_tasks);
+        self.ownerships.remove(&node_id).inspect(|(_, monitor)| monitor.abort());
         self.cluster.crash_node(node_id).await;
     }
 
@@ -115,6 +124,25 @@ impl TestShard {
         for node_id in self.cluster.list_node_ids() {
             self.crash_node(node_id).await;
         }
+    }
+
+    /// Loses every node, and bootstraps a new cluster on the same object storage.
+    pub async fn replace_cluster(mut self, config: ShardConfig) -> Self {
+        self.crash_all_nodes().await;
+        Self::start_on_store(config, self.store, 0).await
+    }
+
+    pub async fn take_over_storage(&self, force: bool) -> Result<()> {
+        self.wait_for_leader().await.check_takeover().await?;
+        self.ownerships[&2].0.take_over_storage(force).await
+    }
+
+    /// Does what `lazypage cluster rebuild` does.
+    pub async fn rebuild_shard(&self, options: RebuildOptions) -> Result<RebuildReport> {
+        if !options.is_dry_run {
+            self.take_over_storage(false).await?;
+        }
+        self.wait_for_leader().await.rebuild_from_object_storage(options).await
     }
 
     /// Cuts the power of all nodes, starts them again and returns the leader.

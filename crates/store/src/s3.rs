@@ -1,0 +1,233 @@
+//! The S3 client: credentials, retries, and the differences between compatible servers.
+
+use std::error::Error as _;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use lazypage_core::{bail, error};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::client::{HttpError, HttpErrorKind};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    BackoffConfig, ClientOptions, CopyOptions, Error, GetOptions, GetResult, ListResult,
+    MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions,
+    PutOptions, PutPayload, PutResult, Result, RetryConfig,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+const BACKOFF: BackoffConfig = BackoffConfig {
+    init_backoff: Duration::from_millis(100),
+    max_backoff: Duration::from_secs(3),
+    // Each delay is random up to this multiple of the last. With 2, the mean would not grow.
+    base: 3.0,
+};
+
+/// An S3 bucket. Nothing is taken from the environment or from an instance metadata service,
+/// unless `use_credential_chain` is set.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct S3Config {
+    /// For example `https://s3.eu-west-1.amazonaws.com`.
+    pub endpoint: String,
+    /// The region that requests are signed for.
+    pub region: String,
+    /// It must exist.
+    pub bucket: String,
+    /// Prepended to every object name. Each cluster needs a prefix or a bucket of its own.
+    #[serde(default)]
+    pub prefix: String,
+    /// The public part of the credentials.
+    #[serde(default)]
+    pub access_key_id: String,
+    /// The secret part of the credentials.
+    #[serde(default)]
+    pub secret_access_key: String,
+    /// The third part of temporary credentials.
+    pub session_token: Option<String>,
+    /// In place of the three above, takes and renews credentials from the `AWS_*` environment
+    /// variables, a web identity, the container or the instance metadata service.
+    #[serde(default)]
+    pub use_credential_chain: bool,
+    /// For a server that refuses `If-None-Match` on a put. A put then checks for its name first,
+    /// which does not exclude two clusters that start at the same moment
+    /// (journal/storage-ownership.md).
+    #[serde(default)]
+    pub disable_conditional_put: bool,
+    /// Permits an `http://` endpoint, which is unencrypted.
+    #[serde(default)]
+    pub allow_http: bool,
+    /// Limits each HTTP request. A failed one is retried for twice as long.
+    #[serde(default = "get_default_timeout", with = "humantime_serde")]
+    pub timeout: Duration,
+}
+
+fn get_default_timeout() -> Duration {
+    Duration::from_secs(30)
+}
+
+impl fmt::Debug for S3Config {
+    /// Omits the credentials.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut output = formatter.debug_struct("S3Config");
+        output.field("endpoint", &self.endpoint).field("bucket", &self.bucket);
+        output.field("prefix", &self.prefix).finish_non_exhaustive()
+    }
+}
+
+impl S3Config {
+    fn check_settings(&self) -> lazypage_core::Result<()> {
+        let Self { endpoint, access_key_id, secret_access_key, .. } = self;
+        if self.region.is_empty() || self.bucket.is_empty() {
+            bail!(InvalidArgument, "S3 needs a region and a bucket");
+        }
+        let has_keys = [access_key_id, secret_access_key].map(|key| !key.is_empty());
+        if has_keys != [!self.use_credential_chain; 2]
+            || (self.use_credential_chain && self.session_token.is_some())
+        {
+            bail!(
+                InvalidArgument,
+                "S3 needs either access_key_id and secret_access_key, or use_credential_chain"
+            );
+        }
+        if !(endpoint.starts_with("https://") || self.allow_http && endpoint.starts_with("http://")) {
+            bail!(
+                InvalidArgument,
+                "S3 endpoint {endpoint:?} must start with https://, or with http:// if allow_http is set"
+            );
+        }
+        Ok(())
+    }
+
+    /// Twice the request timeout, so that a request that has timed out is tried once more.
+    fn get_retry_timeout(&self) -> Duration {
+        2 * self.timeout
+    }
+
+    fn build_client(&self, read_environment: impl FnOnce() -> AmazonS3Builder) -> Result<AmazonS3> {
+        let mut builder = AmazonS3Builder::new();
+        if self.use_credential_chain {
+            // Only the credentials: the environment must not redirect requests or unsign them.
+            let chain = read_environment().with_region(&self.region).with_bucket_name(&self.bucket);
+            builder = builder.with_credentials(chain.build()?.credentials().clone());
+        } else {
+            builder = builder.with_access_key_id(&self.access_key_id);
+            builder = builder.with_secret_access_key(&self.secret_access_key);
+        }
+        if let Some(token) = &self.session_token {
+            builder = builder.with_token(token);
+        }
+        let retry_timeout = self.get_retry_timeout();
+        builder
+            .with_endpoint(&self.endpoint)
+            .with_region(&self.region)
+            .with_bucket_name(&self.bucket)
+            .with_client_options(
+                ClientOptions::new().with_allow_http(self.allow_http).with_timeout(self.timeout),
+            )
+            .with_retry(RetryConfig { backoff: BACKOFF, max_retries: usize::MAX, retry_timeout })
+            // Not every server has `DeleteObjects`, and a sweep deletes few objects.
+            .with_disable_bulk_delete(true)
+            .build()
+    }
+}
+
+/// Creates the client of `config`. `read_environment` is called only for the credential chain.
+pub(crate) fn open_bucket(
+    config: &S3Config,
+    read_environment: impl FnOnce() -> AmazonS3Builder,
+) -> lazypage_core::Result<Arc<dyn ObjectStore>> {
+    config.check_settings()?;
+    let client = (config.build_client(read_environment))
+        .map_err(|cause| error!(InvalidArgument, "the S3 settings are invalid: {cause}"))?;
+    let bucket = Bucket { client, config: config.clone() };
+    Ok(Arc::new(PrefixStore::new(bucket, config.prefix.as_str())))
+}
+
+#[derive(Debug)]
+struct Bucket {
+    client: AmazonS3,
+    config: S3Config,
+}
+
+impl fmt::Display for Bucket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.client.fmt(formatter)
+    }
+}
+
+/// A missing bucket also has status 404, but says nothing about whether an object is lost.
+fn convert_missing_bucket(error: Error) -> Error {
+    match error {
+        Error::NotFound { source, .. } if source.to_string().contains("NoSuchBucket") => {
+            Error::Generic { store: "S3", source }
+        }
+        error => error,
+    }
+}
+
+/// Returns whether a request may have arrived although no reply did.
+fn is_reply_lost(error: &Error) -> bool {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    let http_error = causes.find_map(|cause| cause.downcast_ref::<HttpError>());
+    http_error.is_some_and(|it| matches!(it.kind(), HttpErrorKind::Timeout | HttpErrorKind::Interrupted))
+}
+
+#[async_trait]
+impl ObjectStore for Bucket {
+    /// The library does not repeat a conditional put whose reply is lost. This does, so the caller
+    /// may get `AlreadyExists` for its own object.
+    async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
+        if self.config.disable_conditional_put && options.mode == PutMode::Create {
+            match self.head(path).await {
+                Err(Error::NotFound { .. }) => options.mode = PutMode::Overwrite,
+                Err(error) => return Err(error),
+                Ok(_) => {
+                    let source = "the object was found before the put".into();
+                    return Err(Error::AlreadyExists { path: path.to_string(), source });
+                }
+            }
+        }
+        let deadline = Instant::now() + self.config.get_retry_timeout();
+        loop {
+            match self.client.put_opts(path, payload.clone(), options.clone()).await {
+                Err(error) if is_reply_lost(&error) && Instant::now() < deadline => {
+                    sleep(BACKOFF.init_backoff).await;
+                }
+                result => return result.map_err(convert_missing_bucket),
+            }
+        }
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.client.get_opts(path, options).await.map_err(convert_missing_bucket)
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.client.delete_stream(paths).map_err(convert_missing_bucket).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.client.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.client.list_with_delimiter(prefix).await
+    }
+
+    async fn put_multipart_opts(&self, path: &Path, options: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        self.client.put_multipart_opts(path, options).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.client.copy_opts(from, to, options).await
+    }
+}
+
+#[cfg(test)]
+mod tests;
