@@ -46,7 +46,8 @@ impl CheckpointId {
 
     pub fn parse_path(path: &Path) -> Option<Self> {
         let (shard, name) = path.as_ref().strip_prefix("checkpoints/")?.split_once('/')?;
-        let (shard, (epoch, sequence)) = (u32::from_str_radix(shard, 16).ok()?, name.split_once('-')?);
+        let (shard, (epoch, sequence)) =
+            (u32::from_str_radix(shard, 16).ok()?, name.split_once('-')?);
         let parse_hex = |text| u64::from_str_radix(text, 16).ok();
         let id = Self { shard, epoch: parse_hex(epoch)?, sequence: parse_hex(sequence)? };
         (id.to_path() == *path).then_some(id)

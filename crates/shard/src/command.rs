@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lazypage_core::{
-    CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageIndex, PageSize, Result,
-    SnapshotId, TransactionId, VolumeId,
+    CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageIndex, PageSize,
+    Result, SnapshotId, TransactionId, VolumeId,
     wire::{NamedSnapshot, SnapshotInfo},
 };
 use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};

@@ -72,13 +72,11 @@ impl Shard {
             .filter_map(|volume| Some((volume, volume.deletion.as_ref()?)))
             .collect();
         volumes.sort_by_key(|(_, deletion)| (deletion.time.wall_ms, deletion.time.clock_ms));
-        let describe_volume = |(volume, deletion): (&Arc<Volume>, &Deletion)| {
-            DeletedVolume {
-                info: volume.get_info(),
-                deleted_by: deletion.device.clone(),
-                deleted_at_ms: deletion.time.wall_ms,
-                purge_at_ms: wall_ms.saturating_add(deletion.deadline_ms.saturating_sub(clock_ms)),
-            }
+        let describe_volume = |(volume, deletion): (&Arc<Volume>, &Deletion)| DeletedVolume {
+            info: volume.get_info(),
+            deleted_by: deletion.device.clone(),
+            deleted_at_ms: deletion.time.wall_ms,
+            purge_at_ms: wall_ms.saturating_add(deletion.deadline_ms.saturating_sub(clock_ms)),
         };
         Ok(volumes.into_iter().map(describe_volume).collect())
     }

@@ -31,7 +31,11 @@ impl Shard {
     pub(crate) fn check_fence(&self) -> Result<()> {
         let ownership = self.config.ownership.as_ref();
         if let Some(foreign_generation) = ownership.and_then(|it| it.get_foreign_generation())
-            && self.lock_state().header.generation.is_some_and(|own| own.current < foreign_generation)
+            && self
+                .lock_state()
+                .header
+                .generation
+                .is_some_and(|own| own.current < foreign_generation)
         {
             bail!(
                 Unavailable,

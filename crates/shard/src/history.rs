@@ -56,8 +56,9 @@ impl Shard {
         Box::pin(async move {
             let info =
                 proposal?.await?.ok_or_else(|| error!(Internal, "a lease has no snapshot"))?;
-            let slot = slot_owner
-                .and_then(|owner| shard.lock_state().get_volume(volume_id).ok()?.slots.get_slot(owner));
+            let slot = slot_owner.and_then(|owner| {
+                shard.lock_state().get_volume(volume_id).ok()?.slots.get_slot(owner)
+            });
             Ok((SnapshotView { shard, info }, slot))
         })
     }
@@ -177,7 +178,8 @@ impl Shard {
                     transaction_id: record.transaction_id,
                 })
                 .collect();
-            let (manifest, record_floor) = (volume.manifest.clone(), volume.retention.get_record_floor());
+            let (manifest, record_floor) =
+                (volume.manifest.clone(), volume.retention.get_record_floor());
             Ok(async move {
                 let remaining_count = limit - commits.len();
                 if remaining_count > 0 {

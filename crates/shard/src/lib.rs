@@ -48,6 +48,8 @@ pub use machine::ShardMachine;
 pub use ownership::{ClusterId, Ownership};
 pub use shard::{Pending, Shard};
 pub use staging::StagedPages;
-pub use state::{MAX_DEVICE_VALUE_BYTES, MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS, MAX_VOLUME_VALUE_BYTES};
+pub use state::{
+    MAX_DEVICE_VALUE_BYTES, MAX_LEASES_PER_DEVICE, MAX_NAMED_SNAPSHOTS, MAX_VOLUME_VALUE_BYTES,
+};
 pub use types::*;
 pub use view::SnapshotView;

@@ -56,7 +56,8 @@ impl Shard {
     /// superseded there, or has another number of shards.
     pub async fn check_takeover(&self) -> Result<()> {
         self.refresh_storage_owner().await?;
-        self.check_fence().map_err(|error| Error::new(ErrorKind::InvalidArgument, error.message))?;
+        self.check_fence()
+            .map_err(|error| Error::new(ErrorKind::InvalidArgument, error.message))?;
         match self.find_lost_checkpoint().await {
             // The rebuild reports it, and recovers the other shards.
             Err(error) if error.kind == ErrorKind::Corrupt => Ok(()),
@@ -107,7 +108,8 @@ impl Shard {
         let lost_time = checkpoint.header.time;
         let rebuild =
             Rebuild { options, source, lost_clock_ms: lost_time.clock_ms, object_lengths, target };
-        let initial = RebuildReport { checkpoint_time_ms: Some(lost_time.wall_ms), ..Default::default() };
+        let initial =
+            RebuildReport { checkpoint_time_ms: Some(lost_time.wall_ms), ..Default::default() };
         let report = stream::iter(checkpoint.volumes)
             .map(|volume| self.rebuild_volume(&rebuild, Arc::unwrap_or_clone(volume)))
             .buffered(VOLUMES_IN_FLIGHT)
@@ -151,12 +153,18 @@ impl Shard {
         }
         report.dropped_lease_count = (lease_count - volume.retention.get_leases().len()) as u64;
         let (name, head) = (volume.name.to_string(), volume.head.snapshot);
-        let list = if volume.deletion.is_some() { &mut report.deleted_volumes } else { &mut report.volumes };
+        let list = if volume.deletion.is_some() {
+            &mut report.deleted_volumes
+        } else {
+            &mut report.volumes
+        };
         let (mut failure, mut is_adopted) = (None, true);
         if !self.lock_state().has_had_volume(head.volume_id) {
             failure = split_lasting_error(self.verify_volume(rebuild, &volume).await)?.err();
             is_adopted = failure.is_none() || rebuild.options.allow_damaged;
-            if is_adopted && let Err(error) = split_lasting_error(self.adopt_volume(rebuild, volume).await)? {
+            if is_adopted
+                && let Err(error) = split_lasting_error(self.adopt_volume(rebuild, volume).await)?
+            {
                 (failure, is_adopted) = (Some(error), false);
             }
         }

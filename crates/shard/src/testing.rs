@@ -111,7 +111,12 @@ impl fmt::Display for FaultyStore {
 
 #[async_trait]
 impl ObjectStore for FaultyStore {
-    async fn put_opts(&self, path: &Path, data: PutPayload, options: PutOptions) -> Result<PutResult> {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        data: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
         assert_eq!(options.mode, PutMode::Create, "the put of {path} could overwrite an object");
         let (objects, path) = (self.objects.clone(), path.clone());
         let create_object = async move {

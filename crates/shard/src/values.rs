@@ -27,7 +27,10 @@ fn check_chunk(chunk: &ValueChunk) -> Result<()> {
     check_limit("the size of a staged value in bytes", value_bytes, MAX_STAGED_SCRIPT_BYTES)?;
     check_limit("the size of a value's chunks in bytes", length, MAX_VALUE_REQUEST_BYTES)?;
     let end = chunk.first_index as usize * VALUE_CHUNK_BYTES + length;
-    if length == 0 || end > value_bytes || (end < value_bytes && end % VALUE_CHUNK_BYTES != 0) {
+    if length == 0
+        || end > value_bytes
+        || (end < value_bytes && !end.is_multiple_of(VALUE_CHUNK_BYTES))
+    {
         bail!(
             InvalidArgument,
             "{length} bytes at first_index {} are not whole chunks of a value of {value_bytes} bytes",
@@ -86,7 +89,8 @@ impl Shard {
     ) -> Result<Vec<u8>> {
         let read = self.read_volume(volume_id, |volume| {
             let value = volume.values.get_value(device, digest).filter(|value| {
-                value.indexes.len() == u64::from(value.value_bytes.div_ceil(VALUE_CHUNK_BYTES as u32))
+                value.indexes.len()
+                    == u64::from(value.value_bytes.div_ceil(VALUE_CHUNK_BYTES as u32))
             });
             let Some(value) = value.cloned() else {
                 bail!(NotResident, "a chunk of the staged value {digest} is missing");

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use lazypage_core::Result;
 use lazypage_transport::keys::PeerIdentity;
-use object_store::aws::AmazonS3Builder;
 use object_store::ObjectStore;
+use object_store::aws::AmazonS3Builder;
 use serde::{Deserialize, Serialize};
 
 use crate::s3::open_bucket;

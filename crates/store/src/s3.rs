@@ -95,7 +95,8 @@ impl S3Config {
                 "S3 needs either access_key_id and secret_access_key, or use_credential_chain"
             );
         }
-        if !(endpoint.starts_with("https://") || self.allow_http && endpoint.starts_with("http://")) {
+        if !(endpoint.starts_with("https://") || self.allow_http && endpoint.starts_with("http://"))
+        {
             bail!(
                 InvalidArgument,
                 "S3 endpoint {endpoint:?} must start with https://, or with http:// if allow_http is set"
@@ -175,14 +176,20 @@ fn convert_missing_bucket(error: Error) -> Error {
 fn is_reply_lost(error: &Error) -> bool {
     let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
     let http_error = causes.find_map(|cause| cause.downcast_ref::<HttpError>());
-    http_error.is_some_and(|it| matches!(it.kind(), HttpErrorKind::Timeout | HttpErrorKind::Interrupted))
+    http_error
+        .is_some_and(|it| matches!(it.kind(), HttpErrorKind::Timeout | HttpErrorKind::Interrupted))
 }
 
 #[async_trait]
 impl ObjectStore for Bucket {
     /// The library does not repeat a conditional put whose reply is lost. This does, so the caller
     /// may get `AlreadyExists` for its own object.
-    async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        mut options: PutOptions,
+    ) -> Result<PutResult> {
         if self.config.disable_conditional_put && options.mode == PutMode::Create {
             match self.head(path).await {
                 Err(Error::NotFound { .. }) => options.mode = PutMode::Overwrite,
@@ -208,7 +215,10 @@ impl ObjectStore for Bucket {
         self.client.get_opts(path, options).await.map_err(convert_missing_bucket)
     }
 
-    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
         self.client.delete_stream(paths).map_err(convert_missing_bucket).boxed()
     }
 
@@ -220,7 +230,11 @@ impl ObjectStore for Bucket {
         self.client.list_with_delimiter(prefix).await
     }
 
-    async fn put_multipart_opts(&self, path: &Path, options: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
         self.client.put_multipart_opts(path, options).await
     }
 

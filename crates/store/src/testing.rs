@@ -71,7 +71,9 @@ impl S3Mock {
         let router = router.with_state(Arc::clone(&state));
         std::thread::spawn(move || {
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-                tokio::spawn(axum::serve(tokio::net::TcpListener::from_std(listener)?, router).into_future());
+                tokio::spawn(
+                    axum::serve(tokio::net::TcpListener::from_std(listener)?, router).into_future(),
+                );
                 _ = stop_receiver.await;
                 std::io::Result::Ok(())
             })
@@ -115,12 +117,16 @@ async fn handle_request(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    let Some(key) = uri.path().strip_prefix("/bucket") else { return answer_metadata_request(uri.path()) };
+    let Some(key) = uri.path().strip_prefix("/bucket") else {
+        return answer_metadata_request(uri.path());
+    };
     let get_header = |name| Some(headers.get(name)?.to_str().ok()?.to_owned());
     let request = Request {
         method,
         key: key.trim_start_matches('/').to_owned(),
-        list_prefix: query.get("list-type").map(|_| query.get("prefix").cloned().unwrap_or_default()),
+        list_prefix: query
+            .get("list-type")
+            .map(|_| query.get("prefix").cloned().unwrap_or_default()),
         is_conditional: headers.contains_key("if-none-match"),
         range: get_header("range"),
         body,
@@ -129,7 +135,8 @@ async fn handle_request(
         let mut state = state.lock();
         state.request_count += 1;
         state.session_token = get_header("x-amz-security-token");
-        let response = state.inject_fault(&request).unwrap_or_else(|| state.answer_request(request));
+        let response =
+            state.inject_fault(&request).unwrap_or_else(|| state.answer_request(request));
         (response, state.fault.take_if(|fault| *fault == S3Fault::LoseOneReply).is_some())
     };
     if is_lost { std::future::pending().await } else { response }
@@ -140,7 +147,8 @@ fn answer_metadata_request(path: &str) -> Response {
         return "role".into_response();
     }
     let keys = r#""AccessKeyId": "role-key", "SecretAccessKey": "role-secret""#;
-    format!(r#"{{{keys}, "Token": "{MOCK_ROLE_TOKEN}", "Expiration": "2999-01-01T00:00:00Z"}}"#).into_response()
+    format!(r#"{{{keys}, "Token": "{MOCK_ROLE_TOKEN}", "Expiration": "2999-01-01T00:00:00Z"}}"#)
+        .into_response()
 }
 
 struct Request {
@@ -163,7 +171,9 @@ impl S3State {
             S3Fault::Forbidden => (StatusCode::FORBIDDEN, "AccessDenied"),
             S3Fault::ReadOnly if is_put => (StatusCode::FORBIDDEN, "AccessDenied"),
             S3Fault::MissingBucket => (StatusCode::NOT_FOUND, "NoSuchBucket"),
-            S3Fault::NoConditionalPut if request.is_conditional => (StatusCode::NOT_IMPLEMENTED, "NotImplemented"),
+            S3Fault::NoConditionalPut if request.is_conditional => {
+                (StatusCode::NOT_IMPLEMENTED, "NotImplemented")
+            }
             S3Fault::Throttle { request_count } => {
                 *request_count = request_count.checked_sub(1)?;
                 (StatusCode::SERVICE_UNAVAILABLE, "SlowDown")
@@ -178,8 +188,12 @@ impl S3State {
         match (method, self.objects.get(&key), list_prefix) {
             (Method::GET, _, Some(prefix)) => self.list_objects(&prefix).into_response(),
             (Method::GET | Method::HEAD, Some(content), _) => read_range(content, range.as_deref()),
-            (Method::GET | Method::HEAD, None, _) => create_error_response(StatusCode::NOT_FOUND, "NoSuchKey"),
-            (Method::PUT, Some(_), _) if is_conditional => create_error_response(StatusCode::PRECONDITION_FAILED, "PreconditionFailed"),
+            (Method::GET | Method::HEAD, None, _) => {
+                create_error_response(StatusCode::NOT_FOUND, "NoSuchKey")
+            }
+            (Method::PUT, Some(_), _) if is_conditional => {
+                create_error_response(StatusCode::PRECONDITION_FAILED, "PreconditionFailed")
+            }
             (Method::PUT, ..) => {
                 self.objects.insert(key, body);
                 [("etag", "\"0\"")].into_response()
@@ -210,7 +224,8 @@ fn read_range(content: &Bytes, range: Option<&str>) -> Response {
     match bounds {
         None => content.clone().into_response(),
         Some((start, end)) if start < end => {
-            let header = [("content-range", format!("bytes {start}-{}/{}", end - 1, content.len()))];
+            let header =
+                [("content-range", format!("bytes {start}-{}/{}", end - 1, content.len()))];
             (StatusCode::PARTIAL_CONTENT, header, content.slice(start..end)).into_response()
         }
         Some(_) => create_error_response(StatusCode::RANGE_NOT_SATISFIABLE, "InvalidRange"),

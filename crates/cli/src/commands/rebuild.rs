@@ -45,12 +45,14 @@ pub fn run_rebuild_command(
 }
 
 fn rebuild_cluster(global: &GlobalArguments, arguments: &RebuildArguments) -> Result<Report> {
-    let RebuildArguments { dry_run: is_dry_run, force, skip_checksums, allow_damaged, .. } = *arguments;
+    let RebuildArguments { dry_run: is_dry_run, force, skip_checksums, allow_damaged, .. } =
+        *arguments;
     let admin = global.connect_admin()?;
     if !is_dry_run {
         admin.take_over_storage(force)?;
     }
-    let shards = admin.rebuild_volumes(RebuildOptions { is_dry_run, skip_checksums, allow_damaged })?;
+    let shards =
+        admin.rebuild_volumes(RebuildOptions { is_dry_run, skip_checksums, allow_damaged })?;
     let shards = shards.iter().map(|json| serde_json::from_str(json));
     let shards = shards.collect::<Result<Vec<RebuildReport>, _>>()?;
 

@@ -119,8 +119,17 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
         }
         VolumeCommand::Info { volume } => report_volume(&admin.get_volume_info(&volume)?),
         VolumeCommand::List { deleted: true } => {
-            let volumes = admin.list_deleted_volumes()?.iter().map(convert_deleted_volume).collect();
-            let columns = ["name", "lsn", "stored_bytes", "deleted_at", "deleted_by", "purge_at", "volume_id"];
+            let volumes =
+                admin.list_deleted_volumes()?.iter().map(convert_deleted_volume).collect();
+            let columns = [
+                "name",
+                "lsn",
+                "stored_bytes",
+                "deleted_at",
+                "deleted_by",
+                "purge_at",
+                "volume_id",
+            ];
             Report::from_list("volumes", volumes, &columns)
         }
         VolumeCommand::List { deleted: false } => {
@@ -134,10 +143,14 @@ pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Repor
         }
         VolumeCommand::Delete { volume, purge: false, .. } => {
             admin.delete_volume(&volume)?;
-            let text = format!("deleted volume {volume}; `lazypage volume undelete` recovers it until it is purged");
+            let text = format!(
+                "deleted volume {volume}; `lazypage volume undelete` recovers it until it is purged"
+            );
             Report::new(json!({ "name": volume }), text)
         }
-        VolumeCommand::Undelete { volume, id } => report_volume(&admin.undelete_volume(&volume, id)?),
+        VolumeCommand::Undelete { volume, id } => {
+            report_volume(&admin.undelete_volume(&volume, id)?)
+        }
         VolumeCommand::Log { volume, until, limit } => {
             let commits = admin.list_commits(&volume, until, limit)?.into_iter().map(|commit| {
                 json!({

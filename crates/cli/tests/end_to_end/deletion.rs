@@ -23,7 +23,10 @@ fn a_device_continues_on_an_undeleted_volume_also_after_a_rebuild() {
         cli.run("sync jobs --replica tablet").expect_error(1, "VolumeNotFound");
         if is_rebuilt {
             cluster.kill_all().unwrap();
-            cluster.list_names(Role::Node).iter().for_each(|name| cluster.wipe_process(name).unwrap());
+            cluster
+                .list_names(Role::Node)
+                .iter()
+                .for_each(|name| cluster.wipe_process(name).unwrap());
             cli.run_ok(&format!("cluster rebuild --data-dir {:?}", cluster.layout().root()));
         }
         assert_eq!(cli.run_ok("volume undelete jobs")["volume_id"], info["volume_id"]);
@@ -49,7 +52,10 @@ fn volumes_with_one_name_are_undeleted_and_purged_one_by_one() {
     };
     let ids = [create_and_delete(), create_and_delete(), create_and_delete()];
     assert_eq!(cli.run_ok("volume list")["volumes"], json!([]));
-    assert_eq!(list_field(&cli.run_ok("volume list --deleted"), "volumes", "volume_id"), ids.each_ref());
+    assert_eq!(
+        list_field(&cli.run_ok("volume list --deleted"), "volumes", "volume_id"),
+        ids.each_ref()
+    );
 
     assert_eq!(cli.run_ok("volume undelete jobs")["volume_id"], ids[2]);
     cli.run("volume undelete jobs").expect_error(1, "VolumeExists");
@@ -58,8 +64,9 @@ fn volumes_with_one_name_are_undeleted_and_purged_one_by_one() {
         cli.run(&format!("volume undelete jobs --id {id}")).expect_error(1, "VolumeNotFound");
     }
     assert_eq!(cli.run_ok(&format!("volume undelete jobs --id {}", ids[0]))["volume_id"], ids[0]);
-    let logs = cluster.list_names(Role::Node).into_iter().map(|name| {
-        std::fs::read_to_string(cluster.layout().log_file(&name)).unwrap()
-    });
+    let logs = cluster
+        .list_names(Role::Node)
+        .into_iter()
+        .map(|name| std::fs::read_to_string(cluster.layout().log_file(&name)).unwrap());
     assert!(logs.collect::<String>().contains("purged a volume"));
 }

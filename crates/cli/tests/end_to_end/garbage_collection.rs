@@ -163,13 +163,13 @@ fn truncated_and_regrown_pages_are_zero_and_in_the_summary() {
 }
 
 #[test]
-fn deleting_a_volume_frees_its_objects() {
+fn purging_a_volume_frees_its_objects() {
     let cluster = start_with_minimal_retention();
     cluster.cli.import_sql("jobs", &build_jobs_sql(2000));
     cluster.cli.run_sql("jobs", "tablet", "", "UPDATE job SET counter = 1").expect_success();
     let storage = ObjectStorage::connect(&cluster);
     wait_until("a layer is stored", || !storage.list_layers().is_empty());
-    cluster.cli.run_ok("volume delete jobs");
+    cluster.cli.run_ok("volume delete jobs --purge");
     wait_until("no layer is stored", || storage.list_layers().is_empty());
 }
 

@@ -43,7 +43,10 @@ fn a_second_cluster_on_a_prefix_takes_it_over_only_by_force() {
 
     newcomer.cli.run_ok("cluster rebuild --force");
     wait_until("no node of the old cluster is ready", || find_ready_node(&owner).is_none());
-    owner.cli.commit_pages("jobs", "--base 1 --timeout 2s", &[(9, 1)]).expect_error(6, "Unavailable");
+    owner
+        .cli
+        .commit_pages("jobs", "--base 1 --timeout 2s", &[(9, 1)])
+        .expect_error(6, "Unavailable");
     let status = owner.cli.run_ok("cluster status");
     assert!(list_field(&status, "storage_faults", "step").contains(&&json!("ownership")));
     owner.cli.run("cluster rebuild --force").expect_error(1, "InvalidArgument");

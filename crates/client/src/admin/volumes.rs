@@ -4,8 +4,8 @@ use lazypage_core::{
     ErrorKind, LeaseId, Lsn, PageSize, Result, TransactionId, VolumeId, bail, error,
     limits::check_name,
     wire::{
-        AdminReply, ClusterOperation, CommitInfo, DeletedVolume, RebuildOptions, Frame, LeaseInfo, NamedSnapshot, Operation,
-        Request, VolumeAdminOperation, VolumeInfo, VolumeRef,
+        AdminReply, ClusterOperation, CommitInfo, DeletedVolume, Frame, LeaseInfo, NamedSnapshot,
+        Operation, RebuildOptions, Request, VolumeAdminOperation, VolumeInfo, VolumeRef,
     },
 };
 
@@ -40,12 +40,14 @@ impl Admin {
     pub fn delete_volume(&self, name: &str) -> Result<()> {
         let transaction_id = TransactionId(generate_id_bytes());
         let id = self.get_volume_info(name)?.head.volume_id;
-        self.manage_volume_by_id(name, id, VolumeAdminOperation::Delete { transaction_id }).map(drop)
+        self.manage_volume_by_id(name, id, VolumeAdminOperation::Delete { transaction_id })
+            .map(drop)
     }
 
     /// Returns the volumes that can be undeleted, ordered by name and then by the time of deletion.
     pub fn list_deleted_volumes(&self) -> Result<Vec<DeletedVolume>> {
-        let mut volumes = read_deleted_volumes(self.manage_cluster(ClusterOperation::ListDeletedVolumes)?);
+        let mut volumes =
+            read_deleted_volumes(self.manage_cluster(ClusterOperation::ListDeletedVolumes)?);
         volumes.sort_by(|left, right| left.info.name.cmp(&right.info.name));
         Ok(volumes)
     }
@@ -53,7 +55,8 @@ impl Admin {
     /// Recovers a deleted volume with its id, snapshots, outcomes and leases: the one with `id`, by
     /// default the last one deleted. Fails with `VolumeExists` if the name is taken.
     pub fn undelete_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeInfo> {
-        let operation = VolumeAdminOperation::Undelete { transaction_id: TransactionId(generate_id_bytes()) };
+        let operation =
+            VolumeAdminOperation::Undelete { transaction_id: TransactionId(generate_id_bytes()) };
         let id = self.find_deleted_volume(name, id)?;
         self.manage_volume_by_id(name, id, operation).and_then(read_volume_info)
     }
@@ -70,7 +73,8 @@ impl Admin {
     }
 
     fn find_deleted_volume(&self, name: &str, id: Option<VolumeId>) -> Result<VolumeId> {
-        let volumes = read_deleted_volumes(self.manage_volume(name, VolumeAdminOperation::ListDeleted)?);
+        let volumes =
+            read_deleted_volumes(self.manage_volume(name, VolumeAdminOperation::ListDeleted)?);
         let mut ids = volumes.iter().map(|volume| volume.info.head.volume_id);
         ids.rfind(|found| id.is_none_or(|id| id == *found)).ok_or_else(|| match id {
             Some(id) => error!(VolumeNotFound, "no deleted volume {name:?} has the id {id}"),
@@ -251,7 +255,12 @@ impl Admin {
         self.send_operation(&reference_by_name(name), Operation::Admin(operation), false)
     }
 
-    fn manage_volume_by_id(&self, name: &str, id: VolumeId, operation: VolumeAdminOperation) -> Result<Vec<Frame>> {
+    fn manage_volume_by_id(
+        &self,
+        name: &str,
+        id: VolumeId,
+        operation: VolumeAdminOperation,
+    ) -> Result<Vec<Frame>> {
         let volume = VolumeRef { name: name.to_owned(), id: Some(id) };
         self.send_operation(&volume, Operation::Admin(operation), true)
     }

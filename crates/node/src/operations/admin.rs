@@ -3,7 +3,9 @@
 use lazypage_core::{
     Digest, Result, TransactionId, VolumeId, bail, error,
     limits::check_name,
-    wire::{AdminReply, DeletedVolume, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef},
+    wire::{
+        AdminReply, DeletedVolume, Frame, VolumeAdminOperation, VolumeInfo, VolumeRef, WriteRef,
+    },
 };
 
 use super::{
@@ -33,12 +35,17 @@ pub async fn run_admin_operation(
         Undelete { transaction_id } => undelete_volume(context, volume, transaction_id).await?,
         ListDeleted => {
             let volumes = list_deleted_volumes(context, &volume.name).await?;
-            return context.sink.send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes))).await;
+            return context
+                .sink
+                .send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes)))
+                .await;
         }
         _ => context.resolve_linearizably(volume).await?,
     };
     let reply = match operation {
-        Create { .. } | Info | Delete { .. } | Undelete { .. } | Purge | ListDeleted => describe_volume(context, volume_id)?,
+        Create { .. } | Info | Delete { .. } | Undelete { .. } | Purge | ListDeleted => {
+            describe_volume(context, volume_id)?
+        }
         Log { until, limit } => {
             AdminReply::Log(shard.list_commits(volume_id, until, limit.min(MAX_LOG_LENGTH)).await?)
         }
@@ -79,7 +86,9 @@ fn describe_volume(context: &Context<'_>, volume_id: VolumeId) -> Result<AdminRe
 
 /// Returns the id that an operation needs, so that a delayed duplicate cannot affect a successor.
 fn require_id(volume: &VolumeRef) -> Result<VolumeId> {
-    volume.id.ok_or_else(|| error!(InvalidArgument, "the request lacks the id of {:?}", volume.name))
+    volume
+        .id
+        .ok_or_else(|| error!(InvalidArgument, "the request lacks the id of {:?}", volume.name))
 }
 
 async fn list_deleted_volumes(context: &Context<'_>, name: &str) -> Result<Vec<DeletedVolume>> {
@@ -98,7 +107,11 @@ async fn find_stored_volume(context: &Context<'_>, volume: &VolumeRef) -> Result
 }
 
 /// Succeeds also if the volume is already deleted, since a request may be delivered twice.
-async fn delete_volume(context: &Context<'_>, volume: &VolumeRef, transaction_id: TransactionId) -> Result<()> {
+async fn delete_volume(
+    context: &Context<'_>,
+    volume: &VolumeRef,
+    transaction_id: TransactionId,
+) -> Result<()> {
     let Some(id) = find_stored_volume(context, volume).await? else { return Ok(()) };
     let device = &context.claims.device;
     context.shard.delete_volume(id, transaction_id, device).await?;
@@ -106,7 +119,11 @@ async fn delete_volume(context: &Context<'_>, volume: &VolumeRef, transaction_id
     Ok(())
 }
 
-async fn undelete_volume(context: &Context<'_>, volume: &VolumeRef, transaction_id: TransactionId) -> Result<VolumeId> {
+async fn undelete_volume(
+    context: &Context<'_>,
+    volume: &VolumeRef,
+    transaction_id: TransactionId,
+) -> Result<VolumeId> {
     let Some(id) = find_stored_volume(context, volume).await? else {
         bail!(VolumeNotFound, "no deleted volume {:?} has that id", volume.name);
     };

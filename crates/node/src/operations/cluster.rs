@@ -64,7 +64,8 @@ fn get_ownership(node: &Node) -> &Ownership {
 pub async fn run_storage_monitor(node: &Node) {
     let mut topology = node.topology.directory.watch_topology();
     let cluster_id = async move {
-        let cluster_id = topology.wait_for(|it| it.cluster_id.is_some()).await.ok().and_then(|it| it.cluster_id);
+        let cluster_id =
+            topology.wait_for(|it| it.cluster_id.is_some()).await.ok().and_then(|it| it.cluster_id);
         cluster_id.expect("the directory outlives the node")
     };
     get_ownership(node).run_monitor(cluster_id).await;
@@ -104,7 +105,8 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
         }
         ClusterOperation::ListDeletedVolumes => {
             for volumes in shard.list_deleted_volumes()?.chunks(VOLUMES_PER_FRAME) {
-                sink.send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes.to_vec()))).await?;
+                sink.send_frame(&Frame::Admin(AdminReply::DeletedVolumes(volumes.to_vec())))
+                    .await?;
             }
             Ok(())
         }

@@ -32,7 +32,10 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Shard, ShardStatistics, StorageFault, command::Operation, faults::FaultTracker, machine::CheckpointSummary};
+use crate::{
+    Shard, ShardStatistics, StorageFault, command::Operation, faults::FaultTracker,
+    machine::CheckpointSummary,
+};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -112,11 +115,13 @@ impl Shard {
             return vec![describe_fault("ownership", error, true)];
         }
         let read_fault = self.config.ownership.as_ref().and_then(|it| it.get_read_fault());
-        let mut faults = Vec::from_iter(read_fault.map(|error| describe_fault("read", error, true)));
+        let mut faults =
+            Vec::from_iter(read_fault.map(|error| describe_fault("read", error, true)));
         for (&step, tracker) in self.background.faults.lock().iter() {
             // A damaged volume, a rebuild that is due or a late sweep leaves the node usable.
             faults.extend(tracker.get_lasting_fault().map(|error| {
-                let is_outage = error.kind.is_transient() && !matches!(step, "sweep" | "compaction");
+                let is_outage =
+                    error.kind.is_transient() && !matches!(step, "sweep" | "compaction");
                 describe_fault(step, error, is_outage)
             }));
         }

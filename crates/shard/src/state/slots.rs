@@ -64,7 +64,9 @@ impl RowidSlots {
 
     /// Translates every deadline to another clock.
     pub fn translate_deadlines(&mut self, translate: impl Fn(u64) -> u64) {
-        self.owners.values_mut().for_each(|(_, deadline_ms)| *deadline_ms = translate(*deadline_ms));
+        self.owners
+            .values_mut()
+            .for_each(|(_, deadline_ms)| *deadline_ms = translate(*deadline_ms));
     }
 }
 

@@ -52,7 +52,13 @@ fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
 
 fn take_lease(state: &mut ShardState, device: &str, lease_id: u64, released: Vec<u64>) -> Response {
     let device = device.into();
-    let operation = VolumeOperation::TakeLease { lease_id, device, duration_ms: HOUR_MS, released, slot_owner: None };
+    let operation = VolumeOperation::TakeLease {
+        lease_id,
+        device,
+        duration_ms: HOUR_MS,
+        released,
+        slot_owner: None,
+    };
     state.apply_command(create_command(0, Operation::Volume(ID, operation)))
 }
 

@@ -110,7 +110,8 @@ impl StagedValues {
         if values.values().map(|value| value.charged_bytes).sum::<u64>() <= MAX_DEVICE_VALUE_BYTES {
             return None;
         }
-        let oldest = values.iter().min_by_key(|(it, value)| (**it == newest_digest, value.deadline_ms));
+        let oldest =
+            values.iter().min_by_key(|(it, value)| (**it == newest_digest, value.deadline_ms));
         oldest.map(|(digest, _)| *digest)
     }
 

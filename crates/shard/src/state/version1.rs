@@ -14,8 +14,8 @@ use lazypage_layers::{Layer, Manifest, ObjectId, Replacement};
 use serde::Deserialize;
 
 use super::{
-    AdminResults, Generation, Tombstones, devices::Devices, released::ReleasedLeases, retention::Retention,
-    volume::Upload,
+    AdminResults, Generation, Tombstones, devices::Devices, released::ReleasedLeases,
+    retention::Retention, volume::Upload,
 };
 use crate::{
     RebuiltVolume, VolumeHead,

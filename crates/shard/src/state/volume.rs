@@ -17,7 +17,10 @@ use lazypage_core::{
 use lazypage_layers::{Extent, Layer, Manifest, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use super::{devices::Devices, floor::round_deadline, retention::Retention, slots::RowidSlots, tail::Tail, values::StagedValues};
+use super::{
+    devices::Devices, floor::round_deadline, retention::Retention, slots::RowidSlots, tail::Tail,
+    values::StagedValues,
+};
 use crate::{
     VolumeHead,
     command::{StoredChunk, Timestamp, UploadKey, VolumeOperation, Write},
@@ -261,7 +264,12 @@ impl Volume {
             }
             VolumeOperation::Delete { device, retention_ms } => {
                 let deadline_ms = time.clock_ms.saturating_add(retention_ms);
-                self.deletion.get_or_insert(Deletion { device, time, deadline_ms, undelete_id: None });
+                self.deletion.get_or_insert(Deletion {
+                    device,
+                    time,
+                    deadline_ms,
+                    undelete_id: None,
+                });
             }
             VolumeOperation::BeginUndelete(id) => {
                 self.deletion.iter_mut().for_each(|deletion| deletion.undelete_id = Some(id));

@@ -16,7 +16,8 @@ async fn an_undeleted_volume_keeps_its_id_outcomes_leases_and_slots_across_a_reb
     let shard = lost.wait_for_leader().await;
     let mut model = VolumeModel::create_volume(&shard, 1).await;
     let first_write = model.commit_pages(&shard, 20, 0..20).await;
-    let (_, slot) = shard.take_lease_with_slot(model.id, "tablet", 1, Vec::new(), Some(7)).await.unwrap();
+    let (_, slot) =
+        shard.take_lease_with_slot(model.id, "tablet", 1, Vec::new(), Some(7)).await.unwrap();
     model.commit_pages(&shard, 20, 0..20).await;
     let mut heads = shard.watch_head(model.id).unwrap();
     shard.delete_volume(model.id, DELETION, "operator").await.unwrap();
@@ -54,7 +55,8 @@ async fn a_rebuild_gives_a_new_id_to_a_volume_that_was_undeleted_after_the_last_
     // This LSN is lost, so it must not be used again under the same id.
     model.commit_pages(&shard, 1, [0]).await;
     let cluster = lost.replace_cluster(ShardConfig::default()).await;
-    let rebuilt = cluster.rebuild_shard(Default::default()).await.unwrap().deleted_volumes.remove(0);
+    let rebuilt =
+        cluster.rebuild_shard(Default::default()).await.unwrap().deleted_volumes.remove(0);
     assert_eq!((rebuilt.previous_id, rebuilt.lsn), (model.id, 0));
     assert_ne!(rebuilt.id, model.id);
 }
@@ -80,7 +82,8 @@ async fn a_taken_name_refuses_an_undelete_and_late_duplicates_have_no_effect() {
 #[tokio::test(start_paused = true)]
 async fn a_deleted_volume_is_purged_after_its_retention() {
     let deleted_volume_retention = Duration::from_secs(100);
-    let cluster = TestShard::start(ShardConfig { deleted_volume_retention, ..Default::default() }).await;
+    let cluster =
+        TestShard::start(ShardConfig { deleted_volume_retention, ..Default::default() }).await;
     let shard = cluster.wait_for_leader().await;
     let mut model = VolumeModel::create_volume(&shard, 1).await;
     model.commit_pages(&shard, 20, 0..20).await;

@@ -6,7 +6,8 @@ use lazypage_shard::{Shard, ShardConfig};
 use crate::support::*;
 
 async fn get_slot(shard: &Shard, volume_id: VolumeId, owner: u64) -> u32 {
-    let lease = shard.take_lease_with_slot(volume_id, "tablet", rand::random(), Vec::new(), Some(owner));
+    let lease =
+        shard.take_lease_with_slot(volume_id, "tablet", rand::random(), Vec::new(), Some(owner));
     lease.await.unwrap().1.unwrap()
 }
 
@@ -28,7 +29,10 @@ async fn a_device_reads_no_snapshot_from_before_its_first_request() {
     let shard = cluster.restart_all_nodes().await;
     for (device, first_lsn) in [("tablet", 2), ("exporter", 3), ("unknown", 4)] {
         shard.check_device_may_read(model.id, device, first_lsn).await.unwrap();
-        assert_error(shard.check_device_may_read(model.id, device, first_lsn - 1).await, SnapshotExpired);
+        assert_error(
+            shard.check_device_may_read(model.id, device, first_lsn - 1).await,
+            SnapshotExpired,
+        );
     }
 }
 
@@ -47,5 +51,8 @@ async fn a_slot_is_not_given_twice_after_a_restart_or_a_rebuild_that_loses_it() 
     let cluster = lost.replace_cluster(ShardConfig::default()).await;
     let volume_id = cluster.rebuild_shard(Default::default()).await.unwrap().volumes[0].id;
     let new_slot = get_slot(&cluster.wait_for_leader().await, volume_id, 4).await;
-    assert_eq!(std::collections::BTreeSet::from([first_slot, second_slot, lost_slot, new_slot]).len(), 4);
+    assert_eq!(
+        std::collections::BTreeSet::from([first_slot, second_slot, lost_slot, new_slot]).len(),
+        4
+    );
 }

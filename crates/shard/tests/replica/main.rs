@@ -9,5 +9,5 @@ mod random_faults;
 mod rebuild;
 mod staging;
 mod support;
-mod writes;
 mod values;
+mod writes;

@@ -24,7 +24,8 @@ async fn exactly_one_of_two_simultaneous_clusters_gets_the_storage() {
     for seed in 0..20 {
         let store = FaultyStore::new(seed);
         store.set_faults(0.1, Duration::from_millis(200));
-        let start_cluster = |seed| TestShard::start_on_store(ShardConfig::default(), store.clone(), seed);
+        let start_cluster =
+            |seed| TestShard::start_on_store(ShardConfig::default(), store.clone(), seed);
         let clusters = tokio::join!(start_cluster(seed), start_cluster(seed + 100));
         sleep_seconds(30).await;
         let mut results = Vec::new();
@@ -88,7 +89,10 @@ async fn storage_without_an_owner_record_is_adopted_only_by_its_own_cluster() {
 
     let newcomer = TestShard::start_on_store(ShardConfig::default(), owner.store.clone(), 1).await;
     let new_shard = newcomer.wait_for_leader().await;
-    assert_error(new_shard.create_volume("jobs", model.id, get_page_size(), false).await, InvalidArgument);
+    assert_error(
+        new_shard.create_volume("jobs", model.id, get_page_size(), false).await,
+        InvalidArgument,
+    );
     let shard = owner.restart_all_nodes().await;
     sleep_seconds(10).await;
     assert_error(newcomer.take_over_storage(false).await, InvalidArgument);

@@ -1,6 +1,10 @@
 //! Rebuilding a shard from object storage alone.
 
-use lazypage_core::{ErrorKind::*, TransactionId, wire::{RebuildOptions, VolumeRef}};
+use lazypage_core::{
+    ErrorKind::*,
+    TransactionId,
+    wire::{RebuildOptions, VolumeRef},
+};
 use lazypage_shard::ShardConfig;
 use object_store::ObjectStoreExt;
 
@@ -93,7 +97,8 @@ async fn lose_cluster_with_two_volumes() -> (TestShard, Vec<VolumeModel>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_volume_is_named_and_recovered_once_its_object_is_restored() {
-    let damages: [fn(&[u8]) -> Option<Vec<u8>>; 3] = [
+    type Damage = fn(&[u8]) -> Option<Vec<u8>>;
+    let damages: [Damage; 3] = [
         |_| None,
         |content| Some(content[..content.len() - 1].to_vec()),
         |content| Some([&content[..9000], &[!content[9000]], &content[9001..]].concat()),

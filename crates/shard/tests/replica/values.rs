@@ -4,7 +4,8 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lazypage_core::{
-    Digest, ErrorKind::*,
+    Digest,
+    ErrorKind::*,
     wire::{VALUE_CHUNK_BYTES, ValueChunk},
 };
 use lazypage_shard::ShardConfig;
@@ -32,8 +33,11 @@ fn create_chunk(indexes: Range<usize>) -> ValueChunk {
 async fn an_upload_resumes_across_restarts_and_is_collected_after_its_release() {
     let mut cluster = TestShard::start(ShardConfig::default()).await;
     let mut shard = cluster.wait_for_leader().await;
-    let (id, (content, digest)) = (VolumeModel::create_volume(&shard, 1).await.id, generate_value());
-    for (indexes, expected) in [(3..5, vec![3, 4]), (0..2, vec![0, 1, 3, 4]), (1..4, (0..5).collect())] {
+    let (id, (content, digest)) =
+        (VolumeModel::create_volume(&shard, 1).await.id, generate_value());
+    for (indexes, expected) in
+        [(3..5, vec![3, 4]), (0..2, vec![0, 1, 3, 4]), (1..4, (0..5).collect())]
+    {
         assert_error(shard.read_staged_value(id, "tablet", digest, VALUE_BYTES).await, NotResident);
         shard.stage_value_chunk(id, "tablet", create_chunk(indexes)).await.unwrap();
         shard.collect_garbage_now(id).await.unwrap();
@@ -68,7 +72,10 @@ async fn a_wrong_lost_or_abandoned_value_is_dropped() {
         }
         let value_bytes = VALUE_BYTES - u32::from(fault == "length");
         assert_error(shard.read_staged_value(id, "tablet", digest, value_bytes).await, NotResident);
-        assert!(shard.list_staged_values(id, "tablet", &[digest]).unwrap()[0].is_empty(), "{fault}");
+        assert!(
+            shard.list_staged_values(id, "tablet", &[digest]).unwrap()[0].is_empty(),
+            "{fault}"
+        );
     }
 }
 

@@ -45,7 +45,10 @@ async fn no_put_overwrites_and_deletion_needs_no_bulk_request() {
         mock.set_fault(disable_conditional_put.then_some(S3Fault::NoConditionalPut));
         let client = open_client(&S3Config { disable_conditional_put, ..mock.get_config() });
         create_object(&*client, "first").await.unwrap();
-        assert!(matches!(create_object(&*client, "second").await, Err(Error::AlreadyExists { .. })));
+        assert!(matches!(
+            create_object(&*client, "second").await,
+            Err(Error::AlreadyExists { .. })
+        ));
         assert_eq!(mock.lock_state().objects["prefix/object"], "first");
         client.delete(&"object".into()).await.unwrap();
         assert!(mock.lock_state().objects.is_empty());
@@ -60,7 +63,12 @@ async fn a_session_token_comes_from_the_file_or_from_the_credential_chain() {
     assert_eq!(mock.lock_state().session_token.as_deref(), Some("configured"));
 
     let (access_key_id, secret_access_key) = Default::default();
-    let config = S3Config { access_key_id, secret_access_key, use_credential_chain: true, ..mock.get_config() };
+    let config = S3Config {
+        access_key_id,
+        secret_access_key,
+        use_credential_chain: true,
+        ..mock.get_config()
+    };
     let other_mock = S3Mock::start();
     let environment = AmazonS3Builder::new()
         .with_metadata_endpoint(&config.endpoint)

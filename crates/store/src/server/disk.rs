@@ -129,8 +129,12 @@ impl Disk {
 
     pub fn get_status(&self) -> StoreStatus {
         let index = self.index.lock();
-        let failed_write = index.failed_write.as_ref().filter(|it| it.time.elapsed() < WRITE_FAULT_TIMEOUT);
-        StoreStatus { write_fault: failed_write.map(|it| it.message.clone()), ..index.status.clone() }
+        let failed_write =
+            index.failed_write.as_ref().filter(|it| it.time.elapsed() < WRITE_FAULT_TIMEOUT);
+        StoreStatus {
+            write_fault: failed_write.map(|it| it.message.clone()),
+            ..index.status.clone()
+        }
     }
 
     /// Stores a copy durably. Returns `false` if the key has other content.
@@ -150,7 +154,8 @@ impl Disk {
             // A client's put replaces an equal copy, whose put id may have a tombstone elsewhere.
             CopyState::Present | CopyState::Missing => {}
         }
-        let result = replace_file(&self.get_path(&info.key), &[&encode_preamble(&info, content), content]);
+        let result =
+            replace_file(&self.get_path(&info.key), &[&encode_preamble(&info, content), content]);
         let (mut index, time, byte_count) = (self.index.lock(), Instant::now(), info.size);
         if let Err(error) = result {
             let message = error.message.clone();

@@ -57,7 +57,8 @@ async fn check_reads(storage: &dyn ObjectStore) {
 
 async fn check_creation(storage: &dyn ObjectStore) {
     let path = Path::from("creation/object");
-    let create_object = |content: &'static str| storage.put_opts(&path, content.into(), PutMode::Create.into());
+    let create_object =
+        |content: &'static str| storage.put_opts(&path, content.into(), PutMode::Create.into());
     create_object("first").await.unwrap();
     assert!(matches!(create_object("second").await, Err(Error::AlreadyExists { .. })));
 }

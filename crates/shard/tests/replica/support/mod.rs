@@ -47,7 +47,8 @@ impl TestShard {
     pub async fn start_on_store(config: ShardConfig, store: FaultyStore, seed: u64) -> Self {
         let cluster = TestCluster::start_with_config(3, HostConfig::default(), seed).await;
         let (replicas, ownerships) = Default::default();
-        let mut shard = Self { cluster, store, config, replicas, ownerships, cluster_id: rand::random() };
+        let mut shard =
+            Self { cluster, store, config, replicas, ownerships, cluster_id: rand::random() };
         let node_ids = shard.cluster.list_node_ids();
         for &node_id in &node_ids {
             shard
@@ -72,7 +73,8 @@ impl TestShard {
         let host = self.cluster.get_host(node_id);
         let ownership = Ownership::new(store.clone(), self.config.shard_count);
         let (monitored, cluster_id) = (ownership.clone(), self.cluster_id);
-        let monitor = tokio::spawn(async move { monitored.run_monitor(async { cluster_id }).await });
+        let monitor =
+            tokio::spawn(async move { monitored.run_monitor(async { cluster_id }).await });
         self.ownerships.insert(node_id, (ownership.clone(), monitor.abort_handle()));
         let config = ShardConfig { ownership: Some(ownership), ..self.config.clone() };
         let replica = Shard::open(&host, SHARD_ID, options, store, layer_store, config);
