@@ -86,7 +86,7 @@ impl Device {
         let mode = environment.options.get_group_mode(&group.name);
         let name = environment.plan.format_device_name(plan);
         Ok(Arc::new(Self {
-            token: environment.issue_token(&name, plan.database_index, mode)?,
+            token: environment.issue_token(plan, mode)?,
             calls: Arc::new(environment.create_call_state(create_stream("message faults"))),
             name,
             environment: environment.clone(),

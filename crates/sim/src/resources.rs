@@ -12,14 +12,37 @@ pub struct ResourceUse {
     pub peak_resident_bytes: u64,
 }
 
-/// Returns the use of process `pid` so far, or `None` if it is not running.
+/// Returns the use of process `pid` and its descendants so far, or `None` if it is not running.
 pub fn read_resource_use(pid: u32) -> Option<ResourceUse> {
+    let mut total = read_process_use(pid)?;
+    for child in list_child_pids(pid).into_iter().filter_map(read_resource_use) {
+        total.cpu_s += child.cpu_s;
+        total.resident_bytes += child.resident_bytes;
+    }
+    total.peak_resident_bytes = total.peak_resident_bytes.max(total.resident_bytes);
+    Some(total)
+}
+
+/// Scans all processes, because `/proc/PID/task/TID/children` is an optional kernel feature.
+fn list_child_pids(parent_pid: u32) -> Vec<u32> {
+    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.filter(|pid| sum_stat_fields(*pid, 4..=4) == Some(parent_pid.into())).collect()
+}
+
+/// Adds fields of `/proc/PID/stat`, numbered as in proc_pid_stat(5).
+fn sum_stat_fields(pid: u32, numbers: std::ops::RangeInclusive<usize>) -> Option<u64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // Field 2, the command name, may contain spaces.
+    let fields = stat.rsplit_once(") ")?.1.split(' ').skip(numbers.start() - 3);
+    fields.take(numbers.count()).map(|field| field.parse::<u64>().ok()).sum()
+}
+
+/// The CPU time includes that of children that have ended.
+fn read_process_use(pid: u32) -> Option<ResourceUse> {
     /// The kernel's `USER_HZ`, which is 100 on every supported architecture.
     const TICKS_PER_S: f64 = 100.0;
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // Fields 14 and 15 of proc_pid_stat(5). Field 2, the command name, may contain spaces.
-    let tick_fields = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
-    let tick_count: f64 = tick_fields.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
+    let tick_count = sum_stat_fields(pid, 14..=17)? as f64;
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let read_bytes = |key: &str| {
         let value = status.lines().find_map(|line| line.strip_prefix(key))?;
@@ -54,5 +77,29 @@ impl ResourceTracker {
         self.total.resident_bytes = sample.resident_bytes;
         self.total.peak_resident_bytes = self.total.peak_resident_bytes.max(sample.resident_bytes);
         self.resident_bytes_series.push(sample.resident_bytes);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn cpu_time_includes_running_and_ended_children() {
+        // The outer shell only waits. Its first child ends, and its second waits for input.
+        let spin = "i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done";
+        let mut shell = Command::new("sh")
+            .args(["-c", &format!("({spin}); ({spin}; echo; read line); true")])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        shell.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        let own_cpu_s = read_process_use(shell.id()).unwrap().cpu_s;
+        assert!(own_cpu_s > 0.0 && read_resource_use(shell.id()).unwrap().cpu_s > own_cpu_s);
+        shell.wait().unwrap();
     }
 }

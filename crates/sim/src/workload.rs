@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use lazypage_cluster::read_toml_file;
 use lazypage_link::LinkProfile;
+use lazypage_script::{Verb, find_verb, may_write};
 use serde::{Deserialize, Serialize};
 
 /// A workload file, with its includes merged and its paths resolved.
@@ -247,6 +248,16 @@ impl Schema {
             Some(mix) => mix.iter().filter(|(_, w)| **w > 0.0).map(|(name, _)| &**name).collect(),
             None => vec![step],
         }
+    }
+
+    /// Returns whether `step` may run a statement that a `submit` token does not permit.
+    pub fn may_change_schema(&self, step: &str) -> bool {
+        let names = self.list_step_transactions(step);
+        let mut statements = names.iter().flat_map(|name| &self.transactions[*name].statements);
+        statements.any(|statement| {
+            may_write(&statement.sql)
+                && !matches!(find_verb(&statement.sql), Verb::Insert | Verb::UpdateOrDelete)
+        })
     }
 
     /// Returns whether `step` is a write whichever transaction is drawn.

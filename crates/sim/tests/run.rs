@@ -90,6 +90,19 @@ fn transactions_without_a_row_are_skipped() {
 }
 
 #[test]
+fn group_whose_transactions_contain_ddl_gets_a_token_that_permits_it() {
+    let text = std::fs::read_to_string(get_workload_path("counter")).unwrap();
+    let statement = r#"{ sql = "UPDATE"#;
+    assert!(text.contains(statement));
+    let ddl = r#"{ sql = "CREATE TABLE IF NOT EXISTS extra (value)" }"#;
+    let workload = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&workload, text.replace(statement, &format!("{ddl}, {statement}"))).unwrap();
+    let report = run_simulator(workload.path(), &["--mode", "checked"]);
+    assert_passed(&report);
+    assert_eq!(get_commit_count(&report), 5);
+}
+
+#[test]
 fn false_invariants_assertions_and_sql_errors_fail_the_run() {
     let valid_text = std::fs::read_to_string(get_workload_path("counter")).unwrap();
     let cases = [

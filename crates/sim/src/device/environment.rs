@@ -121,17 +121,21 @@ impl Environment {
         self.plan.workload.links[&group.link].create_profile()
     }
 
-    /// Returns a token with the least access that `mode` needs.
-    pub(super) fn issue_token(
-        &self,
-        device_name: &str,
-        database_index: usize,
-        mode: Mode,
-    ) -> Result<String> {
+    /// Returns a token with the least access that `mode` and the device's transactions need.
+    pub(super) fn issue_token(&self, device: &DevicePlan, mode: Mode) -> Result<String> {
         let Some(issuer) = &self.issuer else { return Ok(self.config.token.clone()) };
-        let access = if mode == Mode::Strict { Access::Write } else { Access::Submit };
-        let volume = self.catalog.format_volume_name(&self.plan, database_index);
-        issue_token(issuer, device_name, &[volume], access, TOKEN_LIFETIME)
+        let schema = self.plan.get_schema(device.database_index);
+        let mut steps = self.plan.get_device_group(device).list_steps();
+        let needs_write = mode == Mode::Strict || steps.any(|step| schema.may_change_schema(step));
+        let access = if needs_write { Access::Write } else { Access::Submit };
+        let volume = self.catalog.format_volume_name(&self.plan, device.database_index);
+        issue_token(
+            issuer,
+            &self.plan.format_device_name(device),
+            &[volume],
+            access,
+            TOKEN_LIFETIME,
+        )
     }
 
     /// Returns a transport whose packets pass through `link`.
