@@ -7,8 +7,8 @@ const GENERATION: u64 = 1;
 const PAGE_BYTES: usize = 4096;
 
 /// Returns a journal with one valid frame for each of `payloads`, followed by `suffix`.
-fn build_journal(payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
-    let mut journal = [&b"lazypage\x01\0\0\0"[..], &GENERATION.to_le_bytes()].concat();
+fn build_journal(version: u8, payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
+    let mut journal = [&b"lazypage"[..], &[version, 0, 0, 0], &GENERATION.to_le_bytes()].concat();
     for payload in payloads {
         let seed = GENERATION.rotate_left(40) ^ journal.len() as u64;
         let compute_checksum =
@@ -22,8 +22,9 @@ fn build_journal(payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
     journal
 }
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<&[u8]>, Vec<&[u8]>, &[u8])| {
-    let (state_prefixes, index_payloads, raw_bytes) = input;
+libfuzzer_sys::fuzz_target!(|input: (bool, Vec<&[u8]>, Vec<&[u8]>, &[u8])| {
+    let (is_version_1, state_prefixes, index_payloads, raw_bytes) = input;
+    let version = if is_version_1 { 1 } else { 2 };
     // Zeros complete the remaining fields of a record, and the decoder ignores trailing bytes.
     let mut state_payloads: Vec<_> =
         state_prefixes.into_iter().map(|prefix| [prefix, &[0; 128]].concat()).collect();
@@ -33,8 +34,8 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<&[u8]>, Vec<&[u8]>, &[u8])| {
     }
     let state_payloads: Vec<_> = state_payloads.iter().map(Vec::as_slice).collect();
     let files = [
-        ("state.0".to_owned(), build_journal(&state_payloads, raw_bytes)),
-        ("index.0".to_owned(), build_journal(&index_payloads, raw_bytes)),
+        ("state.0".to_owned(), build_journal(version, &state_payloads, raw_bytes)),
+        ("index.0".to_owned(), build_journal(version, &index_payloads, raw_bytes)),
         ("pages".to_owned(), vec![0; 4 * PAGE_BYTES]),
     ];
     if let Ok(mut state) = ReplicaState::open(&MemoryStore::from_files(files.into()), "v", 1 << 20)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use lazypage_core::script::{ReadToken, RowidRange, RowidUsage, Rows, Script};
 use lazypage_core::{Error, ErrorKind, limits::MAX_OUTCOME_ROWS_BYTES};
 use lazypage_vfs::DirtyPages;
+use serde::{Deserialize, Serialize};
 
 /// Settings that last as long as the connection.
 #[derive(Clone, Debug)]
@@ -33,7 +34,7 @@ impl Default for ConnectionOptions {
 }
 
 /// Limits on one transaction. Exceeding one fails it with `LimitExceeded`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sandbox {
     /// CPU time of the executing thread, so that waiting for pages or for a core does not count.
     pub max_cpu_time: Duration,
@@ -60,7 +61,7 @@ impl Default for Sandbox {
 }
 
 /// How statements are checked. Every mode verifies `based_on`, and refuses an empty `bind`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunMode {
     /// Plain execution, for reads, `strict` writes and prefetching. Expectations are ignored.
     #[default]
@@ -77,7 +78,7 @@ pub enum RunMode {
 }
 
 /// Settings of one transaction.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RunOptions {
     pub mode: RunMode,
     /// Refuses schema changes with `PermissionDenied`, for `submit` tokens.
