@@ -15,6 +15,8 @@ struct Layer {
 pub struct Overlay<S> {
     pub source: S,
     pub trace: Option<PageSet>,
+    /// A read that would make `trace` longer fails with `LimitExceeded`.
+    pub max_trace_length: u64,
     /// The source's snapshot in the current or the last script.
     base: Option<SourceSnapshot>,
     is_base_held: bool,
@@ -28,7 +30,8 @@ pub struct Overlay<S> {
 impl<S: PageSource> Overlay<S> {
     pub fn new(source: S) -> Self {
         let (trace, base, kept, pending) = Default::default();
-        Self { source, trace, base, is_base_held: false, kept, pending, commit_count: 0 }
+        let (max_trace_length, is_base_held) = (u64::MAX, false);
+        Self { source, trace, max_trace_length, base, is_base_held, kept, pending, commit_count: 0 }
     }
 
     /// Holds the source's snapshot until `release_snapshot`.
@@ -108,7 +111,8 @@ impl<S: PageSource> PageSource for Overlay<S> {
             page.fill(0);
             return Ok(());
         }
-        if let Some(trace) = &mut self.trace {
+        if let Some(trace) = self.trace.as_mut().filter(|trace| !trace.contains(index)) {
+            check_limit("the traced page count", trace.len() + 1, self.max_trace_length)?;
             trace.insert(index);
         }
         self.source.read_page(index, page)

@@ -12,7 +12,9 @@ use lazypage_core::{PageIndex, PageSet, PageSize, Result, bail, error};
 
 use crate::header::{self, HEADER_BYTES, HeaderView};
 use crate::schema_digest::compute_schema_digest;
-use crate::{ContentVersion, DirtyPages, PageSource, SourceSnapshot, with_environment};
+use crate::{
+    ContentVersion, DirtyPages, PageSource, PartialState, SourceSnapshot, with_environment,
+};
 
 const DEFAULT_PAGE_SIZE: usize = 4096;
 
@@ -39,6 +41,7 @@ pub struct Database<S: PageSource + ?Sized> {
     known_pages: PageSet,
     write_state: WriteState,
     announces_page_size: bool,
+    pub partial: PartialState,
     pub source: S,
 }
 
@@ -54,6 +57,7 @@ impl<S: PageSource> Database<S> {
             known_pages: PageSet::default(),
             write_state: WriteState::Idle,
             announces_page_size: true,
+            partial: PartialState::default(),
             source,
         }
     }

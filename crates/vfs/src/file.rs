@@ -9,6 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use lazypage_core::{Error, ErrorKind, Result, error};
 
 use crate::ffi::{self, File, IoMethods};
+use crate::partial::control_partial_writes;
 use crate::pragma::intercept_pragma;
 use crate::spill::TemporaryFile;
 use crate::{Database, DatabaseHandle, PageSource, SqliteFunctions, with_environment};
@@ -197,6 +198,9 @@ unsafe extern "C" fn control_file(
                 let database = (**handle).as_mut();
                 let arguments = &mut *argument.cast();
                 run_guarded(ffi::ERROR, || Ok(answer_pragma(arguments, database, functions)))
+            }
+            (_, FileState::Main(handle, _)) => {
+                control_partial_writes((**handle).as_mut(), operation, argument)
             }
             _ => ffi::NOTFOUND,
         }

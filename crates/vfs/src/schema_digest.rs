@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::PageSource;
 use crate::header::{HEADER_BYTES, read_u32};
+use crate::record::split_varint;
 
 const INTERIOR_TABLE_PAGE: u8 = 5;
 const LEAF_TABLE_PAGE: u8 = 13;
@@ -129,18 +130,4 @@ fn find_overflow_page(cell: &[u8], usable_size: usize) -> Option<u32> {
     }
     let local_size = min_local + (payload_size - min_local) % (usable_size - 4);
     read_u32(payload, if local_size <= max_local { local_size } else { min_local } as usize)
-}
-
-fn split_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
-    let mut value = 0;
-    for (position, &byte) in bytes.iter().enumerate() {
-        if position == 8 {
-            return Some((value << 8 | u64::from(byte), &bytes[9..]));
-        }
-        value = value << 7 | u64::from(byte & 0x7F);
-        if byte < 0x80 {
-            return Some((value, &bytes[position + 1..]));
-        }
-    }
-    None
 }

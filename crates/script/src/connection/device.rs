@@ -1,10 +1,21 @@
 //! The calls of a [`Connection`] that serve a device's local database.
 
-use lazypage_core::Result;
-use lazypage_vfs::PageSource;
+mod pins;
+
+use std::ffi::c_int;
+
+use lazypage_core::script::Script;
+use lazypage_core::{Result, bail};
+use lazypage_vfs::{DirtyPages, PageSource, PartialState, with_environment};
+use libsqlite3_sys::{SQLITE_OK, sqlite3};
 
 use super::Connection;
-use crate::UserDefinitions;
+use crate::{RunOptions, UserDefinitions};
+
+unsafe extern "C" {
+    /// Defined in `sqlite-patches/partial_vdbe.c`.
+    fn lazypage_forget_written_trees(db: *mut sqlite3, sql: *const u8, length: c_int) -> c_int;
+}
 
 impl<S: PageSource + 'static> Connection<S> {
     /// Registers the application's functions and collations until the connection closes.
@@ -13,6 +24,37 @@ impl<S: PageSource + 'static> Connection<S> {
         self.run_in_environment(|connection| {
             connection.session.handle.install_definitions(definitions)
         })
+    }
+
+    /// Returns the settings and results of partial writes.
+    pub fn get_partial_state(&mut self) -> &mut PartialState {
+        &mut self.get_database().partial
+    }
+
+    /// Returns the changes that make every table that `script` can write unknown, in place of a
+    /// run that lacks pages. Fails if it changes the schema, or cannot be compiled.
+    pub fn forget_written_tables(&mut self, script: &Script) -> Result<Option<DirtyPages>> {
+        assert!(self.get_partial_state().allows_partial_writes);
+        let settings = Script { foreign_keys: script.foreign_keys, ..Script::default() };
+        self.begin_transaction(&settings, &RunOptions::default())?;
+        let result = self.run_in_environment(|connection| {
+            for sql in script.statements.iter().map(|statement| &statement.sql) {
+                let length = c_int::try_from(sql.len()).unwrap_or(c_int::MAX);
+                let db = connection.session.handle.raw;
+                // SAFETY: the connection is open, and `sql` has at least `length` bytes.
+                let code = unsafe { lazypage_forget_written_trees(db, sql.as_ptr(), length) };
+                let callback_error = connection.session.handle.callbacks.error.take();
+                with_environment(|environment| environment.error.take())
+                    .or(callback_error)
+                    .map_or(Ok(()), Err)?;
+                if code != SQLITE_OK {
+                    bail!(NotResident, "cannot determine the tables that a statement writes");
+                }
+            }
+            Ok(())
+        });
+        result.inspect_err(|_| self.rollback_transaction())?;
+        Ok(self.commit_transaction()?.changes)
     }
 
     /// Returns the rowid of the open transaction's last insert, or 0.

@@ -1,0 +1,233 @@
+/*
+** Continues a statement after a page miss. See partial_btree.c.
+**
+** A constraint that cannot be checked is assumed to hold, and the server checks it. A trigger,
+** foreign key action or virtual table that cannot run is skipped, and every b-tree that it could
+** have written becomes unknown.
+*/
+
+static BtShared *lazypage_get_main_tree(sqlite3 *db){
+  return db->aDb[0].pBt->pBt;
+}
+
+static int lazypage_ignore_foreign_keys(Vdbe *p){
+  return lazypage_get_main_tree(p->db)->hasSkippedForeignKey;
+}
+
+/* Makes the shadow tables of `pVtab` unknown, and drops what it has buffered. */
+static int lazypage_forget_virtual_table(sqlite3 *db, sqlite3_vtab *pVtab){
+  BtShared *pBt = lazypage_get_main_tree(db);
+  Hash *pTables = &db->aDb[0].pSchema->tblHash;
+  Table *pOwner = 0;
+  HashElem *pElement;
+  int rc = SQLITE_OK;
+  for(pElement=sqliteHashFirst(pTables); pElement; pElement=sqliteHashNext(pElement)){
+    Table *pTable = sqliteHashData(pElement);
+    VTable *pInstance = IsVirtual(pTable) ? sqlite3GetVTable(db, pTable) : 0;
+    if( pInstance && pInstance->pVtab==pVtab ) pOwner = pTable;
+  }
+  if( pOwner==0 ) return SQLITE_IOERR_READ;
+  if( pVtab->pModule->xRollback ) pVtab->pModule->xRollback(pVtab);
+  for(pElement=sqliteHashFirst(pTables); pElement && !rc; pElement=sqliteHashNext(pElement)){
+    Table *pTable = sqliteHashData(pElement);
+    Index *pIndex;
+    if( !IsOrdinaryTable(pTable) || !sqlite3IsShadowTableOf(db, pOwner, pTable->zName) ) continue;
+    rc = lazypage_forget_tree(pBt, pTable->tnum, HasRowid(pTable));
+    for(pIndex=pTable->pIndex; pIndex && !rc; pIndex=pIndex->pNext){
+      rc = lazypage_forget_tree(pBt, pIndex->tnum, 0);
+    }
+  }
+  lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_WRITES);
+  return rc;
+}
+
+/* Handles the result `rc` of a method that writes `pVtab`. */
+static int lazypage_skip_virtual_write(sqlite3 *db, sqlite3_vtab *pVtab, int rc){
+  BtShared *pBt = lazypage_get_main_tree(db);
+  if( rc==SQLITE_OK || pBt->inTransaction!=TRANS_WRITE || !lazypage_has_miss(pBt) ) return rc;
+  sqlite3_free(pVtab->zErrMsg);
+  pVtab->zErrMsg = 0;
+  return lazypage_forget_virtual_table(db, pVtab);
+}
+
+/* The programs that a traversal has entered. Triggers can be recursive. */
+typedef struct LazypageVisited { const Op *aPrograms[256]; int count; } LazypageVisited;
+
+/* Makes every b-tree that a program or its triggers can write unknown. */
+static int lazypage_forget_program(sqlite3 *db, const Op *aOp, int nOp, LazypageVisited *pVisited){
+  BtShared *pBt = lazypage_get_main_tree(db);
+  const Op *pOp;
+  int index, rc = SQLITE_OK;
+  for(index=0; index<pVisited->count; index++){
+    if( pVisited->aPrograms[index]==aOp ) return SQLITE_OK;
+  }
+  if( pVisited->count==ArraySize(pVisited->aPrograms) ) return SQLITE_IOERR_READ;
+  pVisited->aPrograms[pVisited->count++] = aOp;
+  for(pOp=aOp; pOp<aOp+nOp && !rc; pOp++){
+    switch( pOp->opcode ){
+      case OP_OpenWrite: {
+        if( pOp->p5 & OPFLAG_P2ISREG ) return SQLITE_IOERR_READ;
+        if( pOp->p3!=0 ) break;
+        rc = lazypage_forget_tree(pBt, (Pgno)pOp->p2, pOp->p4type!=P4_KEYINFO);
+        lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_WRITES);
+        break;
+      }
+      case OP_VUpdate: rc = lazypage_forget_virtual_table(db, pOp->p4.pVtab->pVtab); break;
+      case OP_Program: {
+        rc = lazypage_forget_program(db, pOp->p4.pProgram->aOp, pOp->p4.pProgram->nOp, pVisited);
+        break;
+      }
+      case OP_FkCounter: pBt->hasSkippedForeignKey = 1; break;
+      /* These change the schema or the header, which every statement reads. */
+      case OP_Clear: case OP_Destroy: case OP_SetCookie: case OP_ParseSchema: case OP_Vacuum: {
+        return SQLITE_IOERR_READ;
+      }
+    }
+  }
+  return rc;
+}
+
+/* Leaves the running trigger or foreign key action. Returns the next address, or -1. */
+static int lazypage_skip_frame(Vdbe *p){
+  while( p->pFrame ){
+    VdbeFrame *pFrame = p->pFrame;
+    LazypageVisited visited;
+    const Op *aOp = p->aOp;
+    int nOp = p->nOp, address, canSkipRow = 0;
+    /* RAISE(IGNORE) decides what the calling program does, so that must be skipped too. */
+    for(address=0; address<nOp; address++){
+      canSkipRow |= aOp[address].opcode==OP_Halt && aOp[address].p2==OE_Ignore;
+    }
+    p->pFrame = pFrame->pParent;
+    p->nFrame--;
+    address = sqlite3VdbeFrameRestore(pFrame);
+    if( canSkipRow ) continue;
+    visited.count = 0;
+    if( lazypage_forget_program(p->db, aOp, nOp, &visited) ) break;
+    lazypage_accept_miss(lazypage_get_main_tree(p->db), LAZYPAGE_OMITTED_CHECKS);
+    return address+1;
+  }
+  return -1;
+}
+
+/* Returns whether the b-tree `iRoot` is a unique index of `columnCount` columns. */
+static int lazypage_is_unique_key(sqlite3 *db, Pgno iRoot, int columnCount){
+  HashElem *pElement = sqliteHashFirst(&db->aDb[0].pSchema->idxHash);
+  for(; pElement; pElement=sqliteHashNext(pElement)){
+    Index *pIndex = sqliteHashData(pElement);
+    if( pIndex->tnum==iRoot ) return IsUniqueIndex(pIndex) && pIndex->nKeyCol==columnCount;
+  }
+  return 0;
+}
+
+static UnpackedRecord lazypage_create_key(VdbeCursor *pC, Mem *aValues, int valueCount){
+  UnpackedRecord key = {0};
+  key.pKeyInfo = pC->pKeyInfo;
+  key.aMem = aValues;
+  key.nField = (u16)valueCount;
+  return key;
+}
+
+/* Completes a lookup of one key, which has met an unknown page although its result is known.
+** Returns the next address, or -1. */
+static int lazypage_complete_lookup(Vdbe *p, Op *pOp, int rc){
+  VdbeCursor *pC = p->apCsr[pOp->p1];
+  BtCursor *pCur = pC->uc.pCursor;
+  UnpackedRecord key;
+  int index, comparison = 1;
+  if( pOp->opcode==OP_NotExists || pOp->opcode==OP_SeekRowid ){
+    if( pCur->pBt->missingPage!=LAZYPAGE_EMPTY_PAGE || !pOp->p2 ) return -1;
+    return lazypage_ignore_unknown_page(pCur, rc) ? pOp->p2 : -1;
+  }
+  if( !sqlite3BtreeCursorHasHint(pCur, BTREE_SEEK_EQ) || pC->isTable ) return -1;
+  if( !lazypage_is_unique_key(p->db, pCur->pgnoRoot, pOp->p4.i) ) return -1;
+  key = lazypage_create_key(pC, &p->aMem[pOp->p3], pOp->p4.i);
+  for(index=0; index<key.nField; index++){
+    if( key.aMem[index].flags & MEM_Null ) return -1;
+  }
+  if( !lazypage_ignore_unknown_page(pCur, rc) ) return -1;
+  if( sqlite3BtreeIndexMoveto(pCur, &key, &comparison) || comparison ) return -1;
+  /* As after any equality seek, the range check that follows is skipped. */
+  return (int)(pOp - p->aOp) + 2;
+}
+
+/* Completes a constraint check or the deletion of an index entry. Returns the next address, or -1.
+*/
+static int lazypage_complete_operation(Vdbe *p, Op *pOp){
+  BtShared *pBt = lazypage_get_main_tree(p->db);
+  int address = (int)(pOp - p->aOp), index;
+  int isProbe = pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found;
+  if( (isProbe && pOp->p5) || pOp->opcode==OP_IdxDelete ){
+    VdbeCursor *pC = p->apCsr[pOp->p1];
+    if( isProbe ){
+      lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_CHECKS);
+    }else{
+      UnpackedRecord key = lazypage_create_key(pC, &p->aMem[pOp->p2], pOp->p5);
+      int isMissing;
+      if( lazypage_seek_missing_key(pC->uc.pCursor, &key, 0, &isMissing) || !isMissing ) return -1;
+    }
+    lazypage_reset_cursor(pC->uc.pCursor);
+    pC->seekResult = 0;
+    pC->deferredMoveto = 0;
+    pC->cacheStatus = CACHE_STALE;
+    if( isProbe && (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->opcode==OP_Found) ) return pOp->p2;
+    return address+1;
+  }
+  for(index=address; index>=0; index--){
+    const Op *pMarker = &p->aOp[index];
+    if( pMarker->opcode==OP_Noop && pMarker->p3==LAZYPAGE_CHILD_SCAN && pMarker->p2>address ){
+      pBt->hasSkippedForeignKey = 1;
+      lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_CHECKS);
+      return pMarker->p2;
+    }
+  }
+  return -1;
+}
+
+/* Handles the error *pRc of `pOp`. Returns the address at which to continue, or -1. */
+static int lazypage_recover_from_miss(Vdbe *p, Op *pOp, int *pRc){
+  BtShared *pBt = lazypage_get_main_tree(p->db);
+  int address = -1;
+  int isVirtual = pOp->opcode==OP_VUpdate || pOp->opcode==OP_VFilter || pOp->opcode==OP_VNext;
+  if( *pRc!=SQLITE_IOERR_READ && !(isVirtual && lazypage_has_miss(pBt)) ) return -1;
+  switch( pOp->opcode ){
+    case OP_NotExists: case OP_SeekRowid: case OP_SeekGE: case OP_SeekLE: {
+      address = lazypage_complete_lookup(p, pOp, *pRc);
+    }
+  }
+  /* A cursor on a forgotten b-tree fails without a read, and a failed recovery clears the miss. */
+  if( address<0 ) lazypage_control_file(pBt, LAZYPAGE_FCNTL_REPORT_UNKNOWN, 0);
+  if( address<0 && pBt->inTransaction==TRANS_WRITE && lazypage_has_miss(pBt) ){
+    address = lazypage_complete_operation(p, pOp);
+    if( address<0 ) address = lazypage_skip_frame(p);
+    if( address<0 ) lazypage_control_file(pBt, LAZYPAGE_FCNTL_REPORT_UNKNOWN, 0);
+    if( address<0 && p->db->nVdbeExec>1 ){
+      /* An I/O error would roll the transaction back, before the virtual table that runs this
+      ** statement can be skipped. */
+      *pRc = SQLITE_ERROR;
+      p->errorAction = OE_Fail;
+    }
+  }
+  if( address>=0 ){
+    *pRc = SQLITE_OK;
+    sqlite3DbFree(p->db, p->zErrMsg);
+    p->zErrMsg = 0;
+  }
+  return address;
+}
+
+/* Makes every b-tree unknown that the statement `zSql` can write. A transaction must be open. */
+int lazypage_forget_written_trees(sqlite3 *db, const char *zSql, int byteCount){
+  sqlite3_stmt *pStatement = 0;
+  int rc = sqlite3_prepare_v2(db, zSql, byteCount, &pStatement, 0);
+  if( pStatement && !sqlite3_stmt_readonly(pStatement) ){
+    LazypageVisited visited;
+    visited.count = 0;
+    rc = sqlite3BtreeBeginTrans(db->aDb[0].pBt, 1, 0);
+    if( rc==SQLITE_OK ){
+      rc = lazypage_forget_program(db, ((Vdbe*)pStatement)->aOp, ((Vdbe*)pStatement)->nOp, &visited);
+    }
+  }
+  sqlite3_finalize(pStatement);
+  return rc;
+}

@@ -1,0 +1,276 @@
+//! Writes on a source that lacks pages, compared with the same writes on all pages.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lazypage_core::script::{Script, Statement, Value};
+use lazypage_core::{ErrorKind, PageIndex, PageSize, Result, bail};
+use lazypage_script::{
+    Connection, ConnectionOptions, DirtyPages, MemorySource, PageSource, RunOptions,
+    SourceSnapshot, split_statements,
+};
+use lazypage_vfs::Omission;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+const ROW_COUNT: u32 = 1500;
+
+/// Small pages give each b-tree three or four levels. The deletions leave a freelist.
+const SCHEMA_SQL: &str = "
+    CREATE TABLE job (id INTEGER PRIMARY KEY, code TEXT UNIQUE, owner INT, status TEXT, detail);
+    CREATE INDEX job_by_owner ON job (owner, status);
+    CREATE INDEX job_by_status ON job (status);
+    CREATE TABLE note (key TEXT PRIMARY KEY, job_id INT REFERENCES job ON DELETE CASCADE, text)
+        WITHOUT ROWID;
+    CREATE INDEX note_by_job ON note (job_id);
+    CREATE TABLE part (id INTEGER PRIMARY KEY, name, job_id REFERENCES job ON DELETE SET NULL);
+    CREATE TABLE total (owner INTEGER PRIMARY KEY, change_count, padding);
+    CREATE VIRTUAL TABLE search USING fts5(text);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 1500)
+    INSERT INTO job SELECT 3 * n, 'code' || n, n % 150, 'status' || (n % 7),
+        zeroblob(iif(n % 10 = 0, 1500, n % 60)) FROM series;
+    INSERT INTO note SELECT 'key' || id, id, 'word' || (id % 50) FROM job;
+    INSERT INTO part SELECT id, code, id FROM job WHERE id % 4 = 0;
+    INSERT INTO total SELECT DISTINCT owner, 0, zeroblob(100) FROM job;
+    INSERT INTO search (rowid, text) SELECT job_id, text FROM note;
+    DELETE FROM job WHERE id BETWEEN 3000 AND 3200;
+    CREATE TRIGGER count_change AFTER UPDATE OF status ON job BEGIN
+        UPDATE total SET change_count = change_count + 1 WHERE owner = new.owner;
+    END;
+    CREATE TRIGGER index_note AFTER INSERT ON note BEGIN
+        INSERT INTO search (rowid, text) VALUES (100000 + substr(new.key, 4), new.text);
+    END;";
+
+/// A volume of which only some pages can be read.
+struct SparseSource {
+    volume: MemorySource,
+    missing: BTreeSet<PageIndex>,
+}
+
+impl PageSource for SparseSource {
+    fn get_page_size(&self) -> PageSize {
+        self.volume.get_page_size()
+    }
+
+    fn begin_read(&mut self) -> Result<SourceSnapshot> {
+        self.volume.begin_read()
+    }
+
+    fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
+        if self.missing.contains(&index) {
+            bail!(NotResident, "page {index} is missing");
+        }
+        self.volume.read_page(index, page)
+    }
+}
+
+struct Database(Connection<SparseSource>);
+
+fn create_script(sql: &str) -> Script {
+    let statements = split_statements(sql).into_iter().map(Statement::new).collect();
+    Script { statements, ..Script::default() }
+}
+
+impl Database {
+    fn open(volume: MemorySource, missing: BTreeSet<PageIndex>) -> Self {
+        let allows_partial_writes = !missing.is_empty();
+        let source = SparseSource { volume, missing };
+        let mut connection = Connection::open(source, &ConnectionOptions::default()).unwrap();
+        connection.get_partial_state().allows_partial_writes = allows_partial_writes;
+        Self(connection)
+    }
+
+    fn create(auto_vacuum: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("source.db");
+        let pragmas = format!("PRAGMA page_size = 512; PRAGMA auto_vacuum = {auto_vacuum};");
+        rusqlite::Connection::open(&path).unwrap().execute_batch(&(pragmas + SCHEMA_SQL)).unwrap();
+        let file = std::fs::read(path).unwrap();
+        Self::open(MemorySource::new(PageSize::new(512).unwrap(), &file), BTreeSet::new())
+    }
+
+    fn fork_database(&self) -> Self {
+        Self::open(self.0.get_source().volume.fork_volume(), BTreeSet::new())
+    }
+
+    /// Returns a copy that has the pages of `pins`, and those for which `is_cached` returns true.
+    fn create_device(&self, pins: &[&str], mut is_cached: impl FnMut() -> bool) -> Self {
+        let Self(mut tracer) = self.fork_database();
+        tracer.start_page_trace();
+        for pin in pins {
+            tracer.trace_pinned_script(&create_script(pin), &RunOptions::default()).unwrap();
+        }
+        let (pinned, volume) = (tracer.take_page_trace(), tracer.get_source().volume.clone());
+        let indexes = 0..volume.get_head().page_count;
+        Self::open(volume, indexes.filter(|&it| !pinned.contains(it) && !is_cached()).collect())
+    }
+
+    fn publish_changes(&mut self, changes: Option<DirtyPages>) {
+        let Some(changes) = changes else { return };
+        let source = self.0.get_source_mut();
+        source.missing.retain(|&index| changes.get_page(index).unwrap().is_none());
+        let version = source.volume.apply_pages(&changes).unwrap();
+        self.0.confirm_changes(version);
+    }
+
+    fn run_sql(&mut self, sql: &str) -> Result<Vec<Vec<Value>>> {
+        self.0.get_partial_state().omission = Omission::Nothing;
+        let execution = self.0.run_script(&create_script(sql), &RunOptions::default())?;
+        self.publish_changes(execution.changes);
+        Ok(execution.rows.rows)
+    }
+}
+
+fn generate_write(random: &mut StdRng, serial: u32, ids: &mut Vec<u32>) -> String {
+    let (id, owner) = (*ids.choose(random).unwrap(), random.random_range(5..9));
+    let size = [0, 30, 200, 400, 2000].choose(random).unwrap();
+    let status = format!("status{}", random.random_range(0..9));
+    match random.random_range(0..14) {
+        0..=2 => {
+            let id = random.random_range(1..4 * ROW_COUNT);
+            ids.push(id);
+            format!(
+                "INSERT INTO job VALUES ({id}, 'new{id}', {owner}, '{status}', zeroblob({size}))"
+            )
+        }
+        3 => format!("UPDATE job SET status = '{status}' WHERE id = {id}"),
+        4 => format!("UPDATE job SET detail = zeroblob({size}), owner = {owner} WHERE id = {id}"),
+        5 => format!(
+            "UPDATE job SET code = 'new{serial}' WHERE code IN ('new{id}', 'code{}')",
+            id / 3
+        ),
+        6 => format!("UPDATE job SET detail = zeroblob({size}) WHERE owner = {owner}"),
+        7 => format!("DELETE FROM job WHERE id = {id}"),
+        8 => format!("DELETE FROM job WHERE owner = {owner} AND status = '{status}'"),
+        9 | 10 => format!("INSERT INTO note VALUES ('new{serial}', {id}, 'word{owner}')"),
+        11 => format!("UPDATE note SET text = zeroblob({size}) WHERE job_id = {id}"),
+        12 => format!("DELETE FROM note WHERE job_id = {id}"),
+        _ => format!("INSERT OR REPLACE INTO part VALUES ({id}, 'part', NULL)"),
+    }
+}
+
+fn generate_query(random: &mut StdRng, serial: u32, ids: &[u32]) -> String {
+    let (id, owner) = (*ids.choose(random).unwrap(), random.random_range(5..9));
+    let direction = ["ASC", "DESC"].choose(random).unwrap();
+    match random.random_range(0..11) {
+        0 => format!("SELECT * FROM job WHERE id = {id}"),
+        1 => format!("SELECT * FROM job WHERE owner = {owner}"),
+        2 => format!("SELECT id FROM job WHERE code = 'new{id}'"),
+        3 => format!("SELECT id FROM job WHERE code = 'code{}'", id / 3),
+        4 => format!(
+            "SELECT id FROM job WHERE id > {id} - 9 AND id < {id} + 9 ORDER BY id {direction}"
+        ),
+        5 => format!(
+            "SELECT id FROM job WHERE status = 'status{owner}' AND id {} {id} ORDER BY id {direction} LIMIT 1",
+            if *direction == "ASC" { ">=" } else { "<=" }
+        ),
+        6 => format!("SELECT * FROM note WHERE job_id = {id}"),
+        7 => format!("SELECT * FROM note WHERE key = 'new{}'", random.random_range(0..=serial)),
+        8 => format!("SELECT change_count FROM total WHERE owner = {owner}"),
+        9 => format!("SELECT rowid FROM search('word{owner}')"),
+        _ => format!("SELECT * FROM part WHERE id = {id}"),
+    }
+}
+
+/// Whatever pages are missing, a query returns the rows of the complete database or `NotResident`.
+#[test]
+fn partial_writes_never_change_a_result() {
+    let templates = ["NONE", "FULL"].map(Database::create);
+    let seed_count = std::env::var("LAZYPAGE_SEED_COUNT").map_or(120, |it| it.parse().unwrap());
+    let (mut omission_counts, mut answer_count) = (BTreeMap::new(), 0);
+    for seed in 0..seed_count {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut complete = templates[usize::from(seed % 5 == 0)].fork_database();
+        let cached_share = *[0.0, 0.5, 0.9, 0.99].choose(random).unwrap();
+        let pins = ["SELECT * FROM job LEFT JOIN note ON job_id = id WHERE owner BETWEEN 5 AND 8"];
+        let mut device = complete.create_device(&pins, || random.random_bool(cached_share));
+        let mut ids =
+            Vec::from_iter((1..ROW_COUNT).filter(|n| (5..9).contains(&(n % 150))).map(|n| 3 * n));
+        let skips_misses = random.random_bool(0.8);
+        for serial in 0..200 {
+            let sql = generate_write(random, serial, &mut ids);
+            let previous = complete.0.get_source().volume.fork_volume();
+            if complete.run_sql(&sql).is_err() {
+                continue;
+            }
+            match device.run_sql(&sql).map_err(|error| (error.kind, error)) {
+                Ok(_) => {
+                    *omission_counts.entry(device.0.get_partial_state().omission).or_insert(0) += 1
+                }
+                Err((ErrorKind::NotResident, _)) if skips_misses => {
+                    complete = Database::open(previous, BTreeSet::new());
+                }
+                Err((ErrorKind::NotResident, _)) => {
+                    let changes = device.0.forget_written_tables(&create_script(&sql)).unwrap();
+                    device.publish_changes(changes);
+                }
+                Err((_, error)) => panic!("seed {seed}: {sql}: {error}"),
+            }
+            for query in (0..6).map(|_| generate_query(random, serial, &ids)) {
+                let actual = device.run_sql(&query).map_err(|error| error.kind);
+                if actual != Err(ErrorKind::NotResident) {
+                    let expected = complete.run_sql(&query).unwrap();
+                    assert_eq!(actual, Ok(expected), "seed {seed}: {query} after {sql}");
+                    answer_count += 1;
+                }
+            }
+        }
+    }
+    println!("{answer_count} answers; writes: {omission_counts:?}");
+    assert_eq!(omission_counts.len(), 4);
+    assert!(answer_count > 400 * seed_count);
+}
+
+#[test]
+fn edits_of_pinned_rows_and_inserts_show_in_the_pinned_queries() {
+    let pins = [
+        "SELECT id, status FROM job WHERE owner = 10",
+        "SELECT note.* FROM job JOIN note ON job_id = id WHERE owner = 10",
+    ];
+    for auto_vacuum in ["NONE", "FULL", "INCREMENTAL"] {
+        let mut complete = Database::create(auto_vacuum);
+        let mut device = complete.create_device(&pins, || false);
+        assert!(device.0.get_source().missing.len() > 600);
+        let edits = [
+            "UPDATE job SET status = 'done' WHERE id = 30",
+            "UPDATE job SET status = 'on site', code = 'changed' WHERE code = 'code160'",
+            "UPDATE job SET detail = zeroblob(9000) WHERE code = 'changed'",
+            "UPDATE job SET detail = NULL WHERE owner = 10",
+            "UPDATE note SET text = 'edited' WHERE key = 'key30'",
+            "INSERT INTO note VALUES ('new1', 30, 'first')",
+            "UPDATE note SET text = 'second' WHERE key = 'new1'",
+            "DELETE FROM note WHERE key = 'key480'",
+            "DELETE FROM job WHERE id = 930",
+            "DELETE FROM note WHERE key = 'new1'",
+        ];
+        let inserts = (0..300).map(|n| {
+            format!(
+                "INSERT INTO job VALUES ({}, 'new{n}', 10, 'status{}', zeroblob(300))",
+                1 + 21 * n,
+                n % 9
+            )
+        });
+        for (index, sql) in edits.map(String::from).into_iter().chain(inserts).enumerate() {
+            complete.run_sql(&sql).unwrap();
+            device.run_sql(&sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+            // The notes of a new job are in any leaf of their index.
+            for pin in &pins[..if index < edits.len() { 2 } else { 1 }] {
+                assert_eq!(device.run_sql(pin), complete.run_sql(pin), "{pin} after {sql}");
+            }
+        }
+        let duplicate = "INSERT INTO job VALUES (2, 'new7', 10, 'open', NULL)";
+        assert_eq!(device.run_sql(duplicate).unwrap_err().kind, ErrorKind::SqlError);
+        let skipped = "SELECT change_count FROM total WHERE owner = 10";
+        assert_eq!(device.run_sql(skipped).unwrap_err().kind, ErrorKind::NotResident);
+    }
+}
+
+#[test]
+fn partial_writes_with_all_pages_leave_a_valid_database() {
+    let mut database = Database::create("NONE");
+    database.0.get_partial_state().allows_partial_writes = true;
+    let (random, mut ids) = (&mut StdRng::seed_from_u64(1), vec![15, 18, 21, 24]);
+    for serial in 0..2000 {
+        _ = database.run_sql(&generate_write(random, serial, &mut ids));
+        assert_eq!(database.0.get_partial_state().omission, Omission::Nothing);
+    }
+    assert_eq!(database.run_sql("PRAGMA integrity_check").unwrap(), [[Value::from("ok")]]);
+}
