@@ -38,16 +38,16 @@ function findFile(pathname, packageDirectory) {
 }
 
 /** Resolves to the listening server. `packageDirectory` holds `js` and `wasm`. */
-export async function startServer(port, packageDirectory = path.dirname(EXAMPLE_DIRECTORY)) {
+export async function startServer(port, packageDirectory = path.dirname(EXAMPLE_DIRECTORY), volume = "jobs") {
   const { endpoints, ca } = await readClusterConfig();
-  const { token } = runLazypage("token", "create", "--volume", "jobs", "--access", "submit");
+  const { token } = runLazypage("token", "create", "--volume", volume, "--access", "submit");
   const server = http.createServer(async (request, response) => {
     const origin = `http://127.0.0.1:${server.address().port}`;
     if (`http://${request.headers.host}` !== origin) return response.writeHead(421).end(`Use ${origin}`);
     if (request.url === "/") return response.writeHead(302, { location: "/example/" }).end();
     if (request.url === "/example/config.json") {
       const relays = endpoints.map((_, index) => `${origin}/node/${index}`);
-      return response.end(JSON.stringify({ volume: "jobs", endpoints: relays, token }));
+      return response.end(JSON.stringify({ volume, endpoints: relays, token }));
     }
     const [, index, relayedPath] = request.url.match(/^\/node\/(\d+)(\/lazypage\/v\d+)$/) ?? [];
     if (endpoints[index]) {
@@ -55,6 +55,7 @@ export async function startServer(port, packageDirectory = path.dirname(EXAMPLE_
       const relay = https.request(`https://${endpoints[index]}${relayedPath}`, options, (reply) => {
         reply.on("error", () => response.destroy()).pipe(response.writeHead(reply.statusCode));
       });
+      response.on("close", () => relay.destroy());
       return request.pipe(relay).on("error", () => response.destroy());
     }
     const file = findFile(request.url, packageDirectory);

@@ -3,7 +3,7 @@
 
 const FILES = [
   "example/", "example/board.js", "example/config.json", "wasm/lazypage.js", "wasm/lazypage_bg.wasm",
-  "js/index.js", "js/channel.js", "js/encoding.js", "js/host.js", "js/worker.js",
+  ...["index", "channel", "coroutines", "encoding", "engine", "host", "owner", "requests", "scheduler", "worker", "write-log"].map((name) => `js/${name}.js`),
 ];
 
 addEventListener("install", (event) => event.waitUntil(caches.open("job-board").then((cache) => cache.addAll(FILES))));

@@ -1,6 +1,6 @@
 // One tab's worker, and its calls to whichever worker owns the replica. `worker.js` describes the protocol.
 
-import { LazypageError, decodeJson } from "./encoding.js";
+import { LazypageError, decodeJson, formatError } from "./encoding.js";
 
 export class OwnerChannel {
   #tabId = crypto.randomUUID();
@@ -31,6 +31,8 @@ export class OwnerChannel {
     globalThis.document?.addEventListener("resume", () => this.#startWorker(), options);
     addEventListener("pagehide", () => this.#stopWorker(), options);
     addEventListener("pageshow", () => this.#startWorker(), options);
+    // Not every browser sends these to workers. The owner reads `navigator.onLine` itself.
+    for (const type of ["online", "offline"]) addEventListener(type, () => this.updateState({}), options);
     this.#startWorker();
   }
 
@@ -39,9 +41,8 @@ export class OwnerChannel {
     if (this.#failure) return Promise.reject(new LazypageError(this.#failure));
     const callId = this.#nextCallId++;
     return new Promise((resolve, reject) => {
-      const error = JSON.stringify({ error: "Unavailable", message: `no tab answered within ${this.callTimeoutMs} ms` });
-      const timer = setTimeout(() => this.#settleCall({ callId, error }), this.callTimeoutMs);
-      this.#calls.set(callId, { message, resolve, reject, timer });
+      this.#calls.set(callId, { message, resolve, reject });
+      this.#restartTimer(callId);
       this.#postCall(callId);
     });
   }
@@ -52,12 +53,16 @@ export class OwnerChannel {
     if (!this.#failure) this.#broadcasts.postMessage({ type: "state", state });
   }
 
+  isClosed() {
+    return Boolean(this.#failure);
+  }
+
   /** Lets the worker close its files, and rejects the calls that are still unanswered. */
   async close() {
     const worker = this.#worker;
     if (worker) {
       await new Promise((resolve) => {
-        worker.onmessage = worker.onerror = ({ data }) => data?.type === "ping" || resolve();
+        worker.onmessage = worker.onerror = resolve;
         worker.postMessage({ type: "close" });
       });
     }
@@ -71,7 +76,6 @@ export class OwnerChannel {
       if (!event.message) this.#fail({ error: "Io", message: "cannot load the worker script" });
     };
     this.#worker.onmessage = ({ data }) => {
-      if (data.type === "ping") return data.port.postMessage(null);
       this.#stopWorker();
       if (data.type === "failed") this.#fail(decodeJson(data.error));
       else this.#startWorker();
@@ -96,10 +100,18 @@ export class OwnerChannel {
   #handleBroadcast(data) {
     if (data.type === "state") Object.assign(this.state, data.state);
     if (data.type === "change") this.onChange(decodeJson(data.status));
+    if (data.type === "heartbeat") for (const callId of this.#calls.keys()) this.#restartTimer(callId);
     if (data.type === "owner" && data.epoch !== this.#epoch) {
       this.#epoch = data.epoch;
       for (const callId of this.#calls.keys()) this.#postCall(callId);
     }
+  }
+
+  #restartTimer(callId) {
+    const call = this.#calls.get(callId);
+    const error = formatError("Unavailable", `no tab answered within ${this.callTimeoutMs} ms`);
+    clearTimeout(call.timer);
+    call.timer = setTimeout(() => this.#settleCall({ callId, error }), this.callTimeoutMs);
   }
 
   #postCall(callId) {

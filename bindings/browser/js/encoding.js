@@ -10,12 +10,24 @@ export class LazypageError extends Error {
   }
 }
 
-const HEX_BYTES = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
+/** Returns the JSON text of an error. */
+export const formatError = (error, message) => JSON.stringify({ error, message });
+
+const HEX_DIGITS = new TextEncoder().encode("0123456789abcdef");
+
+function encodeHex(bytes) {
+  const digits = new Uint8Array(2 * bytes.length);
+  bytes.forEach((byte, index) => {
+    digits[2 * index] = HEX_DIGITS[byte >> 4];
+    digits[2 * index + 1] = HEX_DIGITS[byte & 15];
+  });
+  return new TextDecoder().decode(digits);
+}
 
 export function encodeJson(root) {
   return JSON.stringify(root, function encodeValue(key, value) {
     const original = this[key];
-    if (original instanceof Uint8Array) return { hex: Array.from(original, (byte) => HEX_BYTES[byte]).join("") };
+    if (original instanceof Uint8Array) return { hex: encodeHex(original) };
     if (typeof value === "bigint") return { $bigint: String(value) };
     if (value === Infinity || value === -Infinity) return { real: value > 0 ? "inf" : "-inf" };
     // JSON would silently turn these into NULL or a string.

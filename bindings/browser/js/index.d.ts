@@ -29,6 +29,7 @@ export interface Rows {
 export interface Statistics {
   pagesFetched: number;
   bytesDown: number;
+  bytesUp: number;
   roundTrips: number;
 }
 
@@ -42,15 +43,18 @@ export interface QueryResult extends Rows, Statistics {
   missingWriteCount: number;
 }
 
-export interface WriteOptions {
-  /** By default `strict`, or `checked` while offline. */
+export interface QueueOptions {
+  /** By default `checked` for a write that is queued or has a `submit` token, and otherwise `strict`. */
   mode?: WriteMode;
   /** The write gets `Conflict` if the results behind these tokens have changed. */
   basedOn?: string | readonly string[];
-  /** Runs a stale or conflicting write again until it commits. `basedOn` still applies. */
-  retry?: boolean;
   /** A UUID. A repetition returns the first outcome. */
   transactionId?: string;
+}
+
+export interface WriteOptions extends QueueOptions {
+  /** Runs a stale or conflicting write again until it commits. `basedOn` still applies. */
+  retry?: boolean;
 }
 
 export interface WriteResult extends Rows, Statistics {
@@ -111,6 +115,17 @@ export interface Status extends Statistics {
   queuedWriteCount: number;
   refusedWriteCount: number;
   isOffline: boolean;
+  /** Why the last request failed, until a server answers again. */
+  connectionError: string | null;
+  /** Changes whenever a query may return other rows than before. */
+  dataVersion: string;
+}
+
+export interface SubscribeOptions {
+  /** Called after the subscription's syncs. */
+  onSync?: (result: SyncResult) => void;
+  /** Called for a failure other than an outage, such as `PermissionDenied`. The subscription goes on. */
+  onError?: (error: LazypageError) => void;
 }
 
 export interface OpenOptions {
@@ -125,21 +140,29 @@ export interface OpenOptions {
   /** Queues offline writes even if the browser has not granted persistent storage, and may delete them. */
   allowEvictableOutbox?: boolean;
   offline?: boolean;
+  /** The `user_version` that the application was written for. A volume can require a minimum. */
+  userVersion?: number;
+  /** Connection settings of this handle's calls, such as `{ foreign_keys: false }`. */
+  pragmas?: Readonly<Record<string, boolean | number | string>>;
   /** The size of the page cache in OPFS. The default is 256 MiB. */
   cacheBytes?: number;
   /** The timeout of network calls. The default is 30,000. */
   timeoutMs?: number;
-  /** The longest wait for any call. The default is four times `timeoutMs`. */
+  /** How long a call waits for a tab that owns the replica and does not respond. The default is four times `timeoutMs`. */
   callTimeoutMs?: number;
 }
 
 export interface Replica extends EventTarget {
   /** Uploads the outbox and moves to the latest snapshot, with the pages of `prefetch`. */
   sync(options?: { prefetch?: readonly { sql: string | Script; parameters?: Parameters }[] }): Promise<SyncResult>;
-  /** Reads the snapshot plus the queued writes. Missing pages cost one round trip. */
+  /** Syncs now, whenever another device commits and whenever a write is queued, until it is closed. */
+  subscribe(options?: SubscribeOptions): { close(): void };
+  /** Reads the snapshot plus the queued writes. It uses the network only for missing pages, in one round trip. */
   query(sql: string | Script, parameters?: Parameters, options?: { confirmedOnly?: boolean }): Promise<QueryResult>;
   /** Runs the statements as one transaction, and commits it, or queues it while offline. */
   execute(sql: string | Script, parameters?: Parameters, options?: WriteOptions): Promise<WriteResult>;
+  /** Like `execute`, but resolves once the write is durable on the device. A refusal stays in the outbox. */
+  queue(sql: string | Script, parameters?: Parameters, options?: QueueOptions): Promise<WriteResult>;
   /** Keeps the pages of `sql` current and available offline. */
   pinQuery(name: string, sql: string | Script, parameters?: Parameters): Promise<void>;
   unpinQuery(name: string): Promise<void>;

@@ -7,8 +7,11 @@ export { LazypageError };
 
 const OPEN_OPTIONS = [
   "volume", "endpoints", "token", "name", "refreshToken", "allowEvictableOutbox", "offline",
-  "cacheBytes", "timeoutMs", "callTimeoutMs",
+  "cacheBytes", "timeoutMs", "callTimeoutMs", "userVersion", "pragmas",
 ];
+const WRITE_OPTIONS = ["mode", "basedOn", "transactionId"];
+const TRANSIENT_ERROR_KINDS = ["Unavailable", "Overloaded"];
+const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [200, 30_000];
 
 /** A misspelled `basedOn` would silently drop its check. */
 function checkOptions(options, knownNames) {
@@ -37,12 +40,16 @@ export async function openReplica(options) {
 class Replica extends EventTarget {
   #channel;
   #refreshToken;
+  /** The settings of this handle, which each call carries. */
+  #settings;
   /** Whether an offline write may be queued. */
   #mayQueue;
 
   constructor({ volume, name = volume, endpoints, token, offline = false, timeoutMs = 30_000, ...options }, isPersistent) {
     super();
     this.#refreshToken = options.refreshToken;
+    const pragmas = Object.entries(options.pragmas ?? {}).map(([pragma, value]) => `${pragma} = ${value}`);
+    this.#settings = { pragmas, userVersion: options.userVersion };
     this.#mayQueue = isPersistent || (options.allowEvictableOutbox ?? false);
     // Not awaited, because a browser may ask the user.
     navigator.storage.persist?.().then((isGranted) => (this.#mayQueue ||= isGranted), () => {});
@@ -58,8 +65,9 @@ class Replica extends EventTarget {
     this.#channel.updateState(offline ? { token, isOffline: true } : { token });
   }
 
-  async #call(call, flags = {}) {
-    const message = { call: encodeJson(call), ...flags };
+  /** `kind` tells the owner how to schedule the call. */
+  async #call(call, kind = "other") {
+    const message = { request: encodeJson({ ...call, ...this.#settings }), kind, mayQueue: this.#mayQueue };
     try {
       return await this.#channel.sendCall(message);
     } catch (error) {
@@ -74,19 +82,54 @@ class Replica extends EventTarget {
     return this.#call({ method: "sync", prefetch: options.prefetch ?? [] });
   }
 
+  subscribe(options = {}) {
+    checkOptions(options, ["onSync", "onError"]);
+    const controller = new AbortController();
+    this.#followVolume(options, controller.signal);
+    return { close: () => controller.abort() };
+  }
+
+  async #followVolume({ onSync = undefined, onError = undefined }, signal) {
+    const isActive = () => !signal.aborted && !this.#channel.isClosed();
+    // A listener that throws must not end the subscription.
+    const notify = (listener, value) => queueMicrotask(() => isActive() && listener?.(value));
+    for (let delayMs = MIN_RETRY_DELAY_MS; isActive(); ) {
+      try {
+        const result = await this.#call({ method: "waitForSnapshot" }, "snapshotWait");
+        if (result) notify(onSync, result);
+        delayMs = MIN_RETRY_DELAY_MS;
+      } catch (error) {
+        // The status reports these, and the call has done its own backoff.
+        if (TRANSIENT_ERROR_KINDS.includes(error.kind)) delayMs = MIN_RETRY_DELAY_MS;
+        else notify(onError, error);
+        await new Promise((resolve) => setTimeout(resolve, delayMs));
+        delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS);
+      }
+    }
+  }
+
   async query(sql, parameters = [], options = {}) {
     checkOptions(options, ["confirmedOnly"]);
     const source = createSource(sql, parameters);
-    return this.#call({ method: "query", source, confirmedOnly: options.confirmedOnly ?? false });
+    return this.#call({ method: "query", source, confirmedOnly: options.confirmedOnly ?? false }, "read");
   }
 
   async execute(sql, parameters = [], options = {}) {
-    checkOptions(options, ["mode", "basedOn", "retry", "transactionId"]);
+    checkOptions(options, [...WRITE_OPTIONS, "retry"]);
+    return this.#write("write", createSource(sql, parameters), options);
+  }
+
+  async queue(sql, parameters = [], options = {}) {
+    checkOptions(options, WRITE_OPTIONS);
+    return this.#write("queue", createSource(sql, parameters), options);
+  }
+
+  async #write(kind, source, options) {
     // The id makes it safe to send the call again, to the next owner.
     const { mode, basedOn = [], retry = false, transactionId = crypto.randomUUID() } = options;
-    const call = { method: "execute", source: createSource(sql, parameters), mode, basedOn: [basedOn].flat(), retry, transactionId };
+    const call = { method: "write", source, mode, basedOn: [basedOn].flat(), retry, transactionId };
     try {
-      return await this.#call(call, { isWrite: true, mayQueue: this.#mayQueue });
+      return await this.#call({ ...call, isQueued: kind === "queue" }, kind);
     } catch (error) {
       error.transactionId ??= transactionId;
       throw error;
@@ -107,15 +150,15 @@ class Replica extends EventTarget {
 
   async retryWrite(transactionId, options = {}) {
     checkOptions(options, ["force"]);
-    return this.#call({ method: "retryWrite", transactionId, force: options.force ?? false });
+    return this.#call({ method: "retryWrite", transactionId, force: options.force ?? false }, "edit");
   }
 
   async discardWrite(transactionId) {
-    await this.#call({ method: "discardWrite", transactionId });
+    await this.#call({ method: "discardWrite", transactionId }, "edit");
   }
 
   getStatus() {
-    return this.#call({ method: "getStatus" });
+    return this.#call({}, "status");
   }
 
   async setOffline(isOffline) {

@@ -1,6 +1,5 @@
 //! The worker's clocks, randomness and OPFS files, through `js/host.js`.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use lazypage_client::{DeviceFile, DeviceStore, Platform};
@@ -16,8 +15,6 @@ extern "C" {
     fn get_monotonic_time_ms() -> f64;
     #[wasm_bindgen(js_name = fillRandom)]
     fn fill_random(bytes: &mut [u8]);
-    #[wasm_bindgen(js_name = blockThread)]
-    pub fn block_thread(duration_ms: f64);
     #[wasm_bindgen(js_name = reportPanic)]
     pub fn report_panic(message: &str);
 
@@ -31,24 +28,14 @@ extern "C" {
     fn truncate_file(name: &str, length: f64) -> Result<(), JsValue>;
     #[wasm_bindgen(catch, js_name = flushFile)]
     fn flush_file(name: &str) -> Result<(), JsValue>;
+}
 
-    /// Posts `body` and waits for the whole reply. Throws "timeout" after `timeout_ms`.
-    #[wasm_bindgen(catch, js_name = postRequest)]
-    pub fn post_request(url: &str, body: &[u8], timeout_ms: f64) -> Result<Vec<u8>, JsValue>;
+pub fn get_monotonic_time() -> Duration {
+    Duration::from_secs_f64(get_monotonic_time_ms() / 1000.0)
 }
 
 /// The browser's clocks and randomness.
-#[derive(Default)]
-pub struct BrowserPlatform {
-    skipped_ms: AtomicU64,
-}
-
-impl BrowserPlatform {
-    /// Advances the monotonic clock, so that a timeout of `duration` has elapsed.
-    pub fn skip_time(&self, duration: Duration) {
-        self.skipped_ms.fetch_add(duration.as_millis() as u64, Ordering::Relaxed);
-    }
-}
+pub struct BrowserPlatform;
 
 impl Platform for BrowserPlatform {
     fn get_unix_time_ms(&self) -> u64 {
@@ -56,8 +43,7 @@ impl Platform for BrowserPlatform {
     }
 
     fn get_monotonic_time(&self) -> Duration {
-        let skipped = Duration::from_millis(self.skipped_ms.load(Ordering::Relaxed));
-        Duration::from_secs_f64(get_monotonic_time_ms() / 1000.0) + skipped
+        get_monotonic_time()
     }
 
     fn generate_random_bytes(&self) -> [u8; 16] {

@@ -2,6 +2,7 @@
 
 mod big_integers;
 mod calls;
+mod coroutine;
 mod host;
 mod transport;
 
@@ -10,13 +11,24 @@ use std::time::Duration;
 
 use lazypage_client::{Client, FILE_NAMES, Replica, ReplicaOptions, json};
 use lazypage_core::{Error, Result, error};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value as Json;
 use wasm_bindgen::prelude::*;
 
 use crate::big_integers::{unwrap_big_integers, wrap_big_integers};
 use crate::host::{BrowserPlatform, OpfsStore};
-use crate::transport::XhrTransport;
+use crate::transport::FetchTransport;
+
+#[wasm_bindgen(raw_module = "../js/engine.js")]
+extern "C" {
+    #[wasm_bindgen(js_name = getRequest)]
+    fn get_request(id: i32) -> String;
+    #[wasm_bindgen(js_name = reportStored)]
+    fn report_stored(id: i32);
+    #[wasm_bindgen(js_name = reportOutcome)]
+    fn report_outcome(id: i32, is_error: bool, text: &str);
+}
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -45,49 +57,70 @@ fn format_error(error: Error) -> String {
     format_json(json::convert_error(&error))
 }
 
-/// Returns the files that must be open before [`Engine::new`].
+/// Returns the files that must be open before [`open_engine`].
 #[wasm_bindgen(js_name = listFileNames)]
 pub fn list_file_names() -> Vec<String> {
     FILE_NAMES.map(String::from).into()
 }
 
-/// One open replica. Its methods throw an error's JSON text.
-#[wasm_bindgen]
-pub struct Engine {
+/// Opens the replica, without using the network. Throws an error's JSON text.
+#[wasm_bindgen(js_name = openEngine)]
+pub fn open_engine(settings: &str) -> Result<(), String> {
+    std::panic::set_hook(Box::new(|panic| host::report_panic(&panic.to_string())));
+    *ENGINE.lock() = Some(parse_json(settings).and_then(Engine::open).map_err(format_error)?);
+    Ok(())
+}
+
+/// Closes the replica. No call may be running.
+#[wasm_bindgen(js_name = closeEngine)]
+pub fn close_engine() {
+    calls::end_subscription();
+    ENGINE.lock().take();
+}
+
+/// Applies the state that the tabs share.
+#[wasm_bindgen(js_name = configureEngine)]
+pub fn configure_engine(token: &str, is_offline: bool) {
+    let Engine { client, replica } = get_engine();
+    client.set_token(token);
+    if replica.get_status().is_offline != is_offline {
+        replica.set_offline(is_offline);
+        coroutine::wake_coroutines();
+    }
+}
+
+#[wasm_bindgen(js_name = getEngineStatus)]
+pub fn get_engine_status() -> String {
+    let mut status = json::describe_status(&get_engine().replica);
+    status["connection_error"] = transport::get_connection_error().map(|it| it.message).into();
+    format_json(status)
+}
+
+/// Runs one [`calls::Request`]. Only this export may wait, and it must be started as a coroutine.
+#[unsafe(export_name = "runCall")]
+extern "C" fn run_call(id: i32) {
+    let replica = get_engine().replica;
+    let request = parse_json(&get_request(id));
+    let result = request.and_then(|it| calls::run_request(&replica, it, || report_stored(id)));
+    report_outcome(id, result.is_err(), &result.map_or_else(format_error, format_json));
+}
+
+#[derive(Clone)]
+struct Engine {
     client: Client,
     replica: Replica,
 }
 
-#[wasm_bindgen]
-impl Engine {
-    /// Opens the replica, without using the network.
-    #[wasm_bindgen(constructor)]
-    pub fn new(settings: &str) -> Result<Self, String> {
-        std::panic::set_hook(Box::new(|panic| host::report_panic(&panic.to_string())));
-        parse_json(settings).and_then(Self::open).map_err(format_error)
-    }
+static ENGINE: Mutex<Option<Engine>> = Mutex::new(None);
 
-    /// Runs one [`calls::Call`].
-    #[wasm_bindgen(js_name = runCall)]
-    pub fn run_call(&self, call: &str) -> Result<String, String> {
-        let result = parse_json(call).and_then(|call| calls::run_call(&self.replica, call));
-        result.map(format_json).map_err(format_error)
-    }
-
-    /// Applies the state that the tabs share.
-    pub fn configure(&self, token: &str, is_offline: bool) {
-        self.client.set_token(token);
-        if self.replica.get_status().is_offline != is_offline {
-            self.replica.set_offline(is_offline);
-        }
-    }
+fn get_engine() -> Engine {
+    ENGINE.lock().clone().expect("the worker opens the engine before it makes a call")
 }
 
 impl Engine {
     fn open(settings: Settings) -> Result<Self> {
-        let platform = Arc::new(BrowserPlatform::default());
-        let transport = Arc::new(XhrTransport::new(&settings.endpoints, platform.clone())?);
-        let client = Client::with_platform(transport, &settings.token, platform)
+        let transport = Arc::new(FetchTransport::new(&settings.endpoints)?);
+        let client = Client::with_platform(transport, &settings.token, Arc::new(BrowserPlatform))
             .with_timeout(Duration::from_millis(settings.timeout_ms.into()));
         let mut options = ReplicaOptions::default();
         options.cache_bytes = settings.cache_bytes.unwrap_or(options.cache_bytes);

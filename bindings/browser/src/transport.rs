@@ -1,44 +1,226 @@
-//! HTTPS through synchronous `XMLHttpRequest`, since SQLite cannot wait for a promise.
+//! HTTPS through `fetch`, in `js/requests.js`.
 //!
-//! A call blocks the worker, and with it every tab's local reads. So when no endpoint is reachable,
-//! the client's backoff uses up the call's timeout without waiting.
+//! A call tries each endpoint once, starting with the one that answered last, until it has
+//! received a frame.
 
+use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
 use lazypage_core::wire::{Envelope, Frame, FrameDecoder, PROTOCOL_VERSION, encode_envelope};
-use lazypage_core::{ErrorKind, Result, bail, error};
+use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use parking_lot::Mutex;
+use wasm_bindgen::prelude::*;
 
-use crate::host::{BrowserPlatform, block_thread, post_request};
+use crate::coroutine::wait_for_wakeup;
+use crate::host::get_monotonic_time;
 
-/// The uplink that a request's timeout allows for.
-const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 16_000.0;
-const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
+/// Each endpoint gets this share of a call's timeout.
+const ATTEMPTS_PER_TIMEOUT: u32 = 3;
 
-#[derive(Default)]
+#[wasm_bindgen(raw_module = "../js/requests.js")]
+extern "C" {
+    #[wasm_bindgen(js_name = startRequest)]
+    fn start_request(id: u32, url: &str, body: &[u8], timeout_ms: f64);
+    #[wasm_bindgen(js_name = abortRequest)]
+    fn abort_request(id: u32);
+}
+
+/// Bytes of a reply, or the cause of its end.
+type ReplyEvent = Result<Vec<u8>, String>;
+
+/// The module serves one replica, so it has one transport.
 struct State {
+    /// By request id. The client limits the size of each reply.
+    senders: BTreeMap<u32, UnboundedSender<ReplyEvent>>,
+    next_request_id: u32,
     counters: TrafficCounters,
-    /// The endpoint that answered last.
+    preferred_index: usize,
+    connection_error: Option<Error>,
+}
+
+static STATE: Mutex<State> = Mutex::new(State {
+    senders: BTreeMap::new(),
+    next_request_id: 0,
+    counters: TrafficCounters { bytes_down: 0, bytes_up: 0, round_trips: 0 },
+    preferred_index: 0,
+    connection_error: None,
+});
+
+fn send_event(id: u32, event: ReplyEvent) {
+    if let Some(sender) = STATE.lock().senders.get(&id) {
+        let _ = sender.unbounded_send(event);
+    }
+}
+
+#[wasm_bindgen(js_name = receiveBytes)]
+pub fn receive_bytes(id: u32, bytes: Vec<u8>) {
+    STATE.lock().counters.bytes_down += bytes.len() as u64;
+    send_event(id, Ok(bytes));
+}
+
+#[wasm_bindgen(js_name = receiveEnd)]
+pub fn receive_end(id: u32, cause: String) {
+    send_event(id, Err(cause));
+}
+
+/// Returns why the servers are unreachable, if no frame has arrived since the last failure.
+pub fn get_connection_error() -> Option<Error> {
+    STATE.lock().connection_error.clone()
+}
+
+/// One request. Dropping it aborts the request.
+struct Attempt {
+    id: u32,
     endpoint_index: usize,
-    /// A synchronous request reports no progress, so its timeout covers the whole reply. It doubles
-    /// after each timeout, so that a large reply on a slow link arrives in the end.
-    timeout_doubling_count: u32,
-    /// The timeout of the last call, if no endpoint answered it.
-    unreachable_timeout: Option<Duration>,
+    events: UnboundedReceiver<ReplyEvent>,
+    decoder: FrameDecoder,
+    /// When it counts as stalled, unless it has made progress.
+    deadline: Duration,
 }
 
-pub struct XhrTransport {
-    urls: Vec<String>,
-    platform: Arc<BrowserPlatform>,
-    state: Mutex<State>,
+impl Attempt {
+    fn start(urls: &[String], endpoint_index: usize, body: &[u8], timeout: Duration) -> Self {
+        let (sender, events) = unbounded();
+        let mut state = STATE.lock();
+        let id = state.next_request_id;
+        state.next_request_id = id.wrapping_add(1);
+        state.senders.insert(id, sender);
+        state.counters.round_trips += 1;
+        state.counters.bytes_up += body.len() as u64;
+        start_request(id, &urls[endpoint_index], body, timeout.as_secs_f64() * 1000.0);
+        let deadline = get_monotonic_time() + timeout;
+        Self { id, endpoint_index, events, decoder: FrameDecoder::default(), deadline }
+    }
 }
 
-impl XhrTransport {
-    pub fn new(endpoints: &[String], platform: Arc<BrowserPlatform>) -> Result<Self> {
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        STATE.lock().senders.remove(&self.id);
+        abort_request(self.id);
+    }
+}
+
+struct Call {
+    urls: Arc<[String]>,
+    /// Absent once a frame has been returned, after which the call cannot fail over.
+    body: Option<Vec<u8>>,
+    attempt_timeout: Duration,
+    remaining_attempt_count: usize,
+    /// Absent after the end of the reply.
+    attempt: Option<Attempt>,
+}
+
+impl Call {
+    /// Returns the next frame of the current attempt, or `None` at the end of the reply.
+    fn poll_attempt(&mut self, context: &mut Context) -> Poll<Result<Option<Frame>>> {
+        let Some(attempt) = &mut self.attempt else { return Poll::Ready(Ok(None)) };
+        let url = &self.urls[attempt.endpoint_index];
+        loop {
+            let frame = match attempt.decoder.take_frame()? {
+                Some(Frame::Error(error)) if error.kind == ErrorKind::Unavailable => {
+                    return Poll::Ready(Err(error));
+                }
+                Some(Frame::Route { .. } | Frame::KeepAlive) => continue,
+                Some(frame) => frame,
+                None => match ready!(attempt.events.poll_next_unpin(context)) {
+                    Some(Ok(bytes)) => {
+                        attempt.decoder.push_bytes(&bytes);
+                        continue;
+                    }
+                    cause => {
+                        let cause = cause.and_then(Result::err).unwrap_or_default();
+                        return Poll::Ready(Err(describe_failure(url, &cause)));
+                    }
+                },
+            };
+            attempt.deadline = Duration::MAX;
+            let mut state = STATE.lock();
+            (state.preferred_index, state.connection_error) = (attempt.endpoint_index, None);
+            return Poll::Ready(match frame {
+                Frame::Progress => continue,
+                Frame::Done => Ok(None),
+                Frame::Error(error) => Err(error),
+                frame => Ok(Some(frame)),
+            });
+        }
+    }
+
+    /// Ends the current attempt, and makes the next call avoid its endpoint if it has failed.
+    fn end_attempt(&mut self, has_failed: bool) -> Option<usize> {
+        let attempt = self.attempt.take()?;
+        let next_index = (attempt.endpoint_index + 1) % self.urls.len();
+        let preferred_index = &mut STATE.lock().preferred_index;
+        // A node that is cut off from its peers still sends `KeepAlive`, until the client gives up.
+        if (has_failed || get_monotonic_time() > attempt.deadline)
+            && *preferred_index == attempt.endpoint_index
+        {
+            *preferred_index = next_index;
+        }
+        Some(next_index)
+    }
+}
+
+fn describe_failure(url: &str, cause: &str) -> Error {
+    match cause {
+        "HTTP status 404" => {
+            error!(UnsupportedVersion, "{url} does not serve this protocol version")
+        }
+        _ => error!(Unavailable, "no answer from {url}: {cause}"),
+    }
+}
+
+impl Stream for Call {
+    type Item = Result<Frame>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let call = &mut *self;
+        loop {
+            let error = match ready!(call.poll_attempt(context)) {
+                Ok(Some(frame)) => {
+                    call.body = None;
+                    return Poll::Ready(Some(Ok(frame)));
+                }
+                Err(error) if error.kind == ErrorKind::Unavailable => error,
+                result => {
+                    call.end_attempt(false);
+                    return Poll::Ready(result.transpose());
+                }
+            };
+            let is_timeout = error.message.ends_with(": timeout");
+            call.remaining_attempt_count -= 1;
+            if is_timeout || call.remaining_attempt_count == 0 {
+                STATE.lock().connection_error = Some(error.clone());
+            }
+            match (call.end_attempt(true), &call.body) {
+                (Some(index), Some(body)) if call.remaining_attempt_count > 0 => {
+                    call.attempt =
+                        Some(Attempt::start(&call.urls, index, body, call.attempt_timeout));
+                }
+                _ => return Poll::Ready(Some(Err(error))),
+            }
+        }
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.end_attempt(false);
+    }
+}
+
+pub struct FetchTransport {
+    urls: Arc<[String]>,
+}
+
+impl FetchTransport {
+    pub fn new(endpoints: &[String]) -> Result<Self> {
         if endpoints.is_empty() {
             bail!(InvalidArgument, "`endpoints` must name at least one node");
         }
@@ -46,88 +228,25 @@ impl XhrTransport {
             let scheme = if endpoint.contains("://") { "" } else { "https://" };
             format!("{scheme}{}/lazypage/v{PROTOCOL_VERSION}", endpoint.trim_end_matches('/'))
         };
-        Ok(Self {
-            urls: endpoints.iter().map(build_url).collect(),
-            platform,
-            state: Mutex::default(),
-        })
-    }
-
-    /// Tries each endpoint once, and returns the first reply that is not `Unavailable`.
-    fn make_call(&self, envelope: &Envelope, timeout: Duration) -> Result<Vec<Result<Frame>>> {
-        let body = encode_envelope(envelope)?;
-        let mut state = self.state.lock();
-        state.unreachable_timeout = None;
-        let (mut server_error, mut network_error) = (None, None);
-        for _ in 0..self.urls.len() {
-            let url = &self.urls[state.endpoint_index];
-            let timeout_s = timeout.as_secs_f64() / 3.0
-                * f64::from(1 << state.timeout_doubling_count)
-                + body.len() as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
-            state.counters.round_trips += 1;
-            state.counters.bytes_up += body.len() as u64;
-            match post_request(url, &body, timeout_s * 1000.0) {
-                Ok(reply) => {
-                    state.counters.bytes_down += reply.len() as u64;
-                    state.timeout_doubling_count = 0;
-                    let frames = decode_reply(&reply);
-                    match &frames[..] {
-                        [Err(error)] if error.kind == ErrorKind::Unavailable => {
-                            server_error = Some(error.clone())
-                        }
-                        _ => return Ok(frames),
-                    }
-                }
-                Err(cause) => {
-                    let cause = cause.as_string().unwrap_or_default();
-                    if cause == "HTTP status 404" {
-                        bail!(UnsupportedVersion, "{url} does not serve this protocol version");
-                    }
-                    state.timeout_doubling_count = (state.timeout_doubling_count
-                        + u32::from(cause == "timeout"))
-                    .min(MAX_TIMEOUT_DOUBLING_COUNT);
-                    network_error = Some(error!(Unavailable, "no answer from {url}: {cause}"));
-                }
-            }
-            state.endpoint_index = (state.endpoint_index + 1) % self.urls.len();
-        }
-        state.unreachable_timeout = server_error.is_none().then_some(timeout);
-        Err(server_error.or(network_error).expect("there is at least one endpoint"))
+        Ok(Self { urls: endpoints.iter().map(build_url).collect() })
     }
 }
 
-/// Returns the frames that the client sees. A reply that is cut off ends with an error.
-fn decode_reply(reply: &[u8]) -> Vec<Result<Frame>> {
-    let mut decoder = FrameDecoder::default();
-    decoder.push_bytes(reply);
-    let mut frames = Vec::new();
-    let error = loop {
-        match decoder.take_frame() {
-            Ok(Some(Frame::Done)) => return frames,
-            Ok(Some(Frame::Route { .. } | Frame::KeepAlive | Frame::Progress)) => {}
-            Ok(Some(Frame::Error(error))) | Err(error) => break error,
-            Ok(Some(frame)) => frames.push(Ok(frame)),
-            Ok(None) => {
-                break error!(Unavailable, "the reply was cut off after {} bytes", reply.len());
-            }
-        }
-    };
-    frames.push(Err(error));
-    frames
-}
-
-impl Transport for XhrTransport {
+impl Transport for FetchTransport {
     fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
-        let frames =
-            self.make_call(&envelope, options.timeout).unwrap_or_else(|error| vec![Err(error)]);
-        futures::stream::iter(frames).boxed()
+        let body = match encode_envelope(&envelope) {
+            Ok(body) => body.to_vec(),
+            Err(error) => return futures::stream::iter([Err(error)]).boxed(),
+        };
+        let (urls, endpoint_index) = (self.urls.clone(), STATE.lock().preferred_index);
+        let attempt_timeout = options.timeout / ATTEMPTS_PER_TIMEOUT;
+        let attempt = Some(Attempt::start(&urls, endpoint_index, &body, attempt_timeout));
+        let remaining_attempt_count = urls.len();
+        Call { urls, body: Some(body), attempt_timeout, remaining_attempt_count, attempt }.boxed()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        match self.state.lock().unreachable_timeout {
-            Some(timeout) => self.platform.skip_time(timeout),
-            None => block_thread(duration.as_secs_f64() * 1000.0),
-        }
+        wait_for_wakeup(duration);
         futures::future::ready(()).boxed()
     }
 
@@ -135,6 +254,6 @@ impl Transport for XhrTransport {
     fn disconnect(&self) {}
 
     fn get_counters(&self) -> TrafficCounters {
-        self.state.lock().counters
+        STATE.lock().counters
     }
 }

@@ -1,13 +1,20 @@
 // Headless Chromium, on the cluster of bindings/conformance/with-cluster.
 
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import os from "node:os";
 import path from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 import { readClusterConfig, runLazypage, startServer } from "../example/serve.js";
 
 export { runLazypage };
 export const { endpoints } = await readClusterConfig();
+
+/** Makes the package use its Asyncify build, as in a browser without JSPI. */
+export const WITHOUT_JSPI = "delete WebAssembly.Suspending;";
+const PACKAGE_DIRECTORY = process.env.LAZYPAGE_PACKAGE_DIRECTORY ?? fileURLToPath(new URL("..", import.meta.url));
+const WAIT_TIMEOUT_MS = 120_000;
 
 const CHROMIUM_ARGUMENTS = [
   "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
@@ -26,6 +33,12 @@ export function runSql(volume, sql) {
   return result.rows;
 }
 
+export async function waitUntil(isDone) {
+  for (const deadline = performance.now() + WAIT_TIMEOUT_MS; !(await isDone()); await setTimeout(20)) {
+    if (performance.now() > deadline) throw new Error(`${isDone} is still false after ${WAIT_TIMEOUT_MS} ms`);
+  }
+}
+
 export function createVolume(volume, sql) {
   runLazypage("volume", "create", volume);
   runSql(volume, sql);
@@ -35,21 +48,59 @@ export function createVolume(volume, sql) {
 export class Browser {
   #profile = mkdtempSync(path.join(os.tmpdir(), "lazypage-browser-"));
 
-  /** `test`, if given, stops the browser when it ends. */
-  static async start(test) {
+  /** How the server treats requests: "working", "stalled" (no reply), or "failing" (status 502). */
+  #network = "working";
+  #affectedPaths;
+  #stalledRequests = [];
+  /** Code that the server puts before a script of the package, by path. */
+  scriptPrefixes = {};
+
+  /** `test`, if given, stops the browser when it ends. `volume` is that of the example. */
+  static async start(test, volume = "jobs") {
     const browser = new Browser();
-    browser.server = await startServer(0, process.env.LAZYPAGE_PACKAGE_DIRECTORY);
+    browser.server = await startServer(0, PACKAGE_DIRECTORY, volume);
+    browser.#interceptRequests();
     browser.origin = `http://127.0.0.1:${browser.server.address().port}`;
     test?.after(() => browser.stop());
     await browser.restart();
     return browser;
   }
 
+  #interceptRequests() {
+    const [serveRequest] = this.server.listeners("request");
+    this.server.removeAllListeners("request").on("request", (request, response) => {
+      const network = this.#affectedPaths?.test(request.url) ? this.#network : "working";
+      if (network === "stalled") return this.#stalledRequests.push(request);
+      if (network === "failing") return response.writeHead(502).end("Bad Gateway");
+      const prefix = this.scriptPrefixes[request.url];
+      if (!prefix) return serveRequest(request, response);
+      response.writeHead(200, { "content-type": "text/javascript" }).end(prefix + readFileSync(PACKAGE_DIRECTORY + request.url));
+    });
+  }
+
+  /** Drops the open connections, and treats later requests for `paths` as `network` says. */
+  setNetwork(network, paths = /^\/node\//) {
+    this.#network = network;
+    this.#affectedPaths = paths;
+    this.#stalledRequests = [];
+    this.server.closeAllConnections();
+  }
+
+  waitForStalledRequest() {
+    return waitUntil(() => this.#stalledRequests.length > 0);
+  }
+
+  /** Like `openTab`, through the server, so that `setNetwork` applies. A request times out only after 20 minutes. */
+  openRelayedTab(volume, options = {}) {
+    const relays = endpoints.map((_, index) => `${this.origin}/node/${index}`);
+    return this.openTab(volume, { endpoints: relays, timeoutMs: 3_600_000, ...options });
+  }
+
   async restart() {
     await this.context?.close();
     const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
     this.context = await chromium.launchPersistentContext(this.#profile, { executablePath, args: CHROMIUM_ARGUMENTS });
-    this.context.setDefaultTimeout(120_000);
+    this.context.setDefaultTimeout(WAIT_TIMEOUT_MS);
     this.context.on("weberror", (error) => console.error(error.error()));
   }
 
@@ -86,6 +137,21 @@ class Tab {
     const session = this.page._connection.toImpl(this.page).delegate._mainFrameSession._client;
     await session.send("Emulation.setFocusEmulationEnabled", { enabled: false });
     await session.send("Page.setWebLifecycleState", { state: "frozen" });
+  }
+
+  /** Kills the tab's process, without any event in the page. */
+  async crashPage() {
+    const session = await this.page.context().newCDPSession(this.page);
+    const crash = this.page.waitForEvent("crash");
+    session.send("Page.crash").catch(() => {});
+    await crash;
+    await this.page.close();
+  }
+
+  /** Starts a call, and returns once the owner has received it. */
+  async startCall(method, ...callArguments) {
+    await this.page.evaluate(([method, callArguments]) => void replica[method](...callArguments).catch(() => {}), [method, callArguments]);
+    await this.call("getStatus");
   }
 
   /** Calls a method of the replica. A failure is rethrown with its `kind` and details. */
