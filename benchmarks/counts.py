@@ -77,15 +77,10 @@ def run_command(*arguments: object) -> str:
 def add_probes(executable: pathlib.Path) -> Iterator[dict[str, str]]:
     """Yields the pattern of the perf events for each row of PROBED_FUNCTIONS."""
     group = f"lazypage_counts_{os.getpid()}"
-    symbols = [
-        line.split() for line in run_command("nm", "--defined-only", executable).splitlines()
-    ]
     try:
         for row_index, functions in enumerate(PROBED_FUNCTIONS.values()):
-            # The executable has two copies of SQLite, so a name can have two addresses.
-            addresses = [symbol[0] for symbol in symbols if symbol[-1] in functions]
-            for address in addresses:
-                probe = f"{group}:row{row_index}_{address}=0x{address}"
+            for function in functions:
+                probe = f"{group}:row{row_index}_{function}={function}"
                 run_command("perf", "probe", "--exec", executable, "--add", probe)
         yield {name: f"{group}:row{index}_*" for index, name in enumerate(PROBED_FUNCTIONS)}
     finally:
