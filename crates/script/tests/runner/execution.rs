@@ -215,12 +215,12 @@ fn interactive_transaction_moves_between_threads_and_rolls_back() {
 }
 
 #[test]
-fn volume_of_other_bytes_is_an_sql_error() {
+fn volume_of_other_bytes_is_corrupt() {
     let mut volume = Volume::open(MemorySource::new(PageSize::default(), &[7; 8192]), None);
     let error = volume.run_sql("SELECT * FROM sqlite_schema").unwrap_err();
     assert_eq!(
         (error.kind, error.message.as_str()),
-        (ErrorKind::SqlError, "file is not a database")
+        (ErrorKind::Corrupt, "SQLite: file is not a database")
     );
 }
 
