@@ -5,13 +5,16 @@
 //! That proof never becomes false, so a deposed or paused leader may still act on it.
 //! It holds for a rebuilt cluster too, if the checkpoint was stored before that one took over.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::Result;
 use lazypage_layers::ObjectId;
 use object_store::{ObjectMeta, ObjectStore, path::Path};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Shard,
@@ -19,6 +22,9 @@ use crate::{
     machine::CheckpointSummary,
     naming::extract_generation,
 };
+
+/// A put of a crashed leader, or one that has failed, may still create its object for a while.
+const LATE_PUT_DELAY: Duration = Duration::from_secs(5);
 
 /// Lists the layer objects of `shard`, of all generations, with their lengths.
 pub(crate) async fn list_layer_objects(
@@ -50,6 +56,7 @@ impl CheckpointSummary {
 impl Shard {
     pub(super) async fn run_sweep_loop(&self) {
         let mut committed = self.background.committed_checkpoint.subscribe();
+        let mut previous_error_count = None;
         while committed.changed().await.is_ok() {
             let Some(checkpoint) = committed.borrow_and_update().clone() else { continue };
             if self.finish_step("sweep", self.sweep_objects(&checkpoint).await).await.is_none() {
@@ -57,6 +64,15 @@ impl Shard {
             }
             // Listings are the cost of a sweep, so frequent checkpoints share one.
             sleep(self.config.idle_delay).await;
+            let error_count = Some(self.background.counters.lock().background_error_count);
+            if previous_error_count != error_count {
+                // An idle shard writes no further checkpoint, so this sweep is repeated.
+                let delay = LATE_PUT_DELAY.saturating_sub(self.config.idle_delay);
+                if timeout(delay, committed.changed()).await.is_err() {
+                    previous_error_count = error_count;
+                }
+                committed.mark_changed();
+            }
         }
     }
 
