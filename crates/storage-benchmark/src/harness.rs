@@ -183,7 +183,7 @@ impl VolumeWriter {
         )
     }
 
-    fn propose_change(&mut self, shard: &Shard, change: PageChange) -> Result<Pending<()>> {
+    pub fn propose_change(&mut self, shard: &Shard, change: PageChange) -> Result<Pending<()>> {
         let (base, transaction_id) = (self.head, TransactionId(rand::random()));
         self.head = base.derive_next(transaction_id, change.page_count, change.content);
         let record = OutcomeRecord {

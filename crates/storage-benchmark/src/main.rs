@@ -8,6 +8,7 @@
 //! cargo run --release -p lazypage-storage-benchmark --features benchmark -- history
 //! ```
 
+mod cpu;
 mod harness;
 mod history;
 mod latency;
@@ -45,6 +46,11 @@ enum Benchmark {
         #[arg(long, default_value_t = 30)]
         minutes: u64,
     },
+    /// The same shard: processor time per commit for reads, deltas, syncs and background work.
+    Cpu {
+        #[arg(long, default_value_t = 5)]
+        minutes: u64,
+    },
     /// Commit latency at 3,000 commits/s with real fsync, alternately with and without compaction.
     Latency {
         #[arg(long, default_value_t = 40)]
@@ -70,6 +76,7 @@ fn main() -> Result<()> {
             simulated.block_on(history::run_benchmark(directory, scale))
         }
         Benchmark::Soak { minutes } => simulated.block_on(soak::run_benchmark(directory, minutes)),
+        Benchmark::Cpu { minutes } => simulated.block_on(cpu::run_benchmark(directory, minutes)),
         Benchmark::Latency { seconds } => latency::run_benchmark(directory, seconds),
         Benchmark::State { volume_count, lease_count } => {
             simulated.block_on(state::run_benchmark(volume_count, lease_count))

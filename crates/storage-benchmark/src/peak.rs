@@ -34,8 +34,8 @@ pub struct Event {
     pub time: Duration,
     pub database_index: usize,
     pub batch: PageBatch,
-    device: usize,
-    commit_number: u64,
+    pub device: usize,
+    pub commit_number: u64,
 }
 
 pub struct Traffic<'a> {
