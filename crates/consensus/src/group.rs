@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
-use openraft::impls::EmptyNode;
-use openraft::{ChangeMembers, ReadPolicy};
+use openraft::{EntryPayload, Precondition, ReadPolicy};
 use tokio::sync::watch;
 
+use crate::configuration::{Configuration, MembershipChange};
 use crate::proposer::{convert_write_error, submit_entry};
-use crate::raft::{Payload, build_position, get_term};
+use crate::raft::{Payload, RaftMembership, build_position, get_term};
 use crate::replica::Replica;
 use crate::{
     Error, GroupId, GroupMetrics, GroupStatus, LogPosition, NodeId, Proposal, ProposeError,
@@ -118,6 +119,11 @@ impl GroupHandle {
         self.replica.get_metrics()
     }
 
+    /// Returns when a leader last sent entries or a heartbeat to this replica.
+    pub fn get_last_append_time(&self) -> Option<tokio::time::Instant> {
+        *self.replica.last_append_time.lock()
+    }
+
     /// Watches the index of the last applied entry.
     pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
         self.replica.applied.index.subscribe()
@@ -141,12 +147,12 @@ impl GroupHandle {
 
     /// On the leader, adds a learner. It does not wait for the learner to catch up.
     pub async fn add_learner(&self, node_id: NodeId) -> Result<(), Error> {
-        self.change_membership(ChangeMembers::AddNodes([(node_id, EmptyNode {})].into())).await
+        self.change_membership(MembershipChange::AddLearner(node_id)).await
     }
 
     /// On the leader, removes a learner.
     pub async fn remove_learner(&self, node_id: NodeId) -> Result<(), Error> {
-        self.change_membership(ChangeMembers::RemoveNodes([node_id].into())).await
+        self.change_membership(MembershipChange::RemoveLearner(node_id)).await
     }
 
     /// On the leader, changes the voters by joint consensus. New voters must be learners; former
@@ -154,26 +160,39 @@ impl GroupHandle {
     ///
     /// The leader must remain a voter, since recovery relies on asking it: transfer leadership first.
     pub async fn change_voters(&self, voters: BTreeSet<NodeId>) -> Result<(), Error> {
-        if !voters.contains(&self.get_node_id()) {
-            return Err(Error::Refused(format!("voters {voters:?} do not include the leader")));
-        }
-        self.change_membership(ChangeMembers::ReplaceAllVoters(voters)).await
+        self.change_membership(MembershipChange::ChangeVoters(voters)).await
     }
 
-    async fn change_membership(
-        &self,
-        change: ChangeMembers<NodeId, EmptyNode>,
-    ) -> Result<(), Error> {
+    /// On the leader, turns the voter `node_id` into a learner. A recovery then does not need it.
+    /// At least [`crate::MIN_VOTER_COUNT`] voters must remain.
+    pub async fn demote_voter(&self, node_id: NodeId) -> Result<(), Error> {
+        self.change_membership(MembershipChange::DemoteVoter(node_id)).await
+    }
+
+    async fn change_membership(&self, change: MembershipChange) -> Result<(), Error> {
         let term = self.replica.get_serving_term(None)?;
-        let operation = self.replica.get_raft()?.change_membership(change, false);
-        match self.replica.run_while_serving(term, operation).await? {
-            Ok(_) => Ok(()),
-            Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(error))) => {
-                Err(Error::Refused(error.to_string()))
+        let raft = self.replica.get_raft()?;
+        let stored = raft.metrics().borrow_watched().membership_config.clone();
+        let mut last_membership_log_id = *stored.log_id();
+        let mut current = Configuration {
+            voter_sets: stored.membership().get_joint_config().clone(),
+            nodes: stored.membership().nodes().map(|(node_id, _)| *node_id).collect(),
+        };
+        while let Some(next) = current.select_next(&change, self.get_node_id())? {
+            let membership =
+                RaftMembership::new_with_defaults(next.voter_sets.clone(), next.nodes.clone());
+            let precondition = Precondition::LastMembershipLogId { last_membership_log_id };
+            let operation = raft.append_membership(membership, EntryPayload::Blank, [precondition]);
+            match self.replica.run_while_serving(term, operation).await? {
+                Ok(response) => (current, last_membership_log_id) = (next, Some(response.log_id)),
+                Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(error))) => {
+                    return Err(Error::Refused(error.to_string()));
+                }
+                Err(RaftError::APIError(error)) => return Err(convert_write_error(error).into()),
+                Err(_) => return Err(Error::Stopped),
             }
-            Err(RaftError::APIError(error)) => Err(convert_write_error(error).into()),
-            Err(_) => Err(Error::Stopped),
         }
+        Ok(())
     }
 
     /// On the leader, transfers leadership to `target`. Unless `target` is the preferred leader,
@@ -193,6 +212,12 @@ impl GroupHandle {
     pub fn postpone_balancing(&self, duration: Duration) {
         let mut resumes_at = self.replica.balancing_resumes_at.lock();
         *resumes_at = (*resumes_at).max(tokio::time::Instant::now() + duration);
+    }
+
+    /// Lets this start of the replica recover without the report of `node_id`. The caller asserts
+    /// that no other disk of the group is an older copy, which only that report could reveal.
+    pub fn declare_node_lost(&self, node_id: NodeId) {
+        *self.replica.lost_node.lock() = Some(node_id);
     }
 
     /// Replaces [`GroupOptions::seed_nodes`] for a recovery that is in progress.

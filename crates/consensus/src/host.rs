@@ -340,7 +340,8 @@ impl Host {
     pub async fn wait_for_failure(&self) -> Error {
         let mut failure = self.0.context.failure.subscribe();
         let reason = failure.wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone());
-        Error::Refused(reason.unwrap_or_default())
+        let disk_error = self.0.context.wal.check_failure().err();
+        disk_error.map_or_else(|| Error::Refused(reason.unwrap_or_default()), Error::Disk)
     }
 
     /// Stops every group. Records that are not yet durable may be lost, as in a crash.

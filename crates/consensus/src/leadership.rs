@@ -1,6 +1,6 @@
 //! Publishes a replica's status, and moves leadership to where it should be.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use openraft::async_runtime::WatchReceiver;
@@ -46,6 +46,10 @@ fn build_status(
         is_recovered: applied.is_some() && applied >= target,
         membership: Membership {
             voters: membership.voter_ids().collect(),
+            changing_voters: match &membership.get_joint_config()[..] {
+                [old, new] => old ^ new,
+                _ => BTreeSet::new(),
+            },
             learners: membership.non_write_voter_ids().collect(),
             is_joint: membership.get_joint_config().len() > 1,
             is_committed: *metrics.membership_config.log_id() <= applied,
@@ -122,10 +126,21 @@ pub(crate) async fn send_heartbeats(replica: &Replica, raft: &Raft) {
     let metrics = raft.metrics();
     let interval = replica.host.config.heartbeat_interval;
     let (mut previous_ack, mut unanswered_rounds) = (None, 0);
+    let mut previous_heartbeats = BTreeMap::new();
     loop {
         sleep_until(replica.host.get_next_tick(interval)).await;
+        let is_serving = replica.status.borrow().is_serving;
         let is_due = {
             let metrics = metrics.borrow_watched();
+            let heartbeats = metrics.heartbeat.clone().filter(|_| is_serving).unwrap_or_default();
+            let mut silence_durations = replica.silence_durations.lock();
+            silence_durations.retain(|node_id, _| heartbeats.contains_key(node_id));
+            for (node_id, time) in heartbeats.iter().filter(|(id, _)| **id != metrics.id) {
+                let duration = silence_durations.entry(*node_id).or_default();
+                let is_silent = previous_heartbeats.get(node_id) == Some(time);
+                *duration = if is_silent { *duration + interval } else { Default::default() };
+            }
+            previous_heartbeats = heartbeats;
             let is_unanswered = metrics.state == ServerState::Leader
                 && metrics.last_quorum_acked == previous_ack
                 && !is_sole_voter(&metrics);

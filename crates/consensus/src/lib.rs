@@ -12,6 +12,7 @@
 #![warn(missing_docs)]
 
 mod config;
+mod configuration;
 mod disk;
 mod error;
 mod group;
@@ -34,6 +35,7 @@ mod types;
 mod wal;
 
 pub use config::HostConfig;
+pub use configuration::MIN_VOTER_COUNT;
 pub use disk::{Disk, FileDisk};
 pub use error::{Error, ProposeError};
 pub use group::{Group, GroupHandle, GroupOptions};

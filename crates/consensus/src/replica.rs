@@ -1,9 +1,10 @@
 //! The life cycle of a local replica: recovery, then Raft and the tasks around it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -46,6 +47,10 @@ pub(crate) struct Replica {
     pub proposals: ProposalQueue,
     pub status: watch::Sender<GroupStatus>,
     pub seed_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The node whose report the recovery in progress does not wait for.
+    pub lost_node: Mutex<Option<NodeId>>,
+    pub silence_durations: Mutex<BTreeMap<NodeId, Duration>>,
+    pub last_append_time: Mutex<Option<tokio::time::Instant>>,
     pub preferred_leader: Mutex<Option<NodeId>>,
     /// Before this time, leadership is not transferred to the preferred leader.
     pub balancing_resumes_at: Mutex<tokio::time::Instant>,
@@ -74,6 +79,9 @@ impl Replica {
             group_id,
             status: watch::Sender::default(),
             seed_nodes: Mutex::new(options.seed_nodes),
+            lost_node: Mutex::new(None),
+            silence_durations: Mutex::default(),
+            last_append_time: Mutex::new(None),
             preferred_leader: Mutex::new(None),
             balancing_resumes_at: Mutex::new(tokio::time::Instant::now()),
             running: OnceLock::new(),
@@ -131,7 +139,9 @@ impl Replica {
         });
         let replication = (self.get_raft().ok())
             .and_then(|raft| raft.metrics().borrow_watched().replication.clone());
+        let silence_durations = self.silence_durations.lock().clone();
         GroupMetrics {
+            silence_durations,
             last_log_index: last_log_id.map_or(0, |log_id| log_id.index),
             applied_index: *self.applied.index.borrow(),
             snapshot_index: snapshot_index.unwrap_or(0),
@@ -285,6 +295,7 @@ impl Replica {
         }
         Some(match request {
             Request::Append(request) => {
+                *self.last_append_time.lock() = Some(tokio::time::Instant::now());
                 Reply::from_append_result(raft.append_entries(request).await.ok()?)
             }
             Request::Vote(request) if self.may_support_candidate(&request) => {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,8 @@ pub struct LogPosition {
 pub struct Membership {
     /// The voters; during a joint change, those of both configurations.
     pub voters: BTreeSet<NodeId>,
+    /// The voters that a joint change adds or removes.
+    pub changing_voters: BTreeSet<NodeId>,
     /// Replicas that receive the log but do not vote.
     pub learners: BTreeSet<NodeId>,
     /// Whether a joint change is in progress.
@@ -77,7 +80,7 @@ impl fmt::Display for RecoveryBlocker {
             Self::MissingVoters(node_ids) => write!(
                 formatter,
                 "recovery is waiting for other voters: nodes {node_ids:?} do not answer or have no \
-                 intact log"
+                 intact log; if one of them is lost, run `lazypage cluster recover --lost-node NAME`"
             ),
             Self::UnreachableBound { bound_index, newest_node, last_log_index } => write!(
                 formatter,
@@ -104,4 +107,7 @@ pub struct GroupMetrics {
     pub command_count: u64,
     /// On the leader, the last index that each replica is known to hold.
     pub matched_indexes: BTreeMap<NodeId, u64>,
+    /// On the leader, for how long each other replica has not answered. Time counts only while the
+    /// leader runs and has a quorum.
+    pub silence_durations: BTreeMap<NodeId, Duration>,
 }

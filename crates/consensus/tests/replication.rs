@@ -9,7 +9,7 @@ use bytes::Bytes;
 use common::{CommandList, Fixture, GROUP_ID, wait_until};
 use futures::future::join_all;
 use lazypage_consensus::testing::TestCluster;
-use lazypage_consensus::{Group, ProposeError};
+use lazypage_consensus::{Error, Group, ProposeError};
 use tokio::time::sleep;
 
 #[tokio::test(start_paused = true)]
@@ -59,7 +59,7 @@ async fn failed_disks_never_acknowledge() {
         fixture.cluster.get_disk(node_id).set_failing(true);
     }
     assert_eq!(fixture.replicas[&1].propose("a".into()).await, Err(ProposeError::Unknown));
-    fixture.cluster.get_host(2).wait_for_failure().await;
+    assert!(matches!(fixture.cluster.get_host(2).wait_for_failure().await, Error::Disk(_)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use lazypage_consensus::{
 };
 use lazypage_core::{Error, Result, TransactionId, error};
 use lazypage_layers::LayerStore;
-use lazypage_placement::{Change, Directory, NodeAddress, Placement, ShardHost};
+use lazypage_placement::{Change, Directory, LostNode, NodeAddress, Placement, ShardHost};
 use lazypage_shard::{Shard, ShardConfig};
 use lazypage_transport::peer::{PeerClient, PeerHandler, Responder, Service};
 use object_store::ObjectStore;
@@ -121,8 +121,9 @@ impl Topology {
     /// Returns the status of the local replica, if the leader keeps it informed.
     fn get_member_status(&self, shard_id: GroupId) -> Option<GroupStatus> {
         let topology = self.directory.get_topology();
-        let is_leaving = (topology.groups.get(&shard_id))
-            .is_some_and(|assignment| assignment.leaving.contains(&self.local.host.get_node_id()));
+        let is_leaving = (topology.groups.get(&shard_id)).is_some_and(|assignment| {
+            !assignment.replicas.contains(&self.local.host.get_node_id())
+        });
         Some(self.get_shard(shard_id)?.get_status()).filter(|it| it.is_recovered && !is_leaving)
     }
 
@@ -186,11 +187,23 @@ impl Topology {
         self.submit_change(id, change).await
     }
 
-    /// Commits the [`Change`] in `json`.
+    /// Carries out the [`Change`] or the [`LostNode`] in `json`.
     pub async fn change_topology(&self, id: TransactionId, json: &str) -> Result<()> {
+        if let Ok(LostNode { lost_node_name }) = serde_json::from_str(json) {
+            return self.recover_without_node(&lost_node_name).await;
+        }
         let change = serde_json::from_str(json)
             .map_err(|error| error!(InvalidArgument, "invalid topology change: {error}"))?;
         self.submit_change(id, change).await
+    }
+
+    async fn recover_without_node(&self, name: &str) -> Result<()> {
+        let node_ids = self.directory.list_nodes().into_iter();
+        let address = (node_ids.filter_map(|id| self.directory.get_address(id)))
+            .find(|address| address.name == name)
+            .ok_or_else(|| error!(InvalidArgument, "no node is named {name:?}"))?;
+        tracing::warn!(name, "an operator has declared a node lost");
+        self.placement.recover_without_node(address.id).await.map_err(convert_placement_error)
     }
 
     async fn submit_change(&self, id: TransactionId, change: Change) -> Result<()> {

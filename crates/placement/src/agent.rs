@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, Host, NodeId};
+use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, NodeId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -22,7 +22,7 @@ pub(crate) struct Agent {
     pub replicas: Mutex<BTreeMap<GroupId, GroupHandle>>,
     /// Present while this node holds a replica of the metadata group.
     pub controller: Mutex<Option<Arc<Controller>>>,
-    /// When the controller last confirmed that the local topology is the newest.
+    /// The latest time at which the local topology is known to have been the newest.
     pub confirmation_time: Mutex<Option<Instant>>,
 }
 
@@ -37,6 +37,21 @@ impl Agent {
         let assigned =
             topology.groups.iter().filter(|(_, it)| it.has_host(self.host.get_node_id()));
         assigned.map(|(group_id, _)| *group_id).collect()
+    }
+
+    /// Returns whether each assigned replica has recovered, and votes unless it is leaving.
+    pub fn is_ready(&self) -> bool {
+        let (topology, node_id) = (self.directory.get_topology(), self.host.get_node_id());
+        let replicas = self.replicas.lock();
+        let is_replica_ready = |group_id: &GroupId| {
+            let Some(group) = replicas.get(group_id) else { return false };
+            let GroupStatus { is_recovered, membership, .. } = group.get_status();
+            let is_voter = membership.voters.contains(&node_id)
+                && !membership.changing_voters.contains(&node_id);
+            is_recovered && (is_voter || topology.groups[group_id].leaving.contains(&node_id))
+        };
+        topology.nodes.contains_key(&node_id)
+            && self.list_assigned_groups(&topology).iter().all(is_replica_ready)
     }
 
     /// Starts the replicas in `group_ids` that are not running, and passes the topology to all.
@@ -80,25 +95,27 @@ impl Agent {
     /// Starts and removes local replicas, and advances the membership of the groups led here.
     pub async fn reconcile_replicas(&self) {
         // An old topology may start a replica, which is harmless, but never removes one.
-        let is_confirmed = (*self.confirmation_time.lock())
-            .is_some_and(|time| time.elapsed() < self.config.get_liveness_timeout());
+        let confirmation_time = (*self.confirmation_time.lock())
+            .filter(|time| time.elapsed() < self.config.get_liveness_timeout());
+        let is_confirmed = confirmation_time.is_some();
         let topology = self.directory.get_topology();
         let assigned_groups = self.list_assigned_groups(&topology);
         self.start_replicas(assigned_groups.iter().copied());
-        if !is_confirmed {
-            return;
-        }
         let replicas = self.replicas.lock().clone();
         join_all(replicas.iter().map(async |(&group_id, group)| {
             let result = match topology.groups.get(&group_id) {
                 Some(assignment) if assigned_groups.contains(&group_id) => {
-                    membership::advance_membership(group, assignment).await
+                    let timeout = self.config.demotion_timeout;
+                    membership::advance_membership(group, assignment, is_confirmed, timeout).await
                 }
-                Some(_) => self.remove_replica(group_id).await,
-                None => Ok(()),
+                // A later append may come from a leader whose newer topology assigns this node.
+                Some(_) if confirmation_time > group.get_last_append_time() => {
+                    self.remove_replica(group_id).await
+                }
+                _ => Ok(()),
             };
             if let Err(error) = result {
-                tracing::info!(group_id, %error, "a step of a replica move failed; retrying");
+                tracing::info!(group_id, %error, "a membership change failed; retrying");
             }
         }))
         .await;

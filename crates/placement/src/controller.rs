@@ -71,7 +71,9 @@ impl Controller {
         }
         let result = match request.operation {
             Operation::GetStatus => return Outcome::Status(self.build_status()),
-            Operation::GetReplicaStatus(_) => return Outcome::ReplicaStatus(None),
+            Operation::GetReplicaStatus(_)
+            | Operation::ListReplicas
+            | Operation::DeclareNodeLost(_) => return Outcome::ReplicaStatus(None),
             Operation::Change(change_id, change) => {
                 self.commit_change(|next| next.apply_change_once(change_id, change)).await
             }

@@ -49,12 +49,9 @@ mod tests {
     fn topology_of_version_1_has_no_cluster_id() {
         let payload = [7, 0, 0, 0, 1, 1, b'a', 1, 9];
         let data = [&[1][..], &crc32c::crc32c(&payload).to_le_bytes(), &payload].concat();
-        let expected = Topology {
-            version: 7,
-            revoked_devices: ["a".to_owned()].into(),
-            recent_change_ids: [9].into(),
-            ..Default::default()
-        };
+        let mut expected =
+            Topology { version: 7, revoked_devices: ["a".to_owned()].into(), ..Default::default() };
+        expected.recent_change_ids.insert_id(9, ());
         assert_eq!(decode_value(&data), Ok(expected));
     }
 

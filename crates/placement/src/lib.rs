@@ -13,11 +13,13 @@
 #![warn(missing_docs)]
 
 mod agent;
+mod config;
 mod controller;
 mod directory;
 mod format;
 mod load;
 mod load_balancer;
+mod lost_node;
 mod machine;
 mod membership;
 mod planner;
@@ -25,12 +27,14 @@ mod protocol;
 mod service;
 mod topology;
 
+pub use config::PlacementConfig;
 pub use directory::Directory;
 pub use load::NodeLoad;
 pub use load_balancer::LoadBalancer;
+pub use lost_node::LostNode;
 pub use planner::{Observation, plan_topology};
 pub use protocol::{ClusterStatus, NodeStatus, ReplicaReport};
-pub use service::{Placement, PlacementConfig, ShardHost, bootstrap_cluster};
+pub use service::{Placement, ShardHost, bootstrap_cluster};
 pub use topology::{
     Assignment, Change, MAX_REVOKED_DEVICES, METADATA_GROUP_ID, Node, NodeAddress, NodeState,
     Topology,

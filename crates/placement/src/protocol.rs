@@ -57,6 +57,10 @@ pub(crate) enum Operation {
     GetStatus,
     /// Asks the receiver, not the controller, for the status of its replica of the group.
     GetReplicaStatus(GroupId),
+    /// Asks the receiver for the status of all its replicas.
+    ListReplicas,
+    /// Like `ListReplicas`, after telling the replicas that the node is lost.
+    DeclareNodeLost(NodeId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,6 +76,7 @@ pub(crate) enum Outcome {
     Status(ClusterStatus),
     Failed(Error),
     ReplicaStatus(Option<GroupStatus>),
+    Replicas(BTreeMap<GroupId, GroupStatus>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

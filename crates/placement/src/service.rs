@@ -10,7 +10,6 @@ use lazypage_consensus::{
     BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Network, NodeId,
 };
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,42 +19,12 @@ use crate::load::{HIGH_UTILIZATION, LoadMeter, LoadSample};
 use crate::protocol::{Operation, Outcome, Reply, Request};
 use crate::{
     Assignment, Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, NodeAddress,
-    ReplicaReport, Topology,
+    PlacementConfig, ReplicaReport, Topology, lost_node,
 };
 
 /// How long an operator's request is retried while the metadata group has no leader.
 const OPERATOR_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-
-/// Settings of the placement service.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct PlacementConfig {
-    /// The interval between a node's heartbeats. It bounds the delay of a revocation.
-    #[serde(with = "humantime_serde")]
-    pub heartbeat_interval: Duration,
-    /// How long a node is silent before its replicas are moved to other nodes.
-    #[serde(with = "humantime_serde")]
-    pub dead_node_timeout: Duration,
-    /// Whether leadership moves away from busy nodes.
-    pub balance_load: bool,
-}
-
-impl Default for PlacementConfig {
-    fn default() -> Self {
-        Self {
-            heartbeat_interval: Duration::from_millis(500),
-            dead_node_timeout: Duration::from_secs(30),
-            balance_load: true,
-        }
-    }
-}
-
-impl PlacementConfig {
-    pub(crate) fn get_liveness_timeout(&self) -> Duration {
-        self.heartbeat_interval * 6
-    }
-}
 
 /// The owner of the node's shard replicas.
 pub trait ShardHost: Send + Sync + 'static {
@@ -168,15 +137,33 @@ impl Placement {
         Err(blocker.map(|it| Error::Unavailable(format!("{error}: {it}"))).unwrap_or(error))
     }
 
-    /// Returns whether this node is a member, and each replica assigned to it has recovered.
+    /// Returns whether this node is a member, and each replica assigned to it is a recovered voter.
     /// In a rolling restart, wait for this before stopping the next node.
     pub fn is_ready(&self) -> bool {
-        let agent = &self.0.agent;
-        let topology = agent.directory.get_topology();
-        let replicas = agent.replicas.lock();
-        topology.nodes.contains_key(&self.0.address.id)
-            && (agent.list_assigned_groups(&topology).iter())
-                .all(|id| replicas.get(id).is_some_and(|group| group.get_status().is_recovered))
+        self.0.agent.is_ready()
+    }
+
+    /// Lets the groups of the lost node `node_id` continue on their other replicas, and waits until
+    /// each has a leader and has demoted that node. It does not need the metadata group.
+    ///
+    /// No commit is lost unless another disk of a group is an older copy.
+    pub async fn recover_without_node(&self, node_id: NodeId) -> Result<(), Error> {
+        let service = &self.0;
+        let topology = service.agent.directory.get_topology();
+        let deadline = Instant::now() + OPERATOR_TIMEOUT;
+        let survivors = lost_node::list_survivors(&topology, node_id)?;
+        let all_nodes = survivors.iter().copied().chain([node_id]);
+        let answers = service.query_nodes(all_nodes, Operation::ListReplicas).await;
+        lost_node::check_answers(&survivors, node_id, &answers)?;
+        loop {
+            let operation = Operation::DeclareNodeLost(node_id);
+            let answers = service.query_nodes(survivors.iter().copied(), operation).await;
+            let topology = service.agent.directory.get_topology();
+            match lost_node::check_completion(&topology, node_id, &answers) {
+                Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY * 4).await,
+                result => return result,
+            }
+        }
     }
 
     /// Asks the replicas of a group for its leader, and returns that of the highest term among the
@@ -190,6 +177,11 @@ impl Placement {
     /// Returns the state of each replica on this node. It needs no other node.
     pub fn list_local_replicas(&self) -> BTreeMap<GroupId, ReplicaReport> {
         self.0.agent.build_reports()
+    }
+
+    /// Returns the status of this node's replica of `group_id`.
+    pub fn get_replica_status(&self, group_id: GroupId) -> Option<GroupStatus> {
+        self.0.agent.replicas.lock().get(&group_id).map(GroupHandle::get_status)
     }
 
     /// Stops the background tasks. The replicas run until their host is shut down.
@@ -206,6 +198,13 @@ impl Service {
             (Operation::GetReplicaStatus(group_id), _) => Outcome::ReplicaStatus(
                 self.agent.replicas.lock().get(group_id).map(GroupHandle::get_status),
             ),
+            (Operation::ListReplicas | Operation::DeclareNodeLost(_), _) => {
+                let replicas = self.agent.replicas.lock();
+                if let Operation::DeclareNodeLost(node_id) = request.operation {
+                    replicas.values().for_each(|group| group.declare_node_lost(node_id));
+                }
+                Outcome::Replicas(replicas.iter().map(|(id, it)| (*id, it.get_status())).collect())
+            }
             (_, Some(controller)) => controller.handle_request(request).await,
             (_, None) => Outcome::NotLeader(self.controller_hint.lock().0),
         };
@@ -252,9 +251,26 @@ impl Service {
         statuses.collect()
     }
 
+    /// Returns the replicas of each of `node_ids` that answers `operation`.
+    async fn query_nodes(
+        &self,
+        node_ids: impl Iterator<Item = NodeId>,
+        operation: Operation,
+    ) -> lost_node::Answers {
+        let duration = self.agent.config.heartbeat_interval * 3;
+        let queries = node_ids.map(|target| {
+            let call = timeout(duration, self.call_node(target, operation.clone()));
+            async move {
+                let Ok(Some(Outcome::Replicas(replicas))) = call.await else { return None };
+                Some((target, replicas))
+            }
+        });
+        join_all(queries).await.into_iter().flatten().collect()
+    }
+
     /// Makes one attempt. It fails with `Unavailable` if another node should be tried.
     async fn call_controller(&self, operation: Operation) -> Result<Outcome, Error> {
-        let target = self.select_controller();
+        let (target, send_time) = (self.select_controller(), Instant::now());
         let call =
             timeout(self.agent.config.heartbeat_interval * 3, self.call_node(target, operation));
         let outcome = call.await.ok().flatten().unwrap_or(Outcome::NotLeader(None));
@@ -265,7 +281,7 @@ impl Service {
             return Err(Error::Unavailable("the metadata group has no reachable leader".into()));
         }
         *hint = (Some(target), 0);
-        *self.agent.confirmation_time.lock() = Some(Instant::now());
+        *self.agent.confirmation_time.lock() = Some(send_time);
         match outcome {
             Outcome::Failed(error) => Err(error),
             outcome => Ok(outcome),

@@ -1,8 +1,9 @@
 //! The cluster's nodes, the intended location of each group, and operators' changes to them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_consensus::{GroupId, NodeId};
+use lazypage_core::RecentIds;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, planner};
@@ -102,7 +103,7 @@ pub struct Topology {
     /// Devices whose tokens are refused.
     pub revoked_devices: BTreeSet<String>,
     /// The ids of operators' latest changes, oldest first.
-    pub recent_change_ids: VecDeque<u64>,
+    pub recent_change_ids: RecentIds<u64, MAX_RECENT_CHANGES>,
     /// A random id, which the controller sets in the first topology that it commits without one.
     pub cluster_id: Option<[u8; 16]>,
 }
@@ -165,12 +166,9 @@ impl Topology {
     /// Applies `change` unless `change_id` was applied before, so that a delayed duplicate cannot
     /// undo a later change.
     pub fn apply_change_once(&mut self, change_id: u64, change: Change) -> Result<(), Error> {
-        if !self.recent_change_ids.contains(&change_id) {
+        if !self.recent_change_ids.contains_id(&change_id) {
             self.apply_change(change)?;
-            if self.recent_change_ids.len() >= MAX_RECENT_CHANGES {
-                self.recent_change_ids.pop_front();
-            }
-            self.recent_change_ids.push_back(change_id);
+            self.recent_change_ids.insert_id(change_id, ());
         }
         Ok(())
     }

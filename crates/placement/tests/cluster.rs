@@ -265,6 +265,30 @@ async fn dead_node_is_replaced_and_rejoins_when_it_returns() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn dead_voter_is_demoted_and_is_not_ready_until_it_is_promoted() {
+    let fixture = Fixture::start(3).await;
+    let count_votes = |node_id| {
+        let replicas = fixture.get_node(node_id).placement.list_local_replicas().into_values();
+        replicas.filter(|it| it.status.membership.voters.contains(&node_id)).count() as u32
+    };
+    fixture.crash_node(1).await;
+    sleep(Duration::from_secs(15)).await;
+    fixture.start_node(2).await;
+    sleep(Duration::from_secs(5)).await;
+    assert!(fixture.get_node(2).placement.is_ready());
+    // The metadata group serves too.
+    let change = Change::RevokeDevice("stolen".into());
+    fixture.get_node(2).placement.submit_change(1, change).await.unwrap();
+
+    fixture.start_node(1).await;
+    while !fixture.get_node(1).placement.is_ready() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(count_votes(1), SHARD_COUNT + 1);
+    assert!(fixture.finish_load().await < Duration::from_secs(5));
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_node_gives_up_leaderships_until_it_has_capacity_again() {
     let fixture = Fixture::start(3).await;
     let shards = [1, 2, 3].map(|node_id| fixture.get_node(node_id).shards);

@@ -13,6 +13,8 @@ use tokio::time::sleep;
 
 use crate::world::World;
 
+mod outages;
+
 fn choose_value<T>(values: impl IntoIterator<Item = T>) -> Option<T> {
     values.into_iter().choose(&mut rand::rng())
 }
@@ -31,6 +33,9 @@ pub enum FaultModel {
     OverlappingRestarts,
     /// At any time, but only by wiping. Groups may halt.
     OverlappingWipes,
+    /// While no other disk is bad, also while a node is down for long, and often at a step of a
+    /// demotion or a promotion. A group may halt only with an unreachable bound.
+    LongOutages,
 }
 
 impl FaultModel {
@@ -38,6 +43,7 @@ impl FaultModel {
         match random_range(0..100) {
             0..15 => Self::OverlappingWipes,
             15..40 => Self::OverlappingRestarts,
+            40..70 => Self::LongOutages,
             _ => Self::Sequential,
         }
     }
@@ -48,7 +54,10 @@ pub struct FaultInjector {
     model: FaultModel,
     /// The node whose disk last went bad, until every node has been seen to be recovered.
     damaged_node: Option<NodeId>,
-    backups: BTreeMap<NodeId, DiskImage>,
+    /// Whether the disk of `damaged_node` was wiped, which its node can detect.
+    is_damage_visible: bool,
+    /// Earlier images of each disk.
+    backups: BTreeMap<NodeId, Vec<DiskImage>>,
     /// The node that the last partition cut off.
     isolated_node: Option<NodeId>,
     change_count: u64,
@@ -56,8 +65,16 @@ pub struct FaultInjector {
 
 impl FaultInjector {
     pub fn new(world: Arc<World>, model: FaultModel) -> Self {
-        let backups = world.disks.iter().map(|(id, disk)| (*id, disk.get_image())).collect();
-        Self { world, model, damaged_node: None, backups, isolated_node: None, change_count: 0 }
+        let backups = world.disks.iter().map(|(id, disk)| (*id, vec![disk.get_image()])).collect();
+        Self {
+            world,
+            model,
+            damaged_node: None,
+            is_damage_visible: false,
+            backups,
+            isolated_node: None,
+            change_count: 0,
+        }
     }
 
     /// Injects one fault, and lets some time pass.
@@ -69,6 +86,9 @@ impl FaultInjector {
             if random_bool(0.5) {
                 world.start_node(*stopped_id).await;
             }
+        }
+        if self.model == FaultModel::LongOutages && random_bool(0.6) {
+            return self.inject_outage(node_id).await;
         }
         match random_range(0..20) {
             0..3 => self.partition_network(node_id),
@@ -85,10 +105,16 @@ impl FaultInjector {
                 world.count_event("disk_failures");
                 world.fail_disk(node_id);
             }
-            16 => drop(self.backups.insert(node_id, world.disks[&node_id].get_image())),
+            16 => self.back_up_disks(),
             _ => self.change_membership(node_id),
         }
         sleep(random_range(Duration::ZERO..choose_duration([50, 1000, 3000, 3000]))).await;
+    }
+
+    fn back_up_disks(&mut self) {
+        for (node_id, images) in &mut self.backups {
+            images.push(self.world.disks[node_id].get_image());
+        }
     }
 
     /// Chooses a node, half of the time a shard's leader.
@@ -136,18 +162,31 @@ impl FaultInjector {
         let node_id = self.choose_node(self.isolated_node);
         match self.model {
             FaultModel::Sequential if !world.is_recovered_except(Some(node_id)) => return,
-            FaultModel::OverlappingRestarts if self.damaged_node.is_some() => return,
+            FaultModel::OverlappingRestarts | FaultModel::LongOutages
+                if self.damaged_node.is_some() =>
+            {
+                return;
+            }
             FaultModel::OverlappingRestarts => self.restart_other_nodes(node_id).await,
             _ => {}
         }
+        self.restart_with_bad_disk(node_id).await;
+        if random_bool(0.5) {
+            self.partition_network(self.choose_node(Some(node_id)));
+        }
+    }
+
+    async fn restart_with_bad_disk(&mut self, node_id: NodeId) {
+        let world = self.world.clone();
         self.damaged_node = Some(node_id);
         world.crash_nodes([node_id]).await;
         let mut image = world.disks[&node_id].get_image();
         let kind = choose_value(["wipes", "rollbacks", "corruptions"]);
         let kind = kind.filter(|_| self.model != FaultModel::OverlappingWipes).unwrap_or("wipes");
+        self.is_damage_visible = kind == "wipes";
         match kind {
             "wipes" => image.clear(),
-            "rollbacks" => image = self.backups[&node_id].clone(),
+            "rollbacks" => image = choose_value(&self.backups[&node_id]).cloned().unwrap_or(image),
             _ => {
                 let bytes = image.values_mut().flatten();
                 choose_value(bytes).into_iter().for_each(|byte| *byte ^= 1);
@@ -156,9 +195,6 @@ impl FaultInjector {
         tracing::info!(node_id, kind, "damaging a disk");
         world.count_event(kind);
         world.replace_disk(node_id, image);
-        if random_bool(0.5) {
-            self.partition_network(self.choose_node(Some(node_id)));
-        }
         world.start_node(node_id).await;
     }
 

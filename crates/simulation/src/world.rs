@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazypage_consensus::testing::{DiskImage, MemoryDisk, MemoryNetwork};
-use lazypage_consensus::{GroupId, NodeId, RecoveryBlocker};
+use lazypage_consensus::{GroupId, MIN_VOTER_COUNT, Membership, NodeId, RecoveryBlocker};
 use lazypage_core::{PageSize, Result, VolumeId, bail};
 use lazypage_layers::CompactionPolicy;
-use lazypage_placement::{Directory, NodeAddress, PlacementConfig};
+use lazypage_placement::{Directory, METADATA_GROUP_ID, NodeAddress, PlacementConfig};
 use lazypage_shard::testing::FaultyStore;
 use lazypage_shard::{Shard, ShardConfig, WallClock};
 use parking_lot::Mutex;
@@ -80,13 +80,18 @@ impl World {
     fn new() -> Self {
         let (start_time, node_count) = (Instant::now(), random_range(3..=5));
         let dead_node_timeout = Duration::from_secs(random_range(3..10));
+        let demotion_timeout = Duration::from_millis(random_range(500..3000));
         Self {
             network: MemoryNetwork::new(random()),
             disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
             storage: FaultyStore::new(random()),
             founding_nodes: (1..=3).map(build_address).collect(),
             shard_config: draw_shard_config(start_time),
-            placement_config: PlacementConfig { dead_node_timeout, ..Default::default() },
+            placement_config: PlacementConfig {
+                demotion_timeout,
+                dead_node_timeout,
+                ..Default::default()
+            },
             start_time,
             nodes: Mutex::default(),
             directories: Mutex::default(),
@@ -119,6 +124,20 @@ impl World {
     pub fn list_replicas(&self, shard_id: GroupId) -> Vec<(Arc<Node>, Shard)> {
         let nodes = self.nodes.lock();
         nodes.values().filter_map(|node| Some((node.clone(), node.get_shard(shard_id)?))).collect()
+    }
+
+    pub fn choose_group(&self) -> GroupId {
+        let shard_id = random_range(0..self.shard_config.shard_count);
+        if rand::random_bool(0.8) { shard_id } else { METADATA_GROUP_ID }
+    }
+
+    /// Returns the membership as each replica of `group_id` knows it.
+    pub fn list_memberships(&self, group_id: GroupId) -> BTreeMap<NodeId, Membership> {
+        let nodes = self.nodes.lock();
+        let memberships = nodes.iter().filter_map(|(node_id, node)| {
+            Some((*node_id, node.placement.get_replica_status(group_id)?.membership))
+        });
+        memberships.filter(|(_, membership)| !membership.voters.is_empty()).collect()
     }
 
     /// Returns whether every node but `excluded` runs, knows the newest topology and has recovered.
@@ -222,10 +241,15 @@ impl World {
                     });
                     assert!(Arc::ptr_eq(leader, &node), "term {} has two leaders", status.term);
                     let current = status.membership.voters;
+                    assert!(current.len() >= MIN_VOTER_COUNT, "the voters are {current:?}");
                     if !status.membership.is_joint
-                        && voters.insert(shard_id, current.clone()).is_some_and(|it| it != current)
+                        && let Some(previous) = voters.insert(shard_id, current.clone())
+                        && previous != current
                     {
                         self.count_event("membership_changes");
+                        if !previous.is_disjoint(&status.membership.learners) {
+                            self.count_event("demotions");
+                        }
                     }
                 }
             }
@@ -324,6 +348,9 @@ pub async fn run_world(model: Option<FaultModel>) -> BTreeMap<&'static str, u64>
         }
         Err(_) if model == FaultModel::OverlappingRestarts && world.has_unreachable_bound() => {
             world.count_event("halts_after_overlapping_restarts")
+        }
+        Err(_) if model == FaultModel::LongOutages && world.has_unreachable_bound() => {
+            world.count_event("halts_after_long_outages")
         }
         Err(error) => {
             for (node_id, node) in &*world.nodes.lock() {

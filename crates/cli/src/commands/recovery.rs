@@ -1,11 +1,12 @@
-//! `cluster force`: continues from one node, which can lose acknowledged commits.
+//! The operator's recoveries. `cluster recover` continues without one node, and loses nothing.
+//! `cluster force` continues from one node, and can lose acknowledged commits.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use lazypage_cluster::Role;
-use lazypage_placement::METADATA_GROUP_ID;
+use lazypage_placement::{LostNode, METADATA_GROUP_ID};
 use serde_json::json;
 
 use super::{
@@ -16,6 +17,16 @@ use crate::{
     context::GlobalArguments,
     output::{Report, UsageError},
 };
+
+/// Returns once every group of the lost node `name` serves, and has demoted that node.
+pub fn recover_without_node(global: &GlobalArguments, name: &str) -> Result<Report> {
+    let request = LostNode { lost_node_name: name.to_owned() };
+    global.connect_admin()?.change_topology(serde_json::to_string(&request)?)?;
+    let text = format!(
+        "every shard serves without {name}. Its shards have two copies until a node replaces it."
+    );
+    Ok(Report::new(json!({ "lost_node": name }), text))
+}
 
 #[derive(Args)]
 pub struct ForceArguments {

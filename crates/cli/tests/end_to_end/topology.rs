@@ -179,6 +179,99 @@ fn rolling_restart_fails_no_call() {
     });
 }
 
+/// Waits until the leader of every group reports `voters` as its committed voters.
+fn wait_for_voters(cluster: &TestCluster, voters: &[u64]) {
+    let admin = cluster.connect_admin().unwrap();
+    wait_until(&format!("the voters are {voters:?}"), || {
+        let Ok(json) = admin.get_cluster_status() else { return false };
+        let status: ClusterStatus = serde_json::from_str(&json).unwrap();
+        status.topology.groups.keys().all(|group_id| {
+            status.find_leader(*group_id).is_some_and(|(_, leader)| {
+                let membership = &leader.status.membership;
+                membership.is_committed && membership.voters.iter().eq(voters)
+            })
+        })
+    });
+}
+
+#[test]
+fn node_restarts_while_another_is_dead() {
+    let cluster = TestCluster::start();
+    run_under_load(&cluster, |wait_for_commits| {
+        cluster.kill_process("node1").unwrap();
+        wait_for_voters(&cluster, &[2, 3]);
+        cluster.kill_process("node2").unwrap();
+        cluster.start_process("node2").unwrap();
+        cluster.wait_until_process_ready("node2").unwrap();
+        wait_for_commits();
+        // Both voters hold every commit, so even an empty disk needs only the other voter.
+        cluster.wipe_process("node3").unwrap();
+        cluster.start_process("node3").unwrap();
+        cluster.wait_until_process_ready("node3").unwrap();
+    });
+}
+
+#[test]
+fn rolling_restart_with_long_stops_fails_no_call() {
+    let cluster = TestCluster::start_with(|options| {
+        options.tuning.placement.demotion_timeout = Duration::from_secs(2);
+    });
+    run_under_load(&cluster, |wait_for_commits| {
+        for (name, voters) in [("node1", [2, 3]), ("node2", [1, 3]), ("node3", [1, 2])] {
+            // This stops one of only two voters if the previous node was ready as a learner.
+            cluster.stop_process(name).unwrap();
+            wait_for_voters(&cluster, &voters);
+            wait_for_commits();
+            cluster.start_process(name).unwrap();
+            cluster.wait_until_process_ready(name).unwrap();
+        }
+        wait_for_voters(&cluster, &[1, 2, 3]);
+    });
+}
+
+#[test]
+fn survivors_of_a_power_loss_keep_every_commit_and_the_volume_ids() {
+    let cluster = TestCluster::start_with(|options| {
+        options.tuning.placement.demotion_timeout = Duration::from_secs(8);
+    });
+    let admin = cluster.connect_admin().unwrap();
+    let volumes = Vec::from_iter((0..VOLUME_COUNT).map(|index| format!("volume{index}")));
+    let commit_to_each_volume = |lsn| {
+        for volume in &volumes {
+            let pages = BTreeMap::from([(0, build_page(lsn))]);
+            assert_eq!(admin.commit_pages(volume, lsn - 1, None, &pages).unwrap().lsn, lsn);
+        }
+    };
+    let create_volume = |name: &String| admin.create_volume(name, PageSize::default()).unwrap();
+    let volume_ids = Vec::from_iter(volumes.iter().map(|it| create_volume(it).head.volume_id));
+    commit_to_each_volume(1);
+    cluster.cli.run("cluster recover --lost-node node3").expect_error(1, "InvalidArgument");
+    cluster.cli.run("cluster recover --lost-node node9").expect_error(1, "InvalidArgument");
+    // Only one survivor holds the last commits.
+    cluster.kill_process("node1").unwrap();
+    commit_to_each_volume(2);
+    cluster.kill_all().unwrap();
+
+    for name in ["store1", "store2", "node1", "node2"] {
+        cluster.start_process(name).unwrap();
+    }
+    wait_until("node1 names the command", || {
+        cluster.read_log_tail("node1").contains("cluster recover --lost-node")
+    });
+    cluster.cli.run_ok("cluster recover --lost-node node3 --timeout 2m");
+    for (volume, volume_id) in volumes.iter().zip(volume_ids) {
+        assert_eq!(admin.get_volume_info(volume).unwrap().head.volume_id, volume_id);
+        assert_eq!(admin.read_page(volume, 0, None).unwrap(), build_page(2));
+    }
+    // A later restart needs no operator.
+    cluster.kill_process("node2").unwrap();
+    cluster.start_process("node2").unwrap();
+    commit_to_each_volume(3);
+    cluster.wipe_process("node3").unwrap();
+    cluster.start_all().unwrap();
+    wait_for_voters(&cluster, &[1, 2, 3]);
+}
+
 #[test]
 fn added_nodes_take_over_from_a_removed_and_a_drained_one() {
     let cluster = TestCluster::start();

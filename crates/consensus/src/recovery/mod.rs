@@ -84,7 +84,7 @@ pub(crate) async fn recover_group(replica: &Replica) -> io::Result<()> {
     let mut retry_timer = tokio::time::interval(host.config.heartbeat_interval / 2);
     retry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let blocked_time = Instant::now() + host.config.heartbeat_interval * BLOCKER_DELAY_INTERVALS;
-    while !reports.is_complete() {
+    while !reports.is_complete(*replica.lost_node.lock()) {
         tokio::select! {
             biased;
             Some((node_id, reply)) = queries.next() => {

@@ -74,7 +74,23 @@ impl Reports {
         nodes.filter(|node_id| *node_id != self.node_id).collect()
     }
 
-    pub fn is_complete(&self) -> bool {
+    /// Returns whether the reports suffice. An operator may have declared `lost_node` lost.
+    pub fn is_complete(&self, lost_node: Option<NodeId>) -> bool {
+        self.has_required_reports() || lost_node.is_some_and(|id| self.is_complete_without(id))
+    }
+
+    /// Returns whether all voters but `lost_node` have answered, and every quorum includes one
+    /// whose log is intact.
+    fn is_complete_without(&self, lost_node: NodeId) -> bool {
+        let Some(membership) = self.get_newest_membership() else { return false };
+        let has_answered = |voter: &NodeId| *voter == lost_node || self.by_node.contains_key(voter);
+        self.list_required_voters().iter().all(has_answered)
+            && membership.get_joint_config().iter().all(|voters| {
+                2 * voters.iter().filter(|voter| self.is_vouching(voter)).count() >= voters.len()
+            })
+    }
+
+    fn has_required_reports(&self) -> bool {
         let Some(membership) = self.get_newest_membership() else { return false };
         let voters: BTreeSet<_> = membership.voter_ids().collect();
         if !voters.contains(&self.node_id) {
@@ -182,9 +198,9 @@ mod tests {
             [(3, build_report(false)), (3, Report::default()), (4, build_report(true))]
         {
             let mut reports = Reports { node_id: 1, by_node: by_node.clone().into() };
-            assert!(!reports.is_complete());
+            assert!(!reports.is_complete(None));
             reports.insert_report(node_id, report);
-            assert!(reports.is_complete());
+            assert!(reports.is_complete(None));
         }
     }
 }

@@ -1,0 +1,106 @@
+//! Groups with a demoted voter, or a node that an operator declared lost. The clock is simulated.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{Fixture, wait_until};
+use lazypage_consensus::testing::DiskImage;
+use tokio::time::{sleep, timeout};
+
+/// Node 3 is isolated, and has not learnt of its demotion. It lacks "b".
+async fn demote_node_3() -> Fixture {
+    let fixture = Fixture::start(3).await;
+    fixture.commit_on(1, "a").await;
+    fixture.wait_for_commands(&[1, 2, 3], &["a"]).await;
+    fixture.cluster.isolate_node(3);
+    fixture.replicas[&1].demote_voter(3).await.unwrap();
+    fixture.commit_on(1, "b").await;
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn either_voter_recovers_from_the_other_alone() {
+    for node_id in [1, 2] {
+        let mut fixture = demote_node_3().await;
+        fixture.restart_with_image(node_id, DiskImage::new()).await;
+        fixture.wait_for_leader(&[1, 2]).await.propose("c".into()).await.unwrap();
+        fixture.wait_for_commands(&[1, 2], &["a", "b", "c"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_two_voters_are_not_demoted() {
+    let fixture = demote_node_3().await;
+    for node_id in [1, 2] {
+        assert!(fixture.replicas[&1].demote_voter(node_id).await.is_err());
+    }
+    sleep(Duration::from_secs(1)).await;
+    let membership = fixture.replicas[&1].get_status().membership;
+    assert_eq!((membership.voters, membership.learners), ([1, 2].into(), [3].into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_voter_and_a_demoted_one_do_not_continue_without_a_commit() {
+    let mut fixture = demote_node_3().await;
+    fixture.cluster.heal_network();
+    fixture.cluster.isolate_node(2);
+    fixture.restart_with_image(1, DiskImage::new()).await;
+    fixture.assert_halted(&[1, 3]).await;
+    fixture.cluster.heal_network();
+    fixture.wait_for_commands(&[1, 2, 3], &["a", "b"]).await;
+}
+
+/// Otherwise node 2 would know only voters 1 and 2, and a wiped node 1 would not ask node 3.
+#[tokio::test(start_paused = true)]
+async fn promotion_does_not_commit_without_both_voters() {
+    let fixture = demote_node_3().await;
+    fixture.cluster.heal_network();
+    fixture.wait_for_commands(&[3], &["a", "b"]).await;
+    fixture.cluster.isolate_node(2);
+    let promotion = fixture.replicas[&1].change_voters([1, 2, 3].into());
+    assert!(!matches!(timeout(Duration::from_secs(10), promotion).await, Ok(Ok(()))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn silence_is_counted_until_the_replica_answers() {
+    let fixture = Fixture::start(3).await;
+    let get_silence = |id| fixture.replicas[&1].get_metrics().silence_durations[&id].as_secs();
+    fixture.cluster.isolate_node(3);
+    sleep(Duration::from_millis(5500)).await;
+    assert_eq!([2, 3].map(get_silence), [0, 5]);
+    fixture.cluster.heal_network();
+    wait_until(|| get_silence(3) == 0).await;
+}
+
+/// Cuts the power of all nodes when only nodes 1 and 2 hold "b". Node 1 does not return.
+async fn lose_node_1(is_node_2_wiped: bool) -> Fixture {
+    let mut fixture = Fixture::start(3).await;
+    fixture.commit_on(1, "a").await;
+    fixture.cluster.crash_node(3).await;
+    fixture.commit_on(1, "b").await;
+    fixture.cluster.crash_node(1).await;
+    match is_node_2_wiped {
+        true => fixture.restart_with_image(2, DiskImage::new()).await,
+        false => fixture.restart_node(2).await,
+    }
+    fixture.restart_node(3).await;
+    fixture.assert_halted(&[2, 3]).await;
+    for node_id in [2, 3] {
+        fixture.replicas[&node_id].declare_node_lost(1);
+    }
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn intact_survivors_continue_without_a_lost_node() {
+    let mut fixture = lose_node_1(false).await;
+    fixture.wait_for_leader(&[2, 3]).await.propose("c".into()).await.unwrap();
+    fixture.restart_node(1).await;
+    fixture.wait_for_commands(&[1, 2, 3], &["a", "b", "c"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_survivor_does_not_continue_without_a_lost_node() {
+    lose_node_1(true).await.assert_halted(&[2, 3]).await;
+}
