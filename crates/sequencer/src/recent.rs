@@ -1,0 +1,95 @@
+//! The ids of a sequencer's latest decisions, and of the writes that are on their way to one.
+//!
+//! An outcome lookup covers the applied writes. This covers the writes decided since then, so the
+//! two together find every duplicate.
+
+use std::collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry};
+
+use lazypage_core::TransactionId;
+
+use crate::{MAX_ADMITTED_WRITES, Notification, Waiter, sequencer::Notifications};
+
+/// Must exceed the writes that can be pending, so that a fresh lookup reaches the oldest one kept.
+const CAPACITY: usize = 2 * MAX_ADMITTED_WRITES;
+/// Ended waiters are removed once in this many calls of `watch_decision`.
+const CLEANUP_PERIOD: u64 = 64;
+
+/// The hash maps are never iterated, so their random order changes no result.
+pub struct RecentWrites<W> {
+    successes: HashMap<TransactionId, bool>,
+    order: VecDeque<TransactionId>,
+    /// For each id, the number of running requests that carry it.
+    arrival_counts: HashMap<TransactionId, usize>,
+    /// By the awaited id and a serial number.
+    waiters: BTreeMap<(TransactionId, u64), W>,
+    watch_count: u64,
+}
+
+impl<W: Waiter> RecentWrites<W> {
+    pub fn new() -> Self {
+        let (successes, order, arrival_counts, waiters) = Default::default();
+        Self { successes, order, arrival_counts, waiters, watch_count: 0 }
+    }
+
+    pub fn push_decision(
+        &mut self,
+        id: TransactionId,
+        is_success: bool,
+        notifications: &mut Notifications<W>,
+    ) {
+        if self.order.len() == CAPACITY
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.successes.remove(&oldest);
+        }
+        self.order.push_back(id);
+        assert!(self.successes.insert(id, is_success).is_none(), "{id} was decided twice");
+        let waiters = self.waiters.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
+        notifications.extend(waiters.map(|(_, it)| (it, Notification::Decided { is_success })));
+    }
+
+    /// Drops `waiter` if too many others wait.
+    pub fn watch_decision(
+        &mut self,
+        id: TransactionId,
+        waiter: W,
+        notifications: &mut Notifications<W>,
+    ) {
+        self.watch_count += 1;
+        if self.watch_count.is_multiple_of(CLEANUP_PERIOD) {
+            self.waiters.retain(|_, waiter| waiter.is_waiting());
+        }
+        if let Some(is_success) = self.find_decision(id) {
+            notifications.push_back((waiter, Notification::Decided { is_success }));
+        } else if self.waiters.len() < MAX_ADMITTED_WRITES {
+            self.waiters.insert((id, self.watch_count), waiter);
+        }
+    }
+
+    pub fn find_decision(&self, id: TransactionId) -> Option<bool> {
+        self.successes.get(&id).copied()
+    }
+
+    /// Returns whether the latest `decision_count` decisions are known not to have `id`.
+    pub fn excludes_write(&self, id: TransactionId, decision_count: u64) -> bool {
+        decision_count <= self.order.len() as u64 && !self.successes.contains_key(&id)
+    }
+
+    pub fn add_arrival(&mut self, id: TransactionId) {
+        *self.arrival_counts.entry(id).or_default() += 1;
+    }
+
+    pub fn remove_arrival(&mut self, id: TransactionId) {
+        let Entry::Occupied(mut count) = self.arrival_counts.entry(id) else {
+            panic!("{id} was removed more often than it arrived")
+        };
+        *count.get_mut() -= 1;
+        if *count.get() == 0 {
+            count.remove();
+        }
+    }
+
+    pub fn has_arrived(&self, id: TransactionId) -> bool {
+        self.arrival_counts.contains_key(&id)
+    }
+}

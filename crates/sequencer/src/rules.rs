@@ -1,0 +1,85 @@
+//! The checks of a write that precede its turn.
+
+use std::time::Duration;
+
+use lazypage_core::{
+    Digest, Error, ErrorKind, Lsn, Outcome, OutcomeRecord, Result, SnapshotHash, SnapshotId, bail,
+    error, script::Rows, wire::WriteRef,
+};
+
+/// A write with no creation LSN counts as new up to this age by the device's clock. Outcome records
+/// are kept for 45 days or more, which leaves 38 days for that clock's error.
+const MAX_UNDATED_AGE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
+/// Dates an old write that was queued before its replica's first sync to LSN 0. It may have been
+/// sent before, so if any outcome record has expired, its outcome is unknown.
+pub fn bound_creation(reference: WriteRef, queued_at_ms: u64, now_ms: u64) -> WriteRef {
+    let is_old = Duration::from_millis(now_ms.saturating_sub(queued_at_ms)) > MAX_UNDATED_AGE;
+    WriteRef { created_lsn: reference.created_lsn.or(is_old.then_some(0)), ..reference }
+}
+
+/// Returns the answer to a write with `digest` whose id already has `record`.
+pub fn answer_duplicate(record: OutcomeRecord, digest: Digest) -> Outcome {
+    if record.digest == digest {
+        return record.outcome;
+    }
+    let id = record.transaction_id;
+    Outcome::Refused(error!(TransactionIdReused, "a different write has the id {id}"))
+}
+
+/// Returns `record` without the values that its write returned or found.
+pub fn remove_rows(mut record: OutcomeRecord) -> OutcomeRecord {
+    match &mut record.outcome {
+        Outcome::Committed { rows, .. } | Outcome::Unchanged { rows, .. } => {
+            *rows = Rows::default()
+        }
+        Outcome::Refused(error) => {
+            *error = Error::new(error.kind, "another device sent this write, and it was refused");
+        }
+    }
+    record
+}
+
+/// Fails unless the base of a `strict` write is `head`.
+pub fn check_base(head: SnapshotId, base_lsn: Lsn, base_hash: Option<SnapshotHash>) -> Result<()> {
+    let head_lsn = head.lsn;
+    if base_lsn > head_lsn {
+        bail!(SnapshotNotFound, "base {base_lsn} is past the head {head_lsn}");
+    }
+    if base_lsn < head_lsn || base_hash.is_some_and(|hash| hash != head.hash) {
+        bail!(StaleSnapshot, "base {base_lsn} is not the latest snapshot, {head_lsn}");
+    }
+    Ok(())
+}
+
+/// Returns whether a failed preparation is the write's own fault, and so is recorded.
+pub fn is_final_refusal(kind: ErrorKind) -> bool {
+    use ErrorKind::*;
+    matches!(
+        kind,
+        Blocked
+            | SchemaOutdated
+            | LimitExceeded
+            | InvalidArgument
+            | SnapshotNotFound
+            | SnapshotExpired
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_write_without_a_creation_lsn_is_checked_against_the_record_floor() {
+        let limit_ms = MAX_UNDATED_AGE.as_millis() as u64;
+        for (created_lsn, now_ms, expected) in [
+            (None, limit_ms, None),
+            (None, limit_ms + 1, Some(0)),
+            (Some(9), limit_ms + 1, Some(9)),
+        ] {
+            let reference = WriteRef { created_lsn, ..WriteRef::default() };
+            assert_eq!(bound_creation(reference, 0, now_ms).created_lsn, expected);
+        }
+    }
+}

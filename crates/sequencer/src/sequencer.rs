@@ -1,0 +1,254 @@
+//! The state machine of one volume, for one term of its shard's leader.
+//!
+//! A decision is a guess until its entry is applied. Each entry names the head and the outcome count
+//! that it was decided on, so a wrong guess is rejected, along with everything chained on it.
+//!
+//! Invariants:
+//! - At most one write has the turn, and it makes at most one entry.
+//! - No transaction id gets a second entry.
+//! - Entries are applied in order, and at most [`MAX_ADMITTED_WRITES`] are pending.
+//! - After the first failure no entry is built. So the entries of a replacement sequencer follow all
+//!   entries of its predecessor in the log.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use lazypage_core::{Error, Outcome, OutcomeRecord, Result, TransactionId};
+
+use crate::{
+    Effect, Entry, Head, Notification, ReservationRequest, Step, Submission, Time, Transition,
+    Waiter, recent::RecentWrites, schedule::Schedule,
+};
+
+/// The limit on the writes of one volume that are queued or pending.
+pub const MAX_ADMITTED_WRITES: usize = 4096;
+/// The last quarter of that limit is for devices with fewer queued writes than this.
+const FEW_WRITES: usize = 16;
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub(crate) type Notifications<W> = VecDeque<(W, Notification)>;
+
+struct Turn {
+    submission: Submission,
+    started_at: Time,
+    has_entry: bool,
+}
+
+/// Orders the writes of one volume. `J` is the driver's description of a write.
+pub struct Sequencer<J, W> {
+    head: Head,
+    /// The applied outcome count, or why the sequencer has failed.
+    applied_count: Result<u64>,
+    schedule: Schedule<J, W>,
+    turn: Option<Turn>,
+    recent: RecentWrites<W>,
+    /// By the awaited outcome count.
+    apply_waiters: BTreeMap<u64, Vec<W>>,
+    notifications: Notifications<W>,
+}
+
+impl<J, W: Waiter> Sequencer<J, W> {
+    /// Starts from the applied `head`.
+    pub fn new(head: Head) -> Self {
+        Self {
+            head,
+            applied_count: Ok(head.outcome_count),
+            schedule: Schedule::new(),
+            turn: None,
+            recent: RecentWrites::new(),
+            apply_waiters: BTreeMap::new(),
+            notifications: VecDeque::new(),
+        }
+    }
+
+    /// Returns the head after all decided writes, pending ones included.
+    pub fn get_head(&self) -> Head {
+        self.head
+    }
+
+    /// Returns the number of applied writes, or why the sequencer has failed and must be replaced.
+    pub fn get_applied_count(&self) -> Result<u64> {
+        self.applied_count.clone()
+    }
+
+    /// Returns whether a write waits for its turn.
+    pub fn has_queued_writes(&self) -> bool {
+        self.schedule.queue.count_jobs() > 0
+    }
+
+    /// Returns whether the sequencer can be dropped without an effect on any write or ticket.
+    pub fn is_quiescent(&mut self, now: Time) -> bool {
+        let Ok(applied_count) = self.applied_count else { return true };
+        applied_count == self.head.outcome_count
+            && self.turn.is_none()
+            && !self.has_queued_writes()
+            && !self.schedule.has_tickets(now)
+    }
+
+    /// Returns the next answer for a waiter.
+    pub fn poll_notification(&mut self) -> Option<(W, Notification)> {
+        self.notifications.pop_front()
+    }
+
+    /// Queues a write. Fails with `Overloaded`, or with the sequencer's failure.
+    pub fn push_write(&mut self, submission: Submission, job: J, now: Time) -> Result<()> {
+        let pending_count = (self.head.outcome_count - self.get_applied_count()?) as usize;
+        let queue = &mut self.schedule.queue;
+        let write_count = pending_count + queue.count_jobs() + usize::from(self.turn.is_some());
+        if write_count >= MAX_ADMITTED_WRITES
+            || (write_count >= MAX_ADMITTED_WRITES * 3 / 4
+                && queue.count_device_jobs(&submission.device) >= FEW_WRITES)
+        {
+            let message = format!("{write_count} writes already wait for this volume");
+            return Err(Error::overloaded(message, OVERLOAD_RETRY_DELAY));
+        }
+        queue.push_job(submission.device.clone(), (submission, job), now);
+        Ok(())
+    }
+
+    /// Returns what to do next. Call it after every other change, until it returns [`Step::Idle`].
+    pub fn take_step(&mut self, now: Time) -> Step<J> {
+        if self.turn.is_some() {
+            return Step::Idle(None);
+        }
+        if let Err(error) = &self.applied_count {
+            let write = self.schedule.queue.remove_job(|_| true);
+            return write.map_or(Step::Idle(None), |(_, job)| Step::Fail(job, error.clone()));
+        }
+        let (submission, job) = match self.schedule.pop_write(now, &mut self.notifications) {
+            Ok(write) => write,
+            Err(time) => return Step::Idle(time),
+        };
+        let outcome_count = self.head.outcome_count;
+        let unsearched_count = outcome_count.saturating_sub(submission.searched_count);
+        if !self.recent.excludes_write(submission.transaction_id, unsearched_count) {
+            self.schedule.finish_write(&submission, now);
+            return Step::LookUpAgain { job, outcome_count };
+        }
+        self.turn = Some(Turn { submission, started_at: now, has_entry: false });
+        Step::Run(job)
+    }
+
+    /// Returns the entry of the write that has the turn. Fails if the sequencer has failed.
+    pub fn build_entry(&self, effect: Effect) -> Result<Entry> {
+        let turn = self.turn.as_ref().expect("a write has the turn");
+        assert!(!turn.has_entry, "a turn makes one entry");
+        self.get_applied_count()?;
+        let Submission { transaction_id, digest, ref device, time_ms, .. } = turn.submission;
+        let (base, mut snapshot) = (self.head.snapshot.id, self.head.snapshot);
+        let is_success = !matches!(effect, Effect::Refusal(_));
+        let outcome = match effect {
+            Effect::Commit { page_count, content, rows } => {
+                snapshot.id = base.derive_next(transaction_id, page_count, content);
+                snapshot.page_count = page_count;
+                Outcome::Committed { snapshot: snapshot.id, rows }
+            }
+            Effect::Unchanged(rows) => Outcome::Unchanged { lsn: base.lsn, rows },
+            Effect::Refusal(error) => Outcome::Refused(error),
+        };
+        let (device, lsn) = (device.clone(), snapshot.id.lsn);
+        let head = Head { snapshot, outcome_count: self.head.outcome_count + 1 };
+        Ok(Entry {
+            base,
+            base_outcome_count: self.head.outcome_count,
+            record: OutcomeRecord { transaction_id, digest, device, time_ms, lsn, outcome },
+            transition: Transition { head, transaction_id, is_success },
+        })
+    }
+
+    /// Advances the head, because the shard has enqueued the entry that was just built.
+    pub fn handle_proposed(&mut self, transition: Transition) {
+        let Transition { head, transaction_id, is_success } = transition;
+        let turn = self.turn.as_mut().expect("a write has the turn");
+        assert!(!std::mem::replace(&mut turn.has_entry, true), "a turn makes one entry");
+        assert_eq!(transaction_id, turn.submission.transaction_id);
+        assert_eq!(head.outcome_count, self.head.outcome_count + 1);
+        let applied_count = self.get_applied_count().expect("no entry follows a failure");
+        assert!(head.outcome_count - applied_count <= MAX_ADMITTED_WRITES as u64);
+        self.head = head;
+        self.recent.push_decision(transaction_id, is_success, &mut self.notifications);
+    }
+
+    /// Ends the turn, and counts its duration towards the device's share. With `will_return`, the
+    /// write is going to be pushed again, so its ticket keeps the reservation.
+    pub fn finish_turn(&mut self, will_return: bool, now: Time) {
+        let Turn { submission, started_at, .. } = self.turn.take().expect("a write has the turn");
+        if !will_return {
+            self.schedule.finish_write(&submission, now);
+        }
+        self.schedule.queue.charge_time(&submission.device, now - started_at, now);
+    }
+
+    /// Records that the oldest pending entry is applied.
+    pub fn handle_applied(&mut self) {
+        let applied_count = self.applied_count.as_mut().expect("no entry follows a failure");
+        *applied_count += 1;
+        assert!(*applied_count <= self.head.outcome_count, "no entry is pending");
+        let waiters = self.apply_waiters.remove(applied_count).into_iter().flatten();
+        self.notifications.extend(waiters.map(|waiter| (waiter, Notification::Applied)));
+    }
+
+    /// Records that the oldest pending entry was rejected, or that its fate is unknown. All pending
+    /// and queued writes stay undecided.
+    pub fn handle_failure(&mut self, error: Error) {
+        let waiters = std::mem::take(&mut self.apply_waiters).into_values().flatten();
+        self.notifications.extend(waiters.map(|it| (it, Notification::Failed(error.clone()))));
+        self.applied_count = Err(error);
+    }
+
+    /// Notifies `waiter` when the first `outcome_count` writes, which are decided, are applied.
+    pub fn watch_applied(&mut self, outcome_count: u64, waiter: W) {
+        assert!(outcome_count <= self.head.outcome_count, "write {outcome_count} is not decided");
+        let notification = match &self.applied_count {
+            Ok(applied_count) if *applied_count < outcome_count => {
+                return self.apply_waiters.entry(outcome_count).or_default().push(waiter);
+            }
+            Ok(_) => Notification::Applied,
+            Err(error) => Notification::Failed(error.clone()),
+        };
+        self.notifications.push_back((waiter, notification));
+    }
+
+    /// Returns whether the write `id` succeeded, if it was decided here recently. The answer may be
+    /// used only for a write that is pushed to this sequencer, and so is chained on it.
+    pub fn find_decision(&self, id: TransactionId) -> Option<bool> {
+        self.recent.find_decision(id)
+    }
+
+    /// Notifies `waiter` when [`Self::find_decision`] has an answer. Drops it if too many wait.
+    pub fn watch_decision(&mut self, id: TransactionId, waiter: W) {
+        self.recent.watch_decision(id, waiter, &mut self.notifications);
+    }
+
+    /// Records that a request with the write `id` is running, until [`Self::remove_arrival`].
+    pub fn add_arrival(&mut self, id: TransactionId) {
+        self.recent.add_arrival(id);
+    }
+
+    /// Records that a request with the write `id` has ended.
+    pub fn remove_arrival(&mut self, id: TransactionId) {
+        self.recent.remove_arrival(id);
+    }
+
+    /// Returns whether a running request carries the write `id`.
+    pub fn has_arrived(&self, id: TransactionId) -> bool {
+        self.recent.has_arrived(id)
+    }
+
+    /// Queues a ticket, or rejoins it. `waiter` is notified of the grant.
+    pub fn request_reservation(
+        &mut self,
+        request: ReservationRequest,
+        waiter: W,
+        now: Time,
+    ) -> Result<()> {
+        self.schedule.request_reservation(request, waiter, now, &mut self.notifications)
+    }
+
+    /// Gives up a ticket, whether it is queued or holds the reservation.
+    pub fn release_ticket(&mut self, ticket: u64, now: Time) {
+        self.schedule.release_ticket(ticket, now);
+    }
+}
