@@ -39,6 +39,11 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    if std::env::args_os().nth(1).is_some_and(|it| it == lazypage_node::WORKER_COMMAND) {
+        // A node starts its workers so, and reports the exit status of one that fails.
+        let Err(_) = lazypage_node::run_sql_worker();
+        return ExitCode::FAILURE;
+    }
     let Arguments { command, global } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() && std::env::args_os().any(|it| it == "--json") => {

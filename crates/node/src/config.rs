@@ -59,6 +59,9 @@ pub struct Tuning {
     pub max_backlog_bytes: u64,
     /// Requests that run at a time. By default 64 per core, and at least 256.
     pub max_running_requests: Option<usize>,
+    /// The memory of all requests and their SQL. Half of it is for the worker processes of long
+    /// scripts, at 192 MiB each. At least 512 MiB.
+    pub request_memory_bytes: usize,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
     /// Added to each object storage request, to emulate S3 in benchmarks.
@@ -92,6 +95,7 @@ impl Default for Tuning {
             clock_offset_file: None,
             browser_certificate: None,
             placement: PlacementConfig::default(),
+            request_memory_bytes: 1536 << 20,
             memory_cache_bytes: 2 << 30,
             disk_cache_bytes: 2 << 30,
             object_storage_delay: Duration::ZERO,

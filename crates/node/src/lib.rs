@@ -2,7 +2,7 @@
 //!
 //! A request passes through `request` (token and limits), `routing` (to the shard's leader),
 //! `serving` (admission and keep-alive) and `operations`. Writes go on to the volume's `sequencer`,
-//! and reads to `prefetch`.
+//! and reads to `prefetch`. Both run their SQL in the `sandbox`.
 
 // The layout of the nested request futures exceeds the default of 128.
 #![recursion_limit = "256"]
@@ -11,20 +11,23 @@ mod admission;
 mod blocking;
 mod clock;
 mod config;
+mod context;
+mod memory;
 mod node;
 mod operations;
 mod prefetch;
 mod request;
 mod routing;
 mod runtimes;
+mod sandbox;
 mod sequencer;
 mod server;
 mod serving;
 mod telemetry;
-mod thread_pool;
 mod topology;
 
 pub use config::{NodeConfig, Tuning};
 pub use lazypage_placement::NodeAddress;
 pub use routing::find_shard_id;
+pub use sandbox::{WORKER_COMMAND, run_sql_worker};
 pub use server::{bootstrap_node, force_node, run_node};

@@ -5,7 +5,14 @@ use std::sync::Arc;
 use lazypage_layers::LayerStore;
 use lazypage_transport::{peer::PeerClient, token::TokenVerifier};
 
-use crate::{admission::Admission, clock::Clock, sequencer::Sequencers, topology::Topology};
+use crate::{
+    admission::Admission,
+    clock::Clock,
+    memory::MemoryBudget,
+    sandbox::{Penalties, WorkerPool},
+    sequencer::Sequencers,
+    topology::Topology,
+};
 
 /// A running node.
 pub struct Node {
@@ -16,6 +23,9 @@ pub struct Node {
     pub peers: PeerClient,
     pub token_verifier: TokenVerifier,
     pub admission: Arc<Admission>,
+    pub memory: Arc<MemoryBudget>,
+    pub workers: Arc<WorkerPool>,
+    pub penalties: Penalties,
     pub sequencers: Sequencers,
     pub layer_store: LayerStore,
     /// Has one more owner for each request in flight.

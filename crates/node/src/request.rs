@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lazypage_core::{
-    Access, Result, bail,
+    Access, Result, bail, count_message_bytes,
     limits::*,
+    page::compute_checksum,
     script::Script,
     wire::{
-        ClusterOperation, Envelope, Exchange, Operation, Prefetch, Request, VolumeAdminOperation,
-        WriteBody,
+        ClusterOperation, Envelope, Exchange, MAX_LISTED_VALUE_COUNT, Operation, Prefetch, Request,
+        VolumeAdminOperation, WriteBody,
     },
 };
 use lazypage_transport::{
@@ -17,7 +18,10 @@ use lazypage_transport::{
     token::{ALL_VOLUMES, Claims},
 };
 
-use crate::node::Node;
+use crate::{memory::Reservation, node::Node};
+
+/// The memory of a running request apart from its message: its task, frames and stream.
+const BASE_REQUEST_BYTES: usize = 16 << 10;
 
 /// A request that its token permits and that is within the limits.
 #[derive(Clone)]
@@ -29,6 +33,7 @@ pub struct AuthorizedRequest {
     pub claims: Arc<Claims>,
     /// The request opens a connection, so it does not belong to a wake that is under way.
     pub is_first_request: bool,
+    pub memory: Arc<Reservation>,
 }
 
 /// Checks the token and the limits of a request.
@@ -56,7 +61,25 @@ pub fn authorize_request(
             }
         }
     }
-    Ok(AuthorizedRequest { encoded, token, request, claims, is_first_request })
+    let memory = Arc::new(reserve_memory(node, &request)?);
+    Ok(AuthorizedRequest { encoded, token, request, claims, is_first_request, memory })
+}
+
+/// Charges the decoded request to the memory budget.
+fn reserve_memory(node: &Node, request: &Request) -> Result<Reservation> {
+    let Request::Volume { volume, operation } = request else {
+        return Ok(node.memory.create_reservation(0));
+    };
+    let memory = node.memory.create_reservation(compute_checksum(volume.name.as_bytes()));
+    // A script is copied for its recording, its worker and its log entry.
+    let copy_count = match operation {
+        Operation::Subscribe => return Ok(memory),
+        Operation::Stage(_) | Operation::StageValue(_) => 2,
+        _ => MAX_LIST_EXPANSION,
+    };
+    let message_bytes = count_message_bytes(operation).saturating_mul(copy_count);
+    memory.add_bytes(message_bytes.saturating_add(BASE_REQUEST_BYTES))?;
+    Ok(memory)
 }
 
 /// Fails if the device is revoked. Long calls repeat this check.
@@ -117,6 +140,9 @@ fn check_operation(operation: &Operation) -> Result<()> {
         Operation::Record { scripts, .. } => {
             check_limit("the number of scripts", scripts.len(), MAX_SCRIPTS_PER_REQUEST)
         }
+        Operation::ListStagedValues(digests) => {
+            check_limit("the number of listed values", digests.len(), MAX_LISTED_VALUE_COUNT)
+        }
         _ => Ok(()),
     }
 }
@@ -149,6 +175,6 @@ fn check_prefetch(prefetch: &Prefetch) -> Result<()> {
 
 /// Refuses a script above [`MAX_SCRIPT_BYTES`].
 pub fn check_script_size(script: &Script) -> Result<()> {
-    let byte_count = lazypage_core::count_message_bytes(script);
+    let byte_count = count_message_bytes(script);
     check_limit("the script size in bytes", byte_count, MAX_SCRIPT_BYTES)
 }

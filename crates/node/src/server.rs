@@ -26,10 +26,12 @@ use crate::{
     NodeConfig,
     admission::Admission,
     clock::Clock,
+    memory::MemoryBudget,
     node::Node,
     operations::cluster::{check_readiness, run_storage_monitor},
     routing::handle_forwarded_request,
     runtimes::{get_background_runtime, get_peer_runtime},
+    sandbox::{WORKER_MEMORY_BYTES, WorkerPool},
     telemetry::update_gauges,
     topology::{LocalShards, PeerNetwork, Topology, create_peer_handler},
 };
@@ -37,6 +39,9 @@ use crate::{
 /// How long a stopping node waits for the requests that it has accepted.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const PERMITS_PER_CORE: usize = 64;
+const MIN_REQUEST_MEMORY_BYTES: usize = 512 << 20;
+/// The part of `request_memory_bytes` for the encoded form of requests.
+const ENCODED_REQUEST_DIVISOR: usize = 8;
 
 /// The Raft host of a node, and what it needs to reach the others.
 struct Consensus {
@@ -111,6 +116,9 @@ pub async fn force_node(
 }
 
 /// Serves until `shutdown` completes, then hands over leadership and returns.
+///
+/// The node starts its own executable with [`crate::WORKER_COMMAND`], which must then call
+/// [`crate::run_sql_worker`].
 pub async fn run_node(
     config: NodeConfig,
     shutdown: impl Future<Output = ()> + Send,
@@ -128,6 +136,7 @@ pub async fn run_node(
     let device_config = DeviceServerConfig {
         node_id: config.id,
         browser_certificate: config.tuning.browser_certificate.clone(),
+        max_request_bytes: config.tuning.request_memory_bytes / ENCODED_REQUEST_DIVISOR,
         ..DeviceServerConfig::new(config.device_listen, &config.key_dir)
     };
     let device_server = DeviceServer::bind(device_config, node.clone())
@@ -164,6 +173,11 @@ pub async fn run_node(
 fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node> {
     let Consensus { peers, directory, host, .. } = consensus;
     let (tuning, clock) = (&config.tuning, Clock::default());
+    anyhow::ensure!(
+        tuning.request_memory_bytes >= MIN_REQUEST_MEMORY_BYTES,
+        "request_memory_bytes is {}, below the minimum of {MIN_REQUEST_MEMORY_BYTES}",
+        tuning.request_memory_bytes
+    );
     let name = (directory.get_address(config.id))
         .with_context(|| format!("`nodes` has no entry with id {}", config.id))?
         .name;
@@ -220,6 +234,10 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         tuning.placement.clone(),
     )?;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let budget_bytes = tuning.request_memory_bytes;
+    let worker_count = budget_bytes / 2 / WORKER_MEMORY_BYTES;
+    let decoded_bytes =
+        budget_bytes - worker_count * WORKER_MEMORY_BYTES - budget_bytes / ENCODED_REQUEST_DIVISOR;
     Ok(Node {
         id: config.id,
         name,
@@ -230,6 +248,9 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         admission: Admission::new(
             tuning.max_running_requests.unwrap_or(PERMITS_PER_CORE * core_count.max(4)),
         ),
+        memory: MemoryBudget::new(decoded_bytes),
+        workers: WorkerPool::new(worker_count),
+        penalties: Default::default(),
         sequencers: Default::default(),
         layer_store,
         request_tracker: Arc::default(),
@@ -278,6 +299,7 @@ async fn run_maintenance(node: &Node) {
     loop {
         interval.tick().await;
         node.sequencers.run_maintenance();
+        node.workers.run_maintenance();
         node.token_verifier.reload_keys();
         update_gauges(node);
     }

@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     admission::PermitSlot,
+    context::Context,
     node::Node,
-    operations::{Context, cluster::run_shard_part, run_operation},
+    operations::{cluster::run_shard_part, run_operation},
     request::{AuthorizedRequest, check_claims, get_operation_name},
 };
 
@@ -27,10 +28,10 @@ pub async fn serve_request(
     request: AuthorizedRequest,
     sink: &FrameSink,
 ) {
-    let AuthorizedRequest { request, claims, is_first_request, .. } = request;
+    let AuthorizedRequest { request, claims, is_first_request, memory, .. } = request;
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
     let permit = &PermitSlot::default();
-    let context = Context { node, shard, claims: &claims, sink, permit };
+    let context = Context { node, shard, claims: &claims, sink, permit, memory: &memory };
     let work = async {
         let (volume, operation) = match request {
             Request::Volume { volume, operation } => (volume, operation),

@@ -9,6 +9,10 @@ pub fn update_gauges(node: &Node) {
     let (running_count, waiting_count) = node.admission.count_requests();
     gauge!("lazypage_requests_running").set(running_count as f64);
     gauge!("lazypage_requests_waiting").set(waiting_count as f64);
+    gauge!("lazypage_request_memory_bytes").set(node.memory.get_used_bytes() as f64);
+    let (running_count, waiting_count) = node.workers.count_scripts();
+    gauge!("lazypage_worker_scripts_running").set(running_count as f64);
+    gauge!("lazypage_worker_scripts_waiting").set(waiting_count as f64);
     gauge!("lazypage_active_volumes").set(node.sequencers.count_sequencers() as f64);
 
     let storage = node.layer_store.get_statistics();

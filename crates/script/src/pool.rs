@@ -12,8 +12,7 @@ use lazypage_vfs::{PageSource, SchemaKey, SourceSnapshot};
 
 use crate::{Connection, ConnectionOptions, Sandbox};
 
-/// Beyond this, the least recently used connection is closed.
-const MAX_IDLE_COUNT: usize = 64;
+const DEFAULT_CAPACITY: usize = 64;
 
 /// The source of a pooled connection, which is absent while the connection is idle.
 pub struct AttachedSource<S> {
@@ -55,6 +54,8 @@ type IdleConnections<S> = VecDeque<(SchemaKey, Connection<AttachedSource<S>>)>;
 pub struct ConnectionPool<S: PageSource + 'static> {
     /// Least recently used first.
     idle: Mutex<IdleConnections<S>>,
+    /// Beyond this many idle connections, the least recently used one is closed.
+    capacity: usize,
 }
 
 impl<S: PageSource + 'static> Default for ConnectionPool<S> {
@@ -66,7 +67,12 @@ impl<S: PageSource + 'static> Default for ConnectionPool<S> {
 impl<S: PageSource + 'static> ConnectionPool<S> {
     /// Creates an empty pool.
     pub const fn new() -> Self {
-        Self { idle: Mutex::new(VecDeque::new()) }
+        Self::with_capacity(DEFAULT_CAPACITY)
+    }
+
+    /// Creates an empty pool that keeps at most `capacity` idle connections.
+    pub const fn with_capacity(capacity: usize) -> Self {
+        Self { idle: Mutex::new(VecDeque::new()), capacity }
     }
 
     /// Returns a connection that reads every page it needs from `source`, as a new one would.
@@ -146,7 +152,7 @@ impl<S: PageSource + 'static> Drop for PooledConnection<'_, S> {
         connection.replace_source(AttachedSource { page_size, source: None });
         let mut idle = self.pool.lock_idle();
         idle.push_back((key, connection));
-        let evicted = (idle.len() > MAX_IDLE_COUNT).then(|| idle.pop_front());
+        let evicted = (idle.len() > self.pool.capacity).then(|| idle.pop_front());
         // Closing a connection takes time, so it happens outside the lock.
         drop(idle);
         drop(evicted);

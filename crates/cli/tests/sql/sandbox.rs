@@ -1,5 +1,9 @@
 //! Slow, huge and disallowed scripts on a node.
 
+mod requests;
+#[cfg(target_os = "linux")]
+mod workers;
+
 use std::time::Duration;
 
 use lazypage_client::{ErrorKind, MemoryStore, WriteMode, parse_script};

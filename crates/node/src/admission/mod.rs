@@ -107,10 +107,7 @@ impl Admission {
         }
         match tokio::time::timeout(WAIT_TIMEOUTS[class], receiver).await {
             Ok(Ok(permit)) => Ok(permit),
-            _ => Err(Error::overloaded(
-                format!("the node is overloaded, and refused a request for {volume_name:?}"),
-                Duration::from_millis(rand::random_range(RETRY_AFTER_MS)),
-            )),
+            _ => Err(create_overload_error(format!("no permit is free for {volume_name:?}"))),
         }
     }
 
@@ -168,6 +165,12 @@ impl Admission {
         metrics::gauge!("lazypage_admission_permits").set(state.limits.permit_count as f64);
         self.admit_waiters(state);
     }
+}
+
+/// Returns an `Overloaded` error with a random delay, so that refused devices do not return together.
+pub fn create_overload_error(reason: String) -> Error {
+    let retry_after = Duration::from_millis(rand::random_range(RETRY_AFTER_MS));
+    Error::overloaded(format!("the node is overloaded: {reason}"), retry_after)
 }
 
 fn can_run(

@@ -3,32 +3,20 @@
 mod admin;
 pub mod cluster;
 mod exchange;
+mod outbox;
 mod pages;
 mod recording;
+mod script_write;
+mod staged_script;
 mod write;
 
 use lazypage_core::{
     ErrorKind, Lsn, Result, SnapshotId, VolumeId, bail, error,
     wire::{Frame, Operation, VolumeRef},
 };
-use lazypage_shard::{Shard, SnapshotView};
-use lazypage_transport::{server::FrameSink, token::Claims};
+use lazypage_shard::SnapshotView;
 
-use crate::{
-    admission::PermitSlot,
-    blocking::{block_on, run_blocking},
-    node::Node,
-    prefetch::{record_scripts, send_prefetch},
-};
-
-/// What every operation needs.
-pub struct Context<'a> {
-    pub node: &'a Node,
-    pub shard: &'a Shard,
-    pub claims: &'a Claims,
-    pub sink: &'a FrameSink,
-    pub permit: &'a PermitSlot,
-}
+use crate::{context::Context, prefetch::send_prefetch};
 
 impl Context<'_> {
     /// Resolves a name from the applied state. A failure is confirmed linearizably.
@@ -57,6 +45,22 @@ impl Context<'_> {
             None => self.shard.open_head(volume_id),
         }
     }
+
+    /// Like [`Self::open_snapshot`], for a request that reads the snapshot's pages.
+    async fn open_readable_snapshot(
+        &self,
+        volume: &VolumeRef,
+        lsn: Option<Lsn>,
+    ) -> Result<SnapshotView> {
+        if lsn.is_none() && !self.may_read_history() {
+            let volume_id = self.resolve_linearizably(volume).await?;
+            let view = self.shard.open_head_for_device(volume_id, &self.claims.device);
+            return self.permit.wait_without_permit(view).await;
+        }
+        let view = self.open_snapshot(volume, lsn).await?;
+        self.check_may_read(view.get_info().volume_id, view.get_info().id.lsn).await?;
+        Ok(view)
+    }
 }
 
 /// Sends the frames of `operation`, except the last.
@@ -71,9 +75,9 @@ pub async fn run_operation(
             exchange::run_exchange(context, context.resolve_volume(volume).await?, exchange).await
         }
         Operation::Fetch { lsn, prefetch } => {
-            let view = context.open_snapshot(volume, lsn).await?;
+            let view = context.open_readable_snapshot(volume, lsn).await?;
             sink.send_frame(&Frame::Snapshot(view.get_info())).await?;
-            send_prefetch(shard, &view, prefetch, sink).await
+            send_prefetch(context, &view, prefetch).await
         }
         Operation::Changes { since, until } => {
             let view = context.open_snapshot(volume, until).await?;
@@ -95,9 +99,11 @@ pub async fn run_operation(
             if view.get_info().id.lsn != lsn {
                 bail!(Unavailable, "snapshot {lsn} was not applied on this node yet");
             }
-            let sink = sink.clone();
-            let emit = move |result| block_on(sink.send_frame(&Frame::Recorded(result)));
-            run_blocking(move || record_scripts(view, &scripts, emit)).await
+            let scripts = Vec::from_iter(scripts.into_iter().map(std::sync::Arc::new));
+            for recording in recording::record_scripts(context, view, &scripts).await? {
+                sink.send_frame(&Frame::Recorded(recording)).await?;
+            }
+            Ok(())
         }
         Operation::Stage(chunk) => {
             shard.stage_chunk(context.resolve_volume(volume).await?, chunk).await
@@ -116,10 +122,18 @@ pub async fn run_operation(
             let Some(record) = shard.find_outcome(volume_id, reference).await?.record else {
                 return Ok(());
             };
-            sink.send_frame(&Frame::Outcome { id: reference.id, outcome: record.outcome }).await
+            let outcome = context.redact_record(record).outcome;
+            sink.send_frame(&Frame::Outcome { id: reference.id, outcome }).await
         }
-        Operation::StageValue(_) | Operation::ListStagedValues(_) => {
-            bail!(InvalidArgument, "this node does not stage values")
+        Operation::StageValue(chunk) => {
+            let volume_id = context.resolve_volume(volume).await?;
+            let stage = shard.stage_value_chunk(volume_id, &context.claims.device, chunk);
+            context.permit.wait_without_permit(stage).await
+        }
+        Operation::ListStagedValues(digests) => {
+            let volume_id = context.resolve_linearizably(volume).await?;
+            let chunks = shard.list_staged_values(volume_id, &context.claims.device, &digests)?;
+            sink.send_frame(&Frame::StagedValues(chunks)).await
         }
         Operation::Subscribe => send_heads(context, volume).await,
         Operation::Admin(operation) => admin::run_admin_operation(context, volume, operation).await,

@@ -8,20 +8,23 @@ use lazypage_core::{
 };
 use lazypage_shard::{PageChange, Shard};
 
-use crate::{blocking::run_blocking, sequencer::PreparedPages};
+use crate::{blocking::run_blocking, context::Context, sequencer::PreparedPages};
 
 /// More pages than this are decoded on a blocking thread.
 const MAX_ASYNC_PAGES: usize = 32;
 
 /// Decodes `commit`, whose base is `base`, and seals its chunks.
 pub async fn prepare_pages(
-    shard: &Shard,
+    context: &Context<'_>,
     base: SnapshotInfo,
     transaction_id: TransactionId,
     commit: &PageCommit,
 ) -> Result<PreparedPages> {
     let PageCommit { base_lsn, base_hash, chunk_count, .. } = *commit;
     let page_count = check_pages(commit, base)?;
+    // Each page is held compressed and uncompressed.
+    context.memory.add_bytes(2 * commit.pages.len() * base.page_size.as_usize())?;
+    let shard = context.shard;
     let delta_bases = read_delta_bases(shard, base, commit).await?;
     let pages = commit.pages.clone();
     let decode = move || decode_pages(pages, delta_bases, base.page_size);

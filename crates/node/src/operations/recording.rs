@@ -1,90 +1,112 @@
 //! Derives the expectations of `checked` writes in the exchange that carries them.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use lazypage_core::{
-    ErrorKind, Lsn, Result, TransactionId, VolumeId,
-    script::Script,
-    wire::{Write, WriteBody, WriteRef},
+    ErrorKind, Lsn, Result, TransactionId,
+    script::{RowidUsage, Script},
+    wire::WriteRef,
 };
+use lazypage_script::{RunMode, RunOptions};
 use lazypage_shard::SnapshotView;
 
-use super::Context;
-use crate::{blocking::run_blocking, prefetch::record_scripts};
+use super::{
+    Context,
+    outbox::LoadedWrite,
+    write::{Intent, Writer},
+};
+use crate::sandbox::SqlSession;
 
 /// A script with its expectations. The error is final.
 pub type Recording = Result<Box<Script>>;
 /// By the id of the write.
 pub type Recordings = HashMap<TransactionId, Recording>;
 
-/// One script of the sequence that runs on the device's snapshot.
-struct Step {
-    /// Set if its write has no outcome yet.
-    reference: Option<WriteRef>,
-    script: Script,
-    /// The position of its write in the exchange, if that is to be recorded.
-    write_index: Option<usize>,
+/// What the device saw before the writes of an exchange.
+pub struct RecordingBase {
+    pub lsn: Lsn,
+    /// Whether the device has named the snapshot's hash, which proves that it holds the snapshot.
+    pub is_known: bool,
+    /// The device's writes that the snapshot lacks. Those without an outcome have their reference.
+    pub prelude: Vec<(Option<WriteRef>, Script)>,
 }
 
-/// Records the `writes` at `indexes` on the snapshot `lsn`, with `prelude` and the earlier writes
-/// applied. Each then requires those of them whose rows it uses, as it would on the device.
+/// Records the `writes` at `indexes` on `base`, each with the earlier writes applied. Each then
+/// requires those of them whose rows it uses, as it would on the device.
 pub async fn record_writes(
-    context: &Context<'_>,
-    volume_id: VolumeId,
-    writes: &mut [Write],
+    writer: &Writer<'_>,
+    writes: &mut [LoadedWrite],
     indexes: &[u16],
-    lsn: Lsn,
-    prelude: Vec<(Option<WriteRef>, Script)>,
+    base: RecordingBase,
 ) -> Result<Recordings> {
-    let Some(&last_index) = indexes.iter().max() else { return Ok(Recordings::new()) };
-    let mut steps: Vec<Step> = prelude
-        .into_iter()
-        .map(|(reference, script)| Step { reference, script, write_index: None })
-        .collect();
-    for (index, write) in (0..=last_index).zip(&*writes) {
-        if let WriteBody::Script(script) = &write.body {
-            let write_index = indexes.contains(&index).then_some(index.into());
-            steps.push(Step {
-                reference: Some(write.reference),
-                script: Script::clone(script),
-                write_index,
-            });
+    let (context, volume_id) = (writer.context, writer.volume_id);
+    // For each script: its reference if it has no outcome, and its index if it is to be recorded.
+    let (mut steps, mut scripts): (Vec<_>, Vec<_>) = (base.prelude.into_iter())
+        .map(|(reference, script)| ((reference, None), Arc::new(script)))
+        .unzip();
+    let mut failure = None;
+    for (index, write) in (0..=indexes.iter().copied().max().unwrap_or(0)).zip(&mut *writes) {
+        let write_index = indexes.contains(&index).then_some(usize::from(index));
+        match (&write.intent, &failure) {
+            (Intent::Undecided(error), _) => failure = Some(error.clone()),
+            // The recording would lack the changes of the write that could not be loaded.
+            (_, Some(error)) if write_index.is_some() => {
+                write.intent = Intent::Undecided(error.clone())
+            }
+            (Intent::Script(script), None) => {
+                steps.push((Some(write.reference), write_index));
+                scripts.push(script.clone());
+            }
+            _ => {}
         }
     }
-    let write_indexes: Vec<usize> = steps.iter().filter_map(|step| step.write_index).collect();
     let record = async {
-        let view = context.shard.open_snapshot(volume_id, lsn).await?;
-        run_blocking(move || record_steps(view, steps)).await
+        let view = context.shard.open_snapshot(volume_id, base.lsn).await?;
+        if !base.is_known {
+            context.check_may_read(volume_id, base.lsn).await?;
+        }
+        record_scripts(context, view, &scripts).await
     };
     let results = match record.await {
-        Err(error) if error.kind == ErrorKind::SnapshotExpired => {
-            vec![(Err(error), Vec::new()); write_indexes.len()]
-        }
+        Err(error) if error.kind == ErrorKind::SnapshotExpired => vec![Err(error); scripts.len()],
         results => results?,
     };
-    let mut recordings = Recordings::new();
-    for (index, (recording, requires)) in write_indexes.into_iter().zip(results) {
-        writes[index].requires.extend(requires);
-        recordings.insert(writes[index].reference.id, recording);
+    let (mut recordings, mut undecided) = (Recordings::new(), Vec::<(WriteRef, &Script)>::new());
+    for ((reference, write_index), recording) in steps.into_iter().zip(&results) {
+        if let Some(write) = write_index.map(|index| &mut writes[index]) {
+            write.intent = match recording {
+                Ok(recorded) => {
+                    let required = undecided.iter().filter(|(_, it)| recorded.depends_on(it));
+                    write.requires.extend(required.map(|(reference, _)| *reference));
+                    Intent::Script(Arc::new(recorded.to_wire()))
+                }
+                Err(error) => Intent::Refused(error.clone()),
+            };
+            if write.value_digests.is_empty() {
+                recordings.insert(write.reference.id, recording.clone());
+            }
+        }
+        undecided.extend(reference.zip(recording.as_deref().ok()));
     }
     Ok(recordings)
 }
 
-/// Returns the recording and the requirements of each step that has a `write_index`.
-fn record_steps(view: SnapshotView, steps: Vec<Step>) -> Result<Vec<(Recording, Vec<WriteRef>)>> {
-    let (headers, scripts): (Vec<_>, Vec<_>) =
-        steps.into_iter().map(|step| ((step.reference, step.write_index), step.script)).unzip();
-    let mut headers = headers.into_iter();
-    let (mut undecided, mut results) = (Vec::<(WriteRef, Box<Script>)>::new(), Vec::new());
-    record_scripts(view, &scripts, |recording| {
-        let (reference, write_index) = headers.next().unwrap_or_default();
-        if write_index.is_some() {
-            let is_required = |earlier| recording.as_ref().is_ok_and(|it| it.depends_on(earlier));
-            let required = undecided.iter().filter(|(_, earlier)| is_required(earlier));
-            results.push((recording.clone(), required.map(|(reference, _)| *reference).collect()));
-        }
-        undecided.extend(reference.zip(recording.ok()));
-        Ok(())
-    })?;
-    Ok(results)
+/// Records the expectations of `scripts`, each on top of the earlier ones.
+pub async fn record_scripts(
+    context: &Context<'_>,
+    view: SnapshotView,
+    scripts: &[Arc<Script>],
+) -> Result<Vec<Recording>> {
+    let mut session = SqlSession::new(context, view);
+    let (mut recordings, mut recorded) = (Vec::new(), Vec::new());
+    for (index, script) in scripts.iter().enumerate() {
+        let provisional_rowids = RowidUsage::collect(&recorded);
+        let options = RunOptions { provisional_rowids, ..RunMode::RecordChecked.into() };
+        let result = session.run_script(script, &options, index + 1 < scripts.len()).await?;
+        let recording = result
+            .map(|output| output.recorded_script.unwrap_or_else(|| Script::clone(script).into()));
+        recorded.extend(recording.as_deref().ok().cloned());
+        recordings.push(recording);
+    }
+    Ok(recordings)
 }

@@ -2,19 +2,23 @@
 
 mod decompressed;
 mod sender;
-mod source;
+
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{
-    PageIndex, PageSet, Result,
+    Error, PageIndex, PageSet, Result,
+    script::Script,
     wire::{Frame, HeldPages, Prefetch},
 };
-use lazypage_shard::{Shard, SnapshotView};
-use lazypage_transport::server::FrameSink;
-pub use source::{TracingSource, describe_snapshot, record_scripts, trace_scripts};
+use lazypage_script::{RunOptions, Sandbox};
+use lazypage_shard::SnapshotView;
 
 use self::sender::PageSender;
-use crate::blocking::run_blocking;
+use crate::{
+    context::Context,
+    sandbox::{Interruption, SqlSession, Trace},
+};
 
 /// Above this many held pages, one summary is cheaper than a version lookup for each.
 const MAX_VERSION_LOOKUPS: u64 = 4096;
@@ -23,16 +27,23 @@ const MAX_PREDICTED_PAGES: usize = 256;
 /// Uncompressed bytes of one read of listed pages.
 const READ_BATCH_BYTES: usize = 1 << 20;
 const READS_IN_FLIGHT: usize = 4;
+/// The CPU time of a script, in addition to what it earns by reading pages. The device fetches the
+/// rest of its pages on demand.
+const MAX_CPU_TIME: Duration = Duration::from_secs(1);
+/// No further script of a request starts after this long.
+const MAX_REQUEST_TIME: Duration = Duration::from_secs(10);
+/// A page counts as at least this fraction of its size, so that a byte limit also bounds the work
+/// for pages that are nearly empty.
+const MAX_COUNTED_COMPRESSION_RATIO: usize = 4;
 
 /// Sends the reply to `prefetch` at the snapshot `view`.
 pub async fn send_prefetch(
-    shard: &Shard,
+    context: &Context<'_>,
     view: &SnapshotView,
     prefetch: Prefetch,
-    sink: &FrameSink,
 ) -> Result<()> {
     let Prefetch { held, mut pages, prelude, scripts, byte_limit, .. } = prefetch;
-    let info = view.get_info();
+    let (sink, info) = (context.sink, view.get_info());
     let bases = futures::future::try_join_all(held.iter().map(|held| find_changed(view, held)));
     let bases = bases.await?;
     let (changed, mut all_held) = (merge_page_sets(&bases), merge_page_sets(&held));
@@ -40,23 +51,26 @@ pub async fn send_prefetch(
     sink.send_frame(&Frame::Revalidated { changed }).await?;
 
     let byte_limit = byte_limit.map_or(usize::MAX, |limit| limit as usize);
-    let mut sender = PageSender { shard, info, bases: &bases, sink, byte_limit, sent_bytes: 0 };
+    let mut sender = PageSender { context, info, bases: &bases, byte_limit, sent_bytes: 0 };
     pages.remove_range(info.page_count..);
     pages.0 -= &known_pages.0;
-    let mut is_complete = send_listed_pages(view, &pages, &mut sender).await?;
+    let mut is_complete =
+        send_listed_pages(context, view, &Vec::from_iter(pages.iter()), &mut sender).await?;
 
     if is_complete && !(prelude.is_empty() && scripts.is_empty()) {
         known_pages.0 |= pages.0;
         all_held.remove_range(info.page_count..);
-        let predicted = all_held.iter().take(MAX_PREDICTED_PAGES).collect();
-        let source = TracingSource::new(view.clone()).with_trace(
-            known_pages,
-            predicted,
-            sender.get_remaining_bytes(),
-        );
-        let trace = run_blocking(move || trace_scripts(source, &prelude, &scripts)).await?;
-        is_complete = sender.send_pages(trace.pages).await? && !trace.is_truncated;
-        for (index, error) in trace.failures {
+        let mut session = SqlSession::new(context, view.clone());
+        session.predicted_indexes = all_held.iter().take(MAX_PREDICTED_PAGES).collect();
+        let min_page_bytes = info.page_size.as_usize() / MAX_COUNTED_COMPRESSION_RATIO;
+        let max_page_count = sender.get_remaining_bytes().div_ceil(min_page_bytes);
+        session.replace_trace(Some(Trace { indexes: Vec::new(), known_pages, max_page_count }));
+        let mut failures = Vec::new();
+        is_complete = trace_scripts(&mut session, &prelude, &scripts, &mut failures).await?;
+        let indexes = session.replace_trace(None).map_or(Vec::new(), |trace| trace.indexes);
+        drop(session);
+        is_complete &= send_listed_pages(context, view, &indexes, &mut sender).await?;
+        for (index, error) in failures {
             sink.send_frame(&Frame::ScriptFailed { index, error }).await?;
         }
     }
@@ -64,6 +78,32 @@ pub async fn send_prefetch(
         sink.send_frame(&Frame::Truncated).await?;
     }
     Ok(())
+}
+
+/// Runs `prelude`, keeping its changes, and then each of `scripts`, rolled back. Returns false if a
+/// limit ended this early.
+async fn trace_scripts(
+    session: &mut SqlSession<'_>,
+    prelude: &[Script],
+    scripts: &[Script],
+    failures: &mut Vec<(u32, Error)>,
+) -> Result<bool> {
+    let sandbox = Some(Sandbox { max_cpu_time: MAX_CPU_TIME, ..Sandbox::default() });
+    let mut options = RunOptions { sandbox, discard_rows: true, ..RunOptions::default() };
+    let started_at = Instant::now();
+    for (position, script) in prelude.iter().chain(scripts).enumerate() {
+        if started_at.elapsed() > MAX_REQUEST_TIME {
+            return Ok(false);
+        }
+        let index = position.checked_sub(prelude.len());
+        options.discard_changes = index.is_some();
+        match session.run_script(script, &options, index.is_none()).await {
+            Ok(result) => failures.extend(index.map(|index| index as u32).zip(result.err())),
+            Err(Interruption::TraceFull) => return Ok(false),
+            Err(interruption) => return Err(interruption.into()),
+        }
+    }
+    Ok(true)
 }
 
 fn merge_page_sets(groups: &[HeldPages]) -> PageSet {
@@ -90,12 +130,15 @@ async fn find_changed(view: &SnapshotView, held: &HeldPages) -> Result<HeldPages
 
 /// Returns false if the byte limit left some pages out.
 async fn send_listed_pages(
+    context: &Context<'_>,
     view: &SnapshotView,
-    pages: &PageSet,
+    indexes: &[PageIndex],
     sender: &mut PageSender<'_>,
 ) -> Result<bool> {
-    let indexes: Vec<PageIndex> = pages.iter().collect();
-    let batch_length = READ_BATCH_BYTES / view.get_info().page_size.as_usize();
+    let page_bytes = view.get_info().page_size.as_usize();
+    let memory = context.memory.create_sibling();
+    memory.add_bytes((indexes.len() * page_bytes).min(READ_BATCH_BYTES * READS_IN_FLIGHT))?;
+    let batch_length = READ_BATCH_BYTES / page_bytes;
     let batches: Vec<_> = (indexes.chunks(batch_length))
         .map(|batch| async move {
             let pages = view.read_pages(batch).await?;

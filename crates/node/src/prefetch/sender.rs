@@ -6,10 +6,10 @@ use lazypage_core::{
     CompressedPage, ErrorKind, PageContent, PageDelta, PageIndex, Result,
     wire::{FetchedPage, Frame, HeldPages, SnapshotInfo, encode_frame, encode_frame_of_raw_pages},
 };
-use lazypage_shard::{PageVersion, Shard};
-use lazypage_transport::server::FrameSink;
+use lazypage_shard::PageVersion;
 
 use super::decompressed::decompress_page;
+use crate::context::Context;
 
 /// Early frames are small, so that a wake cut off on a slow link keeps most of what it received.
 /// Frame sizes and the byte limit count each page as if it were compressed singly.
@@ -22,11 +22,10 @@ const MAX_RECOMPRESSED_BYTES: usize = 512 << 10;
 
 /// Sends the pages of one reply.
 pub struct PageSender<'a> {
-    pub shard: &'a Shard,
+    pub context: &'a Context<'a>,
     pub info: SnapshotInfo,
     /// The held pages that changed.
     pub bases: &'a [HeldPages],
-    pub sink: &'a FrameSink,
     pub byte_limit: usize,
     pub sent_bytes: usize,
 }
@@ -67,7 +66,7 @@ impl PageSender<'_> {
                 frame.push(page);
             }
             metrics::counter!("lazypage_pages_sent_total").increment(frame.len() as u64);
-            self.sink.send_encoded(self.encode_pages(frame, is_recompressed)?).await?;
+            self.context.sink.send_encoded(self.encode_pages(frame, is_recompressed)?).await?;
         }
         Ok(pages.peek().is_none())
     }
@@ -95,7 +94,8 @@ impl PageSender<'_> {
         if base.lsn >= self.info.id.lsn || !pages.iter().any(|p| base.pages.contains(p.index)) {
             return Ok(());
         }
-        let view = self.shard.open_snapshot(self.info.volume_id, base.lsn).await?;
+        self.context.check_may_read(self.info.volume_id, base.lsn).await?;
+        let view = self.context.shard.open_snapshot(self.info.volume_id, base.lsn).await?;
         let page_count = view.get_info().page_count;
         let targets: Vec<_> = (pages.iter_mut())
             .filter(|page| page.index < page_count && base.pages.contains(page.index))

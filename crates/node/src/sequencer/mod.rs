@@ -1,114 +1,108 @@
-//! The per-volume sequencer, which exists on the leader while the volume is being written.
+//! Drives the [`lazypage_sequencer`] of a volume, which exists on the leader while it is written.
 //!
-//! Requests queue their writes in the [`schedule`]. One blocking thread at a time takes them to the
-//! [`engine`], whose decisions the [`pipeline`] proposes in order. A sequencer belongs to one term
-//! and one chain of decisions: after any rejected entry it is replaced, with its overlay.
+//! A sequencer has no thread. The request that queues a write runs the next one, and a task runs
+//! those that remain. Short work runs in the [`Turn`] at once. For anything that waits, the turn is
+//! handed to the request. After any rejected entry the sequencer is replaced, with its pending pages.
 
-mod arrivals;
-mod engine;
-mod overlay;
-mod pipeline;
-mod recent;
 mod registry;
-mod schedule;
+mod turn;
 
 use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
-pub use engine::{Action, PreparedPages, Verdict, WriteIdentity};
-use futures::FutureExt;
-use lazypage_core::{Error, Outcome, Result, TransactionId, error};
-use lazypage_shard::{Shard, VolumeHead};
+use lazypage_core::{Result, TransactionId, error};
+use lazypage_sequencer::{Head, Notification, ReservationRequest, Step, Submission, Time};
+use lazypage_shard::{Pending, Shard, SnapshotView};
 use parking_lot::Mutex;
-pub use registry::Sequencers;
-pub use schedule::{ReservationRequest, TicketUse};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
-use self::{
-    arrivals::Arrivals,
-    engine::Engine,
-    overlay::Overlay,
-    pipeline::Pipeline,
-    recent::RecentDecisions,
-    schedule::{Schedule, Step},
+pub use self::{
+    registry::Sequencers,
+    turn::{Action, Decision, PreparedPages, ScriptRun, Turn, Verdict},
 };
+use crate::sandbox::InlineRunner;
 
-/// Writes of one volume that are queued or pending.
-const MAX_ADMITTED_WRITES: usize = 4096;
 /// How long a write waits for a predecessor that has not arrived.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many such periods it waits for one that has arrived. The bound ends a cycle of waits.
 const MAX_DECISION_PERIOD_COUNT: usize = 12;
-
-/// A write for the serial path.
-pub struct Submission {
-    pub identity: WriteIdentity,
-    /// The number of applied writes among which the transaction id was not found.
-    pub searched_count: u64,
-    pub ticket: Option<TicketUse>,
-    pub action: Action,
-}
+/// The task that runs queued writes yields its thread after this long.
+const TIME_SLICE: Duration = Duration::from_millis(2);
 
 struct Job {
-    submission: Submission,
-    permit: OwnedSemaphorePermit,
+    action: Action,
     reply: oneshot::Sender<Result<Verdict>>,
 }
 
-struct State {
-    schedule: Schedule<Job>,
-    recent: RecentDecisions,
-    /// Absent while a thread is running it.
-    engine: Option<Box<Engine>>,
-    /// When a timer will check whether the reservation has expired.
-    timer: Option<Instant>,
+struct Waiter(oneshot::Sender<Notification>);
+
+impl lazypage_sequencer::Waiter for Waiter {
+    fn is_waiting(&self) -> bool {
+        !self.0.is_closed()
+    }
 }
+
+type Machine = lazypage_sequencer::Sequencer<Job, Waiter>;
 
 /// Orders the writes of one volume.
 pub struct Sequencer {
-    pub arrivals: Arrivals,
+    shard: Shard,
     term: u64,
-    pipeline: Pipeline,
-    overlay: Arc<Mutex<Overlay>>,
-    state: Mutex<State>,
-    permits: Arc<Semaphore>,
+    started_at: Instant,
+    machine: Mutex<Machine>,
+    /// Holds the pending pages. Only the owner of the turn locks it.
+    runner: Mutex<InlineRunner>,
+    /// The results of the pending entries, in order. The machine bounds their number.
+    proposals: mpsc::UnboundedSender<Pending<()>>,
+    /// When a timer will next run the machine.
+    timer: Mutex<Option<Time>>,
+}
+
+/// The writes of one request, which count as arrived until this is dropped.
+pub struct ArrivalGuard<'a> {
+    sequencer: &'a Sequencer,
+    ids: Vec<TransactionId>,
+}
+
+impl Drop for ArrivalGuard<'_> {
+    fn drop(&mut self) {
+        let mut machine = self.sequencer.machine.lock();
+        self.ids.iter().for_each(|id| machine.remove_arrival(*id));
+    }
 }
 
 impl Sequencer {
-    fn start(shard: &Shard, term: u64, head: VolumeHead) -> Self {
-        let pipeline = Pipeline::start(head.outcome_count);
-        let engine = Engine::new(shard.clone(), term, head, pipeline.clone());
-        let overlay = engine.get_overlay();
-        let state = State {
-            schedule: Schedule::default(),
-            recent: RecentDecisions::new(head.outcome_count),
-            engine: Some(Box::new(engine)),
-            timer: None,
-        };
-        let permits = Arc::new(Semaphore::new(MAX_ADMITTED_WRITES));
-        Self {
-            arrivals: Arrivals::default(),
+    /// `view` is any applied snapshot of the volume.
+    fn start(shard: &Shard, term: u64, head: Head, view: SnapshotView) -> Arc<Self> {
+        let (proposals, results) = mpsc::unbounded_channel();
+        let sequencer = Arc::new(Self {
+            shard: shard.clone(),
             term,
-            pipeline,
-            overlay,
-            state: Mutex::new(state),
-            permits,
-        }
+            started_at: Instant::now(),
+            machine: Mutex::new(Machine::new(head)),
+            runner: Mutex::new(InlineRunner::new(view)),
+            proposals,
+            timer: Mutex::new(None),
+        });
+        tokio::spawn(report_results(Arc::downgrade(&sequencer), results));
+        sequencer
     }
 
     /// Queues a write and waits for its turn. If the future is dropped first, it is not run.
-    pub async fn submit_write(self: &Arc<Self>, submission: Submission) -> Result<Verdict> {
-        let permit = self.permits.clone().try_acquire_owned().map_err(|_| {
-            let message = format!("{MAX_ADMITTED_WRITES} writes already wait for this volume");
-            Error::overloaded(message, Duration::from_millis(250))
-        })?;
+    pub async fn submit_write(
+        self: &Arc<Self>,
+        submission: Submission,
+        action: Action,
+    ) -> Result<Verdict> {
         let (reply, verdict) = oneshot::channel();
-        self.update_schedule(|schedule| {
-            schedule.push_job(submission.ticket, Job { submission, permit, reply });
-        });
+        self.update_machine(|machine, now| {
+            machine.push_write(submission, Job { action, reply }, now)
+        })?;
+        if self.run_writes(Duration::ZERO) {
+            self.start_task();
+        }
         verdict.await.map_err(|_| error!(Unavailable, "the volume's sequencer has stopped"))?
     }
 
@@ -117,119 +111,158 @@ impl Sequencer {
         self: &Arc<Self>,
         request: ReservationRequest,
     ) -> Result<Duration> {
-        let grant =
-            self.update_schedule(|schedule| schedule.request_reservation(request, Instant::now()))?;
-        grant.await.map_err(|_| error!(Unavailable, "a newer request took over the ticket"))
+        let (sender, grant) = oneshot::channel();
+        self.update_machine(|machine, now| {
+            machine.request_reservation(request, Waiter(sender), now)
+        })?;
+        self.start_task();
+        match grant.await {
+            Ok(Notification::Granted(duration)) => Ok(duration),
+            _ => Err(error!(Unavailable, "a newer request took over the ticket")),
+        }
     }
 
     /// Gives up a ticket, whether it is queued or holds the reservation.
     pub fn release_reservation(self: &Arc<Self>, ticket: u64) {
-        self.update_schedule(|schedule| schedule.release_ticket(ticket));
+        self.update_machine(|machine, now| machine.release_ticket(ticket, now));
+        self.start_task();
+    }
+
+    /// Counts the writes `ids` as arrived, so that their successors wait longer for them.
+    pub fn register_arrivals(&self, ids: Vec<TransactionId>) -> ArrivalGuard<'_> {
+        let mut machine = self.machine.lock();
+        ids.iter().for_each(|id| machine.add_arrival(*id));
+        ArrivalGuard { sequencer: self, ids }
     }
 
     /// Returns whether the write succeeded, if this sequencer decided it recently. The answer may
     /// be used only for a write that is submitted to this sequencer, and so chained on it.
     pub fn find_decision(&self, id: TransactionId) -> Option<bool> {
-        self.state.lock().recent.find_decision(id)
-    }
-
-    /// Returns the number of the volume's writes that are decided, pending ones included.
-    pub fn get_outcome_count(&self) -> u64 {
-        self.state.lock().recent.get_outcome_count()
+        self.machine.lock().find_decision(id)
     }
 
     /// Waits until [`Self::find_decision`] has an answer, or returns `None` after a timeout, or
     /// at once if too many writes wait.
     pub async fn wait_for_decision(&self, id: TransactionId) -> Option<bool> {
-        let mut decision = self.state.lock().recent.watch_decision(id)?;
+        let (sender, mut decision) = oneshot::channel();
+        self.update_machine(|machine, _| machine.watch_decision(id, Waiter(sender)));
         for _ in 0..MAX_DECISION_PERIOD_COUNT {
             match tokio::time::timeout(DECISION_TIMEOUT, &mut decision).await {
-                Ok(is_success) => return is_success.ok(),
-                Err(_) if self.arrivals.contains_write(id) => {}
-                Err(_) => break,
+                Ok(Ok(Notification::Decided { is_success })) => return Some(is_success),
+                Err(_) if self.machine.lock().has_arrived(id) => {}
+                _ => break,
             }
         }
         None
+    }
+
+    /// Returns whether a running request carries the write `id`.
+    pub fn has_arrived(&self, id: TransactionId) -> bool {
+        self.machine.lock().has_arrived(id)
+    }
+
+    /// Returns the head after all decided writes, pending ones included.
+    pub fn get_head(&self) -> Head {
+        self.machine.lock().get_head()
     }
 
     /// Returns the number of the volume's applied writes, unless the sequencer has failed.
     pub fn get_applied_count(&self) -> Option<u64> {
-        self.pipeline.get_applied_count().ok()
+        self.machine.lock().get_applied_count().ok()
     }
 
-    /// Waits until the volume's first `outcome_count` writes are applied.
-    pub async fn wait_until_applied(&self, outcome_count: u64) -> Result<()> {
-        self.pipeline.wait_until_applied(outcome_count).await
+    /// Waits until the volume's first `outcome_count` writes, which are decided, are applied.
+    pub fn wait_until_applied(
+        &self,
+        outcome_count: u64,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.update_machine(|machine, _| machine.watch_applied(outcome_count, Waiter(sender)));
+        async {
+            match receiver.await {
+                Ok(Notification::Applied) => Ok(()),
+                Ok(Notification::Failed(error)) => Err(error),
+                _ => Err(error!(Unavailable, "the volume's sequencer has stopped")),
+            }
+        }
     }
 
-    /// Changes the schedule, then starts the worker if it is idle and has a write to run.
-    fn update_schedule<T>(self: &Arc<Self>, update: impl FnOnce(&mut Schedule<Job>) -> T) -> T {
-        let mut state = self.state.lock();
-        let result = update(&mut state.schedule);
-        if let Some(engine) = state.engine.take()
-            && let Some((engine, job)) = self.take_job(&mut state, engine)
-        {
-            drop(state);
-            let sequencer = self.clone();
-            crate::blocking::spawn_sequencer_worker(move || sequencer.run_worker(engine, job));
+    /// Calls `update` with the machine and the time, and then answers the machine's waiters.
+    fn update_machine<T>(&self, update: impl FnOnce(&mut Machine, Time) -> T) -> T {
+        let mut machine = self.machine.lock();
+        let result = update(&mut machine, self.started_at.elapsed());
+        while let Some((Waiter(sender), notification)) = machine.poll_notification() {
+            let _ = sender.send(notification);
         }
         result
     }
 
-    /// Returns the next job, or puts the engine back.
-    fn take_job(
-        self: &Arc<Self>,
-        state: &mut State,
-        engine: Box<Engine>,
-    ) -> Option<(Box<Engine>, Job)> {
-        match state.schedule.take_step(Instant::now()) {
-            Step::Run(job) => return Some((engine, job)),
-            Step::Idle(Some(deadline)) if state.timer.is_none_or(|timer| deadline < timer) => {
-                state.timer = Some(deadline);
-                let sequencer = self.clone();
-                tokio::spawn(async move {
-                    tokio::time::sleep_until(deadline.into()).await;
-                    sequencer.state.lock().timer = None;
-                    sequencer.update_schedule(|_| ());
-                });
+    /// Runs queued writes until `duration` has passed. Returns whether more may be ready.
+    fn run_writes(self: &Arc<Self>, duration: Duration) -> bool {
+        let started_at = Instant::now();
+        loop {
+            let (reply, verdict) = match self.update_machine(Machine::take_step) {
+                Step::Run(Job { action, reply }) => {
+                    let turn = Turn::start(self.clone());
+                    if reply.is_closed() {
+                        turn.finish();
+                        continue;
+                    }
+                    (reply, turn.run_action(action))
+                }
+                Step::LookUpAgain { job, outcome_count } => {
+                    (job.reply, Ok(Verdict::Superseded { outcome_count }))
+                }
+                Step::Fail(job, error) => (job.reply, Err(error)),
+                Step::Idle(time) => {
+                    time.into_iter().for_each(|time| self.start_timer(time));
+                    return false;
+                }
+            };
+            let _ = reply.send(verdict);
+            if started_at.elapsed() >= duration && self.machine.lock().has_queued_writes() {
+                return true;
             }
-            Step::Idle(_) => {}
-        }
-        state.engine = Some(engine);
-        None
-    }
-
-    fn run_worker(self: Arc<Self>, engine: Box<Engine>, job: Job) {
-        let mut next = Some((engine, job));
-        while let Some((mut engine, job)) = next {
-            if catch_unwind(AssertUnwindSafe(|| self.run_job(&mut engine, job))).is_err() {
-                // The engine's state is unknown. Restarting the node costs time, never an answer.
-                std::process::abort();
-            }
-            if !self.state.lock().schedule.has_jobs() {
-                engine.release_connection();
-            }
-            next = self.take_job(&mut self.state.lock(), engine);
         }
     }
 
-    fn run_job(&self, engine: &mut Engine, Job { submission, permit, reply }: Job) {
-        if reply.is_closed() {
+    /// Runs all writes that are ready, in a task.
+    fn start_task(self: &Arc<Self>) {
+        let sequencer = self.clone();
+        tokio::spawn(async move {
+            while sequencer.run_writes(TIME_SLICE) {
+                tokio::task::yield_now().await;
+            }
+        });
+    }
+
+    fn start_timer(self: &Arc<Self>, time: Time) {
+        let mut timer = self.timer.lock();
+        if timer.is_some_and(|earlier| earlier <= time) {
             return;
         }
-        let Submission { identity, searched_count, action, .. } = submission;
-        let id = identity.transaction_id;
-        let is_new = self.state.lock().recent.is_new(id, searched_count);
-        let mut verdict = if is_new {
-            engine.decide_write(identity, action)
-        } else {
-            Ok(Verdict::Superseded { outcome_count: engine.get_outcome_count() })
-        };
-        if let Ok(Verdict::Decided { outcome, applied }) = verdict {
-            self.state.lock().recent.push_decision(id, !matches!(outcome, Outcome::Refused(_)));
-            let applied = applied.inspect(move |_| drop(permit)).boxed();
-            verdict = Ok(Verdict::Decided { outcome, applied });
+        *timer = Some(time);
+        let sequencer = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep_until((sequencer.started_at + time).into()).await;
+            *sequencer.timer.lock() = None;
+            sequencer.start_task();
+        });
+    }
+}
+
+/// Passes the results of a sequencer's entries to its machine, up to the first failure.
+async fn report_results(
+    sequencer: Weak<Sequencer>,
+    mut results: mpsc::UnboundedReceiver<Pending<()>>,
+) {
+    while let Some(result) = results.recv().await {
+        let result = result.await;
+        let Some(sequencer) = sequencer.upgrade() else { return };
+        if let Err(error) = result {
+            sequencer.update_machine(|machine, _| machine.handle_failure(error));
+            return sequencer.start_task();
         }
-        let _ = reply.send(verdict);
+        sequencer.update_machine(|machine, _| machine.handle_applied());
     }
 }

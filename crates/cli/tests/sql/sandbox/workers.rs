@@ -1,0 +1,171 @@
+//! Scripts that need a worker process, and faults of the server.
+
+use futures::{TryStreamExt, executor::block_on};
+use lazypage_client::{ErrorKind, Value, WriteOptions, parse_script};
+use lazypage_cluster::{ClusterOptions, Role};
+use lazypage_core::{
+    Outcome, PageSet,
+    wire::{Frame, Operation, Prefetch},
+};
+
+use super::{
+    ENDLESS_SERIES, SUM_VISITS,
+    requests::{Connection, create_write, wait_for_outcome},
+};
+use crate::{
+    command_line::wait_until,
+    support::{JOBS_SQL, Volume, format_increment, start_cluster},
+};
+
+/// Returns the process ids of the workers of all nodes.
+fn list_workers(volume: &Volume) -> Vec<i32> {
+    let nodes = volume.cluster.list_processes().into_iter().filter(|it| it.role == Role::Node);
+    (nodes.flat_map(|node| std::fs::read_dir(format!("/proc/{}/task", node.pid.unwrap())).unwrap()))
+        .filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("children")).ok())
+        .flat_map(|text| Vec::from_iter(text.split_whitespace().map(|pid| pid.parse().unwrap())))
+        .collect()
+}
+
+fn create_isolated_volume() -> Volume {
+    Volume::create_on(start_cluster(ClusterOptions::for_tests()), JOBS_SQL)
+}
+
+#[test]
+fn single_calls_that_would_take_minutes_are_refused() {
+    let volume = Volume::create(
+        "CREATE VIRTUAL TABLE search USING fts5(body); CREATE VIRTUAL TABLE old USING fts4(body);
+        CREATE TABLE checked (text, CHECK (trim(text, replace(text, 'a', 'b') || 'a') = ''));
+        INSERT INTO search VALUES (replace(printf('%.*c', 100000, 'a'), 'a', 'a '));
+        INSERT INTO old SELECT body FROM search;",
+    );
+    let (long_text, many_terms) = ("printf('%.*c', 8000000, 'a')", "a ".repeat(9));
+    let connection = Connection::open(&volume);
+    for sql in [
+        format!("SELECT snippet(search, 0, '[', ']', '', 10) FROM search('{many_terms}')"),
+        format!(
+            "SELECT rank FROM search('{many_terms}') WHERE rank MATCH 'snippet(0, 1, 2, 3, 10)'"
+        ),
+        format!("SELECT instr({long_text}, substr({long_text}, 4000000) || 'b')"),
+        format!("SELECT {long_text} LIKE '%' || substr({long_text}, 1, 4000) || 'b'"),
+        "INSERT INTO checked VALUES (printf('%.*c', 200000, 'a'))".into(),
+    ] {
+        let Outcome::Refused(error) = connection.decide_script(&sql) else { panic!("{sql}") };
+        assert_eq!(error.kind, ErrorKind::LimitExceeded, "{sql}: {error}");
+    }
+}
+
+#[test]
+fn results_do_not_depend_on_the_inline_limits() {
+    let volume = Volume::create(
+        "CREATE TABLE result (value); CREATE VIRTUAL TABLE search USING fts5(body);
+        CREATE VIRTUAL TABLE old USING fts4(body);
+        INSERT INTO search VALUES ('one two'); INSERT INTO old VALUES ('one two');",
+    );
+    let connection = Connection::open(&volume);
+    let series = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300000)";
+    let cases: [(String, Value); _] = [
+        ("length(printf('%.*c', 3000000, 'a'))".into(), 3_000_000.into()),
+        ("instr(printf('%.*cb', 9000, 'a'), printf('%.*cb', 999, 'a'))".into(), 8002.into()),
+        ("SELECT highlight(search, 0, '[', ']') FROM search('two')".into(), "one [two]".into()),
+        ("SELECT offsets(old) FROM old WHERE old MATCH 'two'".into(), "0 0 4 3".into()),
+        (format!("{series} SELECT length(group_concat(1, '')) FROM n"), 300_000.into()),
+    ];
+    for (expression, expected) in cases {
+        connection.decide_script(&format!("INSERT INTO result VALUES (({expression}))"));
+        let actual = volume.read_verified("SELECT value FROM result");
+        assert_eq!(actual, expected, "{expression}");
+        connection.decide_script("DELETE FROM result");
+    }
+}
+
+#[test]
+fn large_changes_commit_between_small_writes() {
+    let volume = Volume::create(JOBS_SQL);
+    let connection = Connection::open(&volume);
+    let insert = "INSERT INTO note (job_id, text) SELECT id, hex(randomblob(2500)) FROM job";
+    let scripts =
+        (0..3).flat_map(|_| [insert.to_owned(), format_increment(1), format_increment(2)]);
+    let calls = Vec::from_iter(scripts.map(|sql| connection.start_call(create_write(&sql))));
+    for outcome in calls.into_iter().map(wait_for_outcome) {
+        assert!(matches!(outcome, Ok(Outcome::Committed { .. })), "{outcome:?}");
+    }
+    assert_eq!(volume.read_verified("SELECT sum(length(text)) FROM note"), 30_000_000.into());
+    assert_eq!(volume.read_verified(SUM_VISITS), 6.into());
+}
+
+#[test]
+fn prefetch_sends_every_page_of_a_long_scan_and_sees_its_prelude() {
+    let volume = Volume::create(
+        "PRAGMA page_size = 512; CREATE TABLE item (id INTEGER PRIMARY KEY, quantity, text);
+        CREATE TABLE flag (is_set);
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 60000)
+        INSERT INTO item SELECT i, 1, randomblob(400) FROM n",
+    );
+    let prefetch = Prefetch {
+        prelude: vec![parse_script("INSERT INTO flag VALUES (1)", &[])],
+        scripts: vec![parse_script("SELECT sum(quantity) FROM flag CROSS JOIN item", &[])],
+        ..Prefetch::default()
+    };
+    let connection = Connection::open(&volume);
+    let frames = connection.start_call(Operation::Fetch { lsn: None, prefetch });
+    let (mut page_count, mut sent_pages) = (0, PageSet::default());
+    for frame in block_on(frames.try_collect::<Vec<_>>()).unwrap() {
+        match frame {
+            Frame::Snapshot(info) => page_count = info.page_count,
+            Frame::Pages(pages) => sent_pages.extend(pages.iter().map(|page| page.index)),
+            frame => assert!(matches!(frame, Frame::Revalidated { .. }), "{frame:?}"),
+        }
+    }
+    assert!(page_count > 60_000);
+    assert_eq!(sent_pages.len(), u64::from(page_count));
+}
+
+#[test]
+fn flood_gets_two_workers_which_end_when_the_client_has_gone() {
+    let volume = create_isolated_volume();
+    let connection = Connection::open(&volume);
+    let endless = format!("{ENDLESS_SERIES} SELECT count(*) FROM n");
+    let mut calls = Vec::from_iter((0..100).map(|_| connection.start_call(create_write(&endless))));
+    wait_until("two workers run", || list_workers(&volume).len() == 2);
+    assert!(matches!(wait_for_outcome(calls.remove(0)), Ok(Outcome::Refused(_)) | Err(_)));
+    assert!(list_workers(&volume).len() <= 4, "two run, and two may be ending");
+    // The other scripts would take 100 s, and an idle worker stays for 30 s.
+    drop(calls);
+    wait_until("no worker runs", || list_workers(&volume).is_empty());
+}
+
+#[test]
+fn killed_worker_leaves_its_write_undecided() {
+    let volume = create_isolated_volume();
+    let connection = Connection::open(&volume);
+    let call =
+        connection.start_call(create_write(&format!("{ENDLESS_SERIES} SELECT max(i) FROM n")));
+    wait_until("a worker runs", || !list_workers(&volume).is_empty());
+    // SAFETY: the call takes only integers.
+    assert_eq!(unsafe { libc::kill(list_workers(&volume)[0], libc::SIGKILL) }, 0);
+    assert_eq!(wait_for_outcome(call).unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+#[test]
+fn corrupt_page_leaves_a_write_undecided_until_it_is_repaired() {
+    let volume = Volume::create(JOBS_SQL);
+    let (connection, device) = (Connection::open(&volume), volume.create_device());
+    let replace_root_page = |page: &[u8]| {
+        let mut transaction = device.begin_pages().unwrap();
+        let previous = transaction.read_page(1).unwrap().to_vec();
+        transaction.write_page(1, page).unwrap();
+        transaction.commit(&WriteOptions::default()).unwrap();
+        previous
+    };
+    let intact_page = replace_root_page(&[0xFF; 4096]);
+    let needs_worker = "SELECT length(randomblob(1000000))";
+    let writes = ["SELECT 1", needs_worker]
+        .map(|sql| create_write(&format!("{sql}; {}", format_increment(1))));
+    for write in &writes {
+        let error = wait_for_outcome(connection.start_call(write.clone())).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Corrupt, "{error}");
+    }
+    replace_root_page(&intact_page);
+    writes.into_iter().for_each(|write| drop(wait_for_outcome(connection.start_call(write))));
+    assert_eq!(volume.read_verified(SUM_VISITS), 2.into());
+}

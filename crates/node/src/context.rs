@@ -1,0 +1,64 @@
+//! What every step of a request needs.
+
+use std::time::Duration;
+
+use lazypage_core::{Access, Lsn, OutcomeRecord, Result, VolumeId, wire::Frame};
+use lazypage_shard::Shard;
+use lazypage_transport::{server::FrameSink, token::Claims};
+
+use crate::{admission::PermitSlot, memory::Reservation, node::Node};
+
+/// Well below the time after which a device hedges an unanswered request.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A request that this node serves.
+pub struct Context<'a> {
+    pub node: &'a Node,
+    pub shard: &'a Shard,
+    pub claims: &'a Claims,
+    pub sink: &'a FrameSink,
+    pub permit: &'a PermitSlot,
+    pub memory: &'a Reservation,
+}
+
+impl Context<'_> {
+    /// Returns whether the token may read the snapshots and results that were not given to its device.
+    pub fn may_read_history(&self) -> bool {
+        self.claims.access >= Access::Write
+    }
+
+    /// Fails with `SnapshotExpired` if the snapshot `lsn` is from before the device's first sync.
+    pub async fn check_may_read(&self, volume_id: VolumeId, lsn: Lsn) -> Result<()> {
+        if self.may_read_history() {
+            return Ok(());
+        }
+        self.shard.check_device_may_read(volume_id, &self.claims.device, lsn).await
+    }
+
+    /// Removes the rows from another device's record, unless the token may read them.
+    pub fn redact_record(&self, record: OutcomeRecord) -> OutcomeRecord {
+        if self.may_read_history() || record.device == self.claims.device {
+            return record;
+        }
+        lazypage_sequencer::rules::remove_rows(record)
+    }
+
+    /// Waits for `event` without the permit. After each interval in which `is_advancing`, it tells
+    /// the device that no other node would answer sooner.
+    pub async fn wait_with_progress<T>(
+        &self,
+        event: impl Future<Output = T>,
+        mut is_advancing: impl FnMut() -> bool,
+    ) -> T {
+        let mut event = std::pin::pin!(self.permit.wait_without_permit(event));
+        loop {
+            if let Ok(value) = tokio::time::timeout(PROGRESS_INTERVAL, &mut event).await {
+                return value;
+            }
+            if is_advancing() {
+                // A device that does not read must not stall `event`, which may hold a worker.
+                let _ = futures::poll!(std::pin::pin!(self.sink.send_frame(&Frame::Progress)));
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The memory of a node's requests: their decoded form, and the pages that they hold.
+//!
+//! A request that does not fit gets `Overloaded`. It never waits, since it may hold memory already.
+//! Large requests leave an eighth of the budget to small ones, and those of one volume take half.
+//!
+//! Invariant: `used_bytes` is the sum of all reservations, and at most `capacity_bytes`.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use lazypage_core::Result;
+use parking_lot::Mutex;
+
+use crate::admission::create_overload_error;
+
+/// A reservation above this size is large.
+const SMALL_BYTES: usize = 256 << 10;
+
+/// The hash of a volume's name.
+type VolumeKey = u64;
+
+/// The memory that requests may use.
+pub struct MemoryBudget {
+    capacity_bytes: usize,
+    used_bytes: AtomicUsize,
+    /// The large reservations of each volume that has any.
+    large_bytes: Mutex<HashMap<VolumeKey, usize>>,
+}
+
+/// The memory of one request, which is returned to the budget when this is dropped.
+pub struct Reservation {
+    budget: Arc<MemoryBudget>,
+    volume: VolumeKey,
+    byte_count: Mutex<usize>,
+}
+
+fn get_large_bytes(byte_count: usize) -> usize {
+    if byte_count > SMALL_BYTES { byte_count } else { 0 }
+}
+
+impl MemoryBudget {
+    pub fn new(capacity_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { capacity_bytes, used_bytes: 0.into(), large_bytes: Mutex::default() })
+    }
+
+    /// Returns an empty reservation for a request to `volume`.
+    pub fn create_reservation(self: &Arc<Self>, volume: VolumeKey) -> Reservation {
+        Reservation { budget: self.clone(), volume, byte_count: Mutex::new(0) }
+    }
+
+    /// Returns the sum of all reservations.
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    fn try_take_bytes(&self, byte_count: usize, limit: usize) -> bool {
+        let add = |used: usize| Some(used + byte_count).filter(|used| *used <= limit);
+        self.used_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
+    }
+
+    fn try_resize(&self, volume: VolumeKey, old_bytes: usize, new_bytes: usize) -> bool {
+        if new_bytes <= SMALL_BYTES {
+            return self.try_take_bytes(new_bytes - old_bytes, self.capacity_bytes);
+        }
+        let mut large_bytes = self.large_bytes.lock();
+        let other_bytes = large_bytes.get(&volume).unwrap_or(&0) - get_large_bytes(old_bytes);
+        let fits = (other_bytes == 0 || other_bytes + new_bytes <= self.capacity_bytes / 2)
+            && self.try_take_bytes(new_bytes - old_bytes, self.capacity_bytes / 8 * 7);
+        if fits {
+            large_bytes.insert(volume, other_bytes + new_bytes);
+        }
+        fits
+    }
+}
+
+impl Reservation {
+    /// Adds `byte_count`, or fails with `Overloaded`. A request counts as at most three quarters of
+    /// the budget, so that any request within the stated limits can run on an idle node.
+    pub fn add_bytes(&self, byte_count: usize) -> Result<()> {
+        let mut held_bytes = self.byte_count.lock();
+        let new_bytes =
+            held_bytes.saturating_add(byte_count).min(self.budget.capacity_bytes / 4 * 3);
+        if !self.budget.try_resize(self.volume, *held_bytes, new_bytes) {
+            metrics::counter!("lazypage_memory_refusals_total").increment(1);
+            let reason = format!("request_memory_bytes has no room for {byte_count} more bytes");
+            return Err(create_overload_error(reason));
+        }
+        *held_bytes = new_bytes;
+        Ok(())
+    }
+
+    /// Returns another, empty reservation for the same volume.
+    pub fn create_sibling(&self) -> Self {
+        self.budget.create_reservation(self.volume)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let byte_count = *self.byte_count.get_mut();
+        self.budget.used_bytes.fetch_sub(byte_count, Relaxed);
+        if byte_count > SMALL_BYTES {
+            let mut large_bytes = self.budget.large_bytes.lock();
+            let total_bytes = large_bytes.remove(&self.volume).expect("the reservation is counted");
+            large_bytes.extend(
+                (total_bytes > byte_count).then(|| (self.volume, total_bytes - byte_count)),
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn fill_budget(budget: &Arc<MemoryBudget>, volume: u64, byte_count: usize) -> Vec<Reservation> {
+        std::iter::repeat_with(|| budget.create_reservation(volume))
+            .take_while(|reservation| reservation.add_bytes(byte_count).is_ok())
+            .collect()
+    }
+
+    #[test]
+    fn large_requests_leave_room_for_other_volumes_and_for_small_requests() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let held = [(1, MIB), (2, MIB), (3, MIB), (1, MIB / 4)]
+            .map(|(volume, byte_count)| fill_budget(&budget, volume, byte_count));
+        assert_eq!(held.each_ref().map(Vec::len), [32, 24, 0, 32]);
+        drop(held);
+        assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn request_above_the_budget_runs_alone() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let reservation = budget.create_reservation(1);
+        [1, 100 * MIB, usize::MAX].into_iter().for_each(|it| reservation.add_bytes(it).unwrap());
+        assert!(fill_budget(&budget, 1, MIB).is_empty());
+        drop(reservation);
+        assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (0, 0));
+    }
+}

@@ -1,0 +1,190 @@
+//! Decides the writes of one exchange in order, and sends their outcomes.
+
+use std::{collections::HashMap, sync::Arc};
+
+use futures::{FutureExt, future::ready};
+use lazypage_core::{
+    Digest, Error, ErrorKind, Outcome, Result, TransactionId, error,
+    wire::{Frame, Write, WriteBody, WriteRef},
+};
+use lazypage_sequencer::TicketUse;
+
+use super::{
+    Context,
+    recording::Recordings,
+    staged_script::{assemble_script, release_values_after},
+    write::{Intent, Writer},
+};
+use crate::{request::check_script_size, sequencer::Decision};
+
+pub type Decisions = Vec<(TransactionId, Result<Decision>)>;
+
+/// A [`Write`] whose script is whole.
+pub struct LoadedWrite {
+    pub reference: WriteRef,
+    digest: Digest,
+    after: Option<WriteRef>,
+    pub requires: Vec<WriteRef>,
+    pub intent: Intent,
+    /// The staged values of its script.
+    pub value_digests: Vec<Digest>,
+}
+
+/// Checks the size of a write, and reads its staged values.
+pub async fn load_write(writer: &Writer<'_>, write: Write) -> LoadedWrite {
+    let Write { reference, digest, after, requires, body } = write;
+    let mut value_digests = Vec::new();
+    let intent = match body {
+        WriteBody::Pages(commit) => Intent::Pages { commit, follows_refusal: false },
+        WriteBody::Script(script) => check_script_size(&script)
+            .map_or_else(Intent::Refused, |()| Intent::Script(script.into())),
+        WriteBody::Cancel(kind) => {
+            Intent::Refused(Error::new(kind, "a device cancelled this write"))
+        }
+        WriteBody::StagedScript(staged) => {
+            value_digests.extend(staged.values.iter().map(|value| value.digest));
+            match Box::pin(assemble_script(writer.context, writer.volume_id, staged)).await {
+                Ok(script) => script.map(Arc::new).map_or_else(Intent::Refused, Intent::Script),
+                Err(error) => Intent::Undecided(error),
+            }
+        }
+    };
+    LoadedWrite { reference, digest, after, requires, intent, value_digests }
+}
+
+/// Decides `writes` in order, without waiting for the log between them. Returns the decisions whose
+/// outcomes it has not sent.
+pub async fn decide_writes(
+    context: &Context<'_>,
+    writer: &Writer<'_>,
+    writes: Vec<LoadedWrite>,
+    ticket: Option<u64>,
+) -> Decisions {
+    let mut decisions: Decisions = Vec::with_capacity(writes.len());
+    let mut successes = HashMap::new();
+    let write_count = writes.len();
+    for (index, write) in writes.into_iter().enumerate() {
+        // On a busy volume each write queues anew, and a device that hears nothing sends all again.
+        let successes_to_send = take_final_successes(&mut decisions);
+        if send_outcomes(context, successes_to_send, &mut Recordings::new()).await.is_err() {
+            break;
+        }
+        let id = write.reference.id;
+        let ends_reservation = index + 1 == write_count;
+        let ticket = ticket.map(|ticket| TicketUse { ticket, ends_reservation });
+        let decision = match decisions.last() {
+            Some((_, Err(error))) if error.kind != ErrorKind::OutcomeUnknown => {
+                let kind =
+                    if error.kind.is_transient() { error.kind } else { ErrorKind::Unavailable };
+                Err(Error { kind, ..error.clone() })
+            }
+            _ => decide_write(writer, write, ticket, &successes).await,
+        };
+        if context.sink.is_cancelled() {
+            break;
+        }
+        let is_success =
+            decision.as_ref().is_ok_and(|found| !matches!(found.outcome, Outcome::Refused(_)));
+        successes.insert(id, is_success);
+        decisions.push((id, decision));
+    }
+    decisions
+}
+
+/// Removes the leading decisions that are no refusals and need not wait for the log any more.
+fn take_final_successes(decisions: &mut Decisions) -> Decisions {
+    let mut final_count = 0;
+    while let Some((_, Ok(Decision { outcome, applied }))) = decisions.get_mut(final_count)
+        && !matches!(outcome, Outcome::Refused(_))
+        && let Some(result) = applied.now_or_never()
+    {
+        *applied = ready(result).boxed();
+        final_count += 1;
+    }
+    decisions.drain(..final_count).collect()
+}
+
+async fn decide_write(
+    writer: &Writer<'_>,
+    write: LoadedWrite,
+    ticket: Option<TicketUse>,
+    successes: &HashMap<TransactionId, bool>,
+) -> Result<Decision> {
+    let LoadedWrite { reference, digest, after, requires, mut intent, value_digests } = write;
+    let mut has_refusal = successes.values().any(|is_success| !is_success);
+    let after = after.into_iter().map(|earlier| (earlier, false));
+    for (earlier, is_required) in after.chain(requires.into_iter().map(|it| (it, true))) {
+        let is_success = match successes.get(&earlier.id) {
+            Some(is_success) => *is_success,
+            None => writer.wait_for_predecessor(earlier).await?,
+        };
+        has_refusal |= !is_success;
+        if is_required && !is_success {
+            let error = error!(Blocked, "the required write {} did not succeed", earlier.id);
+            intent = Intent::Refused(error);
+        }
+    }
+    if let Intent::Pages { follows_refusal, .. } = &mut intent {
+        *follows_refusal = has_refusal;
+    }
+    let decision = writer.decide_write(reference, digest, &intent, ticket).await?;
+    Ok(release_values_after(writer.context, writer.volume_id, value_digests, decision))
+}
+
+/// Sends each outcome once it is final. A refusal follows its write's recording, which the device
+/// needs to explain it and to retry.
+pub async fn send_outcomes(
+    context: &Context<'_>,
+    decisions: Decisions,
+    recordings: &mut Recordings,
+) -> Result<()> {
+    for (id, decision) in decisions {
+        let outcome = match decision {
+            Ok(Decision { outcome, applied }) => {
+                context.permit.wait_without_permit(applied).await.map(|()| outcome)
+            }
+            Err(error) => Err(error),
+        };
+        let result = match &outcome {
+            Ok(Outcome::Committed { .. }) => "committed",
+            Ok(Outcome::Unchanged { .. }) => "unchanged",
+            Ok(Outcome::Refused(_)) => "refused",
+            Err(_) => "undecided",
+        };
+        metrics::counter!("lazypage_writes_total", "result" => result).increment(1);
+        if let (Ok(Outcome::Refused(_)), Some(recording)) = (&outcome, recordings.remove(&id)) {
+            context.sink.send_frame(&Frame::Recorded(recording)).await?;
+        }
+        let frame = match outcome {
+            Ok(outcome) => Frame::Outcome { id, outcome },
+            Err(error) => Frame::Undecided { id, error },
+        };
+        context.sink.send_frame(&frame).await?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_leading_applied_successes_are_sent_early() {
+        let success = Outcome::Unchanged { lsn: 1, rows: Default::default() };
+        let refusal = Outcome::Refused(lazypage_core::error!(Conflict, "a row changed"));
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let pending = Decision {
+            outcome: success.clone(),
+            applied: receiver.map(|sent| sent.unwrap()).boxed(),
+        };
+        let decisions = [success.clone().into(), pending, refusal.into(), success.into()];
+        let mut decisions: Decisions =
+            (0..).zip(decisions).map(|(index, it)| (TransactionId([index; 16]), Ok(it))).collect();
+        let mut take_indexes = || -> Vec<u8> {
+            take_final_successes(&mut decisions).iter().map(|(id, _)| id.0[0]).collect()
+        };
+        assert_eq!(take_indexes(), [0]);
+        sender.send(Ok(())).unwrap();
+        assert_eq!([take_indexes(), take_indexes()], [vec![1], vec![]]);
+    }
+}

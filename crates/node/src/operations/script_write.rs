@@ -1,0 +1,212 @@
+//! Takes a `checked` or `script` write to its verdict, and keeps its waits off the serial path.
+//!
+//! A short script runs inline on the uncommitted head. After a page miss it runs on the applied head
+//! only to fetch its pages. A long script runs in a worker before it takes the turn, and again
+//! during the turn only if it succeeded and the head has moved.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lazypage_core::{
+    Access, CompressedPage, Error, ErrorKind, Result, TransactionId, bail, error, script::Script,
+    wire::Chunk,
+};
+use lazypage_script::{RunMode, RunOptions, Sandbox};
+use lazypage_sequencer::Submission;
+use lazypage_shard::{PageChange, SnapshotView, VolumeHead};
+
+use super::write::Writer;
+use crate::{
+    blocking::run_blocking,
+    sandbox::{Changes, Interruption, PageList, ScriptOutput, SqlSession},
+    sequencer::{Action, ScriptRun, Turn, Verdict},
+};
+
+/// After this many warm-ups a script goes to a worker, so that it finishes even if its pages do not
+/// fit the cache together.
+const MAX_WARM_UP_COUNT: u32 = 3;
+const CHUNKS_IN_FLIGHT: usize = 8;
+
+/// The limits of an administrator's script under a reservation, which may build an index on the
+/// largest volume.
+const MIGRATION_SANDBOX: Sandbox = Sandbox {
+    max_cpu_time: Duration::from_secs(3600),
+    max_memory_bytes: 1 << 30,
+    max_output_bytes: lazypage_core::limits::MAX_OUTCOME_ROWS_BYTES,
+    max_dirty_bytes: 64 << 30,
+    max_temporary_bytes: 128 << 30,
+};
+
+impl Writer<'_> {
+    /// Fails with a final refusal if `script` may not run on `head`.
+    pub(super) fn check_script(&self, head: VolumeHead, script: &Script) -> Result<()> {
+        let is_admin = self.context.claims.access == Access::Admin;
+        if let Some(minimum) = head.minimum_user_version
+            && script.user_version.map_or(!is_admin, |version| version < minimum)
+        {
+            let version = script.user_version.map_or("none".into(), |version| version.to_string());
+            bail!(
+                SchemaOutdated,
+                "the script's user_version is {version}, and the volume requires {minimum}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns `Decided` or `Superseded`. After an error the write is undecided.
+    pub(super) async fn submit_script(
+        &self,
+        submission: Submission,
+        script: Arc<Script>,
+    ) -> Result<Verdict> {
+        let access = self.context.claims.access;
+        let is_migration = access == Access::Admin && submission.ticket.is_some();
+        let options = RunOptions {
+            deny_ddl: access < Access::Write,
+            sandbox: is_migration.then_some(MIGRATION_SANDBOX),
+            ..RunMode::Verify.into()
+        };
+        let run = Arc::new(ScriptRun { script, options });
+        if let Some(verdict) = self.submit_inline(&submission, &run).await? {
+            return Ok(verdict);
+        }
+        Box::pin(self.submit_long_script(submission, &run, is_migration)).await
+    }
+
+    /// Returns `None` if the script needs a worker.
+    async fn submit_inline(
+        &self,
+        submission: &Submission,
+        run: &Arc<ScriptRun>,
+    ) -> Result<Option<Verdict>> {
+        let penalties = &self.context.node.penalties;
+        let owner = (self.volume_id, submission.device.as_str());
+        for _ in 0..=MAX_WARM_UP_COUNT {
+            if !penalties.permits_attempt(owner, &run.script, Instant::now()) {
+                break;
+            }
+            match self.submit_action(submission.clone(), Action::RunInline(run.clone())).await? {
+                Verdict::Interrupted(Interruption::LimitReached, duration) => {
+                    penalties.charge_time(owner, &run.script, duration, Instant::now());
+                    break;
+                }
+                // A pending commit was applied and superseded the view.
+                Verdict::Interrupted(Interruption::Fault(error), _)
+                    if error.kind == ErrorKind::SnapshotExpired => {}
+                Verdict::Interrupted(Interruption::PageMiss(index), _) => {
+                    match Box::pin(self.warm_pages(index, run)).await {
+                        Err(Interruption::LimitReached) => break,
+                        Err(Interruption::Fault(error))
+                            if error.kind != ErrorKind::SnapshotExpired =>
+                        {
+                            return Err(error);
+                        }
+                        _ => {}
+                    }
+                }
+                Verdict::Interrupted(interruption, _) => return Err(interruption.into()),
+                verdict => return Ok(Some(verdict)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Brings the page `missed_index` into memory, and the others that the script is likely to read.
+    async fn warm_pages(&self, missed_index: u32, run: &ScriptRun) -> Result<(), Interruption> {
+        metrics::counter!("lazypage_executor_warm_ups_total").increment(1);
+        let view = self.context.shard.open_head(self.volume_id)?;
+        let mut session = SqlSession::new(self.context, view);
+        if missed_index < session.get_info().page_count {
+            session.fetch_page(missed_index).await?;
+        }
+        let options =
+            RunOptions { mode: RunMode::Plain, discard_changes: true, ..run.options.clone() };
+        session.run_inline(&run.script, &options).await.map(drop)
+    }
+
+    /// Opens a snapshot that has every write that is decided so far.
+    async fn open_decided_head(&self) -> Result<SnapshotView> {
+        self.wait_until_applied(self.sequencer.get_head().outcome_count).await?;
+        self.context.shard.open_head(self.volume_id)
+    }
+
+    async fn submit_long_script(
+        &self,
+        submission: Submission,
+        ScriptRun { script, options }: &ScriptRun,
+        is_migration: bool,
+    ) -> Result<Verdict> {
+        let view = self.context.shard.open_head(self.volume_id)?;
+        let (mut session, mut result) = (SqlSession::new(self.context, view), None);
+        // The worker comes first: the holders of all others may be waiting for the turn.
+        if is_migration {
+            session.start_dedicated_worker()?;
+        } else {
+            session.lease_worker().await?;
+            session.replace_view(self.open_decided_head().await?);
+            result = Some(session.run_in_worker(script, options).await?);
+        }
+        let mut turn = match self.submit_action(submission, Action::TakeTurn).await? {
+            Verdict::Turn(turn) => turn,
+            verdict => return Ok(verdict),
+        };
+        // A refusal is final on any snapshot that follows the write's predecessors.
+        let is_current = session.get_info().id == turn.head.snapshot.id;
+        let result = match result.filter(|result| is_current || result.is_err()) {
+            Some(result) => result,
+            None => {
+                session.replace_view(self.open_decided_head().await?);
+                if session.get_info().id != turn.head.snapshot.id {
+                    bail!(Unavailable, "the leader of volume {} changed", self.volume_id);
+                }
+                session.run_in_worker(script, options).await?
+            }
+        };
+        let decision = match result {
+            Ok(ScriptOutput { rows, changes: Some(changes), .. }) if changes.has_more => {
+                let stage = Box::pin(self.stage_changes(&turn, &mut session, changes));
+                let change = self.context.wait_with_progress(stage, || true).await?;
+                turn.propose_commit(change, PageList::new(), rows)
+            }
+            result => turn.propose_result(result),
+        };
+        decision.map(Verdict::Decided)
+    }
+
+    async fn stage_changes(
+        &self,
+        turn: &Turn,
+        session: &mut SqlSession<'_>,
+        Changes { page_count, pages, .. }: Changes,
+    ) -> Result<PageChange> {
+        let (shard, volume_id) = (self.context.shard, self.volume_id);
+        // Two executions of one script may differ, so each uploads under its own id.
+        let (transaction_id, base_lsn) = (TransactionId(rand::random()), turn.head.snapshot.id.lsn);
+        let more_batches = stream::try_unfold(session, async |session| {
+            let pages = session.read_more_pages().await?;
+            Ok((!pages.is_empty()).then_some((pages, session)))
+        });
+        let upload_batch = async |(index, pages): (usize, Result<PageList>)| {
+            let compress =
+                |(index, page): (_, bytes::Bytes)| (index, CompressedPage::compress(&page));
+            let pages =
+                run_blocking(move || Ok(pages?.into_iter().map(compress).collect())).await?;
+            let chunk = Chunk { transaction_id, base_lsn, index: index as u32, pages };
+            shard.stage_chunk(volume_id, chunk).await
+        };
+        let upload = async {
+            let batches = stream::iter([Ok(pages)]).chain(more_batches).enumerate();
+            let uploads = batches.map(upload_batch).buffer_unordered(CHUNKS_IN_FLIGHT).boxed();
+            let chunk_count = uploads.try_fold(0, async |count, ()| Ok(count + 1)).await?;
+            shard.seal_chunks(volume_id, transaction_id, base_lsn, chunk_count).await
+        };
+        let describe =
+            |cause: Error| error!(Unavailable, "cannot stage the script's pages: {cause}");
+        let staged = upload.await.map_err(describe)?;
+        let content = staged.get_content_digest();
+        Ok(PageChange { page_count, content, staged: Some(staged), ..PageChange::default() })
+    }
+}

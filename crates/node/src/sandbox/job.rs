@@ -1,0 +1,108 @@
+//! The node's side of one script in a worker: it sends the script, and then the pages that it reads.
+
+use std::{borrow::Cow, time::Duration};
+
+use lazypage_core::{CompressedPage, PageIndex, Result, error, script::Script};
+use lazypage_script::{RunOptions, Sandbox};
+
+use super::{
+    Interruption, ScriptResult,
+    protocol::{Job, NodeMessage, WorkerEvent, WorkerMessage, encode_message},
+    source::SharedPages,
+    worker_pool::WorkerLease,
+};
+
+/// The uncompressed size of the pages that a worker gets at once during a scan.
+const MAX_READ_AHEAD_BYTES: usize = 1 << 20;
+/// The CPU time that a traced script earns by reading, so that a scan of any size can finish.
+const TRACE_CPU_TIME_PER_KIB: Duration = Duration::from_micros(60);
+
+/// Serves the page reads of `script` until it ends. If this future is dropped, so is the process.
+pub async fn run_job(
+    lease: &mut WorkerLease,
+    shared: &SharedPages,
+    script: &Script,
+    options: &RunOptions,
+) -> Result<ScriptResult, Interruption> {
+    let job = create_job(shared, script, options);
+    let max_window = MAX_READ_AHEAD_BYTES / job.page_size.as_usize();
+    let limits = options.sandbox.unwrap_or_default();
+    let mut message = encode_message(&NodeMessage::Run(Box::new(job)))?;
+    lease.is_reusable = false;
+    let worker = lease.get_worker()?;
+    let (mut interruption, mut next_index) = (None, None);
+    let result = loop {
+        let Some(WorkerMessage { read_indexes, event }) = worker.exchange_message(message).await?
+        else {
+            let limit = limits.max_cpu_time;
+            let error = error!(LimitExceeded, "the transaction exceeds max_cpu_time of {limit:?}");
+            return interruption.map_or(Ok(Err(error)), Err);
+        };
+        let traced = {
+            let mut pages = shared.0.lock();
+            (read_indexes.iter()).try_for_each(|&it| {
+                if pages.is_applied(it) { pages.trace_page(it) } else { Ok(()) }
+            })
+        };
+        interruption = interruption.or(traced.err());
+        let index = match event {
+            WorkerEvent::PageMiss(index) => index,
+            WorkerEvent::Finished(result) => break result,
+            WorkerEvent::MorePages(_) => break Err(error!(Internal, "a SQL worker lost its turn")),
+        };
+        // The window doubles for as long as the script uses what was read ahead.
+        let is_scan = read_indexes.len() > 1 || next_index == Some(index);
+        let window = if is_scan { (2 * read_indexes.len()).clamp(1, max_window) } else { 1 };
+        let mut pages = Vec::new();
+        if interruption.is_none() {
+            match read_consecutive_pages(shared, index, window).await {
+                Ok(found) => pages = found,
+                Err(error) => interruption = Some(error.into()),
+            }
+        }
+        next_index = index.checked_add(pages.len() as u32);
+        message = encode_message(&NodeMessage::Pages(pages))?;
+    };
+    let changes = result.iter().flatten().filter_map(|output| output.changes.as_ref());
+    lease.is_reusable = limits.max_memory_bytes <= Sandbox::default().max_memory_bytes
+        && !changes.into_iter().any(|changes| changes.has_more);
+    interruption.map_or_else(|| Ok(result?), Err)
+}
+
+fn create_job<'a>(shared: &SharedPages, script: &'a Script, options: &'a RunOptions) -> Job<'a> {
+    let pages = shared.0.lock();
+    let page_size = pages.view.get_info().page_size;
+    let earned_time = TRACE_CPU_TIME_PER_KIB * u32::from(page_size) / 1024;
+    Job {
+        page_size,
+        page_count: pages.snapshot.page_count,
+        version: pages.snapshot.version,
+        script: Cow::Borrowed(script),
+        options: Cow::Borrowed(options),
+        cpu_time_per_page: pages.trace.as_ref().map_or(Duration::ZERO, |_| earned_time),
+    }
+}
+
+/// Returns at least the page at `first_index`, and at most `max_count` pages.
+async fn read_consecutive_pages(
+    shared: &SharedPages,
+    first_index: PageIndex,
+    max_count: usize,
+) -> Result<Vec<CompressedPage>> {
+    let (view, indexes) = {
+        let pages = shared.0.lock();
+        let indexes = (first_index..).take_while(|index| pages.is_applied(*index)).take(max_count);
+        let indexes: Vec<_> = indexes.collect();
+        if indexes.is_empty() {
+            let page = pages.overlay.find_page(first_index).cloned().unwrap_or_default();
+            return Ok(vec![CompressedPage(page)]);
+        }
+        (pages.view.clone(), indexes)
+    };
+    let pages = match view.read_pages(&indexes).await {
+        // The script may not need the page that cannot be read.
+        Err(_) if indexes.len() > 1 => view.read_pages(&[first_index]).await,
+        result => result,
+    };
+    Ok(pages?.into_iter().map(|found| found.page).collect())
+}

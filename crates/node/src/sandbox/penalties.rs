@@ -1,0 +1,103 @@
+//! Bounds the time that scripts waste inline before they go to a worker. No I/O or clock.
+//!
+//! Wasted time is charged to the device and to the SQL text, each within its volume. While either is
+//! over its allowance, its scripts skip the inline attempt.
+
+use std::{
+    hash::{BuildHasher, Hash, Hasher, RandomState},
+    time::{Duration, Instant},
+};
+
+use lazypage_core::{VolumeId, script::Script};
+use parking_lot::RwLock;
+use quick_cache::sync::Cache;
+
+/// Wasted time is repaid at this multiple, so one key wastes at most 1% of a core.
+const REPAYMENT_FACTOR: u32 = 100;
+/// The debt that is tolerated.
+const MAX_DEBT: Duration = Duration::from_secs(2);
+/// More wall time than this in one attempt may be a stall of the machine.
+const MAX_CHARGED_TIME: Duration = Duration::from_millis(15);
+const CAPACITY: usize = 16_384;
+
+/// The debts of a node's devices and SQL texts.
+pub struct Penalties {
+    hasher: RandomState,
+    /// When the debt of each key is repaid.
+    repayment_times: Cache<u64, Instant>,
+    /// The latest of those times.
+    latest_repayment_time: RwLock<Option<Instant>>,
+}
+
+impl Default for Penalties {
+    fn default() -> Self {
+        let (hasher, latest_repayment_time) = Default::default();
+        Self { hasher, repayment_times: Cache::new(CAPACITY), latest_repayment_time }
+    }
+}
+
+impl Penalties {
+    fn compute_keys(&self, volume_id: VolumeId, device: &str, script: &Script) -> [u64; 2] {
+        let mut hasher = self.hasher.build_hasher();
+        volume_id.hash(&mut hasher);
+        script.statements.iter().for_each(|statement| statement.sql.hash(&mut hasher));
+        [hasher.finish(), self.hasher.hash_one((device, volume_id))]
+    }
+
+    /// Returns whether `script` may be attempted inline.
+    pub fn permits_attempt(
+        &self,
+        (volume_id, device): (VolumeId, &str),
+        script: &Script,
+        now: Instant,
+    ) -> bool {
+        let is_tolerated = |time: Option<Instant>| time.is_none_or(|time| time <= now + MAX_DEBT);
+        is_tolerated(*self.latest_repayment_time.read())
+            || (self.compute_keys(volume_id, device, script).iter())
+                .all(|key| is_tolerated(self.repayment_times.get(key)))
+    }
+
+    /// Records that an inline attempt of `script` has wasted `duration`.
+    pub fn charge_time(
+        &self,
+        (volume_id, device): (VolumeId, &str),
+        script: &Script,
+        duration: Duration,
+        now: Instant,
+    ) {
+        for key in self.compute_keys(volume_id, device, script) {
+            let start_time = self.repayment_times.get(&key).map_or(now, |time| time.max(now));
+            let time = start_time + duration.min(MAX_CHARGED_TIME) * REPAYMENT_FACTOR;
+            self.repayment_times.insert(key, time);
+            let mut latest_time = self.latest_repayment_time.write();
+            *latest_time = latest_time.max(Some(time));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazypage_core::script::Statement;
+
+    use super::*;
+
+    #[test]
+    fn repeated_waste_excludes_its_device_and_its_sql_until_it_is_repaid() {
+        let (penalties, now, volume) = (Penalties::default(), Instant::now(), VolumeId([1; 16]));
+        let [slow, fast] = ["slow", "fast"]
+            .map(|sql| Script { statements: vec![Statement::new(sql)], ..Script::default() });
+        penalties.charge_time((volume, "a"), &slow, Duration::from_secs(9), now);
+        assert!(penalties.permits_attempt((volume, "a"), &slow, now));
+        penalties.charge_time((volume, "a"), &slow, Duration::from_secs(9), now);
+        for (owner, script, seconds, expected) in [
+            ((volume, "a"), &fast, 0, false),
+            ((volume, "b"), &slow, 0, false),
+            ((volume, "b"), &fast, 0, true),
+            ((VolumeId([2; 16]), "a"), &slow, 0, true),
+            ((volume, "a"), &slow, 1, true),
+        ] {
+            let time = now + Duration::from_secs(seconds);
+            assert_eq!(penalties.permits_attempt(owner, script, time), expected, "{owner:?}");
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! The scripts of one request on one snapshot, outside the volume's serial path.
+
+use std::time::{Duration, Instant};
+
+use lazypage_core::{
+    ErrorKind, PageIndex, Result, bail, limits::check_limit, script::Script, wire::SnapshotInfo,
+};
+use lazypage_script::RunOptions;
+use lazypage_shard::SnapshotView;
+
+use super::{
+    Changes, InlineRunner, Interruption, PageList, ScriptResult, Trace,
+    job::run_job,
+    protocol::{NodeMessage, WorkerEvent, WorkerMessage, encode_message},
+    worker_pool::WorkerLease,
+};
+use crate::{context::Context, memory::Reservation};
+
+/// Each miss repeats an inline run, so a script with more misses goes to a worker.
+const MAX_MISS_COUNT: usize = 128;
+/// After this much inline time, the remaining scripts of a session go to a worker.
+const MAX_INLINE_TIME: Duration = Duration::from_millis(50);
+/// After this much inline time, other tasks get the thread.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+/// The limit on the changes that later scripts see.
+const MAX_KEPT_BYTES: usize = 256 << 20;
+
+/// Runs scripts inline if it can, and otherwise in a worker.
+///
+/// An outer error is the server's. The session's scripts can then be run again later.
+pub struct SqlSession<'a> {
+    context: &'a Context<'a>,
+    info: SnapshotInfo,
+    runner: InlineRunner,
+    worker: Option<WorkerLease>,
+    /// Pages that are likely to be read. They are all fetched at the first miss.
+    pub predicted_indexes: Vec<PageIndex>,
+    inline_time: Duration,
+    kept_count: u64,
+    memory: Reservation,
+}
+
+impl<'a> SqlSession<'a> {
+    pub fn new(context: &'a Context<'a>, view: SnapshotView) -> Self {
+        Self {
+            context,
+            info: view.get_info(),
+            runner: InlineRunner::new(view),
+            worker: None,
+            predicted_indexes: Vec::new(),
+            inline_time: Duration::ZERO,
+            kept_count: 0,
+            memory: context.memory.create_sibling(),
+        }
+    }
+
+    /// Moves to another snapshot of the volume. Only the worker is kept.
+    pub fn replace_view(&mut self, view: SnapshotView) {
+        *self = Self { worker: self.worker.take(), ..Self::new(self.context, view) };
+    }
+
+    /// Returns the snapshot that the scripts run on.
+    pub fn get_info(&self) -> SnapshotInfo {
+        self.info
+    }
+
+    /// Starts or ends a trace, and returns the previous one.
+    pub fn replace_trace(&mut self, trace: Option<Trace>) -> Option<Trace> {
+        std::mem::replace(&mut self.runner.lock_pages().trace, trace)
+    }
+
+    /// Runs `script`. With `keeps_changes`, later scripts see its changes. The result has none.
+    pub async fn run_script(
+        &mut self,
+        script: &Script,
+        options: &RunOptions,
+        keeps_changes: bool,
+    ) -> Result<ScriptResult, Interruption> {
+        let mut result = match self.run_inline(script, options).await {
+            Err(Interruption::LimitReached) => self.run_in_worker(script, options).await,
+            result => result,
+        }?;
+        let changes = result.as_mut().ok().and_then(|output| output.changes.take());
+        if let Some(changes) = changes.filter(|_| keeps_changes) {
+            match self.keep_changes(changes).await {
+                Err(error) if error.kind == ErrorKind::LimitExceeded => result = Err(error),
+                result => result?,
+            }
+        }
+        self.worker = None;
+        Ok(result)
+    }
+
+    /// Runs `script` on this thread, again after each page that it has to wait for.
+    pub async fn run_inline(
+        &mut self,
+        script: &Script,
+        options: &RunOptions,
+    ) -> Result<ScriptResult, Interruption> {
+        let penalties = &self.context.node.penalties;
+        let owner = (self.info.volume_id, self.context.claims.device.as_str());
+        if !penalties.permits_attempt(owner, script, Instant::now()) {
+            return Err(Interruption::LimitReached);
+        }
+        let initial_time = self.inline_time;
+        for _ in 0..MAX_MISS_COUNT {
+            if self.inline_time > MAX_INLINE_TIME {
+                break;
+            }
+            let started_at = Instant::now();
+            let result = self.runner.run_script(script, options);
+            let duration = started_at.elapsed();
+            self.inline_time += duration;
+            match result {
+                Err(Interruption::PageMiss(index)) => self.fetch_page(index).await?,
+                Err(Interruption::LimitReached) => break,
+                result => {
+                    if duration > TIME_SLICE {
+                        tokio::task::yield_now().await;
+                    }
+                    return result;
+                }
+            }
+        }
+        penalties.charge_time(owner, script, self.inline_time - initial_time, Instant::now());
+        Err(Interruption::LimitReached)
+    }
+
+    /// Waits for a page of the snapshot, and holds it until the session ends.
+    pub async fn fetch_page(&mut self, index: PageIndex) -> Result<()> {
+        self.runner.release_connection();
+        let mut indexes = std::mem::take(&mut self.predicted_indexes);
+        indexes.push(index);
+        self.memory.add_bytes(indexes.len() * self.info.page_size.as_usize())?;
+        let view = self.runner.lock_pages().view.clone();
+        let pages = view.read_raw_pages(&indexes).await?.into_iter().map(|page| page.bytes);
+        self.runner.lock_pages().fetched.extend(indexes.into_iter().zip(pages));
+        Ok(())
+    }
+
+    /// Makes the following scripts run in a worker outside the pool and the memory budget.
+    pub fn start_dedicated_worker(&mut self) -> Result<()> {
+        self.worker = Some(WorkerLease::start_dedicated()?);
+        Ok(())
+    }
+
+    /// Waits until the session has a worker, which it keeps.
+    pub async fn lease_worker(&mut self) -> Result<()> {
+        self.runner.release_connection();
+        if self.worker.is_none() {
+            let owner = (self.info.volume_id, self.context.claims.device.clone());
+            let lease = Box::pin(self.context.node.workers.lease_worker(owner));
+            self.worker = Some(self.context.wait_with_progress(lease, || true).await?);
+        }
+        Ok(())
+    }
+
+    /// Runs `script` in the session's worker.
+    pub async fn run_in_worker(
+        &mut self,
+        script: &Script,
+        options: &RunOptions,
+    ) -> Result<ScriptResult, Interruption> {
+        self.lease_worker().await?;
+        metrics::counter!("lazypage_worker_scripts_total").increment(1);
+        let lease = self.worker.as_mut().expect("a worker was just leased");
+        let run = Box::pin(run_job(lease, &self.runner.pages, script, options));
+        self.context.wait_with_progress(run, || true).await
+    }
+
+    /// Returns the next changed pages of the last script, or none if there are no more.
+    pub async fn read_more_pages(&mut self) -> Result<PageList> {
+        let worker = self.worker.as_mut().expect("a worker has the pages").get_worker()?;
+        match worker.exchange_message(encode_message(&NodeMessage::ReadMorePages)?).await? {
+            Some(WorkerMessage { event: WorkerEvent::MorePages(pages), .. }) => pages,
+            _ => bail!(Internal, "the SQL worker did not send the changed pages"),
+        }
+    }
+
+    async fn keep_changes(&mut self, changes: Changes) -> Result<()> {
+        let Changes { page_count, pages: mut batch, has_more } = changes;
+        let mut kept_bytes = self.runner.lock_pages().overlay.count_bytes();
+        let mut changed = PageList::new();
+        while !batch.is_empty() {
+            let byte_count = batch.len() * self.info.page_size.as_usize();
+            kept_bytes += byte_count;
+            check_limit("the size of a request's changed pages", kept_bytes, MAX_KEPT_BYTES)?;
+            self.memory.add_bytes(byte_count)?;
+            changed.append(&mut batch);
+            if has_more {
+                batch = self.read_more_pages().await?;
+            }
+        }
+        self.kept_count += 1;
+        let mut pages = self.runner.lock_pages();
+        pages.overlay.truncate_pages(page_count);
+        pages.overlay.insert_pages(self.kept_count, changed);
+        pages.applied_page_count = pages.applied_page_count.min(page_count);
+        pages.snapshot.page_count = page_count;
+        // Versions are hashes, so no snapshot has this one.
+        pages.snapshot.version = pages.snapshot.version.wrapping_add(1);
+        let version = pages.snapshot.version;
+        drop(pages);
+        self.runner.confirm_changes(version);
+        Ok(())
+    }
+}

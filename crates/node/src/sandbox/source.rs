@@ -1,0 +1,108 @@
+//! The pages that a script sees: an applied snapshot, and uncommitted pages on top of it.
+
+use std::{collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use lazypage_core::{PageIndex, PageSet, PageSize, Result, error, wire::SnapshotInfo};
+use lazypage_script::{PageSource, SourceSnapshot};
+use lazypage_sequencer::PendingPages;
+use lazypage_shard::SnapshotView;
+use parking_lot::Mutex;
+
+use super::Interruption;
+
+/// Describes a snapshot to the VFS.
+pub fn describe_snapshot(info: &SnapshotInfo) -> SourceSnapshot {
+    SourceSnapshot { page_count: info.page_count, version: u128::from_le_bytes(info.id.hash.0) }
+}
+
+/// The applied pages that scripts have read and a device lacks.
+pub struct Trace {
+    /// In the order of their first use.
+    pub indexes: Vec<PageIndex>,
+    /// The pages that the device has, and `indexes`.
+    pub known_pages: PageSet,
+    /// A script is interrupted when it needs more pages than this.
+    pub max_page_count: usize,
+}
+
+/// The state behind a [`SharedPages`].
+pub struct Pages {
+    pub view: SnapshotView,
+    /// What SQLite sees: `view` with `overlay`.
+    pub snapshot: SourceSnapshot,
+    pub overlay: PendingPages,
+    /// A page from this index on is in `overlay`, or all zeros.
+    pub applied_page_count: u32,
+    /// Pages of `view` that were missed. They stay here even if the shared cache evicts them.
+    pub fetched: HashMap<PageIndex, Bytes>,
+    pub trace: Option<Trace>,
+    /// Why the first failed read of the running script failed.
+    pub interruption: Option<Interruption>,
+}
+
+impl Pages {
+    pub fn new(view: SnapshotView) -> Self {
+        let (info, (overlay, fetched, trace, interruption)) = (view.get_info(), Default::default());
+        let (snapshot, applied_page_count) = (describe_snapshot(&info), info.page_count);
+        Self { view, snapshot, overlay, applied_page_count, fetched, trace, interruption }
+    }
+
+    /// Returns whether the page at `index` comes from `view`.
+    pub fn is_applied(&self, index: PageIndex) -> bool {
+        index < self.applied_page_count && self.overlay.find_page(index).is_none()
+    }
+
+    /// Adds the applied page at `index` to the trace, if there is one.
+    pub fn trace_page(&mut self, index: PageIndex) -> Result<(), Interruption> {
+        let Some(trace) = &mut self.trace else { return Ok(()) };
+        if !trace.known_pages.contains(index) {
+            if trace.indexes.len() >= trace.max_page_count {
+                return Err(Interruption::TraceFull);
+            }
+            trace.known_pages.insert(index);
+            trace.indexes.push(index);
+        }
+        Ok(())
+    }
+
+    /// Returns a page without waiting. It is empty if it is all zeros.
+    pub fn find_page(&mut self, index: PageIndex) -> Result<Bytes, Interruption> {
+        if !self.is_applied(index) {
+            return Ok(self.overlay.find_page(index).cloned().unwrap_or_default());
+        }
+        self.trace_page(index)?;
+        if let Some(page) = self.fetched.get(&index) {
+            return Ok(page.clone());
+        }
+        let page = self.view.try_read_raw_page(index).map_err(Interruption::Fault)?;
+        page.map(|page| page.bytes).ok_or(Interruption::PageMiss(index))
+    }
+}
+
+/// A page source that never waits. Its connection and its owner share the state.
+#[derive(Clone)]
+pub struct SharedPages(pub Arc<Mutex<Pages>>);
+
+impl PageSource for SharedPages {
+    fn get_page_size(&self) -> PageSize {
+        self.0.lock().view.get_info().page_size
+    }
+
+    fn begin_read(&mut self) -> Result<SourceSnapshot> {
+        Ok(self.0.lock().snapshot)
+    }
+
+    fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
+        let mut pages = self.0.lock();
+        match pages.find_page(index) {
+            Ok(found) if found.is_empty() => page.fill(0),
+            Ok(found) => page.copy_from_slice(&found),
+            Err(interruption) => {
+                pages.interruption.get_or_insert(interruption);
+                return Err(error!(NotResident, "the read of page {index} was interrupted"));
+            }
+        }
+        Ok(())
+    }
+}
