@@ -62,6 +62,8 @@ pub enum ErrorKind {
     Io,
     /// An invariant of lazypage does not hold.
     Internal,
+    /// The statement or call is valid, but this write mode or platform does not offer it.
+    Unsupported,
 }
 
 impl ErrorKind {
@@ -89,13 +91,22 @@ pub struct Error {
     pub conflict: Option<Box<Conflict>>,
     /// The write that this error concerns.
     pub transaction_id: Option<TransactionId>,
+    /// SQLite's extended result code, if SQLite reported the error.
+    pub sqlite_code: Option<i32>,
 }
 
 impl Error {
     /// Creates an error without details.
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         let message = message.into();
-        Self { kind, message, retry_after_ms: None, conflict: None, transaction_id: None }
+        Self {
+            kind,
+            message,
+            retry_after_ms: None,
+            conflict: None,
+            transaction_id: None,
+            sqlite_code: None,
+        }
     }
 
     /// Creates an [`ErrorKind::Overloaded`] error.

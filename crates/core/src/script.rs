@@ -7,16 +7,25 @@
 mod conflict;
 mod expectation;
 mod read_token;
+mod rowid_history;
 mod rowids;
+mod settings;
 pub mod tokens;
 mod value;
+pub mod write_set;
 
 pub use conflict::{Conflict, ConflictKind};
 pub use expectation::{ColumnTag, Expectation, ResultExpectation, TableExpectation};
 pub use read_token::{ReadToken, TokenQuery};
-pub use rowids::{RowidCopy, RowidGuard, RowidRange, RowidUsage};
+pub use rowid_history::{ReusedRowids, RowidChanges, RowidHistory};
+pub use rowids::{
+    ROWID_SLOT_COUNT, RowidAllocator, RowidReservation, RowidSequence, RowidSource,
+    convert_to_placeholder, is_placeholder,
+};
 use serde::{Deserialize, Serialize};
+pub use settings::{Counters, Setting, Settings, TimeZone, is_tuning_pragma, parse_pragma_boolean};
 pub use value::{Rows, Value};
+pub use write_set::{RowChange, RowChangeKind, WriteSet};
 
 use crate::{Digest, Error};
 
@@ -24,10 +33,13 @@ use crate::{Digest, Error};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Statement {
     pub sql: String,
-    /// Values by parameter position. A parameter past the end is looked up by name: first among
-    /// the `bind` names of earlier statements, then in [`Script::parameters`].
+    /// Values by parameter position. A parameter past the end is looked up by name: in
+    /// `named_parameters`, among the `bind` names of earlier statements, and in [`Script::parameters`].
     #[serde(with = "crate::decoded_size::counted_list")]
     pub parameters: Vec<Value>,
+    /// Named parameters of this statement alone.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub named_parameters: Vec<(String, Value)>,
     /// Names for the leading columns of the first row, for later statements.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub bind: Vec<String>,
@@ -35,9 +47,9 @@ pub struct Statement {
     pub optional: bool,
     /// What the device saw. Set by recording; `None` in `script` mode.
     pub expect: Option<Expectation>,
-    /// Rows of earlier queued writes that this statement refers to by rowid. Set by recording.
-    #[serde(with = "crate::decoded_size::counted_list")]
-    pub rowid_guards: Vec<RowidGuard>,
+    /// How many of the script's rowids belong to this statement, in each table. Set by recording.
+    /// Without it, the statement takes as many as it needs.
+    pub rowid_count: Option<u32>,
 }
 
 impl Statement {
@@ -48,7 +60,7 @@ impl Statement {
 }
 
 /// Statements that run as one transaction.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Script {
     #[serde(with = "crate::decoded_size::counted_list")]
     pub statements: Vec<Statement>,
@@ -59,68 +71,39 @@ pub struct Script {
     pub time_ms: u64,
     /// The seed of `random()` and `randomblob()`. Use a new random value for each transaction.
     pub seed: u64,
-    /// Whether foreign keys are enforced. On by default.
-    pub foreign_keys: bool,
+    /// The settings at the start. A pragma can change them for the later statements.
+    pub settings: Settings,
+    pub time_zone: TimeZone,
     /// The `user_version` that the script was written for. Recording fills it in if absent.
     pub user_version: Option<i32>,
     pub based_on: Option<ReadToken>,
-    /// The rowids that the script's inserts received on the device. Set by recording.
-    pub rowids: Box<RowidUsage>,
-    /// What the script wrote on the device. Set by recording, and not uploaded.
-    pub write_set: WriteSet,
-}
-
-/// The rows that a script wrote, for finding the queued writes that depend on it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct WriteSet {
-    /// Hashes of (table, key), ascending.
-    #[serde(with = "crate::decoded_size::counted_list")]
-    pub row_hashes: Vec<u64>,
-    /// Every later write depends on the script: it changed the schema or too many rows to list, or
-    /// the application has seen a value computed from its rowids.
-    pub is_unbounded: bool,
-}
-
-impl Default for Script {
-    fn default() -> Self {
-        Self {
-            statements: Vec::new(),
-            parameters: Vec::new(),
-            time_ms: 0,
-            seed: 0,
-            foreign_keys: true,
-            user_version: None,
-            based_on: None,
-            rowids: Box::default(),
-            write_set: WriteSet::default(),
-        }
-    }
+    pub rowids: RowidSource,
+    pub write_set: Box<WriteSet>,
 }
 
 impl Script {
     /// Returns the script without the parts that only the device needs. Upload this form.
     pub fn to_wire(&self) -> Self {
-        let mut script = self.clone();
+        let mut script = Self {
+            statements: self.statements.clone(),
+            parameters: self.parameters.clone(),
+            time_zone: self.time_zone.clone(),
+            based_on: self.based_on.clone(),
+            rowids: self.rowids.clone(),
+            write_set: Box::default(),
+            ..*self
+        };
         let queries = script.based_on.iter_mut().flat_map(|token| &mut token.queries);
         for statement in script.statements.iter_mut().chain(queries.map(|q| &mut q.statement)) {
             statement.expect.iter_mut().for_each(Expectation::clear_samples);
-            statement.rowid_guards.iter_mut().for_each(|guard| guard.expected.sample = None);
         }
-        script.rowids.inserted.clear();
-        script.rowids.copies.clear();
-        script.rowids.sparse_tables.clear();
-        script.write_set = WriteSet::default();
         script
     }
 
-    /// Removes everything that recording added, and `based_on`, for a forced retry.
+    /// Removes the expectations and `based_on`, for a forced retry. The script keeps its rowids.
     pub fn clear_expectations(&mut self) {
-        for statement in &mut self.statements {
-            statement.expect = None;
-            statement.rowid_guards.clear();
-        }
+        self.statements.iter_mut().for_each(|statement| statement.expect = None);
         self.based_on = None;
-        *self.rowids = RowidUsage::default();
     }
 
     /// Returns whether every statement has an expectation.
@@ -128,22 +111,20 @@ impl Script {
         self.statements.iter().all(|statement| statement.expect.is_some())
     }
 
-    /// Returns whether this script builds on `earlier`, a queued write of the same device: it
-    /// writes a row that `earlier` wrote, or names a rowid that `earlier` inserted.
-    pub fn depends_on(&self, earlier: &Script) -> bool {
-        let earlier_hashes = &earlier.write_set.row_hashes;
-        earlier.write_set.is_unbounded
-            || (self.write_set.is_unbounded && !earlier_hashes.is_empty())
-            || self.write_set.row_hashes.iter().any(|h| earlier_hashes.binary_search(h).is_ok())
-            || self.uses_rowids_of(earlier)
-    }
-
-    /// Returns a digest of the SQL and the parameters. Recording and pinning do not change it.
+    /// Returns a digest of the SQL and the parameters. Recording does not change it.
+    ///
+    /// Outcome records store it, so it must never change for a given script.
     pub fn compute_digest(&self) -> Digest {
         let statements: Vec<_> = (self.statements.iter())
             .map(|s| (&s.sql, &s.parameters, &s.bind, s.optional))
             .collect();
-        let bytes = postcard::to_stdvec(&(statements, &self.parameters));
+        let mut bytes = postcard::to_stdvec(&(statements, &self.parameters));
+        for (index, statement) in self.statements.iter().enumerate() {
+            if !statement.named_parameters.is_empty() {
+                let named = (index, &statement.named_parameters);
+                bytes = bytes.and_then(|bytes| postcard::to_extend(&named, bytes));
+            }
+        }
         Digest::hash_bytes(&bytes.expect("serializing to a vector cannot fail"))
     }
 

@@ -1,8 +1,11 @@
-//! The outcome record as release 0.1.0 stored it in logs, checkpoints, layers and outboxes.
+//! Outcome records and scripts as release 0.1.0 stored them in logs, checkpoints, layers and outboxes.
 //!
 //! Postcard encodes by position, so these definitions must never change. Only the conversions to
 //! the current types do.
 
+mod recorded_script;
+
+pub use recorded_script::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, ErrorKind, Lsn, SnapshotId, TransactionId, script};
@@ -109,7 +112,7 @@ impl From<Error> for crate::Error {
     fn from(error: Error) -> Self {
         let Error { kind, message, retry_after_ms, conflict, transaction_id } = error;
         let conflict = conflict.map(|conflict| Box::new((*conflict).into()));
-        Self { kind, message, retry_after_ms, conflict, transaction_id }
+        Self { kind, message, retry_after_ms, conflict, transaction_id, sqlite_code: None }
     }
 }
 
@@ -130,8 +133,7 @@ impl From<ConflictKind> for script::ConflictKind {
             ConflictKind::EmptyBind => Self::EmptyBind,
             ConflictKind::NoRowChanged => Self::NoRowChanged,
             ConflictKind::ConstraintChanged => Self::ConstraintChanged,
-            ConflictKind::RowidReassigned => Self::RowidReassigned,
-            ConflictKind::RowidGuardFailed => Self::RowidGuardFailed,
+            ConflictKind::RowidReassigned | ConflictKind::RowidGuardFailed => Self::RowsChanged,
         }
     }
 }
@@ -139,16 +141,11 @@ impl From<ConflictKind> for script::ConflictKind {
 impl From<Rows> for script::Rows {
     fn from(Rows { columns, rows, inserted_rowids }: Rows) -> Self {
         let convert_row = |row: Vec<Value>| row.into_iter().map(Into::into).collect();
-        let convert_range = |RowidRange { table, first, last }| script::RowidRange {
-            table,
-            first,
-            last,
-            is_derived: false,
-        };
         Self {
             columns,
             rows: rows.into_iter().map(convert_row).collect(),
-            inserted_rowids: inserted_rowids.into_iter().map(convert_range).collect(),
+            last_insert_rowid: inserted_rowids.last().map_or(0, |range| range.last),
+            ..Self::default()
         }
     }
 }

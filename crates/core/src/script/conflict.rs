@@ -11,6 +11,8 @@ use crate::{Error, ErrorKind};
 const MESSAGE_ROW_COUNT: usize = 4;
 /// Characters of a value or statement that an error message shows.
 const MESSAGE_TEXT_LENGTH: usize = 200;
+/// Characters of one side's rows that an error message shows.
+const MESSAGE_ROWS_LENGTH: usize = 800;
 
 /// Which check failed. The variant order is part of the wire and stored formats: append only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,10 +30,9 @@ pub enum ConflictKind {
     NoRowChanged,
     /// A statement violated a constraint that it satisfied on the device, or the reverse.
     ConstraintChanged,
-    /// An insert received another rowid than the one that the application has seen.
-    RowidReassigned,
-    /// A statement names a rowid of an earlier queued write, and another row has that rowid.
-    RowidGuardFailed,
+    /// A rowid of the script's reservation is in use, because the replica was cloned or restored,
+    /// or because another writer chose that number.
+    RowidTaken,
 }
 
 /// Why a write conflicts.
@@ -43,7 +44,7 @@ pub struct Conflict {
     /// The table whose rows differ, if the conflict concerns one.
     pub table: Option<String>,
     /// Rows that the device saw and the re-execution did not. For `RowsChanged`, the first two
-    /// columns are `(image)`, such as `before update`, and the rowid, NULL if it is provisional.
+    /// columns are `(image)`, such as `before update`, and the rowid.
     pub expected: Rows,
     /// Rows that the re-execution saw and the device did not, in the same form.
     pub found: Rows,
@@ -86,18 +87,14 @@ impl Conflict {
                 let tables = &statement.expect.as_ref()?.tables;
                 &tables.iter().find(|expected| is_conflicting_table(&expected.table))?.sample
             }
-            ConflictKind::RowidGuardFailed => {
-                let mut guards = statement.rowid_guards.iter();
-                &guards.find(|guard| is_conflicting_table(&guard.table))?.expected.sample
-            }
             _ => return None,
         };
         sample.as_deref()
     }
 }
 
-fn abbreviate_text(text: &str) -> String {
-    match text.char_indices().nth(MESSAGE_TEXT_LENGTH) {
+fn abbreviate_text(text: &str, length: usize) -> String {
+    match text.char_indices().nth(length) {
         Some((end, _)) => format!("{}...", &text[..end]),
         None => text.to_owned(),
     }
@@ -105,7 +102,7 @@ fn abbreviate_text(text: &str) -> String {
 
 fn format_rows(rows: &Rows) -> String {
     let format_field = |(column, value): (&String, &Value)| {
-        format!("{column}={}", abbreviate_text(&value.to_string()))
+        format!("{column}={}", abbreviate_text(&value.to_string(), MESSAGE_TEXT_LENGTH))
     };
     let mut parts: Vec<String> = (rows.rows.iter().take(MESSAGE_ROW_COUNT))
         .map(|row| rows.columns.iter().zip(row).map(format_field).collect::<Vec<_>>().join(", "))
@@ -128,19 +125,20 @@ impl fmt::Display for Conflict {
             ConflictKind::ConstraintChanged => {
                 ("statement", "has another constraint result than on the device")
             }
-            ConflictKind::RowidReassigned => {
-                ("statement", "inserts other rowids than the application has seen")
-            }
-            ConflictKind::RowidGuardFailed => ("statement", "names a rowid that another row has"),
+            ConflictKind::RowidTaken => ("statement", "was given a rowid that another row has"),
         };
-        let sql = abbreviate_text(self.sql.trim());
+        let sql = abbreviate_text(self.sql.trim(), MESSAGE_TEXT_LENGTH);
         write!(formatter, "{subject} {} ({sql}) {reason}", self.statement_index)?;
         if let Some(table) = &self.table {
             write!(formatter, ", in table {table}")?;
         }
         for (label, rows) in [("expected", &self.expected), ("found", &self.found)] {
             if !rows.columns.is_empty() {
-                write!(formatter, "; {label} {}", format_rows(rows))?;
+                write!(
+                    formatter,
+                    "; {label} {}",
+                    abbreviate_text(&format_rows(rows), MESSAGE_ROWS_LENGTH)
+                )?;
             }
         }
         Ok(())

@@ -54,13 +54,13 @@ pub struct ResultExpectation {
 pub struct TableExpectation {
     pub table: String,
     pub columns: Vec<ColumnTag>,
-    /// Positions in `columns` whose new values are copies of rowids that the server may reassign.
-    pub reassignable_columns: Vec<u16>,
-    /// Rows from this rowid upward were inserted by unconfirmed writes, so they are compared
-    /// without their rowid.
-    pub first_provisional_rowid: Option<i64>,
+    /// Covers the keys, the old and new values of an update's assigned columns, and the whole of
+    /// each inserted or deleted row.
     #[serde(with = "postcard::fixint::le")]
     pub digest: u64,
+    /// Covers the whole old image of each updated row. It is compared only if one of their rowids
+    /// may have been reused, and is absent if their keys rule that out.
+    pub row_digest: Option<[u8; 8]>,
     /// The first row images, to explain a conflict. Not uploaded.
     pub sample: Option<Box<Rows>>,
 }

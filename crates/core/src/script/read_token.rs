@@ -7,10 +7,11 @@ use std::{fmt, str::FromStr};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 
-use super::Statement;
-use crate::{Error, Result, bail, error};
+use super::{Settings, Statement, TimeZone};
+use crate::{Error, Result, bail, error, version1};
 
-const FORMAT_PREFIX: &str = "r1.";
+const FORMAT_PREFIX: &str = "r2.";
+const VERSION_1_PREFIX: &str = "r1.";
 
 /// Queries and the digests of their results. Independent of any snapshot, so it survives syncs and
 /// restarts. `to_string` and `parse` convert to and from its text form.
@@ -20,12 +21,14 @@ pub struct ReadToken {
     pub queries: Vec<TokenQuery>,
 }
 
-/// One query, with all its parameters by position, and the time and seed that it ran with.
+/// One query, with all its parameters by position, and the environment that it ran in.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TokenQuery {
     pub statement: Statement,
     pub time_ms: u64,
     pub seed: u64,
+    pub settings: Settings,
+    pub time_zone: TimeZone,
 }
 
 impl ReadToken {
@@ -46,11 +49,17 @@ impl FromStr for ReadToken {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let Some(payload) = text.strip_prefix(FORMAT_PREFIX) else {
+        let token = if let Some(payload) = text.strip_prefix(FORMAT_PREFIX) {
+            decode_payload(payload)
+        } else if let Some(payload) = text.strip_prefix(VERSION_1_PREFIX) {
+            decode_payload::<version1::ReadToken>(payload).map(Into::into)
+        } else {
             bail!(InvalidArgument, "a read token must start with its version, {FORMAT_PREFIX:?}");
         };
-        (URL_SAFE_NO_PAD.decode(payload).ok())
-            .and_then(|bytes| postcard::from_bytes(&bytes).ok())
-            .ok_or_else(|| error!(InvalidArgument, "the read token is truncated or malformed"))
+        token.ok_or_else(|| error!(InvalidArgument, "the read token is truncated or malformed"))
     }
+}
+
+fn decode_payload<T: serde::de::DeserializeOwned>(payload: &str) -> Option<T> {
+    postcard::from_bytes(&URL_SAFE_NO_PAD.decode(payload).ok()?).ok()
 }

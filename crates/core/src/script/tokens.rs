@@ -1,8 +1,4 @@
-//! Just enough of SQLite's tokenizer to find keywords, and the integers that an application wrote.
-
-use std::collections::BTreeSet;
-
-use super::Value;
+//! Just enough of SQLite's tokenizer to find keywords and literals.
 
 /// A token that is neither white space nor a comment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,34 +49,4 @@ pub fn tokenize(sql: &str) -> impl Iterator<Item = Token<'_>> {
             }
         }
     })
-}
-
-/// Iterates over the unsigned decimal numbers in `text`.
-fn find_integers(text: &str) -> impl Iterator<Item = i64> {
-    text.split(|character: char| !character.is_ascii_digit())
-        .filter_map(|digits| digits.parse().ok())
-}
-
-/// Iterates over the integers in the numeric and string literals of `sql`.
-pub fn find_integer_literals(sql: &str) -> impl Iterator<Item = i64> {
-    let is_literal =
-        |text: &str| text.starts_with(|first: char| first.is_ascii_digit() || first == '\'');
-    tokenize(sql)
-        .filter(move |token| is_literal(token.text))
-        .flat_map(|token| find_integers(token.text))
-}
-
-/// Adds the integers in `values` to `integers`, also those inside text.
-pub fn add_value_integers<'a>(
-    integers: &mut BTreeSet<i64>,
-    values: impl Iterator<Item = &'a Value>,
-) {
-    for value in values {
-        match value {
-            Value::Integer(integer) => _ = integers.insert(*integer),
-            Value::Real(real) if real.fract() == 0.0 => _ = integers.insert(*real as i64),
-            Value::Text(text) => integers.extend(find_integers(text)),
-            _ => {}
-        }
-    }
 }

@@ -4,8 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::RowidRange;
-
 /// One SQLite value.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Value {
@@ -14,6 +12,8 @@ pub enum Value {
     Real(f64),
     Text(String),
     Blob(Vec<u8>),
+    /// A value of type TEXT whose bytes are not UTF-8. SQLite stores any bytes as text.
+    NonUtf8Text(Vec<u8>),
 }
 
 /// Formats the value as an SQL literal.
@@ -28,6 +28,9 @@ impl fmt::Display for Value {
                 formatter.write_str("x'")?;
                 bytes.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))?;
                 formatter.write_str("'")
+            }
+            Self::NonUtf8Text(bytes) => {
+                write!(formatter, "CAST({} AS TEXT)", Self::Blob(bytes.clone()))
             }
         }
     }
@@ -59,7 +62,11 @@ pub struct Rows {
     pub columns: Vec<String>,
     #[serde(with = "crate::decoded_size::counted_nested_list")]
     pub rows: Vec<Vec<Value>>,
-    /// In the result of a whole script: the rowids that its inserts received, by table.
-    #[serde(with = "crate::decoded_size::counted_list")]
-    pub inserted_rowids: Vec<RowidRange>,
+    /// In the result of a whole script: `last_insert_rowid()` at its end.
+    pub last_insert_rowid: i64,
+    /// Whether `rows` was left out, because the outcome record that answered a retry is bounded.
+    pub is_truncated: bool,
+    /// The declared type of each column. Empty unless the statement ran on this device.
+    #[serde(skip)]
+    pub declared_types: Vec<Option<String>>,
 }

@@ -1,0 +1,217 @@
+//! Decides whether a rowid may have come to mean another row since a given snapshot.
+//!
+//! Pages do not show whether a row was updated, or deleted and inserted again. So each commit lists
+//! the rowids that it inserted and deleted, and the volume keeps a bounded summary of them.
+//!
+//! Invariant: if a row existed at `base_lsn`, and a later commit inserted its rowid,
+//! [`RowidHistory::find_reused_since`] contains that rowid. It may contain others too.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Lsn;
+
+/// Beyond this, the history starts again.
+const MAX_TABLE_COUNT: usize = 256;
+/// Beyond this, the two oldest reuses of a table are merged.
+const MAX_REUSE_COUNT: usize = 16;
+
+/// Identifies a table. Tables with the same hash share their history, which is safe.
+type TableHash = u32;
+
+fn hash_table_name(name: &str) -> TableHash {
+    xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as TableHash
+}
+
+/// The lowest and the highest of some rowids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Bounds(i64, i64);
+
+impl Bounds {
+    fn merge(self, other: Option<Self>) -> Self {
+        other.map_or(self, |other| Self(self.0.min(other.0), self.1.max(other.1)))
+    }
+
+    fn intersect(self, other: Self) -> Option<Self> {
+        Some(Self(self.0.max(other.0), self.1.min(other.1))).filter(|it| it.0 <= it.1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct TableChanges {
+    table: TableHash,
+    inserted: Option<Bounds>,
+    deleted: Option<Bounds>,
+}
+
+/// The rowids that one commit inserted and deleted. The default means that they are unknown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowidChanges {
+    is_known: bool,
+    #[serde(with = "crate::decoded_size::counted_list")]
+    tables: Vec<TableChanges>,
+}
+
+impl RowidChanges {
+    /// Returns the changes of a commit that has inserted and deleted no row so far.
+    pub fn create_empty() -> Self {
+        Self { is_known: true, tables: Vec::new() }
+    }
+
+    /// Adds a rowid that SQLite or the application chose. A reserved rowid is new, and is left out.
+    pub fn add_insert(&mut self, table: &str, rowid: i64) {
+        if let Some(changes) = self.find_or_add_table(table) {
+            changes.inserted = Some(Bounds(rowid, rowid).merge(changes.inserted));
+        }
+    }
+
+    /// Adds a rowid whose row was deleted, replaced or given another rowid.
+    pub fn add_delete(&mut self, table: &str, rowid: i64) {
+        if let Some(changes) = self.find_or_add_table(table) {
+            changes.deleted = Some(Bounds(rowid, rowid).merge(changes.deleted));
+        }
+    }
+
+    fn find_or_add_table(&mut self, name: &str) -> Option<&mut TableChanges> {
+        let table = hash_table_name(name);
+        if let Some(index) = self.tables.iter().position(|changes| changes.table == table) {
+            return self.tables.get_mut(index);
+        }
+        if !self.is_known || self.tables.len() >= MAX_TABLE_COUNT {
+            *self = Self::default();
+            return None;
+        }
+        self.tables.push(TableChanges { table, ..TableChanges::default() });
+        self.tables.last_mut()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct TableHistory {
+    deleted: Bounds,
+    /// Inserts within `deleted`, each with the LSN of its commit, ascending.
+    reuses: Vec<(Lsn, Bounds)>,
+}
+
+/// The summary of a volume's [`RowidChanges`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowidHistory {
+    /// Nothing is known about the commits up to this one.
+    floor_lsn: Lsn,
+    tables: BTreeMap<TableHash, TableHistory>,
+}
+
+impl RowidHistory {
+    /// Returns a history that knows nothing about the commits up to `lsn`.
+    pub fn starting_at(lsn: Lsn) -> Self {
+        Self { floor_lsn: lsn, tables: BTreeMap::new() }
+    }
+
+    /// Adds the commit that made `lsn`. Call it for every commit, in order.
+    pub fn apply_commit(&mut self, lsn: Lsn, changes: &RowidChanges) {
+        for &TableChanges { table, inserted, deleted } in &changes.tables {
+            if let Some(deleted) = deleted {
+                let history = self
+                    .tables
+                    .entry(table)
+                    .or_insert(TableHistory { deleted, reuses: Vec::new() });
+                history.deleted = history.deleted.merge(Some(deleted));
+            }
+            if let Some(history) = self.tables.get_mut(&table)
+                && let Some(reused) = inserted.and_then(|it| it.intersect(history.deleted))
+            {
+                history.reuses.push((lsn, reused));
+                if history.reuses.len() > MAX_REUSE_COUNT {
+                    let (_, oldest) = history.reuses.remove(0);
+                    history.reuses[0].1 = history.reuses[0].1.merge(Some(oldest));
+                }
+            }
+        }
+        if !changes.is_known || self.tables.len() > MAX_TABLE_COUNT {
+            *self = Self::starting_at(lsn);
+        }
+    }
+
+    /// Returns the rowids that commits after `base_lsn` may have reused.
+    pub fn find_reused_since(&self, base_lsn: Lsn) -> ReusedRowids {
+        let tables = self.tables.iter().flat_map(|(table, history)| {
+            let reuses = history.reuses.iter().filter(move |(lsn, _)| *lsn > base_lsn);
+            reuses.map(|(_, bounds)| (*table, *bounds))
+        });
+        ReusedRowids((base_lsn >= self.floor_lsn).then(|| tables.collect()))
+    }
+}
+
+/// Rowids that may belong to another row than when a write was recorded. The default has all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReusedRowids(Option<Vec<(TableHash, Bounds)>>);
+
+impl ReusedRowids {
+    /// Returns the empty set.
+    pub fn create_empty() -> Self {
+        Self(Some(Vec::new()))
+    }
+
+    /// Returns whether `rowid` of `table` may have been reused.
+    pub fn contains(&self, table: &str, rowid: i64) -> bool {
+        self.0.as_ref().is_none_or(|reuses| {
+            reuses.iter().any(|(hash, Bounds(lowest, highest))| {
+                (*lowest..=*highest).contains(&rowid) && *hash == hash_table_name(table)
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Each commit toggles some of 12 rowids, and is known or not.
+        #[test]
+        fn every_reuse_is_found(
+            commits in prop::collection::vec((prop::collection::vec(0..12usize, 0..4), 0..20), 0..60),
+        ) {
+            // For each LSN and rowid: the LSN that inserted its row.
+            let mut states = vec![[Some(0); 12]];
+            let mut history = RowidHistory::default();
+            for (lsn, (rowids, unknown_draw)) in (1..).zip(commits) {
+                let mut state = states[states.len() - 1];
+                let mut changes = RowidChanges::create_empty();
+                for rowid in rowids {
+                    state[rowid] = state[rowid].xor(Some(lsn));
+                    match state[rowid] {
+                        Some(_) => changes.add_insert("job", rowid as i64),
+                        None => changes.add_delete("job", rowid as i64),
+                    }
+                }
+                history.apply_commit(lsn, &if unknown_draw == 0 { Default::default() } else { changes });
+                states.push(state);
+            }
+            for (base_lsn, base) in (0..).zip(&states) {
+                let reused = history.find_reused_since(base_lsn);
+                for (rowid, (old, new)) in (0..).zip(base.iter().zip(&states[states.len() - 1])) {
+                    prop_assert!(old.zip(*new).is_none() || old == new || reused.contains("job", rowid));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn deletes_and_appends_reuse_nothing() {
+        let (mut history, mut changes) = (RowidHistory::default(), RowidChanges::create_empty());
+        changes.add_delete("job", 9);
+        changes.add_insert("job", 11);
+        history.apply_commit(1, &changes);
+        assert_eq!(history.find_reused_since(0), ReusedRowids::create_empty());
+        changes.add_insert("job", 9);
+        history.apply_commit(2, &changes);
+        let reused = history.find_reused_since(1);
+        let results = [("job", 8), ("job", 9), ("note", 9)].map(|(t, id)| reused.contains(t, id));
+        assert_eq!(results, [false, true, false]);
+        assert!(!history.find_reused_since(2).contains("job", 9));
+    }
+}

@@ -1,0 +1,172 @@
+//! What a script wrote and built on, for the dependencies and conflicts of queued writes.
+//!
+//! A *key* is a hash of a cell, a row, a table or a value. A write depends on an earlier one if it
+//! uses a key that the earlier one wrote. Keys decide only which writes a refusal blocks: the
+//! expectations are compared without them.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::rowids::find_block_and_slot;
+use super::tokens::tokenize;
+use super::{RowidSequence, Script, Value, is_placeholder};
+use crate::{Result, bail};
+
+/// The lengths at which a text or blob can be the key by which one row names another.
+const KEY_VALUE_BYTES: std::ops::RangeInclusive<usize> = 8..=64;
+/// The lengths of an allocated rowid or a placeholder in decimal.
+const ROWID_DIGITS: std::ops::RangeInclusive<usize> = 14..=16;
+
+/// Set by recording, and not uploaded.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WriteSet {
+    /// Ascending.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub written_keys: Vec<u64>,
+    /// Ascending.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub used_keys: Vec<u64>,
+    /// The changes that the statements made to ordinary tables, without those of triggers and
+    /// cascades, in order.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub row_changes: Vec<RowChange>,
+    /// False if `row_changes` exceeded its limit, or if a statement wrote something else.
+    pub has_all_row_changes: bool,
+}
+
+impl WriteSet {
+    /// Returns whether this write uses a key that `earlier` wrote.
+    pub fn depends_on(&self, earlier: &Self) -> bool {
+        self.used_keys.iter().any(|key| earlier.written_keys.binary_search(key).is_ok())
+    }
+}
+
+/// What happened to a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowChangeKind {
+    Insert,
+    Update,
+    Delete,
+}
+
+/// One change of one row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowChange {
+    pub statement_index: u32,
+    pub table: String,
+    /// The primary key, or else the rowid. For an update, as it was before.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub key: Vec<(String, Value)>,
+    pub kind: RowChangeKind,
+    /// The name, old value and new value of each assigned column of an update, or of each column
+    /// otherwise. Empty for an insert with an allocated rowid. An absent row's values are NULL.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub columns: Vec<(String, Value, Value)>,
+}
+
+/// Returns the key of `integer`, if it can be an allocated rowid. A block's ids share their key.
+pub fn compute_rowid_key(integer: i64) -> Option<u64> {
+    find_block_and_slot(integer).map(|bits| xxh3_64_with_seed(&bits.to_le_bytes(), 1))
+}
+
+/// Returns the key of a text or blob, if it can be a primary key that other rows name.
+pub fn compute_bytes_key(bytes: &[u8]) -> Option<u64> {
+    KEY_VALUE_BYTES.contains(&bytes.len()).then(|| xxh3_64_with_seed(bytes, 2))
+}
+
+/// Iterates over the decimal numbers in `text` that are as long as a rowid or a placeholder.
+pub fn find_long_integers(text: &[u8]) -> impl Iterator<Item = i64> {
+    let is_same_number =
+        |left: &u8, right: &u8| right.is_ascii_digit() && (left.is_ascii_digit() || *left == b'-');
+    text.chunk_by(is_same_number)
+        .filter(|number| ROWID_DIGITS.contains(&(number.len() - usize::from(number[0] == b'-'))))
+        .filter_map(|number| str::from_utf8(number).ok()?.parse().ok())
+}
+
+/// Iterates over the keys that `text` names: itself, and the rowids in it.
+pub fn find_text_keys(text: &[u8]) -> impl Iterator<Item = u64> {
+    let rowid_keys = find_long_integers(text).filter_map(|it| compute_rowid_key(it.abs()));
+    rowid_keys.chain(compute_bytes_key(text))
+}
+
+/// Adds the keys that the literals of `sql` and the `values` name to `keys`.
+pub fn add_named_keys<'a>(keys: &mut Vec<u64>, sql: &str, values: impl Iterator<Item = &'a Value>) {
+    for token in
+        tokenize(sql).filter(|it| it.text.starts_with(|c: char| c == '\'' || c.is_ascii_digit()))
+    {
+        keys.extend(find_text_keys(token.text.trim_matches('\'').as_bytes()));
+    }
+    for value in values {
+        match value {
+            Value::Integer(integer) => keys.extend(compute_rowid_key(*integer)),
+            Value::Real(real) => keys.extend(compute_rowid_key(*real as i64)),
+            Value::Text(text) => keys.extend(find_text_keys(text.as_bytes())),
+            Value::Blob(bytes) | Value::NonUtf8Text(bytes) => keys.extend(compute_bytes_key(bytes)),
+            Value::Null => {}
+        }
+    }
+}
+
+/// Refuses a statement whose `sql` or `values` contain the placeholder of a sequential table.
+pub fn check_placeholders<'a>(sql: &str, values: impl Iterator<Item = &'a Value>) -> Result<()> {
+    let find_in_text = |text: &str| {
+        // Placeholders start with these characters, and a substring search is faster than parsing.
+        let mut integers = text.contains("-8999").then(|| find_long_integers(text.as_bytes()))?;
+        integers.find(|integer| is_placeholder(*integer))
+    };
+    let mut integers = values.filter_map(|value| match value {
+        Value::Integer(integer) => Some(*integer),
+        Value::Real(real) => Some(*real as i64),
+        Value::Text(text) => find_in_text(text),
+        _ => None,
+    });
+    if let Some(placeholder) = integers.find(|it| is_placeholder(*it)).or_else(|| find_in_text(sql))
+    {
+        bail!(
+            SqlError,
+            "{placeholder} is a placeholder for a row of a sequential table: sync, and read its rowid again"
+        );
+    }
+    Ok(())
+}
+
+impl Script {
+    /// Iterates over the values of the script's and its statements' parameters.
+    pub fn iterate_parameters(&self) -> impl Iterator<Item = &Value> {
+        let values = self.statements.iter().flat_map(|statement| {
+            let named = statement.named_parameters.iter().map(|(_, value)| value);
+            statement.parameters.iter().chain(named)
+        });
+        values.chain(self.parameters.iter().map(|(_, value)| value))
+    }
+
+    /// Refuses a script that contains a placeholder. The runner does so for a script that it runs.
+    pub fn check_placeholders(&self) -> Result<()> {
+        let mut statements = self.statements.iter();
+        statements.try_for_each(|statement| check_placeholders(&statement.sql, [].iter()))?;
+        check_placeholders("", self.iterate_parameters())
+    }
+
+    /// Returns the used keys that are known without running the script, ascending.
+    pub fn list_named_keys(&self) -> Vec<u64> {
+        let mut keys = Vec::new();
+        for statement in &self.statements {
+            add_named_keys(&mut keys, &statement.sql, [].iter());
+        }
+        add_named_keys(&mut keys, "", self.iterate_parameters());
+        sort_keys(keys)
+    }
+
+    /// Returns the written keys that are known without running the script, ascending.
+    pub fn list_reserved_keys(&self) -> Vec<u64> {
+        let sequence = RowidSequence::from_script(self).unwrap_or_default();
+        sort_keys(sequence.iterate_block_rowids().filter_map(compute_rowid_key).collect())
+    }
+}
+
+/// Sorts `keys`, and removes duplicates.
+pub fn sort_keys(mut keys: Vec<u64>) -> Vec<u64> {
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}

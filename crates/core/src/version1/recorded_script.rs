@@ -1,0 +1,150 @@
+//! Scripts and read tokens of release 0.1.0.
+
+use serde::{Deserialize, Serialize};
+
+use super::{RowidRange, Rows, Value};
+use crate::script::{self, ColumnTag, Setting, Settings};
+
+/// Version 1 of [`script::Script`].
+///
+/// The conversion keeps its digest and `based_on`, but not its expectations. A `checked` write must
+/// be recorded again, on the snapshot that it was made on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Script {
+    pub statements: Vec<Statement>,
+    pub parameters: Vec<(String, Value)>,
+    pub time_ms: u64,
+    pub seed: u64,
+    pub foreign_keys: bool,
+    pub user_version: Option<i32>,
+    pub based_on: Option<ReadToken>,
+    pub rowids: RowidUsage,
+    pub write_set: WriteSet,
+}
+
+/// Version 1 of [`script::Statement`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Statement {
+    pub sql: String,
+    pub parameters: Vec<Value>,
+    pub bind: Vec<String>,
+    pub optional: bool,
+    pub expect: Option<Expectation>,
+    pub rowid_guards: Vec<RowidGuard>,
+}
+
+/// Version 1 of [`script::Expectation`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Expectation {
+    pub result: Option<ResultExpectation>,
+    pub tables: Vec<TableExpectation>,
+    pub error_code: Option<i32>,
+}
+
+/// Version 1 of [`script::ResultExpectation`]. Its digest function is still in use.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResultExpectation {
+    pub columns: Vec<[u8; 2]>,
+    pub digest: [u8; 8],
+    pub sample: Option<Rows>,
+}
+
+/// Version 1 of [`script::TableExpectation`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableExpectation {
+    pub table: String,
+    pub columns: Vec<[u8; 2]>,
+    pub reassignable_columns: Vec<u16>,
+    pub first_provisional_rowid: Option<i64>,
+    pub digest: [u8; 8],
+    pub sample: Option<Rows>,
+}
+
+/// A provisional rowid of an earlier write that a statement names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowidGuard {
+    pub table: String,
+    pub rowid: i64,
+    pub expected: ResultExpectation,
+}
+
+/// The provisional rowids of a script.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RowidUsage {
+    pub inserted: Vec<RowidRange>,
+    /// The members of `inserted` that the application has seen.
+    pub pinned: Vec<RowidRange>,
+    /// Source table, table, column, and whether the column's values are computed from the rowids.
+    pub copies: Vec<(String, String, String, bool)>,
+    pub sparse_tables: Vec<String>,
+}
+
+/// Version 1 of [`script::WriteSet`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WriteSet {
+    pub row_hashes: Vec<u64>,
+    pub is_unbounded: bool,
+}
+
+/// Version 1 of [`script::ReadToken`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadToken {
+    /// Each query with its time in milliseconds and its seed.
+    pub queries: Vec<(Statement, u64, u64)>,
+}
+
+impl Script {
+    /// Returns whether the application has seen a provisional rowid of this script.
+    pub fn has_seen_rowids(&self) -> bool {
+        !self.rowids.pinned.is_empty()
+    }
+
+    /// Returns whether this script names a provisional rowid of an earlier one.
+    pub fn uses_seen_rowids(&self) -> bool {
+        self.statements.iter().any(|statement| !statement.rowid_guards.is_empty())
+    }
+}
+
+impl From<Script> for script::Script {
+    fn from(script: Script) -> Self {
+        let settings = match script.foreign_keys {
+            true => Settings::default(),
+            false => Settings::default().with(Setting::ForeignKeys, false),
+        };
+        let parameters = script.parameters.into_iter().map(|(name, value)| (name, value.into()));
+        Self {
+            statements: script.statements.into_iter().map(Into::into).collect(),
+            parameters: parameters.collect(),
+            time_ms: script.time_ms,
+            seed: script.seed,
+            settings,
+            user_version: script.user_version,
+            based_on: script.based_on.map(Into::into),
+            ..Self::default()
+        }
+    }
+}
+
+impl From<Statement> for script::Statement {
+    fn from(Statement { sql, parameters, bind, optional, .. }: Statement) -> Self {
+        let parameters = parameters.into_iter().map(Into::into).collect();
+        Self { sql, parameters, bind, optional, ..Self::default() }
+    }
+}
+
+impl From<ReadToken> for script::ReadToken {
+    fn from(token: ReadToken) -> Self {
+        let convert_result = |result: ResultExpectation| script::ResultExpectation {
+            columns: result.columns.into_iter().map(ColumnTag).collect(),
+            digest: u64::from_le_bytes(result.digest),
+            sample: result.sample.map(|rows| Box::new(rows.into())),
+        };
+        let convert_query = |(mut statement, time_ms, seed): (Statement, _, _)| {
+            let result = statement.expect.take().and_then(|it| it.result).map(convert_result);
+            let expect = Some(script::Expectation { result, ..Default::default() });
+            let statement = script::Statement { expect, ..statement.into() };
+            script::TokenQuery { statement, time_ms, seed, ..Default::default() }
+        };
+        Self { queries: token.queries.into_iter().map(convert_query).collect() }
+    }
+}
