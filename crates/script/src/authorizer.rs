@@ -1,9 +1,12 @@
 //! Decides what SQL may do, and records what a statement accesses while SQLite compiles it.
+//!
+//! Invariant: no statement leaves state on the connection that changes a later transaction's result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
 
-use lazypage_core::{Result, bail};
+use lazypage_core::script::{Setting, is_tuning_pragma, parse_pragma_boolean};
+use lazypage_core::{Result, TableAction, TablePermissions, bail};
 use libsqlite3_sys::*;
 
 /// Pragmas that only read, whatever their argument, or that last for one transaction.
@@ -26,7 +29,6 @@ const READABLE_PRAGMAS: &[&str] = &[
     "page_size",
     "auto_vacuum",
     "encoding",
-    "foreign_keys",
     "freelist_count",
     "journal_mode",
     "page_count",
@@ -34,9 +36,19 @@ const READABLE_PRAGMAS: &[&str] = &[
 ];
 /// Pragmas that write the database header. Setting one counts as a schema change.
 const HEADER_PRAGMAS: &[&str] = &["application_id", "user_version"];
+/// Pragmas about the database file, which take an argument in reads and `strict` writes only.
+const FILE_PRAGMAS: &[&str] = &[
+    "auto_vacuum",
+    "encoding",
+    "incremental_vacuum",
+    "journal_mode",
+    "locking_mode",
+    "optimize",
+    "page_size",
+    "wal_checkpoint",
+];
 /// Pragmas that SQLite ignores or refuses to set inside a transaction.
-const AUTOCOMMIT_PRAGMAS: &[&str] =
-    &["auto_vacuum", "foreign_keys", "journal_mode", "synchronous", "temp_store"];
+const AUTOCOMMIT_PRAGMAS: &[&str] = &["auto_vacuum", "journal_mode"];
 
 /// The arguments of SQLite's authorizer callback.
 pub struct Action<'a> {
@@ -52,17 +64,29 @@ pub struct Action<'a> {
 /// What a statement accesses, including through its triggers, views and foreign keys.
 #[derive(Debug, Default)]
 pub struct Accesses {
-    /// Pairs of table and column.
-    pub read_columns: BTreeSet<(String, String)>,
+    pub read_tables: BTreeSet<String>,
     pub written_tables: BTreeSet<String>,
+    /// The table or view that an INSERT, UPDATE or DELETE names.
+    pub target: Option<(TableAction, String)>,
+    /// By table.
+    pub assigned_columns: BTreeMap<String, BTreeSet<String>>,
     /// The names of the triggers, views and common table expressions that it runs.
     pub contexts: BTreeSet<String>,
+    /// In lowercase.
+    pub called_functions: BTreeSet<String>,
     /// Tables that it drops, or drops a column of.
     pub discarded_tables: BTreeSet<String>,
     pub created_tables: BTreeSet<String>,
+    /// The operation and the name, for SAVEPOINT, RELEASE and ROLLBACK TO.
+    pub savepoint: Option<(String, String)>,
+    /// What a pragma assigns. SQLite ignores that pragma, and the runner applies it.
+    pub setting: Option<(Setting, bool)>,
     pub has_select: bool,
-    pub calls_last_insert_rowid: bool,
+    pub has_insert: bool,
+    pub drops_table: bool,
     pub changes_schema: bool,
+    pub creates_temporary_object: bool,
+    pub defers_foreign_keys: bool,
     pub requires_autocommit: bool,
     /// Whether it is a pragma that the sandbox refuses.
     pub is_local_pragma: bool,
@@ -78,9 +102,10 @@ pub struct Authorizer {
 }
 
 impl Authorizer {
-    pub fn authorize_action(&mut self, action: &Action<'_>) -> Result<()> {
+    /// Returns `SQLITE_OK`, or `SQLITE_IGNORE` for a pragma that SQLite must not apply.
+    pub fn authorize_action(&mut self, action: &Action<'_>) -> Result<c_int> {
         if self.is_suspended {
-            return Ok(());
+            return Ok(SQLITE_OK);
         }
         if matches!(action.code, SQLITE_ATTACH | SQLITE_DETACH) {
             bail!(SqlError, "ATTACH and DETACH are not allowed: a transaction covers one volume");
@@ -91,18 +116,47 @@ impl Authorizer {
         if let Some(accesses) = &mut self.accesses {
             accesses.record_action(action);
         }
-        Ok(())
+        let name = action.first;
+        match action.code {
+            SQLITE_PRAGMA if action.second.is_none() => Ok(SQLITE_OK),
+            SQLITE_PRAGMA if Setting::from_pragma(name).is_some() || is_tuning_pragma(name) => {
+                Ok(SQLITE_IGNORE)
+            }
+            SQLITE_PRAGMA if !is_portable_pragma(name, true) && !is_listed(name, FILE_PRAGMAS) => {
+                bail!(SqlError, "PRAGMA {name} cannot be set on a volume")
+            }
+            _ => Ok(SQLITE_OK),
+        }
     }
+}
+
+/// Refuses `action` on `table` unless there are no `permissions`, or they list it.
+pub fn check_table_permission(
+    permissions: Option<&TablePermissions>,
+    action: TableAction,
+    table: &str,
+) -> Result<()> {
+    if permissions.is_some_and(|permissions| !permissions.permits(action, table)) {
+        let verb = match action {
+            TableAction::Insert => "insert into",
+            TableAction::Update => "update",
+            TableAction::Delete => "delete from",
+        };
+        bail!(PermissionDenied, "the token does not permit to {verb} the table {table}");
+    }
+    Ok(())
 }
 
 fn is_listed(name: &str, list: &[&str]) -> bool {
     list.iter().any(|listed| listed.eq_ignore_ascii_case(name))
 }
 
-fn is_allowed_pragma(name: &str, has_argument: bool) -> bool {
+/// Returns whether the pragma does the same on a device and in the sandbox.
+fn is_portable_pragma(name: &str, has_argument: bool) -> bool {
     is_listed(name, INSPECTION_PRAGMAS)
         || is_listed(name, HEADER_PRAGMAS)
-        || (!has_argument && is_listed(name, READABLE_PRAGMAS))
+        || Setting::from_pragma(name).is_some()
+        || if has_argument { is_tuning_pragma(name) } else { is_listed(name, READABLE_PRAGMAS) }
 }
 
 /// Returns whether the pragma can change the database.
@@ -115,15 +169,18 @@ fn is_creation(code: c_int) -> bool {
     (SQLITE_CREATE_INDEX..=SQLITE_CREATE_VIEW).contains(&code) || code == SQLITE_CREATE_VTABLE
 }
 
-/// Refuses whatever would outlast the transaction on a connection that other callers share.
-fn check_sandbox_policy(action: &Action<'_>) -> Result<()> {
-    let Action { code, first: name, second, database, .. } = *action;
-    let is_temporary = (SQLITE_CREATE_TEMP_INDEX..=SQLITE_CREATE_TEMP_VIEW).contains(&code);
+fn creates_temporary_object(&Action { code, database, .. }: &Action<'_>) -> bool {
     // `CREATE TRIGGER temp.name` shows only as an insert into the temporary schema.
-    if is_temporary || (database == "temp" && (is_creation(code) || code == SQLITE_INSERT)) {
+    (SQLITE_CREATE_TEMP_INDEX..=SQLITE_CREATE_TEMP_VIEW).contains(&code)
+        || (database == "temp" && (is_creation(code) || code == SQLITE_INSERT))
+}
+
+fn check_sandbox_policy(action: &Action<'_>) -> Result<()> {
+    let Action { code, first: name, second, .. } = *action;
+    if creates_temporary_object(action) {
         bail!(SqlError, "temporary objects are not allowed in a script on the server");
     }
-    if code == SQLITE_PRAGMA && !is_allowed_pragma(name, second.is_some()) {
+    if code == SQLITE_PRAGMA && !is_portable_pragma(name, second.is_some()) {
         bail!(SqlError, "PRAGMA {name} is not allowed in a script on the server; use strict mode");
     }
     if code == SQLITE_FUNCTION && second == Some("fts3_tokenizer") {
@@ -132,37 +189,51 @@ fn check_sandbox_policy(action: &Action<'_>) -> Result<()> {
     Ok(())
 }
 
+fn add_name(names: &mut BTreeSet<String>, name: &str) {
+    if !names.contains(name) {
+        names.insert(name.to_owned());
+    }
+}
+
 impl Accesses {
+    /// Returns whether the statement calls a function that returns one of the [`Counters`].
+    ///
+    /// [`Counters`]: lazypage_core::script::Counters
+    pub fn reads_counters(&self) -> bool {
+        let names = ["last_insert_rowid", "changes", "total_changes"];
+        names.iter().any(|name| self.called_functions.contains(*name))
+    }
+
     fn record_action(&mut self, action: &Action<'_>) {
         let Action { code, first, second, database, context } = *action;
-        if let Some(context) = context.filter(|context| !self.contexts.contains(*context)) {
-            self.contexts.insert(context.into());
-        }
+        context.inspect(|context| add_name(&mut self.contexts, context));
+        self.creates_temporary_object |= creates_temporary_object(action);
         match code {
             SQLITE_DROP_TABLE | SQLITE_DROP_VTABLE => {
-                _ = self.discarded_tables.insert(first.into())
+                self.drops_table = true;
+                add_name(&mut self.discarded_tables, first);
             }
             SQLITE_ALTER_TABLE if !database.is_empty() => {
                 self.discarded_tables.extend(second.map(String::from))
             }
-            SQLITE_CREATE_TABLE => _ = self.created_tables.insert(first.into()),
-            SQLITE_SELECT => self.has_select = true,
+            SQLITE_CREATE_TABLE => add_name(&mut self.created_tables, first),
             _ => {}
         }
-        self.is_local_pragma |=
-            code == SQLITE_PRAGMA && !is_allowed_pragma(first, second.is_some());
         match code {
-            SQLITE_READ => {
-                _ = self.read_columns.insert((first.into(), second.unwrap_or("").into()))
+            SQLITE_SELECT => self.has_select = true,
+            SQLITE_READ => add_name(&mut self.read_tables, first),
+            SQLITE_INSERT => self.record_write(TableAction::Insert, first),
+            SQLITE_DELETE => self.record_write(TableAction::Delete, first),
+            SQLITE_UPDATE => {
+                self.record_write(TableAction::Update, first);
+                let columns = self.assigned_columns.entry(first.to_owned()).or_default();
+                add_name(columns, second.unwrap_or_default());
             }
-            SQLITE_INSERT | SQLITE_UPDATE | SQLITE_DELETE => {
-                _ = self.written_tables.insert(first.into())
+            SQLITE_FUNCTION => self.called_functions.extend(second.map(str::to_ascii_lowercase)),
+            SQLITE_SAVEPOINT => {
+                self.savepoint = second.map(|name| (first.to_owned(), name.to_owned()))
             }
-            SQLITE_FUNCTION => self.calls_last_insert_rowid |= second == Some("last_insert_rowid"),
-            SQLITE_PRAGMA if second.is_some() => {
-                self.changes_schema |= is_listed(first, HEADER_PRAGMAS);
-                self.requires_autocommit |= is_listed(first, AUTOCOMMIT_PRAGMAS);
-            }
+            SQLITE_PRAGMA => self.record_pragma(first, second),
             SQLITE_DROP_INDEX..=SQLITE_DROP_VIEW
             | SQLITE_DROP_VTABLE
             | SQLITE_ALTER_TABLE
@@ -170,5 +241,21 @@ impl Accesses {
             | SQLITE_ANALYZE => self.changes_schema = true,
             _ => self.changes_schema |= is_creation(code),
         }
+    }
+
+    fn record_write(&mut self, action: TableAction, table: &str) {
+        self.has_insert |= action == TableAction::Insert;
+        add_name(&mut self.written_tables, table);
+        // SQLite reports a statement's own table before those of its triggers and cascades.
+        self.target.get_or_insert_with(|| (action, table.to_owned()));
+    }
+
+    fn record_pragma(&mut self, name: &str, argument: Option<&str>) {
+        self.is_local_pragma |= !is_portable_pragma(name, argument.is_some());
+        let Some(argument) = argument else { return };
+        self.setting = Setting::from_pragma(name).map(|it| (it, parse_pragma_boolean(argument)));
+        self.changes_schema |= is_listed(name, HEADER_PRAGMAS);
+        self.requires_autocommit |= is_listed(name, AUTOCOMMIT_PRAGMAS);
+        self.defers_foreign_keys |= is_listed(name, &["defer_foreign_keys"]);
     }
 }

@@ -9,19 +9,21 @@ use lazypage_core::{ErrorKind, Result};
 
 use crate::digest::ResultDigest;
 use crate::schema::quote_identifier;
-use crate::session::{PreparedStatement, Session};
+use crate::session::Session;
 use crate::sqlite::ValueRef;
+use crate::transaction::Step;
 
 /// The table name in the expectation for definitions and header values.
-const CATALOG_NAME: &str = "sqlite_schema";
+pub const CATALOG_NAME: &str = "sqlite_schema";
 const CATALOG_COLUMNS: [&str; 4] = ["(image)", "type", "name", "definition"];
 /// SQLite's own tables and indexes follow from the other definitions, or hold statistics.
 const CATALOG_QUERY: &str = r"
-    SELECT type, name, sql FROM main.sqlite_schema WHERE name NOT LIKE 'sqlite\_%' ESCAPE '\'
-    UNION ALL SELECT 'pragma', 'user_version', user_version || '' FROM pragma_user_version
-    UNION ALL SELECT 'pragma', 'application_id', application_id || '' FROM pragma_application_id";
+    SELECT type, name, sql, tbl_name FROM main.sqlite_schema WHERE name NOT LIKE 'sqlite\_%' ESCAPE '\'
+    UNION ALL SELECT 'pragma', 'user_version', user_version || '', 'sqlite_schema' FROM pragma_user_version
+    UNION ALL SELECT 'pragma', 'application_id', application_id || '', 'sqlite_schema'
+        FROM pragma_application_id";
 
-/// The type, name and definition of each schema object and header value.
+/// The type, name, definition and table of each schema object and header value.
 type Catalog = BTreeSet<Vec<String>>;
 
 /// The state before a statement that changes the schema.
@@ -32,32 +34,58 @@ pub struct SchemaChange {
 }
 
 impl SchemaChange {
-    /// Reads what `statement` is about to replace or discard.
-    pub fn capture_state(session: &mut Session, statement: &PreparedStatement) -> Result<Self> {
+    /// Reads what `step` is about to replace or discard, if it is DDL.
+    pub fn capture_state(session: &mut Session, step: &Step<'_>) -> Result<Option<Self>> {
+        let accesses = &step.prepared.accesses;
+        if !accesses.changes_schema && step.prepared.conditional_name.is_none() {
+            return Ok(None);
+        }
         let catalog = read_catalog(session)?;
-        let tables = digest_tables(session, &catalog, &statement.accesses.discarded_tables)?;
-        Ok(Self { catalog, tables })
+        let tables = match step.computes_digests {
+            true => digest_tables(session, &catalog, &accesses.discarded_tables)?,
+            false => Vec::new(),
+        };
+        Ok(Some(Self { catalog, tables }))
     }
 
-    /// Describes the effects of `statement`, which has run.
+    /// Describes the effects of `step`, which has run.
     pub fn describe_effects(
         mut self,
         session: &mut Session,
-        statement: &PreparedStatement,
+        step: &Step<'_>,
     ) -> Result<Vec<TableExpectation>> {
         let catalog = read_catalog(session)?;
+        let (removed, added) = (&self.catalog - &catalog, &catalog - &self.catalog);
+        if let Some(recorder) = &mut session.handle.callbacks.tracker.borrow_mut().recorder {
+            removed.union(&added).for_each(|entry| recorder.add_definition_change(&entry[3]));
+        }
+        if !step.computes_digests {
+            return Ok(Vec::new());
+        }
+        // If IF NOT EXISTS created its object on the device, only the resulting definition is
+        // compared. Another device may then create the same object first.
+        let mut expected_tables = step.expected.iter().flat_map(|expected| &expected.tables);
+        let is_created = !added.is_empty()
+            || expected_tables.any(|it| it.table == CATALOG_NAME && it.digest != 0);
+        let compared: Vec<_> = match &step.prepared.conditional_name {
+            Some(name) if is_created => {
+                catalog.iter().filter(|entry| entry[1].eq_ignore_ascii_case(name)).collect()
+            }
+            _ => added.iter().collect(),
+        };
         let mut digest = ResultDigest::for_columns(&CATALOG_COLUMNS);
-        let removed = self.catalog.difference(&catalog).map(|entry| ("before", entry));
-        let added = catalog.difference(&self.catalog).map(|entry| ("after", entry));
-        for (label, entry) in removed.chain(added) {
+        let entries = removed.iter().map(|entry| ("before", entry));
+        for (label, entry) in entries.chain(compared.into_iter().map(|entry| ("after", entry))) {
             let fields = [label].into_iter().chain(entry.iter().map(String::as_str));
             digest.add_row(&fields.map(|text| ValueRef::Text(text.as_bytes())).collect::<Vec<_>>());
         }
         let columns = CATALOG_COLUMNS.map(str::to_owned);
         self.tables.insert(0, create_expectation(CATALOG_NAME, digest, &columns));
         // CREATE TABLE ... AS SELECT fills a table. With IF NOT EXISTS, it may have existed.
-        let added = &catalog - &self.catalog;
-        self.tables.extend(digest_tables(session, &added, &statement.accesses.created_tables)?);
+        let accesses = &step.prepared.accesses;
+        if accesses.has_select {
+            self.tables.extend(digest_tables(session, &added, &accesses.created_tables)?);
+        }
         Ok(self.tables)
     }
 }

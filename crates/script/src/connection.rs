@@ -1,8 +1,11 @@
 //! The public connection type: transaction boundaries, resource limits and cache control.
 
+use std::borrow::Cow;
 use std::ptr::NonNull;
 
-use lazypage_core::script::{Script, Statement, Value};
+use lazypage_core::limits::MAX_SCRIPT_BYTES;
+use lazypage_core::script::{Rows, Script, Statement, Value};
+use lazypage_core::wire::VALUE_CHUNK_BYTES;
 use lazypage_core::{Error, ErrorKind, PageSet, Result, bail, error};
 use lazypage_vfs::{
     ContentVersion, Database, DirtyPages, Environment, PageSource, with_environment,
@@ -11,10 +14,10 @@ use lazypage_vfs::{
 use crate::budget::CpuMeter;
 use crate::overlay::Overlay;
 use crate::session::Session;
-use crate::sqlite::{Handle, allocator};
+use crate::sqlite::{Handle, ValueRef, allocator};
 use crate::transaction::{RowUse, Transaction};
 use crate::{
-    ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
+    ConnectionOptions, Execution, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };
 
 mod device;
@@ -35,6 +38,8 @@ impl<S: PageSource> Drop for SharedDatabase<S> {
 /// miss, rolls the transaction back and is returned unchanged; the connection stays usable.
 pub struct Connection<S: PageSource + 'static> {
     transaction: Option<Transaction>,
+    /// The named parameters of the script that `transaction` began with.
+    parameters: Vec<(String, Value)>,
     /// Declared before `database`, so that it is dropped first.
     pub(crate) session: Session,
     database: SharedDatabase<S>,
@@ -64,6 +69,7 @@ impl<S: PageSource + 'static> Connection<S> {
         let handle = unsafe { Handle::open(database.0, options.sandbox.is_some()) }?;
         Ok(Self {
             transaction: None,
+            parameters: Vec::new(),
             session: Session::new(handle, page_size, options.cache_bytes)?,
             database,
             sandbox: options.sandbox,
@@ -94,21 +100,23 @@ impl<S: PageSource + 'static> Connection<S> {
         self.check_no_transaction()?;
         self.run_in_environment(|connection| {
             let mut transaction = connection.start_transaction(script, options)?;
-            let keeps_earlier_rows =
-                options.keep_earlier_rows && options.mode != RunMode::RecordScript;
             let mut results = Vec::new();
             for (index, statement) in script.statements.iter().enumerate() {
                 let is_last = index + 1 == script.statements.len();
-                let is_returned = !options.discard_rows && (is_last || keeps_earlier_rows);
+                let is_returned = !options.discard_rows && (is_last || options.keep_earlier_rows);
                 let row_use = if is_returned { RowUse::Return } else { RowUse::Discard };
-                let output =
-                    transaction.execute_statement(&mut connection.session, statement, &[], row_use);
+                let output = transaction.execute_statement(
+                    &mut connection.session,
+                    statement,
+                    &script.parameters,
+                    row_use,
+                );
                 let output = output.map_err(|error| name_statement(error, index, script))?;
                 results.extend(is_returned.then_some(output.rows));
             }
             let mut execution = connection.finish_transaction(transaction)?;
-            let last_rows = results.pop().unwrap_or_default();
-            (execution.rows.columns, execution.rows.rows) = (last_rows.columns, last_rows.rows);
+            let last_insert_rowid = execution.rows.last_insert_rowid;
+            execution.rows = Rows { last_insert_rowid, ..results.pop().unwrap_or_default() };
             Ok(Execution { earlier_rows: results, ..execution })
         })
     }
@@ -118,15 +126,17 @@ impl<S: PageSource + 'static> Connection<S> {
         self.check_no_transaction()?;
         self.run_in_environment(|connection| {
             let mut transaction = connection.start_transaction(script, options)?;
+            transaction.is_interactive = true;
             for statement in &script.statements {
                 transaction.execute_statement(
                     &mut connection.session,
                     statement,
-                    &[],
+                    &script.parameters,
                     RowUse::Discard,
                 )?;
             }
             connection.transaction = Some(transaction);
+            connection.parameters.clone_from(&script.parameters);
             Ok(())
         })
     }
@@ -139,11 +149,15 @@ impl<S: PageSource + 'static> Connection<S> {
         parameters: &[(String, Value)],
     ) -> Result<StatementOutput> {
         let mut transaction = self.take_transaction()?;
+        let mut statement = Cow::Borrowed(statement);
+        if !parameters.is_empty() {
+            statement.to_mut().named_parameters.extend_from_slice(parameters);
+        }
         self.run_in_environment(|connection| {
             let result = transaction.execute_statement(
                 &mut connection.session,
-                statement,
-                parameters,
+                &statement,
+                &connection.parameters,
                 RowUse::Return,
             );
             let is_recoverable = |error: &Error| {
@@ -302,7 +316,13 @@ impl<S: PageSource + 'static> Connection<S> {
     }
 
     fn start_transaction(&mut self, script: &Script, options: &RunOptions) -> Result<Transaction> {
-        let sandbox = self.sandbox.map(|default| options.sandbox.unwrap_or(default));
+        let sandbox = self.sandbox.map(|default| {
+            let values =
+                script.iterate_parameters().map(|value| ValueRef::from(value).get_byte_count());
+            let parameter_bytes = values.filter(|count| *count >= VALUE_CHUNK_BYTES).sum();
+            self.session.handle.limit_value_length(MAX_SCRIPT_BYTES + parameter_bytes);
+            options.sandbox.unwrap_or(default).extend_for_parameters(parameter_bytes)
+        });
         self.unconfirmed_version = None;
         self.apply_limits(sandbox);
         let snapshot = self.get_overlay().hold_snapshot()?;
@@ -332,6 +352,9 @@ impl<S: PageSource + 'static> Connection<S> {
             self.invalidate_caches();
         }
         self.session.handle_rollback();
+        // After a failure, the next transaction's end tries again, and its commit is refused.
+        _ = self.session.reset_state();
+        self.parameters = Vec::new();
         self.get_overlay().release_snapshot();
         with_environment(|environment| environment.error = None);
     }

@@ -7,9 +7,10 @@ use lazypage_core::script::{ColumnTag, ResultExpectation, Rows};
 use crate::sqlite::ValueRef;
 
 const MAX_SAMPLE_ROW_COUNT: usize = 100;
-const MAX_SAMPLE_BYTES: usize = 64 << 10;
+/// An outcome record stores the sample of a conflict.
+const MAX_SAMPLE_BYTES: usize = 10 << 10;
 /// Longer text and blobs are cut to this length in a sample.
-const MAX_SAMPLE_VALUE_BYTES: usize = 4 << 10;
+const MAX_SAMPLE_VALUE_BYTES: usize = 1 << 10;
 
 /// Stands for a recorded column that no longer exists. It differs from the hash of NULL.
 const MISSING_COLUMN_SEED: u64 = 0x6D69_7373_696E_6721;
@@ -42,6 +43,12 @@ pub fn hash_row(projection: &Projection, row: &[ValueRef<'_>], seed: u64) -> u64
     projection.iter().fold(seed, |hash, &column| hash_column(column, row, hash))
 }
 
+/// Returns at most `limit` bytes of `text`, without splitting a character.
+fn cut_text(text: &[u8], limit: usize) -> &[u8] {
+    let is_boundary = |end: &usize| text.get(*end).is_none_or(|byte| byte & 0xC0 != 0x80);
+    &text[..(0..=text.len().min(limit)).rfind(is_boundary).unwrap_or(0)]
+}
+
 /// The first rows of a result, in bounded memory.
 #[derive(Default)]
 pub struct Sample {
@@ -58,7 +65,7 @@ impl Sample {
             let limit =
                 MAX_SAMPLE_VALUE_BYTES.min(MAX_SAMPLE_BYTES.saturating_sub(self.byte_count));
             let value = match value {
-                ValueRef::Text(text) => ValueRef::Text(&text[..text.len().min(limit)]),
+                ValueRef::Text(text) => ValueRef::Text(cut_text(text, limit)),
                 ValueRef::Blob(bytes) => ValueRef::Blob(&bytes[..bytes.len().min(limit)]),
                 other => other,
             };
@@ -106,15 +113,20 @@ impl ResultDigest {
         Self::new(&tags, None, false)
     }
 
-    /// Leaves out the columns with `tag`. Call it before the first row.
-    pub fn exclude_column(&mut self, tag: ColumnTag) {
+    /// Leaves out the present columns at `indexes`. Call it before the first row.
+    pub fn exclude_columns(&mut self, indexes: &[usize]) {
         let pairs = self.tags.iter().copied().zip(self.projection.iter().copied());
-        (self.tags, self.projection) = pairs.filter(|(other, _)| *other != tag).unzip();
+        let is_kept =
+            |(_, column): &(_, Option<usize>)| column.is_none_or(|it| !indexes.contains(&it));
+        (self.tags, self.projection) = pairs.filter(is_kept).unzip();
     }
 
     pub fn add_row(&mut self, row: &[ValueRef<'_>]) {
         let seed = if self.is_ordered { self.digest } else { 0 };
-        self.digest = self.digest.wrapping_add(hash_row(&self.projection, row, seed));
+        // Without a column to compare, the rows are still counted.
+        let hash =
+            if self.projection.is_empty() { 1 } else { hash_row(&self.projection, row, seed) };
+        self.digest = self.digest.wrapping_add(hash);
         self.sample.add_row(self.projection.iter().flatten().map(|&index| row[index]));
     }
 

@@ -1,9 +1,8 @@
-//! Splits statements, and finds their keywords and literals, without compiling them.
+//! Splits statements, and finds their keywords, without compiling them.
 
-use lazypage_core::script::{
-    Value,
-    tokens::{Token, tokenize},
-};
+use lazypage_core::script::tokens::{Token, tokenize};
+
+use crate::schema::unquote_token;
 
 /// Returns whether `tokens`, the start of a statement, are those of CREATE TRIGGER.
 fn starts_trigger(tokens: &[Token<'_>]) -> bool {
@@ -58,7 +57,16 @@ pub enum Verb {
     Pragma,
     Vacuum,
     VacuumInto,
+    /// ALTER TABLE ... RENAME TO.
+    Rename,
     Other,
+}
+
+impl Verb {
+    /// Returns whether it is BEGIN, COMMIT or ROLLBACK.
+    pub fn is_transaction_control(self) -> bool {
+        matches!(self, Self::Begin | Self::Commit | Self::Rollback)
+    }
 }
 
 /// Classifies one valid statement.
@@ -86,6 +94,7 @@ pub fn find_verb(sql: &str) -> Verb {
         Some("PRAGMA") => Verb::Pragma,
         Some("VACUUM") if has_keyword("INTO") => Verb::VacuumInto,
         Some("VACUUM") => Verb::Vacuum,
+        Some("ALTER") if is_table_rename(sql) => Verb::Rename,
         _ => Verb::Other,
     }
 }
@@ -95,26 +104,26 @@ pub(crate) fn has_order_by(sql: &str) -> bool {
     tokenize(sql).any(|token| token.is_keyword("ORDER"))
 }
 
-/// Returns the string literals and the unsigned decimal literals of `sql`.
-pub(crate) fn find_literals(sql: &str) -> Vec<Value> {
-    let (mut literals, mut end) = (Vec::new(), 0);
-    for token in tokenize(sql) {
-        if let Some(text) = token.text.strip_prefix('\'').and_then(|text| text.strip_suffix('\'')) {
-            match literals.last_mut() {
-                Some(Value::Text(start)) if token.offset == end => start.extend(["'", text]),
-                _ => literals.push(Value::Text(text.to_owned())),
-            }
-            end = token.offset + token.text.len();
-        } else if token.offset >= end
-            && token.text.starts_with(|first: char| first.is_ascii_digit())
-        {
-            let mut parts = sql[token.offset..].split(|it: char| !it.is_ascii_digit() && it != '.');
-            let number = parts.next().unwrap_or_default();
-            literals.extend(number.parse().map(Value::Real));
-            end = token.offset + number.len();
-        }
-    }
-    literals
+fn is_table_rename(sql: &str) -> bool {
+    let mut pairs = tokenize(sql).zip(tokenize(sql).skip(1));
+    pairs.any(|(first, second)| first.is_keyword("RENAME") && second.is_keyword("TO"))
+}
+
+/// Returns the name in `CREATE ... IF NOT EXISTS name`.
+pub(crate) fn find_conditional_name(sql: &str) -> Option<String> {
+    tokenize(sql).next().filter(|token| token.is_keyword("CREATE"))?;
+    let mut tokens = tokenize(sql);
+    tokens.by_ref().take(4).find(|token| token.is_keyword("IF"))?;
+    let tokens: Vec<_> = tokens.take(6).collect();
+    let (name, next) = match tokens[..] {
+        [_, exists, ..] if !exists.is_keyword("EXISTS") => return None,
+        [_, _, _, dot, name, next] if dot.text == "." => (name, next),
+        [_, _, name, next, ..] => (name, next),
+        _ => return None,
+    };
+    // A doubled quote splits a name into adjacent tokens.
+    let is_split = name.text.len() > 1 && next.text.bytes().next() == name.text.bytes().last();
+    (!is_split || name.offset + name.text.len() < next.offset).then(|| unquote_token(name.text))
 }
 
 /// Returns whether the statement `sql` can change the database, judging by its text alone.
@@ -132,6 +141,8 @@ pub fn may_write(sql: &str) -> bool {
         Verb::Other => tokens
             .next()
             .is_some_and(|first| !NON_WRITING_KEYWORDS.iter().any(|word| first.is_keyword(word))),
-        Verb::Insert | Verb::UpdateOrDelete | Verb::Vacuum | Verb::VacuumInto => true,
+        Verb::Insert | Verb::UpdateOrDelete | Verb::Vacuum | Verb::VacuumInto | Verb::Rename => {
+            true
+        }
     }
 }

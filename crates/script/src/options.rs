@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lazypage_core::script::{ReadToken, RowidRange, RowidUsage, Rows, Script};
-use lazypage_core::{Error, ErrorKind, limits::MAX_OUTCOME_ROWS_BYTES};
+use lazypage_core::script::{
+    ReadToken, ReusedRowids, RowidAllocator, RowidChanges, Rows, Script, Settings,
+};
+use lazypage_core::{Error, ErrorKind, TablePermissions, limits::MAX_OUTCOME_ROWS_BYTES};
 use lazypage_vfs::DirtyPages;
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +19,8 @@ pub struct ConnectionOptions {
     pub temporary_directory: Option<PathBuf>,
     /// The size at which the dirty pages, a journal or a temporary database move to a file.
     pub spill_threshold_bytes: u64,
-    /// Set for untrusted SQL. Also refuses temporary objects, VACUUM and state-changing pragmas.
-    /// ATTACH, extensions and writes that bypass the schema are always refused.
+    /// Set for untrusted SQL. Also refuses temporary objects, VACUUM, `writable_schema` and pragmas
+    /// about the database file. ATTACH and extensions are always refused.
     pub sandbox: Option<Sandbox>,
 }
 
@@ -34,7 +36,9 @@ impl Default for ConnectionOptions {
 }
 
 /// Limits on one transaction. Exceeding one fails it with `LimitExceeded`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+///
+/// A script's parameters raise the limits on time, memory, changed pages and the length of a value.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sandbox {
     /// CPU time of the executing thread, so that waiting for pages or for a core does not count.
     pub max_cpu_time: Duration,
@@ -60,28 +64,56 @@ impl Default for Sandbox {
     }
 }
 
+impl Sandbox {
+    /// Returns the limits for a script whose parameters have `parameter_bytes`.
+    pub fn extend_for_parameters(self, parameter_bytes: usize) -> Self {
+        let byte_count = parameter_bytes as u64;
+        Self {
+            max_cpu_time: self.max_cpu_time.saturating_add(Duration::from_nanos(20 * byte_count)),
+            // SQLite builds a row in memory, and a trigger or a comparison copies its values.
+            max_memory_bytes: self
+                .max_memory_bytes
+                .saturating_add(parameter_bytes.saturating_mul(2)),
+            max_dirty_bytes: self.max_dirty_bytes.saturating_add(byte_count + byte_count / 8),
+            ..self
+        }
+    }
+}
+
 /// How statements are checked. Every mode verifies `based_on`, and refuses an empty `bind`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunMode {
-    /// Plain execution, for reads, `strict` writes and prefetching. Expectations are ignored.
+    /// Plain execution, for reads, `strict` writes and prefetching. Expectations are ignored, and
+    /// SQLite assigns rowids by its own rule.
     #[default]
     Plain,
     /// The first execution of a `checked` write: records expectations in [`Execution::script`].
     /// Expectations that a statement already has are verified and kept.
     RecordChecked,
     /// The first execution of a `script` write that is queued on a device: applies the guards, and
-    /// records only rowids in [`Execution::script`].
+    /// records its rowids and write set in [`Execution::script`].
     RecordScript,
     /// The executor's mode. Verifies each statement's `expect`, or applies the `script` guards
-    /// where it has none, and verifies pinned rowids.
+    /// where it has none. Only this mode gives the rows of sequential tables their numbers.
     Verify,
+    /// Like `Verify`, for a queued write whose changes are not committed: on a device, in a prelude
+    /// or in a prefetch.
+    Replay,
+}
+
+impl RunMode {
+    /// Returns whether [`Execution::script`] is filled in.
+    pub fn is_recording(self) -> bool {
+        matches!(self, Self::RecordChecked | Self::RecordScript)
+    }
 }
 
 /// Settings of one transaction.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RunOptions {
     pub mode: RunMode,
-    /// Refuses schema changes with `PermissionDenied`, for `submit` tokens.
+    /// For `submit` tokens. Refuses schema changes with `PermissionDenied`, and also settings that
+    /// switch off foreign keys, triggers or CHECK constraints.
     pub deny_ddl: bool,
     /// Refuses every statement that could write, with `PermissionDenied`.
     pub deny_writes: bool,
@@ -89,12 +121,19 @@ pub struct RunOptions {
     pub discard_rows: bool,
     /// Allows a rollback instead of a commit, which keeps SQLite's page cache. For prefetching.
     pub discard_changes: bool,
-    /// Fills in [`Execution::earlier_rows`], except in `RecordScript` mode.
+    /// Fills in [`Execution::earlier_rows`].
     pub keep_earlier_rows: bool,
     /// Fills in [`Execution::read_token`].
     pub create_read_token: bool,
-    /// The rowids of the unconfirmed writes that the source includes: [`RowidUsage::collect`].
-    pub provisional_rowids: RowidUsage,
+    /// Accepts an UPDATE or DELETE of no row, for a `checked` write without expectations.
+    pub skip_row_guards: bool,
+    /// Limits the tables that statements name. Their triggers and cascades are not limited.
+    pub table_permissions: Option<TablePermissions>,
+    /// Reserves rowids as the script needs them. Set it only before the write is queued.
+    #[serde(skip)]
+    pub rowid_allocator: Option<RowidAllocator>,
+    /// In `Verify` mode, an UPDATE of one of these rows compares the whole row.
+    pub reused_rowids: ReusedRowids,
     /// Replaces the limits of a sandboxed connection for this transaction.
     pub sandbox: Option<Sandbox>,
 }
@@ -111,8 +150,8 @@ pub struct StatementOutput {
     pub rows: Rows,
     /// Rows that an INSERT, UPDATE or DELETE changed directly.
     pub changed_row_count: u64,
-    /// As [`Execution::observed_rowids`].
-    pub observed_rowids: Vec<RowidRange>,
+    /// The settings and counters after the statement.
+    pub settings: Settings,
 }
 
 /// The result of a transaction.
@@ -131,14 +170,18 @@ pub struct Execution {
     pub script: Option<Script>,
     /// If requested, and `is_write` is false.
     pub read_token: Option<ReadToken>,
-    /// Provisional rowids that the results reveal. Before the application receives the results,
-    /// pass them to [`Script::pin_rowids`] of the earlier writes and of `script`.
-    pub observed_rowids: Vec<RowidRange>,
+    /// The settings and counters after the last statement.
+    pub settings: Settings,
+    /// Must be committed together with `changes`.
+    pub rowid_changes: RowidChanges,
 }
 
 /// Returns whether `error` is the script's own result on this snapshot, and so a final outcome.
 /// Any other error came from the page source or the machine, and the script can be run again.
 pub fn is_terminal_error(error: &Error) -> bool {
     use ErrorKind::*;
-    matches!(error.kind, SqlError | Conflict | LimitExceeded | PermissionDenied | InvalidArgument)
+    matches!(
+        error.kind,
+        SqlError | Conflict | LimitExceeded | PermissionDenied | InvalidArgument | Unsupported
+    )
 }

@@ -1,152 +1,188 @@
-//! Decides when a statement reveals or names a provisional rowid.
+//! Chooses the rowids that SQLite would assign in a `checked` or `script` write.
 //!
-//! Both decisions err on the side of yes, which can cause a conflict but never a wrong reference.
+//! Invariant: the id of a row depends only on the script, on its statement, and on how many rows
+//! that statement has inserted into the same table before. Only ids in the surplus lane and numbers
+//! of sequential tables depend on the data.
 
-use std::collections::BTreeSet;
+use std::collections::{HashMap, HashSet};
 
-use lazypage_core::script::{RowidCopy, RowidRange, Value, tokens::add_value_integers};
+use lazypage_core::script::{
+    Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource, Rows, Script, Value,
+    convert_to_placeholder,
+};
+use lazypage_core::{Error, Result};
 
-use crate::schema::Schema;
-use crate::session::PreparedStatement;
-use crate::sqlite::ValueRef;
+use crate::schema::Table;
+use crate::{RunMode, RunOptions};
 
-/// Returns the tables whose rowid column `statement` reads, directly or through a foreign key.
-pub fn find_directly_read_tables(
-    statement: &PreparedStatement,
-    schema: &Schema,
-) -> BTreeSet<String> {
-    let is_rowid = |(table, column): &&(String, String)| {
-        schema.tables.get(table).is_some_and(|table| table.is_rowid_column(column))
-    };
-    statement
-        .accesses
-        .read_columns
-        .iter()
-        .filter(is_rowid)
-        .map(|(table, _)| table.clone())
-        .collect()
+/// The table that names the tables whose rowids are assigned at commit.
+pub const SEQUENTIAL_TABLE: &str = "lazypage_sequential_table";
+
+/// The assignments of the running statement in one table.
+struct TableCursor {
+    root_page: u32,
+    row_count: u64,
+    /// The latest candidate, and whether it is from the reservation.
+    candidate: Option<(i64, bool)>,
 }
 
-/// Iterates over the tables of which `statement` reads a generated column. The authorizer does not
-/// report the columns that it is generated from.
-pub fn find_generating_tables<'a>(
-    statement: &'a PreparedStatement,
-    schema: &'a Schema,
-) -> impl Iterator<Item = &'a String> {
-    let is_generated = |(table, column): &&(String, String)| {
-        schema.tables.get(table).is_some_and(|table| table.generated_columns.contains(column))
-    };
-    statement.accesses.read_columns.iter().filter(is_generated).map(|(table, _)| table)
+/// The assignments of one transaction. The default keeps SQLite's rule.
+#[derive(Default)]
+pub struct RowidAssigner {
+    sequence: Option<RowidSequence>,
+    /// Extends the reservation, in a write's first run.
+    allocator: Option<RowidAllocator>,
+    /// Whether this run is the one that commits.
+    is_commit: bool,
+    /// The lowercase names in [`SEQUENTIAL_TABLE`], once they are loaded.
+    pub sequential_names: Option<HashSet<String>>,
+    /// By root page: the numbers or placeholders that sequential tables have received.
+    sequential_rowids: HashMap<u32, HashSet<i64>>,
+    /// By root page: the next position in the surplus lane.
+    surplus_positions: HashMap<u32, u64>,
+    /// The position in `sequence` of the running statement's first id.
+    first_position: u64,
+    /// [`Statement::rowid_count`](lazypage_core::script::Statement::rowid_count).
+    recorded_count: Option<u32>,
+    cursors: Vec<TableCursor>,
 }
 
-/// Returns the tables whose rowids can flow into the results or changes of `statement`.
-pub fn find_readable_tables<'a>(
-    statement: &PreparedStatement,
-    schema: &Schema,
-    copies: impl Iterator<Item = &'a RowidCopy>,
-) -> BTreeSet<String> {
-    let accesses = &statement.accesses;
-    let reads_sequence = accesses.read_columns.iter().any(|(table, _)| table == "sqlite_sequence");
-    if accesses.calls_last_insert_rowid || reads_sequence {
-        return schema.tables.keys().cloned().collect();
-    }
-    // The authorizer does not report the columns of a RETURNING clause.
-    let returned_tables =
-        accesses.written_tables.iter().filter(|_| !statement.compiled.columns.is_empty());
-    let wholly_read: BTreeSet<&String> =
-        returned_tables.chain(find_generating_tables(statement, schema)).collect();
-    let is_read = |copy: &&RowidCopy| {
-        wholly_read.contains(&copy.table)
-            || accesses.read_columns.contains(&(copy.table.clone(), copy.column.clone()))
-    };
-    let mut tables = find_directly_read_tables(statement, schema);
-    tables.extend(copies.filter(is_read).map(|copy| copy.source_table.clone()));
-    tables.extend(wholly_read.into_iter().cloned());
-    tables
-}
-
-/// Returns the integers that the application wrote into `statement`, also inside text.
-pub fn find_named_integers<'a>(
-    statement: &PreparedStatement,
-    parameters: impl Iterator<Item = &'a Value>,
-) -> BTreeSet<i64> {
-    let mut integers: BTreeSet<i64> = statement.integer_literals.iter().copied().collect();
-    add_value_integers(&mut integers, parameters);
-    integers
-}
-
-/// Collects what a statement's rows reveal about provisional rowids.
-pub struct Observer {
-    /// The tables whose rowids the statement can read.
-    pub readable_tables: BTreeSet<String>,
-    /// An expression can reveal a rowid in any form, such as `max(id) + 1` or `'job-' || id`.
-    pub has_computed_column: bool,
-    has_rows: bool,
-    /// The integers in the rows, or `None` if there are too many to keep.
-    integers: Option<BTreeSet<i64>>,
-}
-
-impl Observer {
-    pub fn new(
-        statement: &PreparedStatement,
-        schema: &Schema,
-        readable_tables: BTreeSet<String>,
-    ) -> Self {
-        let is_stored_column = |name: &String| {
-            let mut tables =
-                statement.accesses.written_tables.iter().filter_map(|t| schema.tables.get(t));
-            tables.any(|table| {
-                table.is_rowid_column(name) || table.columns.iter().any(|c| c.name == *name)
-            })
-        };
-        // SQLite reports no origin for the columns of a RETURNING clause.
-        let compiled = &statement.compiled;
-        let has_computed_column = (compiled.has_computed_column
-            && !compiled.columns.iter().all(is_stored_column))
-            || find_generating_tables(statement, schema).next().is_some();
-        Self {
-            readable_tables,
-            has_computed_column,
-            has_rows: false,
-            integers: Some(BTreeSet::new()),
-        }
+impl RowidAssigner {
+    pub fn new(script: &Script, options: &RunOptions) -> Self {
+        let sequence =
+            RowidSequence::from_script(script).filter(|_| options.mode != RunMode::Plain);
+        let allocator = options.rowid_allocator.clone().filter(|allocator| {
+            let Some(RowidSequence { reservation, .. }) = &sequence else { return false };
+            reservation.blocks.is_empty() || reservation.slot == allocator.get_slot()
+        });
+        Self { sequence, allocator, is_commit: options.mode == RunMode::Verify, ..Self::default() }
     }
 
-    pub fn add_row(&mut self, row: &[ValueRef<'_>]) {
-        const MAX_INTEGER_COUNT: usize = 65_536;
-        self.has_rows = true;
-        self.integers.take_if(|integers| integers.len() > MAX_INTEGER_COUNT);
-        for value in row {
-            if let (ValueRef::Integer(integer), Some(integers)) = (value, &mut self.integers) {
-                integers.insert(*integer);
+    /// Returns whether SQLite's own rule applies to every table.
+    pub fn is_native(&self) -> bool {
+        self.sequence.is_none()
+    }
+
+    /// Returns the value for the recorded script.
+    pub fn get_source(&self) -> RowidSource {
+        self.sequence.clone().map_or(RowidSource::Native, RowidSequence::into_source)
+    }
+
+    /// Starts a statement. An earlier one that was not ended leaves its ids to it.
+    pub fn begin_statement(&mut self, recorded_count: Option<u32>) {
+        self.recorded_count = recorded_count;
+        self.cursors.clear();
+    }
+
+    /// Moves past the statement's ids, and returns their number.
+    pub fn end_statement(&mut self) -> u32 {
+        let row_count = self.cursors.drain(..).map(|cursor| cursor.row_count).max().unwrap_or(0);
+        let count = self.recorded_count.take().unwrap_or(row_count.try_into().unwrap_or(u32::MAX));
+        self.first_position += u64::from(count);
+        count
+    }
+
+    /// Returns the positions in the surplus lane, for a run that will be rolled back.
+    pub fn save_surplus_positions(&self) -> HashMap<u32, u64> {
+        self.surplus_positions.clone()
+    }
+
+    /// Makes the running statement receive the same ids again.
+    pub fn restart_statement(&mut self, surplus_positions: HashMap<u32, u64>) {
+        self.surplus_positions = surplus_positions;
+        self.cursors.clear();
+    }
+
+    fn is_sequential(&self, table: &Table) -> bool {
+        let names = self.sequential_names.as_ref().filter(|names| !names.is_empty());
+        names.is_some_and(|names| names.contains(&table.owner.to_ascii_lowercase()))
+    }
+
+    /// Returns the next candidate for `table`, or `None` for SQLite's rule.
+    pub fn choose_rowid(&mut self, table: &Table, is_previous_taken: bool) -> Result<Option<i64>> {
+        let is_sequential = self.is_sequential(table);
+        let Some(sequence) = &mut self.sequence else { return Ok(None) };
+        let root_page = table.root_page;
+        let index = self.cursors.iter().position(|cursor| cursor.root_page == root_page);
+        let index = index.unwrap_or_else(|| {
+            self.cursors.push(TableCursor { root_page, row_count: 0, candidate: None });
+            self.cursors.len() - 1
+        });
+        let cursor = &mut self.cursors[index];
+        let mut reserved_rowid = None;
+        if !is_previous_taken {
+            let (row_index, position) = (cursor.row_count, self.first_position + cursor.row_count);
+            cursor.row_count += 1;
+            if is_sequential && self.is_commit {
+                return Ok(None);
+            }
+            if self.recorded_count.is_none_or(|count| row_index < count.into()) {
+                if let Some(allocator) = &self.allocator
+                    && sequence.get_reserved_rowid(position).is_none()
+                {
+                    sequence.reserve_blocks(allocator, 1)?;
+                }
+                reserved_rowid = sequence.get_reserved_rowid(position);
+            }
+        } else if let Some((rowid, true)) = cursor.candidate {
+            // A replica without a slot has no claim to its ids until a run has shown them.
+            let is_unclaimed = sequence.reservation.slot.is_none()
+                && self.is_commit
+                && self.recorded_count.is_none();
+            if !is_unclaimed && !is_sequential {
+                return Err(describe_taken_rowid(table, rowid));
             }
         }
+        let mut rowid = match reserved_rowid {
+            Some(rowid) => rowid,
+            None => {
+                let position = self.surplus_positions.entry(root_page).or_default();
+                *position += 1;
+                sequence.get_surplus_rowid(*position - 1)?
+            }
+        };
+        if is_sequential {
+            rowid = convert_to_placeholder(rowid);
+            self.sequential_rowids.entry(root_page).or_default().insert(rowid);
+        }
+        cursor.candidate = Some((rowid, reserved_rowid.is_some()));
+        Ok(Some(rowid))
     }
 
-    pub fn has_observed(&self, range: &RowidRange) -> bool {
-        let has_member = |integers: &BTreeSet<i64>| find_members(integers, range).next().is_some();
-        self.has_rows
-            && self.readable_tables.contains(&range.table)
-            && (self.has_computed_column || self.integers.as_ref().is_none_or(has_member))
-    }
-}
-
-/// Iterates over those of `integers` that are in `range`.
-pub fn find_members<'a>(
-    integers: &'a BTreeSet<i64>,
-    range: &'a RowidRange,
-) -> impl Iterator<Item = i64> {
-    integers.range(range.first..).copied().take_while(|&integer| integer <= range.last)
-}
-
-/// Returns the lowest rowid from which `ranges` cover every number up to their highest.
-pub fn find_start_of_top_run(mut ranges: Vec<&RowidRange>) -> Option<i64> {
-    ranges.sort_unstable_by_key(|range| std::cmp::Reverse(range.last));
-    let mut start = ranges.first()?.first;
-    for range in ranges {
-        if range.last >= start.saturating_sub(1) {
-            start = start.min(range.first);
+    /// Receives the rowid that SQLite chose by its own rule.
+    pub fn record_native_rowid(&mut self, table: &Table, rowid: i64) {
+        if self.is_sequential(table) {
+            self.sequential_rowids.entry(table.root_page).or_default().insert(rowid);
         }
     }
-    Some(start)
+
+    /// Returns whether `rowid` is the latest candidate for `table`, and if so whether it is reserved.
+    pub fn find_candidate(&self, table: &Table, rowid: i64) -> Option<bool> {
+        let cursor = self.cursors.iter().find(|cursor| cursor.root_page == table.root_page)?;
+        cursor
+            .candidate
+            .filter(|(candidate, _)| *candidate == rowid)
+            .map(|(_, is_reserved)| is_reserved)
+    }
+
+    /// Returns whether this transaction gave `rowid` to a row of `table`, which is sequential.
+    pub fn is_sequential_rowid(&self, table: &Table, rowid: i64) -> bool {
+        self.sequential_rowids.get(&table.root_page).is_some_and(|rowids| rowids.contains(&rowid))
+    }
+
+    /// Returns whether this transaction gave the placeholder `rowid` to a row of any table.
+    pub fn is_own_placeholder(&self, rowid: i64) -> bool {
+        self.sequential_rowids.values().any(|rowids| rowids.contains(&rowid))
+    }
+}
+
+/// The caller of the statement fills in its location.
+fn describe_taken_rowid(table: &Table, rowid: i64) -> Error {
+    let rows = vec![vec![Value::Integer(rowid)]];
+    Error::from(Conflict {
+        kind: ConflictKind::RowidTaken,
+        table: Some(table.owner.clone()),
+        found: Rows { columns: vec![table.get_rowid_label().to_owned()], rows, ..Rows::default() },
+        ..Conflict::default()
+    })
 }

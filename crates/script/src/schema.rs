@@ -6,8 +6,10 @@ use std::ffi::c_int;
 use std::rc::Rc;
 
 use lazypage_core::Result;
+use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::{ColumnTag, Value};
 
+use crate::rowids::SEQUENTIAL_TABLE;
 use crate::sqlite::{Handle, ValueRef};
 
 /// `hidden` in `PRAGMA table_xinfo`.
@@ -23,102 +25,202 @@ pub struct Column {
     pub position: c_int,
     pub is_primary_key: bool,
     /// The text of the DEFAULT clause, or `NULL`.
-    pub default_sql: String,
+    default_sql: String,
 }
 
 impl Column {
-    /// Returns whether `value` is the column's default. Only a plain literal is recognized.
+    fn new(name: &str, position: c_int) -> Self {
+        let (tag, default_sql) = (ColumnTag::from_name(name), "NULL".to_owned());
+        Self { name: name.to_owned(), tag, position, is_primary_key: false, default_sql }
+    }
+
+    /// Returns whether `value` is the column's default, after any conversion by its affinity.
+    /// ADD COLUMN permits only a literal.
     pub fn is_default(&self, value: ValueRef<'_>) -> bool {
-        let sql = self.default_sql.to_ascii_uppercase();
+        let sql = self.default_sql.trim_start_matches('(').trim_end_matches(')').trim();
+        let text = match sql.to_ascii_uppercase().as_str() {
+            "NULL" => return value == ValueRef::Null,
+            "FALSE" => "0".to_owned(),
+            "TRUE" => "1".to_owned(),
+            _ => unquote_token(sql),
+        };
         match value {
-            ValueRef::Null => sql == "NULL",
-            ValueRef::Integer(integer) => {
-                sql.parse() == Ok(integer) || matches!((&*sql, integer), ("FALSE", 0) | ("TRUE", 1))
+            ValueRef::Null => false,
+            ValueRef::Integer(integer) => match text.trim().parse::<i64>() {
+                Ok(default) => default == integer,
+                Err(_) => text.trim().parse() == Ok(integer as f64),
+            },
+            ValueRef::Real(real) => text.trim().parse() == Ok(real),
+            ValueRef::Text(bytes) => bytes == text.as_bytes(),
+            ValueRef::Blob(bytes) => {
+                sql.len() == 2 * bytes.len() + 3
+                    && value.to_value().to_string().eq_ignore_ascii_case(sql)
             }
-            ValueRef::Real(real) => sql.parse() == Ok(real),
-            ValueRef::Text(text) => str::from_utf8(text)
-                .is_ok_and(|text| self.default_sql == format!("'{}'", text.replace('\'', "''"))),
-            ValueRef::Blob(bytes) => bytes.is_empty() && sql == "X''",
         }
     }
 }
 
-/// A table as the application knows it.
-#[derive(Debug)]
+/// A table whose changes are compared.
+#[derive(Debug, Default)]
 pub struct Table {
+    /// The name in expectations.
     pub name: String,
+    /// The name that the application writes to.
+    pub owner: String,
+    pub is_virtual: bool,
+    /// Of the B-tree in which its rowids are assigned, or 0.
+    pub root_page: u32,
     /// Without the rowid's alias, which is tracked as the rowid, and without generated columns.
     pub columns: Vec<Column>,
-    pub generated_columns: Vec<String>,
+    pub key_column_count: usize,
     pub has_rowid: bool,
     /// The column that is another name for the rowid.
     pub rowid_alias: Option<String>,
+    /// The index of a column that changes with each write of the row, by a rule of SQLite's.
+    pub version_column: Option<usize>,
 }
 
 impl Table {
-    /// Iterates over the tags that the rowid can have as a result column.
-    pub fn iter_rowid_tags(&self) -> impl Iterator<Item = ColumnTag> {
-        let name = self.has_rowid.then(|| self.rowid_alias.as_deref().unwrap_or("rowid"));
-        name.into_iter().map(ColumnTag::from_name)
+    pub fn is_ordinary(&self) -> bool {
+        !self.is_virtual
     }
 
-    /// Returns whether the authorizer reports the rowid as `column`.
-    pub fn is_rowid_column(&self, column: &str) -> bool {
-        column == "ROWID" || self.rowid_alias.as_deref() == Some(column)
+    /// Returns the name of the rowid in a conflict's rows.
+    pub fn get_rowid_label(&self) -> &str {
+        self.rowid_alias.as_deref().unwrap_or("(rowid)")
     }
+
+    /// Returns the name of the rowid in SQL.
+    pub fn get_rowid_name(&self) -> &str {
+        let is_free =
+            |name: &&str| !self.columns.iter().any(|it| it.name.eq_ignore_ascii_case(name));
+        self.rowid_alias
+            .as_deref()
+            .or(["rowid", "_rowid_"].into_iter().find(is_free))
+            .unwrap_or("oid")
+    }
+
+    /// Iterates over the columns of the primary key, unless that is the rowid, with their `values`.
+    pub fn iterate_key<'a>(
+        &'a self,
+        values: &'a [ValueRef<'a>],
+    ) -> impl Iterator<Item = (&'a Column, ValueRef<'a>)> {
+        self.columns.iter().zip(values.iter().copied()).filter(|(column, _)| column.is_primary_key)
+    }
+
+    /// Returns whether the row with `values` has a key that SQLite never assigns to another row.
+    pub fn is_identified_by_key(&self, values: &[ValueRef<'_>]) -> bool {
+        !self.has_rowid
+            || (self.key_column_count > 0
+                && self.iterate_key(values).all(|(_, it)| it != ValueRef::Null))
+    }
+}
+
+/// An FTS table.
+#[derive(Debug)]
+pub struct FullTextTable {
+    /// The index among the arguments of `xUpdate` of the hidden column that takes commands.
+    pub command_index: usize,
+    /// Has one column for each argument of `xUpdate`. Absent if the table stores all its columns.
+    pub argument_table: Option<Rc<Table>>,
+    /// Whether it is an FTS5 table whose documents are stored nowhere.
+    pub is_contentless: bool,
 }
 
 #[derive(Debug, Default)]
 pub struct Schema {
-    /// By the application's name.
-    pub tables: HashMap<String, Rc<Table>>,
-    /// By the name that the preupdate hook reports. For full-text tables this is the shadow table
-    /// with one row for each document. The other shadow tables depend on physical layout.
+    /// By the name that the preupdate hook reports. For a full-text table these are the shadow tables
+    /// with one row for each document or option. The other shadow tables depend on physical layout.
     pub tables_by_storage: HashMap<String, Rc<Table>>,
+    /// The tables whose rowids the runner assigns. Every other B-tree keeps SQLite's rule:
+    /// `sqlite_schema`, for example, is loaded in rowid order.
+    pub tables_by_root: HashMap<u32, Rc<Table>>,
     /// R*Tree tables, by the name of their `_rowid` shadow table, which lacks the coordinates.
     pub spatial_tables: HashMap<String, Rc<Table>>,
+    pub full_text_tables: HashMap<String, FullTextTable>,
     pub views: HashSet<String>,
+    pub has_sequential_table: bool,
 }
 
 pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+/// Removes the quotes of an identifier or string literal, if it has any.
+pub fn unquote_token(text: &str) -> String {
+    match text.as_bytes() {
+        [b'[', .., b']'] => text[1..text.len() - 1].to_owned(),
+        [first @ (b'\'' | b'"' | b'`'), .., last] if first == last => {
+            text[1..text.len() - 1].replace(&text[..1].repeat(2), &text[..1])
+        }
+        _ => text.to_owned(),
+    }
+}
+
+/// One row of `PRAGMA table_list`, with its columns in `sqlite_schema`.
+#[derive(Default)]
+struct CatalogEntry {
+    kind: String,
+    has_rowid: bool,
+    root_page: u32,
+    sql: String,
+}
+
+struct Loader<'a> {
+    handle: &'a Handle,
+    entries: HashMap<String, CatalogEntry>,
+}
+
 impl Schema {
     pub fn load(handle: &Handle) -> Result<Self> {
-        let mut entries = HashMap::new();
+        use Value::{Integer, Text};
+        let mut entries = HashMap::<String, CatalogEntry>::new();
         for row in handle.query_rows("PRAGMA main.table_list")? {
-            if let [_, Value::Text(name), Value::Text(kind), _, Value::Integer(without_rowid), ..] =
-                &row[..]
-            {
-                entries.insert(name.clone(), (kind.clone(), *without_rowid == 0));
+            if let [_, Text(name), Text(kind), _, Integer(without_rowid), ..] = &row[..] {
+                let entry = entries.entry(name.clone()).or_default();
+                (entry.kind, entry.has_rowid) = (kind.clone(), *without_rowid == 0);
             }
         }
-        let mut schema = Self::default();
-        for (name, (kind, has_rowid)) in &entries {
-            let find_shadow = |suffix: &str| {
-                let shadow = format!("{name}_{suffix}");
-                entries.get(&shadow).is_some_and(|(kind, _)| kind == "shadow").then_some(shadow)
-            };
-            match kind.as_str() {
+        let sql = "SELECT name, rootpage, sql FROM main.sqlite_schema WHERE type = 'table'";
+        for row in handle.query_rows(sql)? {
+            if let [Text(name), Integer(root_page), Text(sql)] = &row[..]
+                && let Some(entry) = entries.get_mut(name)
+            {
+                (entry.root_page, entry.sql) = (*root_page as u32, sql.clone());
+            }
+        }
+        let (mut schema, loader) = (Self::default(), Loader { handle, entries });
+        for (name, entry) in &loader.entries {
+            match entry.kind.as_str() {
                 "view" => _ = schema.views.insert(name.clone()),
-                "table" if !name.starts_with("sqlite_") => {
-                    let table = schema.add_table(load_table(handle, name, *has_rowid)?);
-                    schema.tables_by_storage.insert(name.clone(), table);
+                // The preupdate hook does not report the changes that AUTOINCREMENT makes.
+                "table" if name == "sqlite_sequence" => {
+                    let mut table = loader.load_table(name)?;
+                    table.columns.iter_mut().take(1).for_each(|it| it.is_primary_key = true);
+                    schema.add_table(
+                        name,
+                        Table { has_rowid: false, root_page: 0, key_column_count: 1, ..table },
+                    );
                 }
-                "virtual" if let Some(shadow) = find_shadow("rowid") => {
-                    let mut table = load_table(handle, name, true)?;
+                "table" if !name.starts_with("sqlite_") => {
+                    schema.has_sequential_table |= name.eq_ignore_ascii_case(SEQUENTIAL_TABLE);
+                    schema.add_table(name, loader.load_table(name)?);
+                }
+                "virtual" if let Some(shadow) = loader.find_shadow(name, "rowid") => {
+                    let mut table = loader.load_table(name)?;
                     let id_column = (!table.columns.is_empty()).then(|| table.columns.remove(0));
                     table.rowid_alias = id_column.map(|column| column.name);
-                    let table = schema.add_table(table);
+                    table.root_page = loader.entries[&shadow].root_page;
+                    let table = Rc::new(table);
+                    schema.tables_by_root.insert(table.root_page, table.clone());
                     schema.spatial_tables.insert(shadow, table);
                 }
                 "virtual"
-                    if let Some(shadow) =
-                        find_shadow("content").or_else(|| find_shadow("docsize")) =>
+                    if ["data", "segdir"]
+                        .iter()
+                        .any(|it| loader.find_shadow(name, it).is_some()) =>
                 {
-                    let table = schema.add_table(load_full_text_table(handle, name, &shadow)?);
-                    schema.tables_by_storage.insert(shadow, table);
+                    schema.add_full_text_table(&loader, name)?;
                 }
                 _ => {}
             }
@@ -126,67 +228,125 @@ impl Schema {
         Ok(schema)
     }
 
-    fn add_table(&mut self, table: Table) -> Rc<Table> {
+    fn add_table(&mut self, storage_name: &str, table: Table) {
         let table = Rc::new(table);
-        self.tables.insert(table.name.clone(), table.clone());
-        table
+        if table.has_rowid {
+            self.tables_by_root.insert(table.root_page, table.clone());
+        }
+        self.tables_by_storage.insert(storage_name.to_owned(), table);
     }
-}
 
-fn load_table(handle: &Handle, name: &str, has_rowid: bool) -> Result<Table> {
-    let mut columns = Vec::new();
-    let mut generated_columns = Vec::new();
-    let mut has_integer_key = false;
-    let rows =
-        handle.query_rows(&format!("PRAGMA main.table_xinfo({})", quote_identifier(name)))?;
-    for (position, row) in (0..).zip(rows) {
-        use Value::{Integer, Text};
-        if let [
-            _,
-            Text(name),
-            Text(declared_type),
-            _,
-            default,
-            Integer(key_position),
-            Integer(hidden),
-        ] = &row[..]
-            && *hidden != HIDDEN_COLUMN
-        {
-            if GENERATED_COLUMNS.contains(hidden) {
-                generated_columns.push(name.clone());
-                continue;
+    fn add_full_text_table(&mut self, loader: &Loader<'_>, name: &str) -> Result<()> {
+        let declared_columns = loader.load_table(name)?.columns;
+        let mut stores_all_columns = false;
+        for suffix in ["content", "docsize", "config"] {
+            let Some(shadow) = loader.find_shadow(name, suffix) else { continue };
+            let mut table =
+                Table { owner: name.to_owned(), is_virtual: true, ..loader.load_table(&shadow)? };
+            match suffix {
+                // Its columns are `c0`, `c1`, ... in FTS5, and `c0name`, `c1name`, ... in FTS4.
+                "content"
+                    if table.columns.len() >= declared_columns.len()
+                        && !is_contentless(&loader.entries[name].sql) =>
+                {
+                    stores_all_columns = true;
+                    for (column, declared) in table.columns.iter_mut().zip(&declared_columns) {
+                        (column.name, column.tag) = (declared.name.clone(), declared.tag);
+                    }
+                    (table.name, table.rowid_alias) = (name.to_owned(), Some("docid".to_owned()));
+                }
+                "docsize" if stores_all_columns => continue,
+                "docsize" => {
+                    table.version_column = table.columns.iter().position(|it| it.name == "origin")
+                }
+                _ => {}
             }
-            let (tag, is_primary_key) = (ColumnTag::from_name(name), *key_position > 0);
-            has_integer_key |= is_primary_key && declared_type.eq_ignore_ascii_case("INTEGER");
-            let default_sql = if let Text(sql) = default { sql.clone() } else { "NULL".to_owned() };
-            columns.push(Column { name: name.clone(), tag, position, is_primary_key, default_sql });
+            self.add_table(&shadow, table);
         }
+        let declared_names = declared_columns.iter().map(|column| column.name.as_str());
+        let names = ["(old rowid)", "(new rowid)"].into_iter().chain(declared_names);
+        // FTS5 has two hidden columns, and FTS4 has three.
+        let names = names.chain(["(command)", "(argument)", "(language)"]);
+        let argument_table = Table {
+            name: name.to_owned(),
+            owner: name.to_owned(),
+            is_virtual: true,
+            columns: names.map(|name| Column::new(name, 0)).collect(),
+            ..Table::default()
+        };
+        let table = FullTextTable {
+            command_index: 2 + declared_columns.len(),
+            argument_table: (!stores_all_columns).then(|| Rc::new(argument_table)),
+            is_contentless: loader.find_shadow(name, "data").is_some()
+                && is_contentless(&loader.entries[name].sql),
+        };
+        self.full_text_tables.insert(name.to_owned(), table);
+        Ok(())
     }
-    let key_indexes: Vec<usize> =
-        (0..columns.len()).filter(|&i| columns[i].is_primary_key).collect();
-    let rowid_alias = match key_indexes[..] {
-        [index] if has_rowid && has_integer_key && !has_key_index(handle, name)? => {
-            Some(columns.remove(index).name)
-        }
-        _ => None,
-    };
-    Ok(Table { name: name.to_owned(), columns, generated_columns, has_rowid, rowid_alias })
 }
 
-/// `INTEGER PRIMARY KEY DESC` is not an alias of the rowid, and has an index of its own.
-fn has_key_index(handle: &Handle, name: &str) -> Result<bool> {
-    let rows = handle.query_rows(&format!("PRAGMA main.index_list({})", quote_identifier(name)))?;
-    Ok(rows.iter().any(|row| matches!(row.get(3), Some(Value::Text(origin)) if origin == "pk")))
+/// Returns whether the definition `sql` has the option `content=''`.
+fn is_contentless(sql: &str) -> bool {
+    let tokens: Vec<_> = tokenize(sql).collect();
+    tokens.windows(3).any(|window| {
+        let value = unquote_token(window[2].text);
+        window[0].is_keyword("content")
+            && window[1].text == "="
+            && ["", ",", ")"].contains(&&*value)
+    })
 }
 
-/// Describes the full-text table `name` by its shadow table, whose columns are `c0`, `c1`, ...
-fn load_full_text_table(handle: &Handle, name: &str, shadow: &str) -> Result<Table> {
-    let declared_columns = load_table(handle, name, true)?.columns;
-    let mut table = load_table(handle, shadow, true)?;
-    for (index, (column, declared)) in table.columns.iter_mut().zip(declared_columns).enumerate() {
-        if column.name.starts_with(&format!("c{index}")) {
-            (column.name, column.tag) = (declared.name, declared.tag);
-        }
+impl Loader<'_> {
+    fn find_shadow(&self, name: &str, suffix: &str) -> Option<String> {
+        let shadow = format!("{name}_{suffix}");
+        self.entries.get(&shadow).is_some_and(|entry| entry.kind == "shadow").then_some(shadow)
     }
-    Ok(Table { name: name.to_owned(), rowid_alias: Some("docid".to_owned()), ..table })
+
+    fn load_table(&self, name: &str) -> Result<Table> {
+        use Value::{Integer, Text};
+        let CatalogEntry { ref kind, has_rowid, root_page, .. } = self.entries[name];
+        let mut columns = Vec::new();
+        let mut has_integer_key = false;
+        let sql = format!("PRAGMA main.table_xinfo({})", quote_identifier(name));
+        for (position, row) in (0..).zip(self.handle.query_rows(&sql)?) {
+            if let [_, Text(name), Text(declared_type), _, default, Integer(key), Integer(hidden)] =
+                &row[..]
+                && *hidden != HIDDEN_COLUMN
+                && !GENERATED_COLUMNS.contains(hidden)
+            {
+                let mut column = Column { is_primary_key: *key > 0, ..Column::new(name, position) };
+                has_integer_key |= *key > 0 && declared_type.eq_ignore_ascii_case("INTEGER");
+                if let Text(sql) = default {
+                    column.default_sql.clone_from(sql);
+                }
+                columns.push(column);
+            }
+        }
+        let key_indexes: Vec<usize> =
+            (0..columns.len()).filter(|&i| columns[i].is_primary_key).collect();
+        let rowid_alias = match key_indexes[..] {
+            [index] if has_rowid && has_integer_key && !self.has_key_index(name)? => {
+                Some(columns.remove(index).name)
+            }
+            _ => None,
+        };
+        Ok(Table {
+            name: name.to_owned(),
+            owner: name.to_owned(),
+            is_virtual: kind == "virtual",
+            root_page,
+            key_column_count: if rowid_alias.is_some() { 0 } else { key_indexes.len() },
+            columns,
+            has_rowid,
+            rowid_alias,
+            version_column: None,
+        })
+    }
+
+    /// `INTEGER PRIMARY KEY DESC` is not an alias of the rowid, and has an index of its own.
+    fn has_key_index(&self, name: &str) -> Result<bool> {
+        let sql = format!("PRAGMA main.index_list({})", quote_identifier(name));
+        let rows = self.handle.query_rows(&sql)?;
+        Ok(rows.iter().any(|row| matches!(row.get(3), Some(Value::Text(origin)) if origin == "pk")))
+    }
 }

@@ -1,18 +1,17 @@
 //! A SQLite connection with its caches of prepared statements and table metadata.
 //!
-//! Invariant: both caches belong to the current schema. They are cleared when the schema cookie
+//! Invariant: both caches belong to the current schema and settings. They are cleared when the schema cookie
 //! changes between transactions, and whenever a transaction changes the schema or undoes a change.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use lazypage_core::script::tokens::find_integer_literals;
-use lazypage_core::script::{ColumnTag, Value};
-use lazypage_core::{Result, bail};
+use lazypage_core::Result;
+use lazypage_core::script::{ColumnTag, Setting, Settings, Value};
 
 use crate::authorizer::Accesses;
-use crate::budget::CpuMeter;
-use crate::lexer::{Verb, find_verb, has_order_by};
+use crate::lexer::{Verb, find_conditional_name, find_verb, has_order_by, may_write};
+use crate::rowids::SEQUENTIAL_TABLE;
 use crate::schema::Schema;
 use crate::sqlite::{CompiledStatement, Failure, Handle};
 
@@ -26,11 +25,13 @@ const VOLUME_STATE_QUERY: &str = "SELECT 1 FROM main.sqlite_schema
 pub struct PreparedStatement {
     pub compiled: CompiledStatement,
     pub column_tags: Vec<ColumnTag>,
-    pub accesses: Accesses,
+    pub accesses: Rc<Accesses>,
     pub verb: Verb,
     /// Whether it, or a view that it reads, has ORDER BY.
     pub has_order_by: bool,
-    pub integer_literals: Vec<i64>,
+    pub is_write: bool,
+    /// The name in `CREATE ... IF NOT EXISTS name`.
+    pub conditional_name: Option<String>,
 }
 
 impl PreparedStatement {
@@ -51,6 +52,11 @@ pub struct Session {
     pub has_volume_state: bool,
     /// `PRAGMA cache_size` needs the schema, so it runs in the first transaction.
     pending_cache_bytes: Option<usize>,
+    settings: Settings,
+    /// Whether a statement of this transaction has created a temporary object.
+    pub may_have_temporary_objects: bool,
+    /// Whether cached statements may have been compiled under `PRAGMA defer_foreign_keys`.
+    has_deferred_foreign_keys: bool,
     /// Declared last, so that it is dropped after the statements.
     pub handle: Handle,
 }
@@ -65,8 +71,12 @@ impl Session {
             schema_count: 0,
             has_volume_state: false,
             pending_cache_bytes: Some(cache_bytes),
+            settings: Settings::default(),
+            may_have_temporary_objects: false,
+            has_deferred_foreign_keys: false,
             handle,
         };
+        session.handle.apply_settings(session.settings, session.settings);
         session.run_unauthorized(|handle| {
             handle.query_rows(&format!("PRAGMA page_size = {page_size}"))
         })?;
@@ -117,6 +127,67 @@ impl Session {
         }
     }
 
+    /// Returns the current settings and counters.
+    pub fn get_settings(&self) -> Settings {
+        let mut settings = self.settings;
+        settings.counters = self.handle.get_counters();
+        settings
+    }
+
+    /// Applies `settings`, but not their counters.
+    pub fn apply_settings(&mut self, settings: Settings) {
+        if Setting::ALL.iter().any(|&setting| settings.get(setting) != self.settings.get(setting)) {
+            self.handle.apply_settings(self.settings, settings);
+            self.statements.clear();
+        }
+        self.settings = settings;
+    }
+
+    pub fn has_temporary_objects(&self) -> Result<bool> {
+        Ok(self.may_have_temporary_objects
+            && !self.handle.query_rows("SELECT 1 FROM temp.sqlite_schema LIMIT 1")?.is_empty())
+    }
+
+    /// Removes what the last transaction has left on the connection. SQLite's transaction has ended.
+    pub fn reset_state(&mut self) -> Result<()> {
+        self.handle.callbacks.tracker.take();
+        if std::mem::take(&mut self.has_deferred_foreign_keys) {
+            self.statements.clear();
+        }
+        if self.settings.get(Setting::WritableSchema) {
+            self.apply_settings(self.settings.with(Setting::WritableSchema, false));
+        }
+        if self.may_have_temporary_objects {
+            // Changing this pragma closes the temporary database.
+            for sql in ["PRAGMA temp_store = FILE", "PRAGMA temp_store = DEFAULT"] {
+                self.run_unauthorized(|handle| handle.query_rows(sql))?;
+            }
+            self.may_have_temporary_objects = false;
+            self.invalidate_schema();
+        }
+        Ok(())
+    }
+
+    /// Gives the tracker the names in [`SEQUENTIAL_TABLE`], unless it has them or needs none.
+    pub fn load_sequential_names(&mut self) -> Result<()> {
+        let callbacks = self.handle.callbacks.clone();
+        if callbacks.tracker.borrow().rowids.sequential_names.is_some()
+            || callbacks.tracker.borrow().rowids.is_native()
+        {
+            return Ok(());
+        }
+        let mut names = HashSet::new();
+        let sql = format!("SELECT lower(name) FROM main.{SEQUENTIAL_TABLE} NOT INDEXED");
+        self.prepare_statement(&sql)?.compiled.run(&self.handle, &[], |row| {
+            if let Value::Text(name) = row[0].to_value() {
+                names.insert(name);
+            }
+            Ok(())
+        })?;
+        callbacks.tracker.borrow_mut().rowids.sequential_names = Some(names);
+        Ok(())
+    }
+
     pub fn load_schema(&mut self) -> Result<Rc<Schema>> {
         if let Some(schema) = &self.schema {
             return Ok(schema.clone());
@@ -136,13 +207,20 @@ impl Session {
         let compiled = compiled?;
         let has_order_by = has_order_by(sql)
             || (!compiled.columns.is_empty() && self.reads_ordered_view(&accesses)?);
+        let verb = find_verb(sql);
+        self.has_deferred_foreign_keys |= accesses.defers_foreign_keys;
+        // SQLite does not count `PRAGMA journal_mode` as read-only, although it changes no page here.
+        let is_write = !compiled.is_read_only
+            && !verb.is_transaction_control()
+            && (verb != Verb::Pragma || may_write(sql));
         let statement = Rc::new(PreparedStatement {
             column_tags: compiled.columns.iter().map(|name| ColumnTag::from_name(name)).collect(),
             compiled,
-            accesses,
-            verb: find_verb(sql),
+            accesses: Rc::new(accesses),
+            verb,
             has_order_by,
-            integer_literals: find_integer_literals(sql).collect(),
+            is_write,
+            conditional_name: find_conditional_name(sql),
         });
         // A pragma can take effect while it is compiled.
         if statement.verb != Verb::Pragma
@@ -169,15 +247,12 @@ impl Session {
     }
 
     pub fn read_user_version(&self) -> Result<i32> {
-        match self.handle.query_rows("PRAGMA user_version")?.concat()[..] {
-            [Value::Integer(user_version)] => Ok(user_version as i32),
-            _ => bail!(Internal, "PRAGMA user_version returned no integer"),
-        }
+        Ok(self.handle.query_integer("PRAGMA user_version")? as i32)
     }
 
     /// Fails if a sandboxed transaction has used up its CPU time.
     pub fn check_cpu_time(&self) -> Result<()> {
-        self.handle.callbacks.cpu_meter.borrow_mut().as_mut().map_or(Ok(()), CpuMeter::check_limit)
+        self.handle.callbacks.check_cpu_time()
     }
 
     /// Runs an internal statement without parameters or rows.

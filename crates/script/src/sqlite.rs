@@ -4,6 +4,7 @@ pub mod allocator;
 mod callbacks;
 mod ffi;
 pub mod functions;
+mod hooks;
 mod statement;
 mod value;
 
@@ -15,7 +16,7 @@ use std::rc::Rc;
 use std::sync::OnceLock;
 
 pub use callbacks::CallbackState;
-use lazypage_core::limits::MAX_SCRIPT_BYTES;
+pub use hooks::find_system_offset;
 use lazypage_core::script::Value;
 use lazypage_core::{Error, Result, error};
 use lazypage_vfs::{
@@ -29,8 +30,7 @@ pub use value::ValueRef;
 const VFS_NAME: &CStr = c"lazypage-script";
 
 /// SQLite's limits in the sandbox, where they are below its defaults.
-const SANDBOX_LIMITS: [(c_int, usize); 3] = [
-    (constants::SQLITE_LIMIT_LENGTH, MAX_SCRIPT_BYTES),
+const SANDBOX_LIMITS: [(c_int, usize); 2] = [
     (constants::SQLITE_LIMIT_ATTACHED, 0),
     // Bounds the matcher's recursion, so that it fits a thread's default stack.
     (constants::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 4096),
@@ -103,6 +103,11 @@ fn initialize_library() -> Result<()> {
     RESULT.get_or_init(initialize).clone()
 }
 
+/// Returns the version of the SQLite that runs scripts, such as `3.55.0`.
+pub fn get_sqlite_version() -> &'static str {
+    constants::SQLITE_VERSION.to_str().unwrap_or_default()
+}
+
 /// An open connection, in defensive mode.
 pub struct Handle {
     pub(crate) raw: *mut ffi::sqlite3,
@@ -141,6 +146,14 @@ impl Handle {
             }
         }
         handle.set_flag(constants::SQLITE_DBCONFIG_DEFENSIVE, true);
+        if is_sandboxed {
+            handle.set_flag(constants::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false);
+            handle.set_flag(constants::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false);
+            handle.callbacks.authorizer.borrow_mut().is_suspended = true;
+            let result = handle.query_rows("PRAGMA cell_size_check = ON");
+            handle.callbacks.authorizer.borrow_mut().is_suspended = false;
+            result?;
+        }
         Ok(handle)
     }
 
@@ -150,11 +163,11 @@ impl Handle {
         unsafe { ffi::db_config(self.raw, option, c_int::from(is_enabled), no_result) };
     }
 
-    /// Resets what an earlier transaction may have left on the connection.
-    pub fn reset_session(&self, enforces_foreign_keys: bool) {
-        self.set_flag(constants::SQLITE_DBCONFIG_ENABLE_FKEY, enforces_foreign_keys);
-        self.set_last_insert_rowid(0);
-        self.callbacks.initial_total_changes.set(self.get_total_changes());
+    /// Limits the bytes of a string, a blob and a row.
+    pub fn limit_value_length(&self, byte_count: usize) {
+        let limit = c_int::try_from(byte_count).unwrap_or(c_int::MAX);
+        // SAFETY: the connection is open.
+        unsafe { ffi::limit(self.raw, constants::SQLITE_LIMIT_LENGTH, limit) };
     }
 
     pub fn is_in_transaction(&self) -> bool {
@@ -162,24 +175,9 @@ impl Handle {
         unsafe { ffi::get_autocommit(self.raw) == 0 }
     }
 
-    pub fn get_changes(&self) -> i64 {
-        // SAFETY: the connection is open.
-        unsafe { ffi::changes64(self.raw) }
-    }
-
-    pub fn get_total_changes(&self) -> i64 {
-        // SAFETY: the connection is open.
-        unsafe { ffi::total_changes64(self.raw) }
-    }
-
     pub fn get_last_insert_rowid(&self) -> i64 {
         // SAFETY: the connection is open.
         unsafe { ffi::last_insert_rowid(self.raw) }
-    }
-
-    pub fn set_last_insert_rowid(&self, rowid: i64) {
-        // SAFETY: the connection is open.
-        unsafe { ffi::set_last_insert_rowid(self.raw, rowid) }
     }
 
     /// Compiles and runs an internal statement, and returns its rows.
@@ -190,6 +188,14 @@ impl Handle {
             Ok(())
         })?;
         Ok(rows)
+    }
+
+    /// Runs an internal statement that returns one integer.
+    pub fn query_integer(&self, sql: &str) -> Result<i64> {
+        match self.query_rows(sql)?.concat()[..] {
+            [Value::Integer(integer)] => Ok(integer),
+            _ => Err(error!(Internal, "{sql} returned no integer")),
+        }
     }
 
     /// Converts a result code. An error of the VFS or a callback takes precedence, even over
@@ -207,6 +213,10 @@ impl Handle {
         // SAFETY: the function accepts a null connection, and the message is copied at once.
         let message = unsafe { read_c_string(ffi::errmsg(self.raw)) }.unwrap_or_default();
         let is_sandboxed = self.callbacks.authorizer.borrow().is_sandboxed;
+        // SAFETY: the function accepts a null connection.
+        let extended_code = unsafe { ffi::extended_errcode(self.raw) };
+        let sqlite_code =
+            Some(if extended_code & 0xFF == code & 0xFF { extended_code } else { code });
         Err(match code & 0xFF {
             constants::SQLITE_NOMEM if is_sandboxed => error!(
                 LimitExceeded,
@@ -217,10 +227,21 @@ impl Handle {
                 error!(Corrupt, "SQLite: {message}").into()
             }
             constants::SQLITE_TOOBIG => error!(LimitExceeded, "{message}").into(),
-            constants::SQLITE_NOMEM | constants::SQLITE_IOERR => {
-                error!(Io, "SQLite: {message}").into()
+            constants::SQLITE_NOMEM
+            | constants::SQLITE_IOERR
+            | constants::SQLITE_CANTOPEN
+            | constants::SQLITE_INTERNAL
+            | constants::SQLITE_PROTOCOL => error!(Io, "SQLite: {message}").into(),
+            // A full-text table reports wrong values in a `delete` command as SQLITE_CORRUPT_VTAB.
+            constants::SQLITE_CORRUPT | constants::SQLITE_NOTADB
+                if sqlite_code != Some(constants::SQLITE_CORRUPT_VTAB) =>
+            {
+                Error { sqlite_code, ..error!(Corrupt, "SQLite: {message}") }.into()
             }
-            code => Failure { error: error!(SqlError, "{message}"), sql_code: Some(code) },
+            code => Failure {
+                error: Error { sqlite_code, ..error!(SqlError, "{message}") },
+                sql_code: Some(code),
+            },
         })
     }
 }

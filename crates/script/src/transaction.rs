@@ -3,23 +3,24 @@
 //! BEGIN, COMMIT and ROLLBACK in the SQL, and statements that SQLite runs only outside a
 //! transaction, divide it into several SQLite transactions. The overlay keeps the whole atomic.
 
-use std::collections::BTreeSet;
-use std::rc::Rc;
-
-use lazypage_core::script::{ReadToken, RowidRange, RowidUsage, Rows, Script, Statement};
-use lazypage_core::{Error, Result};
+use lazypage_core::script::{ReadToken, Rows, Script, Statement};
+use lazypage_core::{Error, Result, bail};
 use lazypage_vfs::with_environment;
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
-use crate::changes::TransactionWrites;
+use crate::changes::ChangeTracker;
 use crate::session::Session;
+use crate::time_zone::LocalTime;
 use crate::variables::Variables;
 use crate::verification::{Location, check_expectation_sizes, verify_read_token};
 use crate::{Execution, RunMode, RunOptions, Sandbox};
 
-mod guards;
+mod policy;
+mod settings;
 mod statement;
 mod step;
+
+pub use step::Step;
 
 /// What the caller does with a statement's rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,7 +34,12 @@ pub struct Transaction {
     deny_ddl: bool,
     deny_writes: bool,
     discard_changes: bool,
+    skip_row_guards: bool,
     is_sandboxed: bool,
+    /// Whether it is a read or a `strict` write on a device, so that no server runs its SQL.
+    is_local: bool,
+    /// Whether the application sends its statements one by one.
+    pub is_interactive: bool,
     remaining_output_bytes: usize,
     seed: u64,
     time_ms: u64,
@@ -42,25 +48,12 @@ pub struct Transaction {
     is_write: bool,
     /// Whether the SQL has a BEGIN without its COMMIT so far.
     is_explicit: bool,
+    /// Whether the open SQLite transaction has a write or a savepoint.
+    has_pending_work: bool,
+    /// Whether a statement has written `sqlite_schema` since SQLite last loaded it.
+    has_edited_schema: bool,
     /// The statement that a failed COMMIT is attributed to, if it was recorded as successful.
     last_recorded_write: Option<(usize, String)>,
-
-    /// The rowids of earlier unconfirmed writes.
-    earlier_rowids: RowidUsage,
-    earlier_ranges: Rc<[RowidRange]>,
-    /// This transaction's rowids that the application has seen.
-    pinned_rowids: Vec<RowidRange>,
-    /// Tables of which the application has seen rowids that this transaction inserted.
-    tables_to_pin: Vec<String>,
-    observed_rowids: Vec<RowidRange>,
-    /// Whether the application has seen a value computed from the rowids of this transaction.
-    has_derived_rowids: bool,
-    /// For each table in `pinned_rowids`, the first statement that writes it.
-    pinned_locations: Vec<(usize, String)>,
-    /// Tables whose rowids a `bind` name may hold.
-    bound_tables: BTreeSet<String>,
-    writes: TransactionWrites,
-
     /// In the recording modes.
     recorded_script: Option<Script>,
     read_token: Option<ReadToken>,
@@ -76,23 +69,16 @@ impl Transaction {
         sandbox: Option<Sandbox>,
     ) -> Result<Self> {
         check_expectation_sizes(script)?;
-        session.handle.reset_session(script.foreign_keys);
-        session.run_command("BEGIN")?;
-        if let Some(token) = &script.based_on {
-            verify_read_token(session, token)?;
-        }
-        with_environment(|environment| environment.time_ms = Some(script.time_ms));
-        let is_recording = matches!(options.mode, RunMode::RecordChecked | RunMode::RecordScript);
-        let recorded_script =
-            is_recording.then(|| create_recorded_script(session, script)).transpose()?;
-        let pinned_rowids =
-            if options.mode == RunMode::Plain { Vec::new() } else { script.rowids.pinned.clone() };
-        Ok(Self {
+        let tracker = ChangeTracker::new(script, options);
+        let mut transaction = Self {
             mode: options.mode,
             deny_ddl: options.deny_ddl,
             deny_writes: options.deny_writes,
             discard_changes: options.discard_changes,
+            skip_row_guards: options.skip_row_guards,
             is_sandboxed: sandbox.is_some(),
+            is_local: sandbox.is_none() && tracker.rowids.is_native(),
+            is_interactive: false,
             remaining_output_bytes: sandbox.map_or(usize::MAX, |sandbox| sandbox.max_output_bytes),
             seed: script.seed,
             time_ms: script.time_ms,
@@ -103,29 +89,41 @@ impl Transaction {
             statement_count: 0,
             is_write: false,
             is_explicit: false,
+            has_pending_work: false,
+            has_edited_schema: false,
             last_recorded_write: None,
-            earlier_ranges: options.provisional_rowids.inserted.as_slice().into(),
-            earlier_rowids: options.provisional_rowids.clone(),
-            pinned_locations: vec![Default::default(); pinned_rowids.len()],
-            pinned_rowids,
-            tables_to_pin: Vec::new(),
-            observed_rowids: Vec::new(),
-            has_derived_rowids: script.write_set.is_unbounded,
-            bound_tables: BTreeSet::new(),
-            writes: TransactionWrites::default(),
-            recorded_script,
+            recorded_script: None,
             read_token: options.create_read_token.then(ReadToken::default),
             sample_bytes: 0,
-        })
+        };
+        transaction.check_settings(script.settings)?;
+        session.handle.callbacks.tracker.replace(tracker);
+        session.run_command("BEGIN")?;
+        if let Some(token) = &script.based_on {
+            verify_read_token(session, token)?;
+        }
+        session.apply_settings(script.settings);
+        session.handle.set_counters(script.settings.counters);
+        with_environment(|environment| environment.time_ms = Some(script.time_ms));
+        let has_fallback =
+            sandbox.is_none() || matches!(options.mode, RunMode::Plain | RunMode::Replay);
+        let local_time = LocalTime::new(&script.time_zone, script.time_ms, has_fallback);
+        session.handle.callbacks.local_time.replace(local_time);
+        if options.mode.is_recording() {
+            transaction.recorded_script = Some(create_recorded_script(session, script)?);
+        }
+        Ok(transaction)
     }
 
     /// Commits the SQLite transaction into the overlay. The result lacks `changes` and `rows`.
     pub fn commit(mut self, session: &mut Session) -> Result<Execution> {
-        for (pinned, (index, sql)) in self.pinned_rowids.iter().zip(&self.pinned_locations) {
-            if !self.writes.inserted.contains(pinned) {
-                return Err(Location { index: *index, sql }
-                    .describe_reassignment(pinned, &self.writes.inserted));
-            }
+        let settings = session.get_settings();
+        self.reload_edited_schema(session)?;
+        if session.has_temporary_objects()? {
+            bail!(
+                SqlError,
+                "a temporary object lasts for one call only: drop it before the call ends"
+            );
         }
         // A virtual table touches pages while it commits, which a prefetch needs too.
         if self.discard_changes && !session.has_volume_state {
@@ -133,44 +131,31 @@ impl Transaction {
         } else {
             self.commit_sqlite_transaction(session)?;
         }
-
-        let TransactionWrites { inserted, copies, mut write_set, inserted_runs } = self.writes;
-        write_set.is_unbounded |= self.has_derived_rowids;
-        // A range can grow after it was observed.
-        for range in &mut self.observed_rowids {
-            if !self.earlier_ranges.iter().any(|earlier| guards::is_same_range(earlier, range))
-                && let Some(grown) = inserted.iter().find(|grown| grown.table == range.table)
-            {
-                (range.first, range.last) = (grown.first, grown.last);
-            }
-        }
-        if let Some(script) = &mut self.recorded_script {
-            let is_pinned = |range: &&RowidRange| {
-                self.tables_to_pin.contains(&range.table) || self.pinned_rowids.contains(range)
-            };
-            let pinned = inserted.iter().filter(is_pinned).cloned().collect();
-            let sparse_tables = inserted_runs
-                .into_iter()
-                .filter(|(_, runs)| runs.is_sparse())
-                .map(|(table, _)| table)
-                .collect();
-            *script.rowids =
-                RowidUsage { inserted: inserted.clone(), pinned, copies, sparse_tables };
-            script.write_set = write_set;
+        let tracker = session.handle.callbacks.tracker.take();
+        if let Some((script, recorder)) = self.recorded_script.as_mut().zip(tracker.recorder) {
+            script.rowids = tracker.rowids.get_source();
+            script.time_zone = session.handle.callbacks.local_time.borrow_mut().complete_zone();
+            *script.write_set = recorder.into_write_set(script.list_reserved_keys());
         }
         Ok(Execution {
-            rows: Rows { inserted_rowids: inserted, ..Rows::default() },
+            rows: Rows {
+                last_insert_rowid: settings.counters.last_insert_rowid,
+                ..Rows::default()
+            },
             earlier_rows: Vec::new(),
             is_write: self.is_write,
             changes: None,
             script: self.recorded_script,
             read_token: self.read_token.filter(|_| !self.is_write),
-            observed_rowids: self.observed_rowids,
+            settings,
+            rowid_changes: tracker.rowid_changes,
         })
     }
 
     /// A deferred foreign key that fails only in the re-execution is a conflict.
     fn commit_sqlite_transaction(&self, session: &mut Session) -> Result<()> {
+        // A full-text table's own statements would change the counters.
+        let counters = session.handle.get_counters();
         session.run_command("COMMIT").map_err(|failure| -> Error {
             match &self.last_recorded_write {
                 Some((index, sql)) if failure.sql_code == Some(SQLITE_CONSTRAINT) => {
@@ -178,7 +163,28 @@ impl Transaction {
                 }
                 _ => failure.into(),
             }
-        })
+        })?;
+        session.handle.set_counters(counters);
+        Ok(())
+    }
+
+    /// Commits or rolls back the SQLite transaction, and begins the next one.
+    fn restart_sqlite_transaction(&mut self, session: &mut Session, is_commit: bool) -> Result<()> {
+        if is_commit {
+            self.commit_sqlite_transaction(session)?;
+        } else {
+            session.run_command("ROLLBACK")?;
+            session.handle_rollback();
+        }
+        self.handle_transaction_end(session, is_commit);
+        Ok(session.run_command("BEGIN")?)
+    }
+
+    fn handle_transaction_end(&mut self, session: &Session, is_commit: bool) {
+        self.has_pending_work = false;
+        let mut tracker = session.handle.callbacks.tracker.borrow_mut();
+        tracker.rowids.sequential_names = None;
+        tracker.recorder.iter_mut().for_each(|recorder| recorder.end_transaction(is_commit));
     }
 
     /// Counts a statement that belongs to the script, and records it in the recording modes.
@@ -199,7 +205,7 @@ fn create_recorded_script(session: &Session, script: &Script) -> Result<Script> 
         parameters: script.parameters.clone(),
         time_ms: script.time_ms,
         seed: script.seed,
-        foreign_keys: script.foreign_keys,
+        settings: script.settings,
         user_version: Some(user_version),
         based_on: script.based_on.clone(),
         ..Script::default()

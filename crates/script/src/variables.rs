@@ -4,12 +4,36 @@ use std::collections::HashMap;
 
 use lazypage_core::limits::check_limit;
 use lazypage_core::script::{Statement, Value};
-use lazypage_core::{Result, bail, error};
+use lazypage_core::{Result, bail};
 
 use crate::sqlite::{CompiledStatement, ValueRef};
 
+/// Up to this length, a list of named parameters is searched without an index.
+const MAX_UNINDEXED_COUNT: usize = 16;
+
+type NamedValues = [(String, Value)];
+
+/// Finds a name in a list of named values. If a name is repeated, its last value counts.
+struct NameIndex(Option<HashMap<String, usize>>);
+
+impl NameIndex {
+    fn new(values: &NamedValues) -> Self {
+        let names = values.iter().map(|(name, _)| strip_prefix(name).to_owned());
+        Self((values.len() > MAX_UNINDEXED_COUNT).then(|| names.zip(0..).collect()))
+    }
+
+    fn find_value<'a>(&self, values: &'a NamedValues, name: &str) -> Option<&'a Value> {
+        let (_, value) = match &self.0 {
+            Some(indexes) => values.get(*indexes.get(name)?)?,
+            None => values.iter().rfind(|(other, _)| strip_prefix(other) == name)?,
+        };
+        Some(value)
+    }
+}
+
 pub struct Variables {
-    parameters: HashMap<String, Value>,
+    /// Of the script's parameters.
+    index: NameIndex,
     bindings: HashMap<String, Value>,
     bound_byte_count: usize,
     max_bound_byte_count: usize,
@@ -42,22 +66,21 @@ fn strip_prefix(name: &str) -> &str {
 
 impl Variables {
     pub fn new(parameters: &[(String, Value)], max_bound_byte_count: usize) -> Self {
-        let parameters =
-            parameters.iter().map(|(name, value)| (strip_prefix(name).to_owned(), value.clone()));
         Self {
-            parameters: parameters.collect(),
+            index: NameIndex::new(parameters),
             bindings: HashMap::new(),
             bound_byte_count: 0,
             max_bound_byte_count,
         }
     }
 
-    /// Finds a value for each parameter: by position, then in `named`, the bindings and the script.
+    /// Finds a value for each parameter: by position, then by name in the statement, the bindings
+    /// and the script's `parameters`.
     pub fn resolve_arguments<'a>(
         &'a self,
         compiled: &CompiledStatement,
         statement: &'a Statement,
-        named: &'a [(String, Value)],
+        parameters: &'a NamedValues,
     ) -> Result<Arguments<'a>> {
         let (given_count, count) = (statement.parameters.len(), compiled.parameter_names.len());
         if given_count > count {
@@ -68,13 +91,16 @@ impl Variables {
         }
         let mut arguments =
             Arguments { values: Vec::with_capacity(count), is_bound: Vec::with_capacity(count) };
+        let named_index = NameIndex::new(&statement.named_parameters);
         for (index, name) in compiled.parameter_names.iter().enumerate() {
             let name = name.as_deref();
-            let find_named = || named.iter().find(|(other, _)| name == Some(strip_prefix(other)));
-            let supplied = statement.parameters.get(index).or_else(|| Some(&find_named()?.1));
+            let supplied = (statement.parameters.get(index))
+                .or_else(|| named_index.find_value(&statement.named_parameters, name?));
             let bound =
                 name.filter(|_| supplied.is_none()).and_then(|name| self.bindings.get(name));
-            let Some(value) = supplied.or(bound).or_else(|| self.parameters.get(name?)) else {
+            let Some(value) =
+                supplied.or(bound).or_else(|| self.index.find_value(parameters, name?))
+            else {
                 bail!(SqlError, "parameter {} ({}) has no value", index + 1, name.unwrap_or("?"));
             };
             arguments.values.push(value);
@@ -95,15 +121,4 @@ impl Variables {
             self.max_bound_byte_count,
         )
     }
-}
-
-/// Copies the leading values of `row` for the `bind` names.
-pub fn copy_bound_values(names: &[String], row: &[ValueRef<'_>]) -> Result<Vec<Value>> {
-    let copy_value = |(name, value): (&String, &ValueRef<'_>)| match value {
-        ValueRef::Text(text) if str::from_utf8(text).is_err() => {
-            Err(error!(SqlError, "the text for the bind name {name} is not valid UTF-8"))
-        }
-        _ => Ok(value.to_value()),
-    };
-    names.iter().zip(row).map(copy_value).collect()
 }

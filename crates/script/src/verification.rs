@@ -2,37 +2,29 @@
 
 use lazypage_core::limits::check_limit;
 use lazypage_core::script::{
-    Conflict, ConflictKind, Expectation, ReadToken, ResultExpectation, RowidGuard, RowidRange,
-    Rows, Script, Statement, TableExpectation, Value,
+    Conflict, ConflictKind, Expectation, ReadToken, ResultExpectation, Rows, Script, Setting,
+    Statement, TableExpectation, Value,
 };
 use lazypage_core::{Error, Result, bail};
 use lazypage_vfs::with_environment;
 
 use crate::digest::ResultDigest;
-use crate::schema::quote_identifier;
 use crate::session::{PreparedStatement, Session};
+use crate::time_zone::LocalTime;
 
 /// Characters of a statement that a conflict repeats.
-const MAX_CONFLICT_SQL_LENGTH: usize = 4096;
+const MAX_CONFLICT_SQL_LENGTH: usize = 2048;
 
 /// SQLite's limit, so no recording exceeds it.
 const MAX_COLUMN_COUNT: usize = 2000;
-const MAX_PINNED_TABLE_COUNT: usize = 1024;
 
 /// Refuses lists whose processing the sandbox's CPU and memory limits would not cover.
 pub fn check_expectation_sizes(script: &Script) -> Result<()> {
-    check_limit(
-        "the number of tables with pinned rowids",
-        script.rowids.pinned.len(),
-        MAX_PINNED_TABLE_COUNT,
-    )?;
     let queries = script.based_on.iter().flat_map(|token| &token.queries);
     for statement in script.statements.iter().chain(queries.map(|query| &query.statement)) {
         let results = statement.expect.iter().flat_map(|expectation| &expectation.result);
-        let results = results.chain(statement.rowid_guards.iter().map(|guard| &guard.expected));
         let tables = statement.expect.iter().flat_map(|expectation| &expectation.tables);
-        let table_counts =
-            tables.map(|table| table.columns.len().max(table.reassignable_columns.len()));
+        let table_counts = tables.map(|table| table.columns.len());
         let column_count = results.map(|result| result.columns.len()).chain(table_counts).max();
         check_limit(
             "the column count of an expectation",
@@ -84,16 +76,12 @@ impl Location<'_> {
         self.describe_difference(ConflictKind::ConstraintChanged, None, None, Some(Box::new(found)))
     }
 
-    /// Describes pinned rowids that the transaction did not insert.
-    pub fn describe_reassignment(self, pinned: &RowidRange, inserted: &[RowidRange]) -> Error {
-        let convert_range = |range: Option<&RowidRange>| Rows {
-            columns: vec!["(first rowid)".into(), "(last rowid)".into()],
-            rows: range.iter().map(|range| vec![range.first.into(), range.last.into()]).collect(),
-            ..Rows::default()
+    /// Names this statement in a conflict that a hook has raised. Any other error is unchanged.
+    pub fn complete_conflict(self, mut error: Error) -> Error {
+        let Some(Conflict { kind, table, found, .. }) = error.conflict.take().map(|it| *it) else {
+            return error;
         };
-        let found = convert_range(inserted.iter().find(|range| range.table == pinned.table));
-        let (kind, expected) = (ConflictKind::RowidReassigned, convert_range(Some(pinned)));
-        self.describe_difference(kind, Some(&pinned.table), Some(&expected), Some(Box::new(found)))
+        Conflict { table, found, ..self.create_conflict(kind) }.into()
     }
 }
 
@@ -133,7 +121,11 @@ pub fn verify_changes(
     for expected in &expectation.tables {
         let index = found.iter().position(|changes| changes.table == expected.table);
         let changes = index.map(|index| found.remove(index));
-        if changes.as_ref().map(|changes| changes.digest) != Some(expected.digest) {
+        let is_equal = |changes: &TableExpectation| {
+            changes.digest == expected.digest
+                && (changes.row_digest.is_none() || changes.row_digest == expected.row_digest)
+        };
+        if !changes.as_ref().is_some_and(is_equal) {
             return Err(describe(&expected.table, expected.sample.as_deref(), changes));
         }
     }
@@ -143,10 +135,19 @@ pub fn verify_changes(
     }
 }
 
-/// Runs each query of `token` with its own time and seed. Leaves both changed.
+/// Runs each query of `token` in its own environment, which it leaves in place.
 pub fn verify_read_token(session: &mut Session, token: &ReadToken) -> Result<()> {
     for (index, query) in token.queries.iter().enumerate() {
         let statement = &query.statement;
+        let settings = query.settings.with(Setting::WritableSchema, false);
+        session.apply_settings(settings);
+        session.handle.set_counters(settings.counters);
+        // A token of release 0.1.0 has no time zone. Another zone can only cause a conflict.
+        session.handle.callbacks.local_time.replace(LocalTime::new(
+            &query.time_zone,
+            query.time_ms,
+            true,
+        ));
         let prepared = session.prepare_statement(&statement.sql)?;
         let expected =
             statement.expect.as_ref().and_then(|expectation| expectation.result.as_ref());
@@ -162,33 +163,6 @@ pub fn verify_read_token(session: &mut Session, token: &ReadToken) -> Result<()>
         verify_result(location, ConflictKind::ReadTokenChanged, expected, digest, &prepared)?;
     }
     Ok(())
-}
-
-/// Reads the row at `rowid`, restricted to the `recorded` columns if there are any.
-pub fn read_guarded_row(
-    session: &mut Session,
-    table: &str,
-    rowid: i64,
-    recorded: Option<&ResultExpectation>,
-) -> Result<ResultExpectation> {
-    let sql = format!("SELECT * FROM main.{} WHERE _rowid_ = ?", quote_identifier(table));
-    let prepared = session.prepare_statement(&sql)?;
-    let mut digest = ResultDigest::new(&prepared.column_tags, recorded, false);
-    session.digest_rows(&prepared, &[&Value::Integer(rowid)], &mut digest)?;
-    Ok(digest.into_expectation(&prepared.compiled.columns))
-}
-
-pub fn verify_rowid_guard(
-    session: &mut Session,
-    location: Location<'_>,
-    guard: &RowidGuard,
-) -> Result<()> {
-    let found = read_guarded_row(session, &guard.table, guard.rowid, Some(&guard.expected))?;
-    if found.digest == guard.expected.digest {
-        return Ok(());
-    }
-    let (kind, expected) = (ConflictKind::RowidGuardFailed, guard.expected.sample.as_deref());
-    Err(location.describe_difference(kind, Some(&guard.table), expected, found.sample))
 }
 
 impl Session {

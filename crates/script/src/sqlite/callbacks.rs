@@ -5,13 +5,14 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_char, c_int, c_void};
 
-use lazypage_core::{Error, error};
+use lazypage_core::{Error, Result, error};
 use libsqlite3_sys as constants;
 
 use super::{ValueRef, ffi, read_c_string};
 use crate::authorizer::{Action, Authorizer};
 use crate::budget::CpuMeter;
-use crate::changes::{ChangeTracker, RowImage};
+use crate::changes::{ChangeTracker, RowEvent, RowImage};
+use crate::time_zone::LocalTime;
 
 /// Virtual machine instructions between two checks of the CPU time.
 const PROGRESS_PERIOD: c_int = 64;
@@ -19,20 +20,24 @@ const PROGRESS_PERIOD: c_int = 64;
 #[derive(Default)]
 pub struct CallbackState {
     pub authorizer: RefCell<Authorizer>,
-    /// Receives the changes of the running statement.
+    /// Receives the changes of the running transaction.
     pub tracker: RefCell<ChangeTracker>,
     /// Set during a sandboxed transaction.
     pub cpu_meter: RefCell<Option<CpuMeter>>,
     /// The state of the generator behind `random()` and `randomblob()`.
     pub random_state: Cell<u64>,
-    /// `sqlite3_total_changes` when the transaction began.
-    pub initial_total_changes: Cell<i64>,
+    pub local_time: RefCell<LocalTime>,
     /// Why a callback failed. SQLite reports only a code, or nothing.
     pub error: RefCell<Option<Error>>,
 }
 
 impl CallbackState {
-    fn record_error(&self, error: Error) {
+    /// Fails if a sandboxed transaction has used up its CPU time.
+    pub fn check_cpu_time(&self) -> Result<()> {
+        self.cpu_meter.borrow_mut().as_mut().map_or(Ok(()), CpuMeter::check_limit)
+    }
+
+    pub(super) fn record_error(&self, error: Error) {
         self.error.borrow_mut().get_or_insert(error);
     }
 
@@ -57,17 +62,14 @@ pub unsafe fn install_callbacks(
 ) -> c_int {
     let data: *mut c_void = std::ptr::from_ref(state).cast_mut().cast();
     // These replace the built-in functions whose results depend on the connection's history.
-    let functions: [(&CStr, c_int, ffi::ScalarFunction); 4] = [
-        (c"random", 0, compute_random),
-        (c"randomblob", 1, compute_random_blob),
-        (c"changes", 0, compute_changes),
-        (c"total_changes", 0, compute_total_changes),
-    ];
+    let functions: [(&CStr, c_int, ffi::ScalarFunction); 2] =
+        [(c"random", 0, compute_random), (c"randomblob", 1, compute_random_blob)];
     let (flags, null) = (constants::SQLITE_UTF8 | constants::SQLITE_INNOCUOUS, std::ptr::null());
     // SAFETY: guaranteed by the caller.
     unsafe {
         // Installed permanently, because its presence changes how DELETE is compiled.
         ffi::preupdate_hook(db, track_change, data);
+        super::hooks::install_hooks(db);
         if is_sandboxed {
             ffi::progress_handler(db, PROGRESS_PERIOD, check_progress, data);
         }
@@ -113,7 +115,7 @@ unsafe extern "C" fn authorize_action(
         context: context.as_deref(),
     };
     match state.authorizer.borrow_mut().authorize_action(&action) {
-        Ok(()) => constants::SQLITE_OK,
+        Ok(code) => code,
         Err(error) => {
             state.record_error(error);
             constants::SQLITE_DENY
@@ -124,8 +126,7 @@ unsafe extern "C" fn authorize_action(
 unsafe extern "C" fn check_progress(data: *mut c_void) -> c_int {
     // SAFETY: `data` is the state.
     let state = unsafe { &*data.cast::<CallbackState>() };
-    let result = state.cpu_meter.borrow_mut().as_mut().map_or(Ok(()), CpuMeter::check_limit);
-    result.map_err(|error| state.record_error(error)).is_err().into()
+    state.check_cpu_time().map_err(|error| state.record_error(error)).is_err().into()
 }
 
 unsafe extern "C" fn track_change(
@@ -166,12 +167,19 @@ unsafe extern "C" fn track_change(
     };
     let old = read_image(operation != constants::SQLITE_INSERT, old_rowid, ffi::preupdate_old);
     let new = read_image(operation != constants::SQLITE_DELETE, new_rowid, ffi::preupdate_new);
-    match (old, new) {
-        (Ok(old), Ok(new)) => tracker.record_change(&table, old.as_ref(), new.as_ref()),
-        _ => {
-            state.record_error(error!(LimitExceeded, "cannot load a changed row of {}", table.name))
-        }
-    }
+    // SAFETY: called inside the hook.
+    let is_direct = unsafe { ffi::preupdate_depth(db) } == 0;
+    let result = match (old, new) {
+        (Ok(old), Ok(new)) => tracker.record_change(RowEvent {
+            table: &table,
+            old,
+            new,
+            is_direct,
+            assigned_columns: None,
+        }),
+        _ => Err(error!(LimitExceeded, "cannot load a changed row of {}", table.name)),
+    };
+    result.unwrap_or_else(|error| state.record_error(error));
 }
 
 /// # Safety
@@ -210,35 +218,4 @@ unsafe extern "C" fn compute_random_blob(
         let words: Vec<[u8; 8]> = words.collect();
         ffi::result_blob64(context, words.as_ptr().cast(), length as u64, ffi::TRANSIENT);
     }
-}
-
-/// Returns `changes()` and `total_changes()` as if the connection had opened with the transaction.
-///
-/// # Safety
-/// As for [`get_state`].
-unsafe fn count_changes(context: *mut ffi::sqlite3_context) -> (i64, i64) {
-    // SAFETY: guaranteed by the caller.
-    unsafe {
-        let db = ffi::context_db_handle(context);
-        let total = ffi::total_changes64(db) - get_state(context).initial_total_changes.get();
-        (ffi::changes64(db).min(total), total)
-    }
-}
-
-unsafe extern "C" fn compute_changes(
-    context: *mut ffi::sqlite3_context,
-    _argument_count: c_int,
-    _arguments: *mut *mut ffi::sqlite3_value,
-) {
-    // SAFETY: SQLite passes a valid context.
-    unsafe { ffi::result_int64(context, count_changes(context).0) }
-}
-
-unsafe extern "C" fn compute_total_changes(
-    context: *mut ffi::sqlite3_context,
-    _argument_count: c_int,
-    _arguments: *mut *mut ffi::sqlite3_value,
-) {
-    // SAFETY: SQLite passes a valid context.
-    unsafe { ffi::result_int64(context, count_changes(context).1) }
 }

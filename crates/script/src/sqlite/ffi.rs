@@ -6,6 +6,8 @@ pub use libsqlite3_sys::{sqlite3, sqlite3_context, sqlite3_stmt, sqlite3_value};
 
 /// Makes SQLite copy a string or blob.
 pub const TRANSIENT: isize = -1;
+/// Makes SQLite borrow a string or blob.
+pub const STATIC: isize = 0;
 
 pub type Authorizer = unsafe extern "C" fn(
     *mut c_void,
@@ -48,6 +50,7 @@ declare_functions! {
     fn db_config(db: *mut sqlite3, option: c_int, ...) -> c_int;
     fn limit(db: *mut sqlite3, category: c_int, value: c_int) -> c_int;
     fn errmsg(db: *mut sqlite3) -> *const c_char;
+    fn extended_errcode(db: *mut sqlite3) -> c_int;
     fn get_autocommit(db: *mut sqlite3) -> c_int;
     fn changes64(db: *mut sqlite3) -> i64;
     fn total_changes64(db: *mut sqlite3) -> i64;
@@ -57,6 +60,7 @@ declare_functions! {
     fn set_authorizer(db: *mut sqlite3, callback: Authorizer, data: *mut c_void) -> c_int;
     fn progress_handler(db: *mut sqlite3, period: c_int, callback: ProgressHandler, data: *mut c_void);
     fn preupdate_hook(db: *mut sqlite3, callback: PreupdateHook, data: *mut c_void) -> *mut c_void;
+    fn preupdate_depth(db: *mut sqlite3) -> c_int;
     fn preupdate_old(db: *mut sqlite3, column: c_int, value: *mut *mut sqlite3_value) -> c_int;
     fn preupdate_new(db: *mut sqlite3, column: c_int, value: *mut *mut sqlite3_value) -> c_int;
 
@@ -140,7 +144,7 @@ declare_functions! {
     ) -> c_int;
     fn column_count(statement: *mut sqlite3_stmt) -> c_int;
     fn column_name(statement: *mut sqlite3_stmt, column: c_int) -> *const c_char;
-    fn column_origin_name(statement: *mut sqlite3_stmt, column: c_int) -> *const c_char;
+    fn column_decltype(statement: *mut sqlite3_stmt, column: c_int) -> *const c_char;
     fn column_value(statement: *mut sqlite3_stmt, column: c_int) -> *mut sqlite3_value;
 
     fn value_type(value: *mut sqlite3_value) -> c_int;

@@ -18,8 +18,8 @@ pub struct CompiledStatement {
     pub columns: Vec<String>,
     /// The name of each parameter, without its prefix character.
     pub parameter_names: Vec<Option<String>>,
-    /// Whether a result column is not a direct reference to a table column.
-    pub has_computed_column: bool,
+    /// Empty in the sandbox.
+    pub declared_types: Vec<Option<String>>,
     pub is_read_only: bool,
 }
 
@@ -29,6 +29,7 @@ impl CompiledStatement {
         let Ok(length) = c_int::try_from(sql.len()) else {
             bail!(LimitExceeded, "a statement of {} bytes is too long", sql.len());
         };
+        let is_sandboxed = handle.callbacks.authorizer.borrow().is_sandboxed;
         let (mut raw, mut tail) = (std::ptr::null_mut(), sql.as_ptr());
         // SAFETY: `sql` has `length` bytes, and `tail` points into it. Every function below accepts
         // a null statement, and the indexes are in range.
@@ -53,9 +54,9 @@ impl CompiledStatement {
                 parameter_names: (1..=ffi::bind_parameter_count(raw))
                     .map(get_parameter_name)
                     .collect(),
-                has_computed_column: columns
-                    .into_iter()
-                    .any(|i| ffi::column_origin_name(raw, i).is_null()),
+                declared_types: (columns.filter(|_| !is_sandboxed))
+                    .map(|i| read_c_string(ffi::column_decltype(raw, i)).map(Into::into))
+                    .collect(),
                 is_read_only: ffi::stmt_readonly(raw) != 0,
             };
             (statement, tail.offset_from_unsigned(sql.as_ptr()))
@@ -96,14 +97,14 @@ impl CompiledStatement {
 
     fn bind_parameters(&self, handle: &Handle, parameters: &[&Value]) -> Result<(), Failure> {
         for (position, value) in (1..).zip(parameters) {
-            let (raw, mode) = (self.raw, ffi::TRANSIENT);
-            // SAFETY: the statement is valid, and SQLite copies the bytes.
+            let (raw, mode) = (self.raw, ffi::STATIC);
+            // SAFETY: the statement is valid, and `run` clears the bindings before the borrow ends.
             handle.check_code(unsafe {
-                match value {
-                    Value::Null => ffi::bind_null(raw, position),
-                    Value::Integer(integer) => ffi::bind_int64(raw, position, *integer),
-                    Value::Real(real) => ffi::bind_double(raw, position, *real),
-                    Value::Text(text) => {
+                match ValueRef::from(*value) {
+                    ValueRef::Null => ffi::bind_null(raw, position),
+                    ValueRef::Integer(integer) => ffi::bind_int64(raw, position, integer),
+                    ValueRef::Real(real) => ffi::bind_double(raw, position, real),
+                    ValueRef::Text(text) => {
                         let length = text.len() as u64;
                         ffi::bind_text64(
                             raw,
@@ -114,7 +115,7 @@ impl CompiledStatement {
                             SQLITE_UTF8 as u8,
                         )
                     }
-                    Value::Blob(bytes) => {
+                    ValueRef::Blob(bytes) => {
                         ffi::bind_blob64(raw, position, bytes.as_ptr(), bytes.len() as u64, mode)
                     }
                 }

@@ -42,16 +42,16 @@ impl<'a> ValueRef<'a> {
         }
     }
 
-    /// Copies the value. Invalid UTF-8 in text becomes U+FFFD.
+    /// Copies the value.
     pub fn to_value(self) -> Value {
         match self {
             Self::Null => Value::Null,
             Self::Integer(integer) => Value::Integer(integer),
             Self::Real(real) => Value::Real(real),
-            Self::Text(text) => Value::Text(match str::from_utf8(text) {
-                Ok(text) => text.to_owned(),
-                Err(_) => String::from_utf8_lossy(text).into_owned(),
-            }),
+            Self::Text(text) => match String::from_utf8(text.to_vec()) {
+                Ok(text) => Value::Text(text),
+                Err(error) => Value::NonUtf8Text(error.into_bytes()),
+            },
             Self::Blob(bytes) => Value::Blob(bytes.to_vec()),
         }
     }
@@ -89,6 +89,7 @@ impl<'a> From<&'a Value> for ValueRef<'a> {
             Value::Real(real) => Self::Real(*real),
             Value::Text(text) => Self::Text(text.as_bytes()),
             Value::Blob(bytes) => Self::Blob(bytes),
+            Value::NonUtf8Text(bytes) => Self::Text(bytes),
         }
     }
 }

@@ -1,23 +1,19 @@
 //! Runs one statement of a transaction, then records or verifies what it did.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use lazypage_core::script::{ConflictKind, Expectation, Rows, Statement, TokenQuery, Value};
+use lazypage_core::script::write_set::check_placeholders;
+use lazypage_core::script::{
+    ConflictKind, Expectation, RowidChanges, Rows, Setting, Statement, TokenQuery, Value,
+};
 use lazypage_core::{Result, bail};
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
-use super::guards::NamedRowids;
 use super::step::{Effects, RowSink, Step, run_step};
 use super::{RowUse, Transaction};
-use crate::changes::{ChangeTracker, RecordingInputs, TransactionWrites};
-use crate::derivation::Derivation;
-use crate::lexer::{Verb, may_write};
-use crate::rowids::Observer;
+use crate::lexer::Verb;
+use crate::rowids::SEQUENTIAL_TABLE;
 use crate::session::Session;
 use crate::sqlite::ValueRef;
-use crate::verification::{
-    Location, create_result_digest, verify_changes, verify_result, verify_rowid_guard,
-};
+use crate::verification::{Location, create_result_digest, verify_changes, verify_result};
 use crate::{RunMode, StatementOutput};
 
 /// Keeps a token short enough for a command-line argument.
@@ -25,152 +21,68 @@ const MAX_READ_TOKEN_SAMPLE_BYTES: usize = 32 << 10;
 /// Later statements of a script are recorded without samples.
 const MAX_SCRIPT_SAMPLE_BYTES: usize = 1 << 20;
 
-/// What is determined before a statement runs, and used after it.
-#[derive(Default)]
-struct StepNotes {
-    /// The tables whose rowids the statement can read, if rowids are observed.
-    readable_tables: Option<BTreeSet<String>>,
-    named_rowids: NamedRowids,
-    derivation: Derivation,
-    /// See [`RecordingInputs::provisional_starts`].
-    provisional_starts: BTreeMap<String, i64>,
-    /// All arguments by position, if the statement goes into the read token.
-    token_arguments: Option<Vec<Value>>,
-    /// All arguments by position, if some are named and belong to this statement alone.
-    recorded_arguments: Option<Vec<Value>>,
-}
-
 impl Transaction {
-    /// Runs `statement`. `named` are parameters of this statement alone.
+    /// Runs `statement`. `parameters` are those of the script that the transaction began with.
     ///
     /// After an error other than `SqlError` or `PermissionDenied`, the caller must roll back.
     pub fn execute_statement(
         &mut self,
         session: &mut Session,
         statement: &Statement,
-        named: &[(String, Value)],
+        parameters: &[(String, Value)],
         row_use: RowUse,
     ) -> Result<StatementOutput> {
         session.check_cpu_time()?;
         let step = self.prepare_step(session, statement)?;
-        if matches!(step.prepared.verb, Verb::Begin | Verb::Commit | Verb::Rollback) {
-            return self.execute_transaction_control(session, &step);
+        let prepared = &step.prepared;
+        if prepared.verb.is_transaction_control() || prepared.accesses.setting.is_some() {
+            return self.execute_control_statement(session, &step);
         }
         let arguments =
-            self.variables.resolve_arguments(&step.prepared.compiled, statement, named)?;
-        if self.mode == RunMode::RecordScript
-            && !named.is_empty()
-            && arguments.is_bound.contains(&true)
-        {
-            bail!(
-                SqlError,
-                "in script mode, a statement cannot have both bind names and named parameters of its own"
-            );
-        }
-        for guard in statement.rowid_guards.iter().filter(|_| self.mode != RunMode::Plain) {
-            verify_rowid_guard(session, step.location, guard)?;
-        }
-        let mut notes = StepNotes::default();
-        let is_new_recording = self.recorded_script.is_some() && step.expected.is_none();
-        if let Some(schema) = step.schema.as_ref().filter(|_| self.observes_rowids()) {
-            notes.readable_tables =
-                Some(self.find_readable_tables(&step.prepared, schema, &arguments));
-            if self.recorded_script.is_some() {
-                notes.derivation = self.create_derivation(&step, schema, &arguments);
-            }
-            if is_new_recording {
-                notes.named_rowids =
-                    self.find_named_rowids(session, &step.prepared, schema, &arguments)?;
-            }
-        }
-        if is_new_recording && self.mode == RunMode::RecordChecked {
-            notes.provisional_starts = self.find_provisional_starts(session, &step.prepared)?;
+            self.variables.resolve_arguments(&prepared.compiled, statement, parameters)?;
+        if !self.deny_writes && (prepared.is_write || !self.is_local) {
+            let rowid = Value::Integer(session.handle.get_last_insert_rowid());
+            let is_inherited = prepared.accesses.called_functions.contains("last_insert_rowid")
+                && matches!(rowid, Value::Integer(rowid)
+                    if !session.handle.callbacks.tracker.borrow().rowids.is_own_placeholder(rowid));
+            let values = arguments.iterate_supplied_values().chain(is_inherited.then_some(&rowid));
+            check_placeholders(&statement.sql, values)?;
         }
         let is_token_query =
-            self.read_token.is_some() && !self.is_write && step.prepared.is_verifiable_query();
-        notes.token_arguments = is_token_query.then(|| arguments.to_values());
-        notes.recorded_arguments =
-            (is_new_recording && !named.is_empty()).then(|| arguments.to_values());
-
-        let sink = self.create_sink(&step, &notes, row_use);
-        let leaves_transaction = !self.is_explicit
-            && (step.prepared.verb == Verb::Vacuum || step.prepared.accesses.requires_autocommit);
-        let effects = if leaves_transaction {
-            self.run_outside_transaction(session, &step, sink)
-        } else {
-            let writes = std::mem::take(&mut self.writes);
-            let mut tracker = self.create_tracker(&step, &mut notes, writes);
-            let effects = run_step(session, &step, &arguments.values, sink, &mut tracker);
-            self.writes = tracker.writes;
-            effects
-        };
-        if step.prepared.accesses.changes_schema || step.prepared.verb == Verb::Vacuum {
-            self.writes.write_set.is_unbounded = true;
-            session.invalidate_schema();
-        } else if step.prepared.verb == Verb::RollbackToSavepoint {
-            session.handle_rollback();
-        }
-        self.finish_step(&step, effects?, notes)
-    }
-
-    fn create_sink<'a>(&self, step: &Step<'a>, notes: &StepNotes, row_use: RowUse) -> RowSink<'a> {
-        let Step { statement, prepared, .. } = step;
-        let has_digest = self.computes_digests(step) || notes.token_arguments.is_some();
-        let create_digest = || {
-            let mut digest = create_result_digest(prepared, statement);
-            // An inserted rowid that only later statements see follows the server's, like any copy.
-            if row_use == RowUse::Discard
-                && statement.expect.is_none()
-                && prepared.verb == Verb::Insert
-            {
-                let tables = prepared.accesses.written_tables.iter();
-                let tables = tables.filter_map(|name| step.schema.as_ref()?.tables.get(name));
-                tables
-                    .flat_map(|table| table.iter_rowid_tags())
-                    .for_each(|tag| digest.exclude_column(tag));
-            }
-            digest
-        };
-        let observed = step.schema.as_ref().zip(notes.readable_tables.as_ref());
-        RowSink {
+            self.read_token.is_some() && !self.is_write && prepared.is_verifiable_query();
+        let token_arguments = is_token_query.then(|| arguments.to_values());
+        let sink = RowSink {
             bind_names: &statement.bind,
             bound_values: None,
             rows: (row_use == RowUse::Return).then(Vec::new),
             remaining_output_bytes: self.remaining_output_bytes,
-            digest: has_digest.then(create_digest),
-            observer: observed
-                .filter(|_| row_use == RowUse::Return)
-                .map(|(schema, tables)| Observer::new(prepared, schema, tables.clone())),
+            digest: (step.computes_digests || is_token_query)
+                .then(|| create_result_digest(prepared, statement)),
+            placeholder_columns: (self.mode == RunMode::RecordChecked
+                && !self.is_local
+                && step.expected.is_none()
+                && step.schema.as_ref().is_some_and(|schema| schema.has_sequential_table))
+            .then(Default::default),
+        };
+        let leaves_transaction = !self.is_explicit
+            && (prepared.verb == Verb::Vacuum || prepared.accesses.requires_autocommit);
+        let settings = session.get_settings();
+        // SQLite's own default is off, so migration tools expect DROP TABLE to leave child rows alone.
+        let suspends_foreign_keys =
+            prepared.accesses.drops_table && !settings.is_specified(Setting::ForeignKeys);
+        if suspends_foreign_keys {
+            session.apply_settings(settings.with(Setting::ForeignKeys, false));
         }
-    }
-
-    fn computes_digests(&self, step: &Step<'_>) -> bool {
-        step.expected.is_some() || self.mode == RunMode::RecordChecked
-    }
-
-    fn create_tracker(
-        &self,
-        step: &Step<'_>,
-        notes: &mut StepNotes,
-        writes: TransactionWrites,
-    ) -> ChangeTracker {
-        let mut tracker = ChangeTracker::new(step.schema.clone(), writes);
-        if self.computes_digests(step) {
-            tracker.expected_tables =
-                Some(step.expected.map(|e| e.tables.clone()).unwrap_or_default());
+        let effects = match leaves_transaction {
+            true => self.run_outside_transaction(session, &step, sink),
+            false => run_step(session, &step, &arguments.values, sink),
+        };
+        if suspends_foreign_keys {
+            session.apply_settings(settings);
         }
-        if let (Some(_), Some(readable_tables)) =
-            (&self.recorded_script, notes.readable_tables.clone())
-        {
-            tracker.recording = Some(RecordingInputs {
-                earlier_ranges: self.earlier_ranges.clone(),
-                provisional_starts: notes.provisional_starts.clone(),
-                readable_tables,
-                derivation: std::mem::take(&mut notes.derivation),
-            });
-        }
-        tracker.needs_spatial_rows = tracker.needs_values() || !self.pinned_rowids.is_empty();
-        tracker
+        self.update_caches(session, &step);
+        let effects = effects.map_err(|error| step.location.complete_conflict(error))?;
+        self.finish_step(session, &step, effects, token_arguments)
     }
 
     fn prepare_step<'a>(
@@ -179,88 +91,107 @@ impl Transaction {
         statement: &'a Statement,
     ) -> Result<Step<'a>> {
         let prepared = session.prepare_statement(&statement.sql)?;
-        let is_control = matches!(prepared.verb, Verb::Begin | Verb::Commit | Verb::Rollback);
-        // SQLite does not count `PRAGMA journal_mode` as read-only, although it changes no page here.
-        let is_setting = prepared.verb == Verb::Pragma && !may_write(&statement.sql);
-        let is_write = !prepared.compiled.is_read_only && !is_control && !is_setting;
-        if self.deny_writes && is_write {
-            bail!(PermissionDenied, "the transaction is read-only, but a statement writes");
+        self.check_statement(session, &prepared)?;
+        let (column_count, bind_count) = (prepared.compiled.columns.len(), statement.bind.len());
+        if bind_count > column_count {
+            bail!(SqlError, "the statement has {column_count} columns for {bind_count} bind names");
         }
-        if self.deny_ddl && prepared.accesses.changes_schema {
-            bail!(PermissionDenied, "a schema change needs `write` access");
-        }
-        if prepared.verb == Verb::VacuumInto {
-            bail!(SqlError, "VACUUM INTO is not allowed; export the volume instead");
-        }
-        if prepared.verb == Verb::Vacuum && (self.is_sandboxed || self.mode != RunMode::Plain) {
-            bail!(SqlError, "VACUUM is allowed only in strict mode");
-        }
-        if statement.bind.len() > prepared.compiled.columns.len() {
-            let column_count = prepared.compiled.columns.len();
-            bail!(
-                SqlError,
-                "the statement has {column_count} columns for {} bind names",
-                statement.bind.len()
-            );
-        }
-        self.is_write |= is_write;
-        // Loaded for plain writes too, so that a prefetch touches the pages that recording needs.
+        self.is_write |= prepared.is_write;
+        self.has_pending_work |= prepared.is_write || prepared.accesses.savepoint.is_some();
+        session.may_have_temporary_objects |= prepared.accesses.creates_temporary_object;
+        let expected = statement.expect.as_ref().filter(|_| self.mode != RunMode::Plain);
+        let computes_digests = expected.is_some() || self.mode == RunMode::RecordChecked;
         // A schema change would invalidate it at once, and only DROP TABLE can change rows.
-        let changes_rows =
-            is_write && (!prepared.accesses.changes_schema || statement.expect.is_some());
-        let schema =
-            (changes_rows || self.observes_rowids()).then(|| session.load_schema()).transpose()?;
+        let needs_schema = match prepared.accesses.changes_schema {
+            true => prepared.accesses.drops_table,
+            false => prepared.is_write || self.mode == RunMode::RecordChecked,
+        };
+        let schema = needs_schema.then(|| session.load_schema()).transpose()?;
+        if prepared.accesses.has_insert && schema.as_ref().is_some_and(|it| it.has_sequential_table)
+        {
+            session.load_sequential_names()?;
+        }
         Ok(Step {
             statement,
             prepared,
             location: Location { index: self.statement_count, sql: &statement.sql },
-            expected: statement.expect.as_ref().filter(|_| self.mode != RunMode::Plain),
+            expected,
+            computes_digests,
             schema,
             seed: ValueRef::Integer(self.statement_count as i64).compute_hash(self.seed),
         })
     }
 
-    fn execute_transaction_control(
+    /// Drops what the statement has made obsolete, whether or not it succeeded.
+    fn update_caches(&mut self, session: &mut Session, step: &Step<'_>) {
+        let (prepared, accesses) = (&step.prepared, &step.prepared.accesses);
+        let edits_schema =
+            !accesses.changes_schema && accesses.written_tables.contains("sqlite_master");
+        let edits_schema = edits_schema && prepared.is_write;
+        self.has_edited_schema |= edits_schema;
+        let changes_schema =
+            accesses.changes_schema || edits_schema || prepared.verb == Verb::Vacuum;
+        if changes_schema {
+            session.invalidate_schema();
+        } else if prepared.verb == Verb::RollbackToSavepoint {
+            session.handle_rollback();
+        }
+        let mut tracker = session.handle.callbacks.tracker.borrow_mut();
+        if accesses.drops_table
+            || edits_schema
+            || matches!(prepared.verb, Verb::Vacuum | Verb::Rename)
+        {
+            tracker.rowid_changes = RowidChanges::default();
+        }
+        if changes_schema
+            || prepared.verb == Verb::RollbackToSavepoint
+            || accesses
+                .written_tables
+                .iter()
+                .any(|name| name.eq_ignore_ascii_case(SEQUENTIAL_TABLE))
+        {
+            tracker.rowids.sequential_names = None;
+        }
+    }
+
+    /// Runs BEGIN, COMMIT, ROLLBACK, or a pragma that changes a setting.
+    fn execute_control_statement(
         &mut self,
         session: &mut Session,
         step: &Step<'_>,
     ) -> Result<StatementOutput> {
-        match step.prepared.verb {
-            Verb::Begin if self.is_explicit => {
+        match (step.prepared.accesses.setting, step.prepared.verb) {
+            (Some((setting, value)), _) => self.change_setting(session, setting, value)?,
+            (None, Verb::Begin) if self.is_explicit => {
                 bail!(SqlError, "cannot start a transaction within a transaction")
             }
-            Verb::Rollback => {
-                session.run_command("ROLLBACK")?;
-                session.handle_rollback();
+            (None, verb) => {
+                // A commit would reset a `defer_foreign_keys` that precedes BEGIN.
+                if verb != Verb::Begin || self.has_pending_work {
+                    self.restart_sqlite_transaction(session, verb != Verb::Rollback)?;
+                }
+                self.is_explicit = verb == Verb::Begin;
             }
-            _ => self.commit_sqlite_transaction(session)?,
         }
-        session.run_command("BEGIN")?;
-        self.is_explicit = step.prepared.verb == Verb::Begin;
         let expect = (self.mode == RunMode::RecordChecked).then(Expectation::default);
         self.append_statement(|| Statement { expect, ..step.statement.clone() });
-        Ok(StatementOutput::default())
+        Ok(StatementOutput { settings: session.get_settings(), ..StatementOutput::default() })
     }
 
     fn run_outside_transaction<'a>(
-        &self,
+        &mut self,
         session: &mut Session,
         step: &Step<'_>,
         sink: RowSink<'a>,
     ) -> Result<Effects<'a>> {
         self.commit_sqlite_transaction(session)?;
+        self.handle_transaction_end(session, true);
         // VACUUM attaches a temporary database.
         session.handle.callbacks.authorizer.borrow_mut().is_suspended =
             step.prepared.verb == Verb::Vacuum;
         // A pragma takes effect when it is compiled, so it is compiled again.
         let effects = session.prepare_statement(&step.statement.sql).and_then(|prepared| {
-            run_step(
-                session,
-                &Step { prepared, schema: None, ..*step },
-                &[],
-                sink,
-                &mut ChangeTracker::default(),
-            )
+            run_step(session, &Step { prepared, schema: None, ..*step }, &[], sink)
         });
         session.handle.callbacks.authorizer.borrow_mut().is_suspended = false;
         let effects = effects?;
@@ -271,9 +202,10 @@ impl Transaction {
     /// Verifies or records `effects`, applies the guards and assigns the `bind` names.
     fn finish_step(
         &mut self,
+        session: &mut Session,
         step: &Step<'_>,
         mut effects: Effects<'_>,
-        notes: StepNotes,
+        token_arguments: Option<Vec<Value>>,
     ) -> Result<StatementOutput> {
         let Step { statement, prepared, location, .. } = step;
         let expectation = match step.expected {
@@ -281,35 +213,31 @@ impl Transaction {
             None => self.describe_effects(step, &mut effects),
         };
         let Effects { sink, sql_failure, .. } = effects;
-        if let Some(arguments) = notes.token_arguments.filter(|_| sql_failure.is_none()) {
-            self.add_token_query(
-                step,
-                arguments,
-                expectation.clone().or_else(|| statement.expect.clone()),
-            );
+        if let Some(arguments) = token_arguments.filter(|_| sql_failure.is_none()) {
+            let expectation = expectation.clone().or_else(|| statement.expect.clone());
+            self.add_token_query(session, step, arguments, expectation);
         }
         // In `checked` mode a failure is something that the application saw, and is recorded.
         if sql_failure.is_none() || self.mode == RunMode::RecordChecked {
-            let NamedRowids { guards, tables_to_pin } = notes.named_rowids;
-            self.tables_to_pin.extend(tables_to_pin);
-            self.locate_pinned_rowids(prepared, *location);
+            let rowid_count = session.handle.callbacks.tracker.borrow_mut().rowids.end_statement();
             let expectation = expectation.filter(|_| self.mode == RunMode::RecordChecked);
             self.append_statement(|| {
-                let mut recorded = (*statement).clone();
-                recorded.parameters = notes.recorded_arguments.unwrap_or(recorded.parameters);
+                let mut recorded =
+                    Statement { rowid_count: Some(rowid_count), ..(*statement).clone() };
                 recorded.expect = expectation.or(recorded.expect);
-                if recorded.rowid_guards.is_empty() {
-                    recorded.rowid_guards = guards;
-                }
                 recorded
             });
+        } else if self.mode == RunMode::RecordScript && effects.changed_row_count > 0 {
+            // OR FAIL has kept changes that the recorded script would lack.
+            session.run_command("ROLLBACK")?;
         }
         if let Some((_, error)) = sql_failure {
             return Err(error);
         }
 
         if step.expected.is_none() && !statement.optional {
-            let has_row_guard = matches!(self.mode, RunMode::RecordScript | RunMode::Verify);
+            let has_row_guard = !self.skip_row_guards
+                && !matches!(self.mode, RunMode::Plain | RunMode::RecordChecked);
             if has_row_guard && prepared.verb == Verb::UpdateOrDelete && !effects.has_matched_row {
                 return Err(location.create_conflict(ConflictKind::NoRowChanged).into());
             }
@@ -320,25 +248,19 @@ impl Transaction {
         if !statement.bind.is_empty() {
             let values =
                 sink.bound_values.unwrap_or_else(|| vec![Value::Null; statement.bind.len()]);
-            if let Some((schema, tables)) = step.schema.as_ref().zip(notes.readable_tables) {
-                self.record_bound_rowids(
-                    Observer::new(prepared, schema, tables),
-                    prepared,
-                    &values,
-                );
-            }
             self.variables.bind_values(&statement.bind, values)?;
         }
         self.remaining_output_bytes = sink.remaining_output_bytes;
-        let create_rows =
-            |rows| Rows { columns: prepared.compiled.columns.clone(), rows, ..Rows::default() };
+        let create_rows = |rows| Rows {
+            columns: prepared.compiled.columns.clone(),
+            rows,
+            declared_types: prepared.compiled.declared_types.clone(),
+            ..Rows::default()
+        };
         Ok(StatementOutput {
             rows: sink.rows.map(create_rows).unwrap_or_default(),
             changed_row_count: effects.changed_row_count,
-            observed_rowids: sink
-                .observer
-                .map(|observer| self.record_observations(observer, prepared))
-                .unwrap_or_default(),
+            settings: session.get_settings(),
         })
     }
 
@@ -360,13 +282,8 @@ impl Transaction {
             });
         }
         if let Some(digest) = effects.sink.digest.take() {
-            verify_result(
-                *location,
-                ConflictKind::ResultChanged,
-                expected.result.as_ref(),
-                digest,
-                prepared,
-            )?;
+            let (kind, expected) = (ConflictKind::ResultChanged, expected.result.as_ref());
+            verify_result(*location, kind, expected, digest, prepared)?;
         }
         verify_changes(*location, expected, std::mem::take(&mut effects.tables))?;
         if !prepared.compiled.is_read_only {
@@ -399,6 +316,7 @@ impl Transaction {
 
     fn add_token_query(
         &mut self,
+        session: &Session,
         step: &Step<'_>,
         parameters: Vec<Value>,
         mut expect: Option<Expectation>,
@@ -408,8 +326,13 @@ impl Transaction {
         }
         let Statement { sql, bind, .. } = step.statement;
         let statement = Statement { parameters, bind: bind.clone(), expect, ..Statement::new(sql) };
-        if let Some(token) = &mut self.read_token {
-            token.queries.push(TokenQuery { statement, time_ms: self.time_ms, seed: step.seed });
+        let mut settings = session.get_settings();
+        if !step.prepared.accesses.reads_counters() {
+            settings.counters = Default::default();
         }
+        let time_zone = session.handle.callbacks.local_time.borrow_mut().complete_zone();
+        let query =
+            TokenQuery { statement, time_ms: self.time_ms, seed: step.seed, settings, time_zone };
+        self.read_token.get_or_insert_default().queries.push(query);
     }
 }

@@ -2,20 +2,20 @@
 
 use std::rc::Rc;
 
-use lazypage_core::script::{Expectation, Statement, TableExpectation, Value};
-use lazypage_core::{Error, Result, error};
+use lazypage_core::script::{Expectation, Statement, TableExpectation, Value, is_placeholder};
+use lazypage_core::{Error, Result, bail, error};
 
 use crate::catalog::SchemaChange;
-use crate::changes::{ChangeTracker, TableChanges};
+use crate::changes::{TrackedStatement, contains_placeholder};
+use crate::comparison::TableDigest;
 use crate::digest::ResultDigest;
 use crate::lexer::Verb;
-use crate::rowids::Observer;
+use crate::rowids::RowidAssigner;
 use crate::schema::Schema;
 use crate::session::{PreparedStatement, Session};
-use crate::spatial::{probe_spatial_rows, record_spatial_changes};
 use crate::sqlite::{Failure, ValueRef};
-use crate::variables::copy_bound_values;
 use crate::verification::Location;
+use crate::virtual_tables::{digest_index_versions, probe_spatial_rows, record_spatial_changes};
 
 /// One statement that is about to run.
 pub struct Step<'a> {
@@ -24,7 +24,8 @@ pub struct Step<'a> {
     pub location: Location<'a>,
     /// The expectation to verify.
     pub expected: Option<&'a Expectation>,
-    /// Loaded if the statement writes, or if rowids are observed.
+    pub computes_digests: bool,
+    /// Loaded if the statement can change rows, or is recorded in `checked` mode.
     pub schema: Option<Rc<Schema>>,
     pub seed: u64,
 }
@@ -36,13 +37,18 @@ pub struct RowSink<'a> {
     pub rows: Option<Vec<Vec<Value>>>,
     pub remaining_output_bytes: usize,
     pub digest: Option<ResultDigest>,
-    pub observer: Option<Observer>,
+    /// Set if the rows are recorded and can have placeholders: the columns that are not compared.
+    pub placeholder_columns: Option<Vec<usize>>,
 }
 
 impl RowSink<'_> {
-    fn add_row(&mut self, row: &[ValueRef<'_>]) -> Result<()> {
+    fn add_row(&mut self, row: &[ValueRef<'_>], session: &Session) -> Result<()> {
+        if self.placeholder_columns.is_some() {
+            self.exclude_placeholders(row, &session.handle.callbacks.tracker.borrow().rowids)?;
+        }
         if self.bound_values.is_none() {
-            self.bound_values = Some(copy_bound_values(self.bind_names, row)?);
+            let values = row.iter().take(self.bind_names.len());
+            self.bound_values = Some(values.map(|value| value.to_value()).collect());
         }
         if let Some(rows) = &mut self.rows {
             let byte_count = row.iter().map(|value| value.get_byte_count()).sum();
@@ -51,7 +57,31 @@ impl RowSink<'_> {
             rows.push(row.iter().map(|value| value.to_value()).collect());
         }
         self.digest.iter_mut().for_each(|digest| digest.add_row(row));
-        self.observer.iter_mut().for_each(|observer| observer.add_row(row));
+        Ok(())
+    }
+
+    /// Leaves out the columns that have only keys of this transaction's rows in sequential tables.
+    fn exclude_placeholders(&mut self, row: &[ValueRef<'_>], rowids: &RowidAssigner) -> Result<()> {
+        let (Some(excluded), Some(digest)) = (&mut self.placeholder_columns, &mut self.digest)
+        else {
+            return Ok(());
+        };
+        let is_own = |value: ValueRef<'_>| matches!(value, ValueRef::Integer(it) if is_placeholder(it) && rowids.is_own_placeholder(it));
+        if self.bound_values.is_none() {
+            excluded.extend((0..row.len()).filter(|&index| is_own(row[index])));
+            digest.exclude_columns(excluded);
+        }
+        for (index, &value) in row.iter().enumerate() {
+            if if excluded.contains(&index) { !is_own(value) } else { contains_placeholder(value) }
+            {
+                bail!(
+                    Unsupported,
+                    "column {index} of the result has the placeholder of a sequential table's row, which a \
+                     checked write cannot compare: use script mode, or sync first if an earlier write \
+                     inserted that row"
+                );
+            }
+        }
         Ok(())
     }
 }
@@ -69,46 +99,91 @@ pub struct Effects<'a> {
     pub has_matched_row: bool,
 }
 
-/// Runs the statement, with `tracker` receiving its changes.
+/// Runs the statement. The caller ends it in the tracker's `rowids`, if it belongs to the script.
 pub fn run_step<'a>(
     session: &mut Session,
     step: &Step<'_>,
     arguments: &[&Value],
-    mut sink: RowSink<'a>,
-    tracker: &mut ChangeTracker,
+    sink: RowSink<'a>,
 ) -> Result<Effects<'a>> {
-    let (prepared, callbacks) = (&step.prepared, session.handle.callbacks.clone());
-    let schema_change = (prepared.accesses.changes_schema && tracker.expected_tables.is_some())
-        .then(|| SchemaChange::capture_state(session, prepared))
-        .transpose()?;
-    callbacks.random_state.set(step.seed);
-    let spatial_rows = match step.schema.as_ref().filter(|_| tracker.needs_spatial_rows) {
-        Some(schema) => probe_spatial_rows(session, schema, prepared, arguments)?,
-        None => Vec::new(),
+    let callbacks = session.handle.callbacks.clone();
+    let is_recording = callbacks.tracker.borrow().recorder.is_some();
+    let schema_change = match step.computes_digests || is_recording {
+        true => SchemaChange::capture_state(session, step)?,
+        false => None,
     };
-    let initial_total_changes = session.handle.get_total_changes();
-    callbacks.tracker.replace(std::mem::take(tracker));
-    let result = prepared.compiled.run(&session.handle, arguments, |row| sink.add_row(row));
-    *tracker = callbacks.tracker.take();
+    callbacks.random_state.set(step.seed);
+    begin_tracking(session, step, arguments);
+    let result = run_tracked_statement(session, step, arguments, sink);
+    let mut tracker = callbacks.tracker.borrow_mut();
+    let digests = tracker.statement.take().map(|statement| statement.digests).unwrap_or_default();
+    let mut effects = result?;
+    if let Some(recorder) = &mut tracker.recorder {
+        match (&effects.sql_failure, &step.prepared.accesses.savepoint) {
+            (Some(_), _) if effects.changed_row_count == 0 => recorder.roll_back_statement(),
+            (None, Some((operation, name))) => recorder.handle_savepoint(operation, name),
+            _ => {}
+        }
+    }
+    drop(tracker);
+    effects.sample_bytes = digests.iter().map(|digest| digest.sample.get_byte_count()).sum();
+    effects.tables = digests.into_iter().map(TableDigest::into_expectation).collect();
+    if let Some(schema_change) = schema_change.filter(|_| effects.sql_failure.is_none()) {
+        effects.tables.extend(schema_change.describe_effects(session, step)?);
+    }
+    Ok(effects)
+}
+
+fn begin_tracking(session: &Session, step: &Step<'_>, arguments: &[&Value]) {
+    let (mut tracker, accesses) =
+        (session.handle.callbacks.tracker.borrow_mut(), &step.prepared.accesses);
+    tracker.rowids.begin_statement(step.statement.rowid_count);
+    if let Some(recorder) = &mut tracker.recorder {
+        recorder.begin_statement(step.location.index, &step.statement.sql, arguments, accesses);
+        if let Some(((_, target), schema)) = accesses.target.as_ref().zip(step.schema.as_ref())
+            && step.prepared.is_write
+            && !schema.tables_by_storage.get(target).is_some_and(|table| table.is_ordinary())
+        {
+            recorder.mark_incomplete();
+        }
+    }
+    let expected_tables = step
+        .computes_digests
+        .then(|| step.expected.map(|it| it.tables.clone()).unwrap_or_default());
+    let schema = step.schema.clone().filter(|_| step.prepared.is_write);
+    tracker.statement =
+        schema.map(|schema| TrackedStatement::new(schema, accesses.clone(), expected_tables));
+}
+
+/// The result lacks the digests of the changes.
+fn run_tracked_statement<'a>(
+    session: &mut Session,
+    step: &Step<'_>,
+    arguments: &[&Value],
+    mut sink: RowSink<'a>,
+) -> Result<Effects<'a>> {
+    let prepared = &step.prepared;
+    let spatial_rows = probe_spatial_rows(session, step, arguments)?;
+    let initial_total_changes = session.handle.get_counters().total_changes;
+    let result =
+        prepared.compiled.run(&session.handle, arguments, |row| sink.add_row(row, session));
     let sql_failure = match result {
         Ok(()) => None,
         Err(Failure { error, sql_code: Some(code) }) => Some((code, error)),
         Err(failure) => return Err(failure.into()),
     };
+    let counters = session.handle.get_counters();
     let is_row_write = matches!(prepared.verb, Verb::Insert | Verb::UpdateOrDelete);
-    let changed_row_count = if is_row_write { session.handle.get_changes() as u64 } else { 0 };
+    let changed_row_count = if is_row_write { counters.changes as u64 } else { 0 };
     // The changes of an INSTEAD OF trigger count only in the total.
     let has_changed_view = || {
         let mut views = step.schema.iter().flat_map(|schema| &schema.views);
-        session.handle.get_total_changes() > initial_total_changes
+        counters.total_changes > initial_total_changes
             && views.any(|view| prepared.accesses.written_tables.contains(view))
     };
     let has_matched_row = changed_row_count > 0 || has_changed_view();
-    record_spatial_changes(session, spatial_rows, tracker)?;
-    let sample_bytes = tracker.tables.iter().map(|changes| changes.sample.get_byte_count()).sum();
-    let mut tables: Vec<_> = tracker.tables.drain(..).map(TableChanges::into_expectation).collect();
-    if let Some(schema_change) = schema_change.filter(|_| sql_failure.is_none()) {
-        tables.extend(schema_change.describe_effects(session, prepared)?);
-    }
+    record_spatial_changes(session, spatial_rows)?;
+    digest_index_versions(session)?;
+    let (tables, sample_bytes) = (Vec::new(), 0);
     Ok(Effects { sink, tables, sample_bytes, sql_failure, changed_row_count, has_matched_row })
 }

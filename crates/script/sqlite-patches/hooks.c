@@ -1,0 +1,129 @@
+/*
+** The runner's hooks inside SQLite, and its access to a connection's settings.
+**
+** hooks.patch inserts the calls. src/sqlite/hooks.rs mirrors the structure and the constants.
+*/
+
+enum { LAZYPAGE_ROWID_NATIVE, LAZYPAGE_ROWID_CANDIDATE, LAZYPAGE_ROWID_ERROR };
+
+struct LazypageHooks {
+  int (*choose_rowid)(void *, Pgno root_page, int is_previous_taken, i64 *rowid);
+  void (*report_rowid)(void *, Pgno root_page, i64 rowid);
+  void (*report_virtual_update)(void *, const char *table, int argument_count,
+                                sqlite3_value **arguments, int is_direct, int is_replace);
+  /* Returns whether it has set offset_s. */
+  int (*find_utc_offset)(void *, i64 unix_time_s, int *offset_s);
+};
+
+void lazypage_sqlite3_set_hooks(sqlite3 *db, const LazypageHooks *hooks) {
+  db->pLazypageHooks = hooks;
+}
+
+/*
+** Sets is_chosen, and if so rowid. SQLite inserts a new rowid without a uniqueness check, which
+** would replace a row and corrupt its indexes, so each candidate is looked up.
+*/
+static int lazypageNewRowid(sqlite3 *db, BtCursor *cursor, Pgno root_page, i64 *rowid,
+                            int *is_chosen) {
+  int is_taken = 0, comparison, code;
+  *is_chosen = 0;
+  if (db->pLazypageHooks == 0) return SQLITE_OK;
+  do {
+    switch (db->pLazypageHooks->choose_rowid(db->pPreUpdateArg, root_page, is_taken, rowid)) {
+      case LAZYPAGE_ROWID_NATIVE: return SQLITE_OK;
+      case LAZYPAGE_ROWID_ERROR: return SQLITE_ERROR;
+    }
+    code = sqlite3BtreeTableMoveto(cursor, *rowid, 1, &comparison);
+    code = lazypage_assume_rowid_unused(cursor, code, &comparison);
+    if (code != SQLITE_OK) return code;
+    is_taken = comparison == 0;
+  } while (is_taken);
+  *is_chosen = 1;
+  return SQLITE_OK;
+}
+
+static void lazypageReportRowid(sqlite3 *db, Pgno root_page, i64 rowid) {
+  if (db->pLazypageHooks) db->pLazypageHooks->report_rowid(db->pPreUpdateArg, root_page, rowid);
+}
+
+static void lazypageReportVirtualUpdate(Vdbe *statement, VTable *instance, int argument_count,
+                                        sqlite3_value **arguments, int on_conflict) {
+  sqlite3 *db = statement->db;
+  HashElem *element;
+  if (db->pLazypageHooks == 0) return;
+  for (element = sqliteHashFirst(&db->aDb[0].pSchema->tblHash); element;
+       element = sqliteHashNext(element)) {
+    Table *table = sqliteHashData(element);
+    if (IsVirtual(table) && sqlite3GetVTable(db, table) == instance) {
+      db->pLazypageHooks->report_virtual_update(db->pPreUpdateArg, table->zName, argument_count,
+                                                arguments, statement->pFrame == 0,
+                                                on_conflict == OE_Replace);
+      return;
+    }
+  }
+}
+
+#define LAZYPAGE_UNIX_EPOCH_MS ((i64)21086676 * 10000000)
+
+/* Returns whether it has set offset_s to this machine's offset from UTC at unix_time_s. */
+int lazypage_sqlite3_find_system_offset(i64 unix_time_s, int *offset_s) {
+  time_t time = (time_t)unix_time_s;
+  struct tm fields;
+  DateTime local;
+  if (osLocaltime(&time, &fields)) return 0;
+  memset(&local, 0, sizeof(local));
+  local.Y = fields.tm_year + 1900;
+  local.M = fields.tm_mon + 1;
+  local.D = fields.tm_mday;
+  local.h = fields.tm_hour;
+  local.m = fields.tm_min;
+  local.s = fields.tm_sec;
+  local.validYMD = local.validHMS = 1;
+  computeJD(&local);
+  *offset_s = (int)((local.iJD - LAZYPAGE_UNIX_EPOCH_MS) / 1000 - unix_time_s);
+  return 1;
+}
+
+/* Like osLocaltime, which returns 0 on success, in the script's time zone. */
+static int lazypageLocaltime(sqlite3_context *context, i64 unix_time_s, struct tm *fields) {
+  sqlite3 *db = sqlite3_context_db_handle(context);
+  DateTime local;
+  int offset_s;
+  if (db->pLazypageHooks == 0 ||
+      !db->pLazypageHooks->find_utc_offset(db->pPreUpdateArg, unix_time_s, &offset_s)) {
+    return 1;
+  }
+  memset(&local, 0, sizeof(local));
+  local.iJD = LAZYPAGE_UNIX_EPOCH_MS + (unix_time_s + offset_s) * 1000;
+  local.validJD = 1;
+  computeYMD_HMS(&local);
+  fields->tm_year = local.Y - 1900;
+  fields->tm_mon = local.M - 1;
+  fields->tm_mday = local.D;
+  fields->tm_hour = local.h;
+  fields->tm_min = local.m;
+  fields->tm_sec = (int)local.s;
+  return 0;
+}
+
+/* Sets the value of each Setting (crates/core/src/script/settings.rs), in that order. */
+void lazypage_sqlite3_apply_settings(sqlite3 *db, const u8 *values, int changes_like) {
+  enum { CASE_SENSITIVE_LIKE = 3, WRITABLE_SCHEMA = 7 };
+  static const u64 flags[] = {SQLITE_ForeignKeys,  SQLITE_EnableTrigger,
+                              SQLITE_RecTriggers,  0,
+                              SQLITE_LegacyAlter,  SQLITE_IgnoreChecks,
+                              SQLITE_ReverseOrder, SQLITE_WriteSchema | SQLITE_NoSchemaError};
+  int index;
+  for (index = 0; index < ArraySize(flags); index++) {
+    db->flags = values[index] ? db->flags | flags[index] : db->flags & ~flags[index];
+  }
+  db->flags |= SQLITE_Defensive;
+  if (values[WRITABLE_SCHEMA]) db->flags &= ~(u64)SQLITE_Defensive;
+  if (changes_like) sqlite3RegisterLikeFunctions(db, values[CASE_SENSITIVE_LIKE]);
+  sqlite3ExpirePreparedStatements(db, 0);
+}
+
+void lazypage_sqlite3_set_change_counts(sqlite3 *db, i64 changes, i64 total_changes) {
+  db->nChange = changes;
+  db->nTotalChange = total_changes;
+}

@@ -1,0 +1,131 @@
+//! Digests of the rows that one statement inserts, updates and deletes.
+//!
+//! A table's digest is a sum over its changes, so their order does not matter. Each change covers
+//! its rowids and primary key, and the whole row, except that an update covers the old and new values
+//! of its assigned columns. The only value left out is the number of a new row in a sequential table.
+//!
+//! Queued scripts depend on these digests: they must never change.
+
+use std::rc::Rc;
+
+use lazypage_core::script::TableExpectation;
+
+use crate::changes::RowEvent;
+use crate::digest::{Projection, Sample, hash_column, hash_row, match_columns};
+use crate::schema::Table;
+use crate::sqlite::ValueRef;
+
+const INSERT_SEED: u64 = 1;
+const UPDATE_SEED: u64 = 2;
+const DELETE_SEED: u64 = 3;
+
+/// The rowids of a change as they are compared. NULL stands for none, or for one that is left out.
+#[derive(Clone, Copy)]
+pub struct ComparedRowids {
+    pub old: ValueRef<'static>,
+    pub new: ValueRef<'static>,
+    /// Whether `old` may belong to another row than on the device.
+    pub is_reused: bool,
+}
+
+/// The changes of one statement to one table.
+pub struct TableDigest {
+    pub table: Rc<Table>,
+    expectation: TableExpectation,
+    projection: Projection,
+    is_verified: bool,
+    row_digest: Option<u64>,
+    has_reused_rowid: bool,
+    pub sample: Sample,
+}
+
+impl TableDigest {
+    /// Covers the columns of `recorded`, or else all.
+    pub fn new(table: Rc<Table>, recorded: Option<&TableExpectation>) -> Self {
+        let tags = table.columns.iter().map(|column| column.tag);
+        let columns = recorded.map_or_else(|| tags.clone().collect(), |it| it.columns.clone());
+        Self {
+            projection: match_columns(&columns, tags),
+            expectation: TableExpectation {
+                table: table.name.clone(),
+                columns,
+                ..TableExpectation::default()
+            },
+            is_verified: recorded.is_some(),
+            row_digest: None,
+            has_reused_rowid: false,
+            sample: Sample::default(),
+            table,
+        }
+    }
+
+    pub fn add_change(&mut self, event: &RowEvent<'_>, rowids: ComparedRowids) {
+        let hash_rowids = |seed| rowids.new.compute_hash(rowids.old.compute_hash(seed));
+        let hash = match (&event.old, &event.new) {
+            (Some(old), Some(new)) => {
+                self.add_to_sample("before update", rowids.old, &old.values);
+                self.add_to_sample("after update", rowids.new, &new.values);
+                let seed = hash_rowids(UPDATE_SEED);
+                if !self.table.is_identified_by_key(&old.values) {
+                    let row_hash = hash_row(&self.projection, &old.values, seed);
+                    self.row_digest = Some(self.row_digest.unwrap_or(0).wrapping_add(row_hash));
+                    self.has_reused_rowid |= rowids.is_reused;
+                }
+                let is_compared = |index: usize| {
+                    self.table.columns[index].is_primary_key || event.is_assigned(index)
+                };
+                let columns =
+                    (0..).zip(&self.projection).filter(|(_, it)| it.is_some_and(is_compared));
+                columns.fold(seed, |hash, (position, &column)| {
+                    let hash = hash_column(column, &old.values, hash.wrapping_add(position));
+                    hash_column(column, &new.values, hash)
+                })
+            }
+            (Some(old), None) => {
+                let hash = hash_row(&self.projection, &old.values, hash_rowids(DELETE_SEED));
+                // Deleting the row would discard a value that the device has never seen.
+                let label = self
+                    .find_unseen_value(&old.values)
+                    .map(|column| format!("deleted, with a value in the added column {column}"));
+                self.add_to_sample(label.as_deref().unwrap_or("deleted"), rowids.old, &old.values);
+                hash.wrapping_add(label.is_some().into())
+            }
+            (None, Some(new)) => {
+                self.add_to_sample("inserted", rowids.new, &new.values);
+                hash_row(&self.projection, &new.values, hash_rowids(INSERT_SEED))
+            }
+            (None, None) => 0,
+        };
+        self.expectation.digest = self.expectation.digest.wrapping_add(hash);
+    }
+
+    /// Returns a column that was added since the recording, and whose value is not its default.
+    fn find_unseen_value(&self, values: &[ValueRef<'_>]) -> Option<&str> {
+        let mut columns = self.table.columns.iter().zip(values).enumerate();
+        let (_, (column, _)) = columns.find(|(index, (column, value))| {
+            self.is_verified
+                && !self.projection.contains(&Some(*index))
+                && !column.is_default(**value)
+        })?;
+        Some(&column.name)
+    }
+
+    fn add_to_sample(&mut self, label: &str, rowid: ValueRef<'_>, values: &[ValueRef<'_>]) {
+        let values = self.projection.iter().flatten().map(|&index| values[index]);
+        self.sample.add_row([ValueRef::Text(label.as_bytes()), rowid].into_iter().chain(values));
+    }
+
+    /// When verifying, the result has a `row_digest` only if that must be compared.
+    pub fn into_expectation(self) -> TableExpectation {
+        let names =
+            self.projection.iter().flatten().map(|&index| self.table.columns[index].name.as_str());
+        let labels = ["(image)", self.table.get_rowid_label()];
+        let columns = labels.into_iter().chain(names).map(str::to_owned).collect();
+        let row_digest = self.row_digest.filter(|_| !self.is_verified || self.has_reused_rowid);
+        TableExpectation {
+            row_digest: row_digest.map(u64::to_le_bytes),
+            sample: Some(Box::new(self.sample.into_rows(columns))),
+            ..self.expectation
+        }
+    }
+}

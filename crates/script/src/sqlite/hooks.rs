@@ -1,0 +1,160 @@
+//! The Rust side of `sqlite-patches/hooks.c`.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+
+use lazypage_core::error;
+use lazypage_core::script::{Counters, Setting, Settings};
+
+use super::{CallbackState, Handle, ValueRef, ffi};
+use crate::changes::VirtualUpdate;
+
+const ROWID_NATIVE: c_int = 0;
+const ROWID_CANDIDATE: c_int = 1;
+const ROWID_ERROR: c_int = 2;
+
+/// The first argument of each function is the connection's [`CallbackState`].
+#[repr(C)]
+struct Hooks {
+    choose_rowid: unsafe extern "C" fn(*mut c_void, u32, c_int, *mut i64) -> c_int,
+    report_rowid: unsafe extern "C" fn(*mut c_void, u32, i64),
+    report_virtual_update: unsafe extern "C" fn(
+        *mut c_void,
+        *const c_char,
+        c_int,
+        *mut *mut ffi::sqlite3_value,
+        c_int,
+        c_int,
+    ),
+    find_utc_offset: unsafe extern "C" fn(*mut c_void, i64, *mut c_int) -> c_int,
+}
+
+static HOOKS: Hooks = Hooks { choose_rowid, report_rowid, report_virtual_update, find_utc_offset };
+
+unsafe extern "C" {
+    fn lazypage_sqlite3_set_hooks(db: *mut ffi::sqlite3, hooks: *const Hooks);
+    fn lazypage_sqlite3_find_system_offset(unix_time_s: i64, offset_s: *mut c_int) -> c_int;
+    fn lazypage_sqlite3_apply_settings(
+        db: *mut ffi::sqlite3,
+        values: *const u8,
+        changes_like: c_int,
+    );
+    fn lazypage_sqlite3_set_change_counts(db: *mut ffi::sqlite3, changes: i64, total_changes: i64);
+}
+
+/// # Safety
+/// `db` is open, and the argument of its preupdate hook is its [`CallbackState`].
+pub unsafe fn install_hooks(db: *mut ffi::sqlite3) {
+    // SAFETY: guaranteed by the caller.
+    unsafe { lazypage_sqlite3_set_hooks(db, &HOOKS) }
+}
+
+/// Returns this machine's offset from UTC at `unix_time_s`, in seconds.
+pub fn find_system_offset(unix_time_s: i64) -> Option<i32> {
+    super::initialize_library().ok()?;
+    let mut offset_s = 0;
+    // SAFETY: SQLite is initialized, and `offset_s` is writable.
+    let is_found = unsafe { lazypage_sqlite3_find_system_offset(unix_time_s, &mut offset_s) };
+    (is_found != 0).then_some(offset_s)
+}
+
+impl Handle {
+    /// Replaces the `current` settings. SQLite then compiles every statement again.
+    pub fn apply_settings(&self, current: Settings, new: Settings) {
+        let values = Setting::ALL.map(|setting| u8::from(new.get(setting)));
+        let changes_like =
+            current.get(Setting::CaseSensitiveLike) != new.get(Setting::CaseSensitiveLike);
+        // SAFETY: the connection is open, and `values` has one byte for each setting.
+        unsafe { lazypage_sqlite3_apply_settings(self.raw, values.as_ptr(), changes_like.into()) }
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        // SAFETY: the connection is open.
+        unsafe {
+            Counters {
+                last_insert_rowid: ffi::last_insert_rowid(self.raw),
+                changes: ffi::changes64(self.raw),
+                total_changes: ffi::total_changes64(self.raw),
+            }
+        }
+    }
+
+    pub fn set_counters(&self, counters: Counters) {
+        // SQLite adds to the total without an overflow check.
+        let total_changes = counters.total_changes.clamp(0, i64::MAX / 2);
+        // SAFETY: the connection is open.
+        unsafe {
+            ffi::set_last_insert_rowid(self.raw, counters.last_insert_rowid);
+            lazypage_sqlite3_set_change_counts(self.raw, counters.changes, total_changes);
+        }
+    }
+}
+
+unsafe extern "C" fn choose_rowid(
+    data: *mut c_void,
+    root_page: u32,
+    is_previous_taken: c_int,
+    rowid: *mut i64,
+) -> c_int {
+    // SAFETY: `data` is the state, and `rowid` is writable.
+    let (state, rowid) = unsafe { (&*data.cast::<CallbackState>(), &mut *rowid) };
+    let result = state.tracker.borrow_mut().choose_rowid(root_page, is_previous_taken != 0);
+    match result.and_then(|candidate| state.check_cpu_time().map(|()| candidate)) {
+        Ok(None) => ROWID_NATIVE,
+        Ok(Some(candidate)) => {
+            *rowid = candidate;
+            ROWID_CANDIDATE
+        }
+        Err(error) => {
+            state.record_error(error);
+            ROWID_ERROR
+        }
+    }
+}
+
+unsafe extern "C" fn report_rowid(data: *mut c_void, root_page: u32, rowid: i64) {
+    // SAFETY: `data` is the state.
+    let state = unsafe { &*data.cast::<CallbackState>() };
+    state.tracker.borrow_mut().record_native_rowid(root_page, rowid);
+}
+
+unsafe extern "C" fn report_virtual_update(
+    data: *mut c_void,
+    table: *const c_char,
+    argument_count: c_int,
+    arguments: *mut *mut ffi::sqlite3_value,
+    is_direct: c_int,
+    is_replace: c_int,
+) {
+    // SAFETY: `data` is the state, `table` is NUL-terminated, and there is at least one argument.
+    // The values are valid until the hook returns.
+    let (state, table, arguments) = unsafe {
+        let arguments = std::slice::from_raw_parts(arguments, argument_count as usize);
+        let values: Option<Vec<_>> = arguments.iter().map(|it| ValueRef::from_raw(*it)).collect();
+        (&*data.cast::<CallbackState>(), CStr::from_ptr(table).to_string_lossy(), values)
+    };
+    let result = match arguments {
+        Some(arguments) => state.tracker.borrow_mut().record_virtual_update(VirtualUpdate {
+            table: &table,
+            arguments,
+            is_direct: is_direct != 0,
+            is_replace: is_replace != 0,
+        }),
+        None => Err(error!(LimitExceeded, "cannot load a changed row of {table}")),
+    };
+    result.unwrap_or_else(|error| state.record_error(error));
+}
+
+unsafe extern "C" fn find_utc_offset(
+    data: *mut c_void,
+    unix_time_s: i64,
+    offset_s: *mut c_int,
+) -> c_int {
+    // SAFETY: `data` is the state, and `offset_s` is writable.
+    let (state, offset_s) = unsafe { (&*data.cast::<CallbackState>(), &mut *offset_s) };
+    let result = state.local_time.borrow_mut().find_offset(unix_time_s);
+    result
+        .map(|offset| *offset_s = offset)
+        .map_err(|error| state.record_error(error))
+        .is_ok()
+        .into()
+}

@@ -1,0 +1,74 @@
+//! What a transaction's mode and token permit.
+
+use lazypage_core::script::{Setting, Settings};
+use lazypage_core::{Result, bail};
+
+use super::Transaction;
+use crate::RunMode;
+use crate::authorizer::check_table_permission;
+use crate::lexer::Verb;
+use crate::session::{PreparedStatement, Session};
+
+/// The value of each setting that switches off a rule of the schema.
+const PRIVILEGED_SETTINGS: [(Setting, bool); 3] = [
+    (Setting::ForeignKeys, false),
+    (Setting::Triggers, false),
+    (Setting::IgnoreCheckConstraints, true),
+];
+
+impl Transaction {
+    pub(super) fn check_settings(&self, settings: Settings) -> Result<()> {
+        if self.deny_writes {
+            return Ok(());
+        }
+        for (setting, value) in PRIVILEGED_SETTINGS {
+            if self.deny_ddl && settings.get(setting) == value {
+                bail!(
+                    PermissionDenied,
+                    "setting {} to {value} needs `write` access",
+                    setting.get_name()
+                );
+            }
+        }
+        if settings.get(Setting::WritableSchema) && !self.is_local {
+            bail!(SqlError, "PRAGMA writable_schema is allowed only in strict mode");
+        }
+        Ok(())
+    }
+
+    /// Refuses a statement before it runs.
+    pub(super) fn check_statement(
+        &self,
+        session: &Session,
+        prepared: &PreparedStatement,
+    ) -> Result<()> {
+        let (accesses, verb) = (&prepared.accesses, prepared.verb);
+        if self.deny_writes && prepared.is_write {
+            bail!(PermissionDenied, "the transaction is read-only, but a statement writes");
+        }
+        if self.deny_ddl && accesses.changes_schema {
+            bail!(PermissionDenied, "a schema change needs `write` access");
+        }
+        if let Some((action, table)) = accesses.target.as_ref().filter(|_| !accesses.changes_schema)
+        {
+            let tracker = session.handle.callbacks.tracker.borrow();
+            check_table_permission(tracker.permissions.as_ref(), *action, table)?;
+        }
+        if verb == Verb::VacuumInto {
+            bail!(SqlError, "VACUUM INTO is not allowed; export the volume instead");
+        }
+        if verb == Verb::Vacuum && (self.is_sandboxed || self.mode != RunMode::Plain) {
+            bail!(SqlError, "VACUUM is allowed only in strict mode");
+        }
+        if verb == Verb::Pragma && accesses.is_local_pragma && !self.is_local {
+            bail!(SqlError, "this PRAGMA is allowed only in reads and in strict mode");
+        }
+        if accesses.creates_temporary_object && (!self.is_local || self.is_interactive) {
+            bail!(
+                SqlError,
+                "a temporary object is allowed only in strict mode, in one call that also drops it"
+            );
+        }
+        Ok(())
+    }
+}
