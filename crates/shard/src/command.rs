@@ -6,6 +6,7 @@ use bytes::Bytes;
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageIndex, PageSize,
     Result, SnapshotId, TransactionId, VolumeId,
+    script::RowidChanges,
     wire::{NamedSnapshot, SnapshotInfo},
 };
 use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
@@ -182,6 +183,7 @@ pub(crate) struct Write {
     pub base_outcome_count: u64,
     pub periods: RetentionPeriods,
     pub entry: TailEntry,
+    pub rowid_changes: RowidChanges,
 }
 
 /// A write, as the tail keeps it.

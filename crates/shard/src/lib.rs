@@ -32,6 +32,7 @@ mod machine;
 mod naming;
 mod ownership;
 mod rebuild;
+mod records;
 mod shard;
 mod staging;
 mod state;
@@ -46,6 +47,7 @@ pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
 pub use machine::ShardMachine;
 pub use ownership::{ClusterId, Ownership};
+pub use records::MAX_RECORDED_ROWS_BYTES;
 pub use shard::{Pending, Shard};
 pub use staging::StagedPages;
 pub use state::{

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lazypage_core::{
     CompressedPage, ContentDigest, Lsn, OutcomeRecord, PageDelta, PageIndex, SnapshotId, VolumeId,
-    wire::SnapshotInfo,
+    script::RowidChanges, wire::SnapshotInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,8 @@ pub struct PageChange {
     pub deltas: Vec<(PageIndex, PageDelta)>,
     /// The result of [`crate::Shard::seal_chunks`], disjoint from `pages`.
     pub staged: Option<StagedPages>,
+    /// The rowids that the commit inserts and deletes. The default means that they are unknown.
+    pub rowid_changes: RowidChanges,
 }
 
 /// The answer to an outcome lookup.

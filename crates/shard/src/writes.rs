@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use crate::{
     OutcomeLookup, PageChange, Pending, Shard, WriteProposal,
     command::{Operation, RetentionPeriods, TailCommit, TailEntry, VolumeOperation, Write},
+    records::bound_outcome,
     shard::convert_to_millis,
 };
 
@@ -60,7 +61,8 @@ impl Shard {
     /// After an immediate error nothing was enqueued. After a later error the write is undecided:
     /// drop everything that was chained on it. A base that is not the head gives `Unavailable`.
     pub fn propose_write(&self, proposal: WriteProposal) -> Result<Pending<()>> {
-        let WriteProposal { term, volume_id, base, base_outcome_count, record, change } = proposal;
+        let WriteProposal { term, volume_id, base, base_outcome_count, mut record, change } =
+            proposal;
         let unflushed_bytes = self.lock_state().get_unflushed_bytes();
         if unflushed_bytes >= self.config.flush_bytes {
             self.background.flush_signal.notify_one();
@@ -69,10 +71,11 @@ impl Shard {
         self.check_log_size()?;
         self.check_fence()?;
 
-        let (mut commit, mut reservation) = (None, None);
+        let (mut commit, mut reservation, mut rowid_changes) = (None, None, Default::default());
         if let Some(change) = change {
             check_change(&change)?;
-            let PageChange { page_count, content, pages, deltas, staged } = change;
+            let PageChange { page_count, content, pages, deltas, staged, .. } = change;
+            rowid_changes = change.rowid_changes;
             let id = base.derive_next(record.transaction_id, page_count, content);
             let layer;
             (layer, reservation) = staged.map(|staged| (staged.layer, staged.reservation)).unzip();
@@ -89,9 +92,15 @@ impl Shard {
         }
         check_record(&record, commit.as_ref().map_or(base, |commit| commit.id), commit.is_some())?;
 
+        bound_outcome(&mut record.outcome);
         let periods = self.get_retention_periods();
-        let write =
-            Write { base, base_outcome_count, periods, entry: TailEntry { record, commit } };
+        let write = Write {
+            base,
+            base_outcome_count,
+            periods,
+            entry: TailEntry { record, commit },
+            rowid_changes,
+        };
         let operation = Operation::Volume(volume_id, VolumeOperation::Write(Box::new(write)));
         let pending = self.propose_in_term(term, operation);
         drop(reservation);

@@ -46,7 +46,13 @@ fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
     let pages = vec![(0, CompressedPage::compress(&[7; 4096]))];
     let commit = Some(TailCommit { id, page_count: 1, pages, ..TailCommit::default() });
     let entry = TailEntry { record, commit };
-    let write = Write { base, base_outcome_count: head.outcome_count, periods: PERIODS, entry };
+    let write = Write {
+        base,
+        base_outcome_count: head.outcome_count,
+        periods: PERIODS,
+        entry,
+        rowid_changes: Default::default(),
+    };
     create_command(clock_ms, Operation::Volume(ID, VolumeOperation::Write(write.into())))
 }
 

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use lazypage_core::{
     LeaseId, PageSize, SnapshotId, TransactionId, VolumeId,
+    script::RowidHistory,
     version1::OutcomeRecord,
     wire::{NamedSnapshot, SnapshotInfo},
 };
@@ -146,6 +147,7 @@ impl From<VolumeOperation> for command::VolumeOperation {
                 base_outcome_count: write.base_outcome_count,
                 periods: write.periods,
                 entry: write.entry.into(),
+                rowid_changes: Default::default(),
             })),
             TakeLease { lease_id, device, duration_ms, released } => {
                 Self::TakeLease { lease_id, device, duration_ms, released, slot_owner: None }
@@ -213,6 +215,7 @@ impl From<Volume> for super::Volume {
             uploads: volume.uploads,
             import_deadline_ms: volume.import_deadline_ms,
             devices,
+            rowid_history: RowidHistory::starting_at(volume.head.snapshot.id.lsn),
             ..Self::default()
         }
     }

@@ -12,6 +12,7 @@ use std::{
 use lazypage_core::{
     Digest, Lsn, Result, SnapshotId, TransactionId, VolumeId, bail, error,
     limits::check_limit,
+    script::RowidHistory,
     wire::{SnapshotInfo, VolumeInfo},
 };
 use lazypage_layers::{Extent, Layer, Manifest, ObjectId};
@@ -63,6 +64,7 @@ pub(crate) struct Volume {
     pub devices: Devices,
     pub slots: RowidSlots,
     pub values: StagedValues,
+    pub rowid_history: RowidHistory,
 }
 
 impl Volume {
@@ -338,6 +340,7 @@ impl Volume {
             self.retention.record_commit(previous, time, write.periods);
             self.head.snapshot =
                 SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };
+            self.rowid_history.apply_commit(commit.id.lsn, &write.rowid_changes);
             self.head.is_importing = false;
             self.import_deadline_ms = None;
             self.uploads.retain(|key, _| key.base_lsn >= commit.id.lsn);
