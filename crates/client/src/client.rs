@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{
-    Access, Result,
+    Access, Error, ErrorKind, Result,
     transport::{CallOptions, FrameStream, Transport},
     wire::{Envelope, Operation, Request, VolumeRef},
 };
@@ -123,12 +124,22 @@ impl Client {
         operation: Operation,
         is_bulk: bool,
     ) -> FrameStream {
-        let token = self.get_token().to_string();
-        let envelope = Envelope { token, request: Request::Volume { volume, operation } };
-        self.transport.start_call(envelope, CallOptions { timeout: self.timeout, is_bulk })
+        let (token, current_token) = (self.get_token(), self.token.clone());
+        let request = Request::Volume { volume, operation };
+        let envelope = Envelope { token: token.to_string(), request };
+        let stream =
+            self.transport.start_call(envelope, CallOptions { timeout: self.timeout, is_bulk });
+        // A call that was in flight during a refresh needs only to be sent again.
+        let convert_error = move |error: Error| match error.kind {
+            ErrorKind::TokenExpired if current_token.lock().text != token => {
+                Error { kind: ErrorKind::Unavailable, ..error }
+            }
+            _ => error,
+        };
+        stream.map_err(convert_error).boxed()
     }
 
     pub(crate) fn generate_random_number(&self) -> u64 {
-        u128::from_le_bytes(self.platform.generate_random_bytes()) as u64
+        self.platform.generate_random_number()
     }
 }

@@ -41,17 +41,26 @@ impl PageReader {
     /// Makes `missing` resident. `on_progress` receives the number of pages that remain.
     pub fn prefetch_pages(
         &self,
-        mut missing: PageSet,
-        mut on_progress: impl FnMut(u32) -> bool,
+        missing: PageSet,
+        on_progress: impl FnMut(u32) -> bool,
     ) -> Result<()> {
-        let engine = &self.engine;
         let page_bytes = self.view.snapshot.page_size.as_usize();
         let byte_count = missing.len() * page_bytes as u64;
         check_limit(
             "the bytes to prefetch into the cache",
             byte_count,
-            engine.options.cache_bytes,
+            self.engine.options.cache_bytes,
         )?;
+        self.fetch_pages(missing, on_progress)
+    }
+
+    /// Like [`Self::prefetch_pages`], for pinned pages, which the cache's limit does not include.
+    pub fn fetch_pages(
+        &self,
+        mut missing: PageSet,
+        mut on_progress: impl FnMut(u32) -> bool,
+    ) -> Result<()> {
+        let engine = &self.engine;
         let mut retry = Retry::new(engine);
         while !missing.is_empty() {
             let missing_count = missing.len();

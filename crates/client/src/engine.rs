@@ -1,12 +1,12 @@
-//! Connects a [`ReplicaState`] to the network, without a thread of its own.
+//! The blocking driver of a [`Device`]: it connects that to the network, without a thread of its own.
 //!
-//! Exchanges belong to the replica, not to the call that started them. Every thread that waits,
-//! for anything, polls all of them. So a write can return at its acknowledgement, and the pages
-//! that follow it in the same reply are applied by the next call.
+//! Calls belong to the replica, not to the thread that started them. Every thread that waits, for
+//! anything, polls all of them. So a write can return at its acknowledgement, and the pages that
+//! follow it in the same reply are applied by the next call.
 //!
 //! Invariant: no thread blocks on the network, or runs SQL, while it holds the lock.
 
-mod exchange;
+mod calls;
 mod reservation;
 mod retry;
 mod signal;
@@ -15,7 +15,8 @@ mod upload;
 mod watcher;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
+    ops::{Deref, DerefMut},
     sync::{Arc, Weak},
     task::{Context, Poll, Waker},
     time::Duration,
@@ -23,17 +24,16 @@ use std::{
 
 use futures::StreamExt;
 use lazypage_core::{
-    Error, Result, TransactionId, error,
+    Result, TransactionId, error,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
-use lazypage_replica::{DeviceStore, ReplicaState};
+pub(crate) use lazypage_replica::Ticket;
+use lazypage_replica::{CallId, Device, DeviceStore, ReplicaState, describe_offline};
 use parking_lot::{Mutex, MutexGuard};
 
-use self::{exchange::ExchangeCall, signal::Signal};
-pub(crate) use self::{
-    exchange::is_rejection, reservation::Ticket, retry::Retry, sync::PendingSync, watcher::Watcher,
-};
+use self::signal::Signal;
+pub(crate) use self::{retry::Retry, watcher::Watcher};
 use crate::{Client, ReplicaOptions, view::View};
 
 pub(crate) struct Engine {
@@ -43,44 +43,39 @@ pub(crate) struct Engine {
     pub connections: crate::sql::ConnectionPool,
     shared: Mutex<Shared>,
     signal: Arc<Signal>,
+    weak_self: Weak<Engine>,
     /// Declared last, so that its lock outlives the files.
     pub store: Arc<dyn DeviceStore>,
 }
 
 /// The state behind the engine's lock.
 pub(crate) struct Shared {
-    pub state: ReplicaState,
-    pub is_offline: bool,
+    device: Device,
     /// The snapshot with the live entries applied, so that they are not replayed for every read.
     pub cached_view: Option<View>,
-    /// Whether anything has been read since the last sync began.
-    pub has_read_since_sync: bool,
-    /// A write has been sent, and neither a read nor a sync has followed it.
-    is_write_unread: bool,
-    /// Whether a read came first the last time. If not, a sync with a script write is wasted.
-    expects_read_after_write: bool,
-    pub fetched_page_count: u64,
-    exchanges: Vec<ExchangeCall>,
+    /// The replies to the device's calls.
+    streams: Vec<(CallId, FrameStream)>,
     watchers: HashMap<TransactionId, Weak<Watcher>>,
-    in_flight: HashSet<TransactionId>,
-    staged_id: Option<TransactionId>,
-    /// Nothing has changed since a thread found nothing to send.
-    is_upload_idle: bool,
-    /// A thread is recording or staging for the head of the outbox.
-    is_preparing: bool,
     /// A thread holds the [`WriterGuard`].
     is_writing: bool,
-    /// The latest failure of an upload, and the number of them.
-    upload_failure: Option<(u64, Error)>,
-    /// Counts outcomes, staged chunks and pages of syncs, each of which restarts timeouts.
-    progress_count: u64,
-    /// The last exchange failed, so a read does not wait for another.
-    is_unreachable: bool,
     /// Kept until a write uses it, so that a call that timed out does not lose its position.
     ticket_number: Option<u64>,
     /// The last strict retry could not have committed without a reservation.
     is_contended: bool,
-    granted_duration: Duration,
+}
+
+impl Deref for Shared {
+    type Target = Device;
+
+    fn deref(&self) -> &Device {
+        &self.device
+    }
+}
+
+impl DerefMut for Shared {
+    fn deref_mut(&mut self) -> &mut Device {
+        &mut self.device
+    }
 }
 
 /// Orders local writes: each is built on the view that the previous one left.
@@ -95,48 +90,32 @@ impl Drop for WriterGuard {
     }
 }
 
-fn describe_offline() -> Error {
-    error!(Unavailable, "the replica is offline")
-}
-
 impl Engine {
     pub fn open(
         client: Client,
         volume: &str,
         store: Arc<dyn DeviceStore>,
         options: ReplicaOptions,
-    ) -> Result<Self> {
+    ) -> Result<Arc<Self>> {
         let shared = Shared {
-            state: ReplicaState::open(&*store, volume, options.cache_bytes)?,
-            is_offline: false,
+            device: Device::new(ReplicaState::open(&*store, volume, options.cache_bytes)?),
             cached_view: None,
-            has_read_since_sync: true,
-            is_write_unread: false,
-            expects_read_after_write: true,
-            fetched_page_count: 0,
-            exchanges: Vec::new(),
+            streams: Vec::new(),
             watchers: HashMap::new(),
-            in_flight: HashSet::new(),
-            staged_id: None,
-            is_upload_idle: false,
-            is_preparing: false,
             is_writing: false,
-            upload_failure: None,
-            progress_count: 0,
-            is_unreachable: false,
             ticket_number: None,
             is_contended: false,
-            granted_duration: Duration::ZERO,
         };
-        Ok(Self {
+        Ok(Arc::new_cyclic(|weak_self| Self {
+            signal: Arc::new(Signal::new(client.platform.clone())),
             client,
             options,
             #[cfg(feature = "sql")]
             connections: Default::default(),
             shared: Mutex::new(shared),
-            signal: Arc::default(),
+            weak_self: weak_self.clone(),
             store,
-        })
+        }))
     }
 
     /// Locks the state for a change that no other thread waits for.
@@ -147,9 +126,9 @@ impl Engine {
     /// Locks the state, after applying the frames that have arrived.
     pub fn lock_current(&self) -> MutexGuard<'_, Shared> {
         let mut shared = self.lock();
-        if !shared.exchanges.is_empty() {
+        if !shared.streams.is_empty() {
             let waker = Waker::from(self.signal.clone());
-            if shared.poll_exchanges(&mut Context::from_waker(&waker)) {
+            if shared.poll_calls(&mut Context::from_waker(&waker), &*self.client.platform) {
                 self.signal.notify_waiters();
             }
         }
@@ -160,13 +139,12 @@ impl Engine {
     pub fn update<T>(&self, change: impl FnOnce(&mut Shared) -> T) -> T {
         let mut shared = self.lock();
         let result = change(&mut shared);
-        shared.is_upload_idle = false;
-        shared.deliver_outcomes();
+        shared.apply_device_changes();
         self.signal.notify_waiters();
         result
     }
 
-    /// Polls the exchanges until `check` returns a value, or returns `None` at `deadline`.
+    /// Polls the calls until `check` returns a value, or returns `None` at `deadline`.
     pub fn wait_until<T>(
         &self,
         deadline: Duration,
@@ -179,7 +157,7 @@ impl Engine {
                 return Some(value);
             }
             let remaining = deadline.checked_sub(self.get_time())?;
-            self.signal.wait_for_change(generation, remaining, &*self.client.transport);
+            self.signal.wait_for_change(generation, remaining);
         }
     }
 
@@ -241,19 +219,13 @@ impl Engine {
 
     pub fn set_offline(&self, is_offline: bool) {
         drop(self.lock_current());
-        self.update(|shared| {
-            shared.is_offline = is_offline;
-            shared.is_unreachable = false;
-            if is_offline {
-                shared.abort_exchanges(&describe_offline());
-                shared.state.get_cache().save_working_set();
-            }
-        });
+        self.update(|shared| shared.set_offline(is_offline));
     }
 }
 
 impl Drop for Engine {
     fn drop(&mut self) {
-        while self.lock().poll_exchanges(&mut Context::from_waker(Waker::noop())) {}
+        let mut context = Context::from_waker(Waker::noop());
+        while self.lock().poll_calls(&mut context, &*self.client.platform) {}
     }
 }

@@ -25,6 +25,8 @@
 #[allow(missing_docs)]
 pub mod admin;
 mod client;
+#[cfg(feature = "sql")]
+mod conflicts;
 mod download;
 mod engine;
 #[cfg(feature = "native")]
@@ -33,6 +35,7 @@ pub mod json;
 mod outbox;
 mod pages;
 mod pending_write;
+#[cfg(feature = "native")]
 mod platform;
 mod reader;
 mod replica;
@@ -48,17 +51,19 @@ pub use client::{Client, TokenRefresher};
 pub use file_store::FileStore;
 pub use lazypage_core::{
     Error, ErrorKind, Lsn, Outcome, PageIndex, Result, SnapshotId, TransactionId,
-    script::{Conflict, ConflictKind, ReadToken, RowidRange, Rows, Script, Statement, Value},
+    script::{Conflict, ConflictKind, ReadToken, Rows, Script, Statement, Value},
     transport::Transport,
     wire::SnapshotInfo,
 };
-pub use lazypage_replica::{DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, WriteMode};
+pub use lazypage_replica::{
+    ColumnConflict, ConflictToken, DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, Platform,
+    Resolution, RowConflict, UploadProgress, WriteConflict, WriteMode,
+};
 #[cfg(feature = "native")]
 pub use lazypage_transport::ClientConfig;
 pub use outbox::{OutboxWrite, WriteState};
 pub use pages::PageTransaction;
 pub use pending_write::PendingWrite;
-pub use platform::Platform;
 #[cfg(feature = "native")]
 pub use platform::SystemPlatform;
 pub use replica::{PageObserver, Replica, ReplicaOptions, ReplicaStatus, Statistics, SyncReport};

@@ -5,7 +5,9 @@ use lazypage_core::{
     script::Script,
     wire::{Frame, Operation, WriteRef},
 };
-use lazypage_replica::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
+use lazypage_replica::{
+    EntryState, OutboxEntry, ReplicaState, UploadProgress, WriteMode, derive_retry_id,
+};
 
 use crate::{PendingWrite, Replica};
 
@@ -45,12 +47,15 @@ pub struct OutboxWrite {
     pub error: Option<Error>,
     /// How it is sent.
     pub mode: WriteMode,
-    /// Its SQL and parameters. A write of raw pages has none.
+    /// Its SQL and parameters. A write of raw pages has none. A parameter of 16 KiB or more is
+    /// NULL here: [`Replica::read_write_script`] returns it.
     pub script: Option<Script>,
+    /// How much of it the servers have stored.
+    pub progress: UploadProgress,
 }
 
 /// Returns `None` for an entry that the application is done with.
-pub(crate) fn get_write_state(entry: &OutboxEntry) -> Option<WriteState> {
+fn get_write_state(entry: &OutboxEntry) -> Option<WriteState> {
     Some(match &entry.state {
         EntryState::Committed { .. } | EntryState::Discarding => return None,
         EntryState::Queued | EntryState::Cancelling(_) => WriteState::Queued,
@@ -62,13 +67,14 @@ pub(crate) fn get_write_state(entry: &OutboxEntry) -> Option<WriteState> {
     })
 }
 
-fn describe_entry(entry: &OutboxEntry) -> Option<OutboxWrite> {
+fn describe_entry(state: &ReplicaState, entry: &OutboxEntry) -> Option<OutboxWrite> {
     Some(OutboxWrite {
         transaction_id: entry.get_id(),
         state: get_write_state(entry)?,
         error: entry.get_error().cloned(),
         mode: entry.mode,
-        script: entry.script.as_deref().cloned(),
+        script: state.load_script_skeleton(entry).ok().flatten().map(|script| script.to_wire()),
+        progress: entry.get_progress(),
     })
 }
 
@@ -77,7 +83,23 @@ impl Replica {
     pub fn list_outbox(&self) -> Vec<OutboxWrite> {
         let mut shared = self.engine.lock_current();
         shared.state.mark_failures_reported(|_| true);
-        shared.state.get_entries().iter().filter_map(describe_entry).collect()
+        let state = &shared.state;
+        state.iterate_entries().filter_map(|entry| describe_entry(state, entry)).collect()
+    }
+
+    /// Like [`Self::list_outbox`], for the writes that are not `Queued`.
+    pub(crate) fn list_failed_writes(&self) -> Vec<OutboxWrite> {
+        let mut shared = self.engine.lock_current();
+        shared.state.mark_failures_reported(|_| true);
+        let state = &shared.state;
+        state.iterate_failed_entries().filter_map(|entry| describe_entry(state, entry)).collect()
+    }
+
+    /// Returns the SQL and all parameters of the write `id`, if the outbox has them.
+    pub fn read_write_script(&self, id: TransactionId) -> Result<Option<Script>> {
+        let shared = self.engine.lock();
+        let script = shared.state.find_entry(id).map(|entry| shared.state.load_script(entry));
+        Ok(script.transpose()?.flatten().map(std::sync::Arc::unwrap_or_clone))
     }
 
     /// Returns a handle to wait for a write in the outbox, for example after a restart.
@@ -126,6 +148,7 @@ impl Replica {
 
     /// Queues it again in `script` mode, without its expectations and read token, so that it
     /// **overwrites** what has changed. The writes that it blocked stay blocked.
+    /// `resolve_conflict` overwrites only the values that were shown, and releases those writes.
     pub fn force_write(&self, id: TransactionId) -> Result<TransactionId> {
         self.engine.update(|shared| shared.state.retry_entry(id, true))
     }

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Access, Digest, Error, Outcome, Result, TransactionId, bail, script::Rows, wire::WriteRef,
+    Access, Digest, Error, Lsn, Outcome, Result, TransactionId, bail,
+    script::{ReadToken, Rows},
+    wire::WriteRef,
 };
 use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite};
 
 use crate::{
     Statistics, WriteOptions, WriteResult, WriteStatus,
-    engine::{Engine, Retry, Ticket, Watcher, is_rejection},
+    engine::{Engine, Retry, Ticket, Watcher},
     reader::PageReader,
 };
 
@@ -19,7 +21,7 @@ pub struct PendingWrite {
     engine: Arc<Engine>,
     /// The result so far.
     local: WriteResult,
-    pub(crate) watcher: Arc<Watcher>,
+    watcher: Arc<Watcher>,
     /// The server returns no rows for pages.
     is_strict: bool,
     /// A refusal that `wait` returns also removes the write.
@@ -33,8 +35,11 @@ pub(crate) struct Submission {
     pub is_online: bool,
     pub requires_earlier_writes: bool,
     pub ticket: Option<Ticket>,
-    /// The entries that the write was built on.
-    pub seen_ids: Vec<TransactionId>,
+    pub is_background: bool,
+    /// The snapshot of the view that the write ran on, if it did.
+    pub base_lsn: Option<Lsn>,
+    /// The results of the script's `based_on` queries after the write.
+    pub successor_token: Option<ReadToken>,
     pub rows: Rows,
     pub start_statistics: Statistics,
 }
@@ -44,7 +49,7 @@ impl Engine {
         let generate_id = || TransactionId(self.client.platform.generate_random_bytes());
         WriteRef {
             id: options.transaction_id.unwrap_or_else(generate_id),
-            created_lsn: self.lock().state.get_latest_known_snapshot().map(|snapshot| snapshot.lsn),
+            created_lsn: self.lock().state.get_lsn(),
             is_supplied: options.transaction_id.is_some(),
         }
     }
@@ -83,11 +88,16 @@ impl Engine {
         }
         // Marking it now saves the second fsync before the request.
         entry.is_sent = submission.is_online;
+        entry.requires_earlier_writes = submission.requires_earlier_writes;
+        entry.is_background = submission.is_background;
+        entry.successor_token = submission.successor_token;
+        // The server looks for reused rowids from this LSN on.
+        let created_lsn = entry.reference.created_lsn.into_iter().chain(submission.base_lsn).min();
+        entry.reference.created_lsn = created_lsn;
         let (watcher, lsn) = self.update(|shared| {
-            let requires_all = submission.requires_earlier_writes;
-            shared.state.enqueue_entry(entry, &submission.seen_ids, requires_all)?;
-            let watcher = Watcher { ticket: submission.ticket, ..Watcher::default() };
-            Ok::<_, Error>((shared.watch_write(id, watcher), shared.state.get_lsn()))
+            shared.state.enqueue_entry(entry)?;
+            submission.ticket.into_iter().for_each(|ticket| shared.set_ticket(id, ticket));
+            Ok::<_, Error>((shared.watch_write(id), shared.state.get_lsn()))
         })?;
         if submission.is_online {
             self.start_uploads();
@@ -128,14 +138,14 @@ impl PendingWrite {
         let mut local = WriteResult::create_queued(id, shared.state.get_lsn(), statistics);
         let watcher = match shared.state.find_entry(id)?.state.clone() {
             EntryState::Queued | EntryState::Cancelling(_) | EntryState::Discarding => {
-                shared.watch_write(id, Watcher::default())
+                shared.watch_write(id)
             }
-            EntryState::Committed { snapshot, .. } => {
+            EntryState::Committed { snapshot } => {
                 (local.status, local.lsn) = (WriteStatus::Committed(snapshot), snapshot.lsn);
                 Arc::default()
             }
             EntryState::Refused { error, .. } | EntryState::Unknown(error) => {
-                Arc::new(Watcher { outcome: Outcome::Refused(error).into(), ..Watcher::default() })
+                Arc::new(Outcome::Refused(error).into())
             }
         };
         Some(Self { watcher, ..Self::create_finished(engine, local) })
@@ -149,18 +159,13 @@ impl PendingWrite {
     /// Returns the result so far, without using the network: a write has the status `Queued`.
     pub fn get_local_result(&self) -> WriteResult {
         let statistics = self.engine.get_statistics().subtract_earlier(self.local.statistics);
-        let mut result = WriteResult { statistics, ..self.local.clone() };
-        if result.status == WriteStatus::Queued {
-            // They are provisional, and only those that a statement returned are pinned.
-            result.rows.inserted_rowids.clear();
-        }
-        result
+        WriteResult { statistics, ..self.local.clone() }
     }
 
     /// Returns whether [`Self::wait`] would return at once.
     pub fn is_decided(&self) -> bool {
         drop(self.engine.lock_current());
-        self.local.status != WriteStatus::Queued || self.watcher.outcome.get().is_some()
+        self.local.status != WriteStatus::Queued || self.watcher.get().is_some()
     }
 
     /// Uploads the outbox as far as this write, and returns as soon as it is acknowledged.
@@ -190,9 +195,9 @@ impl PendingWrite {
         Ok(result)
     }
 
-    /// Like [`Self::wait`], for a caller that runs the write again if it is refused. It may be one
-    /// that an earlier process left in the outbox.
-    pub(crate) fn wait_before_retry(&mut self) -> Result<WriteResult> {
+    /// Like [`Self::wait`], but a refusal that it returns also removes the write from the outbox,
+    /// as for a write that was made online.
+    pub fn wait_and_remove_if_refused(&mut self) -> Result<WriteResult> {
         self.is_removed_on_refusal = true;
         self.wait_as_latest_attempt()
     }
@@ -208,7 +213,7 @@ impl PendingWrite {
             // Watching before the lock is released ensures that the outcome is not missed.
             let retry = self.engine.update(|shared| {
                 let retry_id = shared.state.retry_if_refusal_is_obsolete(id)?;
-                Some((Some(retry_id), shared.watch_write(retry_id, Watcher::default())))
+                Some((Some(retry_id), shared.watch_write(retry_id)))
             });
             let Some(retry) = retry else { break };
             (self.local.transaction_id, self.watcher) = retry;
@@ -225,23 +230,12 @@ impl PendingWrite {
         }
     }
 
-    /// Cancels a new write whose request is rejected as a whole, since it would be rejected again.
     fn wait_for_outcome(&self, id: TransactionId) -> Result<&Outcome> {
-        loop {
-            let mut retry = Retry::new(&self.engine);
-            let cancel = |error: &Error| {
-                self.engine.update(|shared| shared.state.cancel_entry(id, error.clone()))
-            };
-            match self.engine.upload_until(&mut retry, None, |_| self.watcher.outcome.get()) {
-                Err(error)
-                    if self.is_removed_on_refusal && is_rejection(&error) && cancel(&error) => {}
-                Err(mut error) => {
-                    error.message += "; the write stays queued";
-                    return Err(error.with_transaction_id(id));
-                }
-                Ok(outcome) => return Ok(outcome),
-            }
-        }
+        let mut retry = Retry::new(&self.engine);
+        self.engine.upload_until(&mut retry, None, |_| self.watcher.get()).map_err(|mut error| {
+            error.message += "; the write stays queued";
+            error.with_transaction_id(id)
+        })
     }
 
     /// Removes the write, or marks it as reported, since its error is about to be returned.

@@ -4,15 +4,14 @@ use std::{fmt, sync::Arc};
 
 use lazypage_core::{
     Error, ErrorKind, Outcome, PageIndex, Result, SnapshotId, TransactionId,
-    script::{RowidRange, Script},
+    script::Script,
     wire::{Frame, Operation, SnapshotInfo},
 };
-use lazypage_replica::DeviceStore;
+use lazypage_replica::{DeviceStore, OutboxEntry, SyncOutcome};
 
 use crate::{
-    Client, OutboxWrite, WriteState,
-    engine::{Engine, Retry, Watcher},
-    outbox::get_write_state,
+    Client, OutboxWrite, UploadProgress,
+    engine::{Engine, Retry},
 };
 
 /// Receives each page that a transaction reads from a snapshot.
@@ -70,9 +69,6 @@ pub struct SyncReport {
     pub refused: Vec<OutboxWrite>,
     /// The pinned queries that failed on this snapshot, by name.
     pub failed_pins: Vec<(String, Error)>,
-    /// Rowids that a read showed while their write was already in flight, and that the server
-    /// then assigned differently. The write is committed; read its rows again.
-    pub reassigned_rowids: Vec<(TransactionId, RowidRange)>,
     /// Whether this sync discarded the pages of a volume that had been re-created.
     pub was_reset: bool,
     /// The network use.
@@ -128,7 +124,7 @@ impl Replica {
         options: ReplicaOptions,
     ) -> Result<Self> {
         Ok(Self {
-            engine: Arc::new(Engine::open(client, volume, store, options)?),
+            engine: Engine::open(client, volume, store, options)?,
             #[cfg(feature = "sql")]
             settings: Default::default(),
         })
@@ -146,51 +142,48 @@ impl Replica {
     /// Like [`Self::sync`], and fetches the pages of `scripts` in the same round trip.
     pub fn sync_and_prefetch(&self, scripts: &[Script]) -> Result<SyncReport> {
         let mut report = self.sync_before_write(scripts)?;
-        report.refused = self.list_outbox();
-        report.refused.retain(|write| write.state != WriteState::Queued);
-        report.reassigned_rowids = self.engine.lock().state.take_reassigned_rowids();
+        report.refused = self.list_failed_writes();
         Ok(report)
     }
 
     /// Like [`Self::sync_and_prefetch`], before a write that was composed earlier. That write is
-    /// still refused if it names a rowid that this sync finds to be void, so the report does not
-    /// count as read: `refused` is empty, and the next sync repeats `reassigned_rowids`.
+    /// still refused if it names the rowid of an insert that this sync finds to be refused, so the
+    /// report does not count as read: `refused` is empty.
     pub fn sync_before_write(&self, scripts: &[Script]) -> Result<SyncReport> {
         let engine = &self.engine;
         let start = engine.get_statistics();
         let (was_reset, watchers) = engine.update(|shared| {
             let was_reset = !shared.is_offline && shared.reset_if_due()?;
-            let queued = shared.state.get_entries().iter().filter(|entry| entry.is_undecided());
-            let ids: Vec<_> = queued.map(|entry| entry.get_id()).collect();
-            let watch = |id| (id, shared.watch_write(id, Watcher::default()));
+            let ids: Vec<_> =
+                shared.state.iterate_undecided_entries().map(OutboxEntry::get_id).collect();
+            let watch = |id| (id, shared.watch_write(id));
             Ok::<_, Error>((was_reset, ids.into_iter().map(watch).collect::<Vec<_>>()))
         })?;
-        let (snapshot, failed_pins) =
+        let SyncOutcome { snapshot, failed_pins, are_pins_traced } =
             engine.sync(scripts, None, &mut Retry::new(engine)).inspect_err(|error| {
                 if error.kind == ErrorKind::VolumeRecreated {
                     engine.lock().state.schedule_reset();
                 }
             })?;
-        #[cfg(feature = "sql")]
-        self.trace_pins()?;
-        let committed =
-            watchers.iter().filter_map(|(id, watcher)| match watcher.outcome.get()? {
-                Outcome::Committed { snapshot, .. } => Some((*id, *snapshot)),
-                _ => None,
-            });
-        let reassigned_rowids = engine.lock().state.get_reassigned_rowids().to_vec();
+        if !are_pins_traced {
+            #[cfg(feature = "sql")]
+            self.trace_pins()?;
+        }
+        let committed = watchers.iter().filter_map(|(id, watcher)| match watcher.get()? {
+            Outcome::Committed { snapshot, .. } => Some((*id, *snapshot)),
+            _ => None,
+        });
         Ok(SyncReport {
             snapshot,
             committed: committed.collect(),
             refused: Vec::new(),
             failed_pins,
-            reassigned_rowids,
             was_reset,
             statistics: engine.get_statistics().subtract_earlier(start),
         })
     }
 
-    /// Waits until the snapshot includes the writes acknowledged so far, but only while pages keep
+    /// Waits until reads can show the writes acknowledged so far, but only while pages keep
     /// arriving. Reads do this by themselves; call it before closing, to keep those pages.
     pub fn wait_for_own_writes(&self) {
         self.engine.refresh_after_writes();
@@ -232,17 +225,19 @@ impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         let mut shared = self.engine.lock_current();
         let resident_page_count = shared.state.get_cache().get_page_count();
-        let entries = shared.state.get_entries();
         ReplicaStatus {
             snapshot: shared.state.get_snapshot(),
             resident_page_count,
-            queued_write_count: entries
-                .iter()
-                .filter(|entry| get_write_state(entry) == Some(WriteState::Queued))
-                .count(),
-            refused_write_count: entries.iter().filter(|entry| entry.get_error().is_some()).count(),
+            queued_write_count: shared.state.get_queued_entry_count(),
+            refused_write_count: shared.state.get_failed_entry_count(),
             is_offline: shared.is_offline,
         }
+    }
+
+    /// Returns how much of the queued writes the servers have stored. Another thread may call it
+    /// while a sync uploads them.
+    pub fn get_upload_progress(&self) -> UploadProgress {
+        self.engine.lock_current().state.get_upload_progress()
     }
 
     /// Returns the network use so far.

@@ -28,6 +28,9 @@ pub struct WriteOptions {
     /// Makes the write depend on all earlier ones in the outbox, not only on those whose rows it
     /// uses: it is blocked if any of them is refused.
     pub requires_earlier_writes: bool,
+    /// Lets later writes commit while this one's large parameters are uploaded, unless they depend
+    /// on it. Use it for photos.
+    pub is_background: bool,
 }
 
 impl WriteOptions {
@@ -62,7 +65,7 @@ pub struct WriteResult {
     pub status: WriteStatus,
     /// The snapshot that it made, or else the one that it ran on.
     pub lsn: Lsn,
-    /// The rows of the last statement. For a queued write they are provisional, or empty.
+    /// The rows of the last statement. A write that has not run yet has none.
     pub rows: Rows,
     /// Set unless the status is `Read`.
     pub transaction_id: Option<TransactionId>,

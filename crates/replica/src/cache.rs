@@ -10,7 +10,8 @@ mod version_map;
 
 use bytes::Bytes;
 use lazypage_core::{
-    Lsn, PageIndex, PageSet, PageSize, Result, VolumeId, page::compute_checksum, wire::HeldPages,
+    Lsn, PageIndex, PageSet, PageSize, Result, VolumeId, page::compute_checksum, version1,
+    wire::HeldPages,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,7 @@ use self::{
     version_map::PageVersion,
 };
 use crate::{
-    journal::Journal,
+    journal::{Journal, StoredContent},
     store::{DeviceFile, DeviceStore},
     working_set::WorkingSet,
 };
@@ -42,18 +43,18 @@ pub struct Page {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Checkpoint {
+struct Checkpoint<W = WorkingSet> {
     identity: Option<VolumeIdentity>,
     index: Index,
-    working_set: WorkingSet,
+    working_set: W,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Record {
+enum Record<W = WorkingSet> {
     Inserted(Vec<(PageVersion, Entry)>),
     Revalidated { held: Vec<HeldPages>, changed: PageSet, lsn: Lsn },
     Summarized { since: Lsn, until: Lsn, changed: PageSet },
-    Learned(WorkingSet),
+    Learned(W),
 }
 
 impl Checkpoint {
@@ -77,6 +78,25 @@ impl Checkpoint {
     }
 }
 
+/// Release 0.1.0 differs only in the scripts of the working set.
+fn decode_content(stored: StoredContent) -> Result<(Checkpoint, Vec<Record>)> {
+    if stored.version > 1 {
+        return stored.decode_payloads();
+    }
+    type OldSet = WorkingSet<version1::Script>;
+    let (old, records): (Checkpoint<OldSet>, Vec<Record<OldSet>>) = stored.decode_payloads()?;
+    let records = records.into_iter().map(|record| match record {
+        Record::Inserted(entries) => Record::Inserted(entries),
+        Record::Revalidated { held, changed, lsn } => Record::Revalidated { held, changed, lsn },
+        Record::Summarized { since, until, changed } => {
+            Record::Summarized { since, until, changed }
+        }
+        Record::Learned(working_set) => Record::Learned(working_set.convert_scripts()),
+    });
+    let working_set = old.working_set.convert_scripts();
+    Ok((Checkpoint { identity: old.identity, index: old.index, working_set }, records.collect()))
+}
+
 /// Resident page versions, and the working set that ranks them.
 pub struct PageCache {
     state: Checkpoint,
@@ -92,7 +112,7 @@ impl PageCache {
         identity: Option<VolumeIdentity>,
         byte_limit: u64,
     ) -> Result<Self> {
-        let (journal, content) = Journal::open::<Checkpoint, Record>(store, "index")?;
+        let (journal, content) = Journal::open(store, "index", decode_content)?;
         let (mut state, records) = content.ok().flatten().unwrap_or_default();
         let page_file = store.open_file("pages")?;
         // A slot past the end of the file is a miss, and must not determine the slot table's size.
@@ -107,6 +127,7 @@ impl PageCache {
         }
         let mut cache = Self { state, journal, page_file, has_unsynced_pages: true, byte_limit };
         cache.set_identity(identity)?;
+        cache.shrink_to_limit();
         Ok(cache)
     }
 
@@ -186,11 +207,38 @@ impl PageCache {
         Ok(())
     }
 
+    /// Returns the most page versions to keep. A pinned page has two during a sync.
+    fn get_slot_limit(&self) -> usize {
+        self.get_capacity() + 2 * self.state.working_set.get_pinned_pages().len() as usize
+    }
+
+    /// Evicts pages and shortens the file, if the limit has been lowered or a pin removed.
+    pub(crate) fn shrink_to_limit(&mut self) {
+        let slot_limit = self.get_slot_limit();
+        if self.state.index.get_slot_count() <= slot_limit + slot_limit / 8 {
+            return;
+        }
+        self.evict_for(0);
+        let mut page = vec![0; self.state.get_page_bytes()];
+        let page_bytes = page.len() as u64;
+        for (key, mut entry) in self.state.index.list_entries_from_slot(slot_limit) {
+            let old_slot =
+                std::mem::replace(&mut entry.slot, self.state.index.find_free_slots(1)[0]);
+            if entry.slot < old_slot
+                && self.page_file.read_at(u64::from(old_slot) * page_bytes, &mut page).is_ok()
+                && self.page_file.write_at(u64::from(entry.slot) * page_bytes, &page).is_ok()
+            {
+                self.state.index.insert(key, entry);
+            }
+        }
+        // Until the checkpoint is durable, the old slots stay in the file.
+        let _ = self.page_file.sync().and_then(|()| self.write_checkpoint());
+    }
+
     fn evict_for(&mut self, page_count: usize) {
         let capacity = self.get_capacity();
         let pinned = self.state.working_set.get_pinned_pages();
-        let excess = (self.get_page_count() + page_count)
-            .saturating_sub(capacity + 2 * pinned.len() as usize);
+        let excess = (self.get_page_count() + page_count).saturating_sub(self.get_slot_limit());
         if excess > 0 {
             // Eviction scans the whole index, so it frees a share of the cache at once.
             let preferred = self.state.working_set.get_recent_pages();

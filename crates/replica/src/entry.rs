@@ -1,16 +1,22 @@
-//! One write in the outbox: its body, its state, what it depends on and how it is retried.
+//! One write in the outbox: its body, its state and what it depends on.
 
 use std::sync::Arc;
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, Lsn, Result, SnapshotId, TransactionId, bail, error,
-    limits::{MAX_REQUIRED_WRITES, check_limit},
-    script::{RowidRange, Script},
+    Digest, Error, ErrorKind, SnapshotId, TransactionId, error,
+    script::{ConflictKind, ReadToken, Script},
     wire::WriteRef,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::PageWrite;
+use crate::{
+    PageWrite,
+    dependencies::Footprint,
+    script_file::{Extent, StoredScript},
+};
+
+/// The approximate size of a write without its body.
+const WRITE_HEADER_BYTES: usize = 48;
 
 /// How a write is checked when other devices have committed since the replica's snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,10 +35,10 @@ pub enum WriteMode {
 pub enum EntryState {
     /// No outcome is known yet.
     Queued,
-    /// The write made `snapshot`, which the replica has not reached, and inserted `rowids`.
-    Committed { snapshot: SnapshotId, rowids: Vec<RowidRange> },
+    /// The write made `snapshot`, which the replica has not reached.
+    Committed { snapshot: SnapshotId },
     /// The server has applied nothing. It repeats this for the id if `is_recorded`, and otherwise
-    /// for the base of a `Strict` write.
+    /// a retry keeps the id.
     Refused { error: Error, is_recorded: bool },
     /// The write may have been applied, and the server cannot tell.
     Unknown(Error),
@@ -43,31 +49,59 @@ pub enum EntryState {
     Discarding,
 }
 
+/// How much of one write, or of several, the servers have stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct UploadProgress {
+    /// The bytes that need not be sent again.
+    pub sent_bytes: u64,
+    /// The bytes before compression.
+    pub total_bytes: u64,
+}
+
 /// One write.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OutboxEntry {
     /// The id, and where the server starts to search for it.
     pub reference: WriteRef,
+    /// Ascending in the order of the outbox, from 1. It is assigned when the entry is queued.
+    pub sequence: u64,
     /// The same for every attempt.
     pub digest: Digest,
     /// How it is sent.
     pub mode: WriteMode,
-    /// Absent for raw pages.
-    pub script: Option<Arc<Script>>,
     /// Present in `Strict` mode.
     pub pages: Option<Arc<PageWrite>>,
-    /// Whether `script` has been recorded. A `Checked` entry is not sent until it is.
+    /// Whether its script has been recorded. A `Checked` entry is not applied until it is.
     pub is_recorded: bool,
+    /// Whether it depends on every entry that is queued before it.
+    pub requires_earlier_writes: bool,
+    /// Whether later entries that do not depend on it may be sent first.
+    pub is_background: bool,
     /// The earlier entries without which this one must not be applied.
-    pub requires: Vec<WriteRef>,
+    pub requires: Vec<TransactionId>,
     /// Whether a request may have carried it.
     pub is_sent: bool,
     /// Its outcome so far.
     pub state: EntryState,
     /// Whether the application has been told that it is refused or unknown.
     pub is_reported: bool,
-    /// Its size when it was queued, by [`lazypage_core::count_message_bytes`].
+    /// The bytes to upload for it.
     pub byte_count: usize,
+    /// Whether release 0.1.0 has sent it, so that a run on the device may insert other rowids than
+    /// its commit. Reads must treat it as a write that cannot run on the device.
+    pub is_opaque: bool,
+    /// Whether it may name a provisional rowid of release 0.1.0, so that only force applies it.
+    pub(crate) names_void_rowid: bool,
+    /// The bytes that the servers have staged, as last acknowledged.
+    pub(crate) staged_bytes: u64,
+    pub(crate) footprint: Footprint,
+    pub(crate) stored_script: Option<StoredScript>,
+    /// The script of an entry that is not stored yet.
+    #[serde(skip)]
+    pub(crate) new_script: Option<Arc<Script>>,
+    /// For an entry that is not stored yet: its script's `based_on` after the write.
+    #[serde(skip)]
+    pub successor_token: Option<ReadToken>,
 }
 
 /// Returns the id of the retry of a write whose refusal is recorded under `id`.
@@ -75,22 +109,46 @@ pub fn derive_retry_id(id: TransactionId) -> TransactionId {
     TransactionId(Digest::hash_bytes(&[b"retry", &id.0[..]].concat()).0)
 }
 
+/// Returns whether `error` says that another row has a rowid that the write was given.
+pub(crate) fn is_rowid_collision(error: &Error) -> bool {
+    error.conflict.as_ref().is_some_and(|conflict| conflict.kind == ConflictKind::RowidTaken)
+}
+
 impl OutboxEntry {
     /// Creates a queued entry without a body.
     pub fn new(reference: WriteRef, digest: Digest, mode: WriteMode) -> Self {
         Self {
             reference,
+            sequence: 0,
             digest,
             mode,
-            script: None,
             pages: None,
             is_recorded: false,
+            requires_earlier_writes: false,
+            is_background: false,
             requires: Vec::new(),
             is_sent: false,
             state: EntryState::Queued,
             is_reported: false,
             byte_count: 0,
+            is_opaque: false,
+            names_void_rowid: false,
+            staged_bytes: 0,
+            footprint: Footprint::default(),
+            stored_script: None,
+            new_script: None,
+            successor_token: None,
         }
+    }
+
+    /// Sets the SQL of an entry that is about to be queued.
+    pub fn set_script(&mut self, script: Arc<Script>) {
+        self.new_script = Some(script);
+    }
+
+    /// Returns `false` for raw pages.
+    pub fn has_script(&self) -> bool {
+        self.stored_script.is_some() || self.new_script.is_some()
     }
 
     /// Returns the transaction id.
@@ -125,7 +183,7 @@ impl OutboxEntry {
     /// Returns the snapshot that the entry made, if it is committed.
     pub fn get_commit(&self) -> Option<SnapshotId> {
         match self.state {
-            EntryState::Committed { snapshot, .. } => Some(snapshot),
+            EntryState::Committed { snapshot } => Some(snapshot),
             _ => None,
         }
     }
@@ -138,41 +196,39 @@ impl OutboxEntry {
         }
     }
 
-    /// Returns whether the server must derive its expectations from the replica's snapshot.
+    /// Returns how much of it the servers have stored.
+    pub fn get_progress(&self) -> UploadProgress {
+        UploadProgress { sent_bytes: self.staged_bytes, total_bytes: self.byte_count as u64 }
+    }
+
+    /// Returns whether its expectations must be derived from the replica's snapshot.
     pub fn needs_recording(&self) -> bool {
-        self.is_queued() && self.mode == WriteMode::Checked && !self.is_recorded
+        self.is_queued() && self.lacks_expectations()
     }
 
-    /// Returns whether it is a `Checked` write with neither expectations nor a failing guard, which
-    /// a recording would replace.
+    /// Returns whether it is a `Checked` write that has not been recorded.
     pub fn lacks_expectations(&self) -> bool {
-        let has_no_guard =
-            |script: &Arc<Script>| script.statements.iter().all(|it| it.rowid_guards.is_empty());
-        self.mode == WriteMode::Checked
-            && !self.is_recorded
-            && self.script.as_ref().is_some_and(has_no_guard)
+        self.mode == WriteMode::Checked && !self.is_recorded
     }
 
-    /// Returns whether its pages were built on those of `earlier`.
-    pub(crate) fn is_chained_to(&self, earlier: &Self) -> bool {
-        (self.pages.as_ref().zip(earlier.pages.as_ref()))
-            .is_some_and(|(own, pages)| own.base == pages.derive_snapshot(earlier.get_id()))
-    }
-
-    /// Returns whether this entry may build on the rows or pages of `earlier`.
-    pub(crate) fn depends_on(&self, earlier: &Self) -> bool {
-        match (&self.script, &earlier.script) {
-            _ if self.is_chained_to(earlier) => true,
-            _ if earlier.mode == WriteMode::Strict && !earlier.is_recorded => true,
-            (Some(script), Some(earlier)) if self.is_recorded => script.depends_on(earlier),
-            (None, Some(_)) => !earlier.get_pinned_rowids().is_empty(),
-            (Some(_), Some(_)) => false,
-            (_, None) => true,
+    /// Returns whether its commit has exactly the changes of its run on the device. A supplied id
+    /// may have been committed by another run.
+    pub fn has_exact_local_run(&self) -> bool {
+        match &self.pages {
+            Some(pages) => {
+                self.get_commit().is_none_or(|it| it == pages.derive_snapshot(self.get_id()))
+            }
+            None => {
+                self.mode == WriteMode::Checked
+                    && self.is_recorded
+                    && !self.reference.is_supplied
+                    && !self.is_opaque
+            }
         }
     }
 
     /// Returns whether it is refused, or being cancelled, because of an entry that it requires.
-    pub(crate) fn is_blocked(&self) -> bool {
+    pub fn is_blocked(&self) -> bool {
         matches!(
             &self.state,
             EntryState::Refused { error, .. } | EntryState::Cancelling(error)
@@ -180,45 +236,40 @@ impl OutboxEntry {
         )
     }
 
-    /// Returns whether it was refused with the `SnapshotExpired` of an earlier write that had the
-    /// same supplied id. This one needs no old snapshot.
-    pub(crate) fn has_obsolete_refusal(&self) -> bool {
-        self.reference.is_supplied
-            && self.get_error().is_some_and(|error| error.kind == ErrorKind::SnapshotExpired)
-            && (self.mode != WriteMode::Checked || self.is_recorded)
-    }
-
-    /// Adds to the server's `error` what only the device knows.
-    pub(crate) fn explain_refusal(&self, error: Error) -> Error {
-        let error = match (&self.state, &self.script) {
-            // Any other refusal was recorded for another attempt, and has a cause of its own.
-            (EntryState::Cancelling(cause), _)
-                if [cause.kind, ErrorKind::StaleSnapshot].contains(&error.kind) =>
-            {
-                cause.clone()
-            }
-            (_, Some(script)) => script.explain_conflict(error),
-            (_, None) => error,
-        };
-        error.with_transaction_id(self.get_id())
-    }
-
-    /// Adds `earlier` to the requirements.
-    pub(crate) fn add_requirement(&mut self, earlier: &Self) {
-        if !self.requires_id(earlier.get_id()) {
-            // Requirements are transitive, so a chain of edits names one predecessor each.
-            self.requires.retain(|required| !earlier.requires_id(required.id));
-            self.requires.push(earlier.reference);
+    pub(crate) fn get_extent(&self) -> Option<&Extent> {
+        match self.stored_script.as_ref()? {
+            StoredScript::File(extent) => Some(extent),
+            StoredScript::Journal(_) => None,
         }
     }
 
-    /// Fails if the server would reject a request with this entry's requirements.
-    pub(crate) fn check_requirement_count(&self) -> Result<()> {
-        check_limit("the required write count", self.requires.len(), MAX_REQUIRED_WRITES)
+    /// Returns the extent whose values must be staged before the entry is sent.
+    pub(crate) fn get_staged_extent(&self) -> Option<&Extent> {
+        let is_sent_as_script = self.is_queued() && self.pages.is_none();
+        self.get_extent().filter(|extent| is_sent_as_script && !extent.values.is_empty())
     }
 
-    pub(crate) fn requires_id(&self, id: TransactionId) -> bool {
-        self.requires.iter().any(|required| required.id == id)
+    /// Returns whether chunks of its pages must be staged before it is sent.
+    pub(crate) fn has_staged_pages(&self) -> bool {
+        self.is_queued() && self.pages.as_ref().is_some_and(|pages| pages.get_chunk_count() > 0)
+    }
+
+    /// Returns the bytes that it adds to an exchange.
+    pub(crate) fn count_exchange_bytes(&self) -> usize {
+        let staged_bytes = self.get_staged_extent().map_or(0, Extent::count_value_bytes);
+        let is_inline = self.is_queued() && !self.has_staged_pages();
+        let body_bytes = if is_inline { self.byte_count } else { 0 };
+        WRITE_HEADER_BYTES + body_bytes.saturating_sub(staged_bytes as usize)
+    }
+
+    /// Returns the approximate memory that it takes.
+    pub(crate) fn count_memory_bytes(&self) -> u64 {
+        let script_bytes = match &self.stored_script {
+            Some(StoredScript::Journal(bytes)) => bytes.len(),
+            _ => 0,
+        };
+        let page_bytes = self.pages.as_ref().map_or(0, |pages| pages.count_memory_bytes());
+        (size_of::<Self>() + script_bytes + page_bytes + self.footprint.count_memory_bytes()) as u64
     }
 
     /// Stops the entry from being sent to another volume. Returns whether it stays.
@@ -226,6 +277,7 @@ impl OutboxEntry {
         let error = error!(VolumeRecreated, "the volume was replaced after this write was queued");
         let error = error.with_transaction_id(self.get_id());
         self.reference.created_lsn = None;
+        self.staged_bytes = 0;
         match self.state {
             EntryState::Committed { .. } | EntryState::Discarding => return false,
             // Another copy may have sent it, and the new volume may have the old one's content.
@@ -235,35 +287,5 @@ impl OutboxEntry {
             EntryState::Refused { .. } | EntryState::Unknown(_) => {}
         }
         true
-    }
-
-    /// Returns the entry that retries this one, on a replica at `lsn`.
-    pub(crate) fn build_retry(&self, is_forced: bool, lsn: Option<Lsn>) -> Result<Self> {
-        let mut retry = Self { state: EntryState::Queued, is_reported: false, ..self.clone() };
-        let is_too_old = self.get_error().is_some_and(|e| e.kind == ErrorKind::OutcomeUnknown);
-        if matches!(self.state, EntryState::Refused { is_recorded: true, .. })
-            || (is_too_old && is_forced)
-        {
-            retry.reference.id = derive_retry_id(self.get_id());
-            retry.is_sent = false;
-        }
-        if self.reference.created_lsn.is_none() || (is_too_old && is_forced) {
-            // A copy of this replica may have retried it at another LSN.
-            retry.reference = WriteRef { created_lsn: lsn, is_supplied: true, ..retry.reference };
-        }
-        if is_forced {
-            let Some(script) = &mut retry.script else {
-                bail!(InvalidArgument, "write {} is raw pages and has no SQL", self.get_id());
-            };
-            Arc::make_mut(script).clear_expectations();
-            (retry.mode, retry.pages, retry.is_recorded) = (WriteMode::Script, None, false);
-        } else if self.mode == WriteMode::Strict && self.is_recorded {
-            (retry.mode, retry.pages) = (WriteMode::Checked, None);
-        } else if self.mode == WriteMode::Checked && !self.is_recorded {
-            // Recording now would take the expectations from a snapshot that nobody has seen.
-            let id = self.get_id();
-            bail!(InvalidArgument, "write {id} has no expectations: force it or discard it");
-        }
-        Ok(retry)
     }
 }

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::store::{DeviceFile, DeviceStore};
 
 /// The version of the journals' framing and of the records in them.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 const MAGIC: &[u8; 8] = b"lazypage";
 const FILE_HEADER_BYTES: usize = 20;
@@ -35,15 +35,29 @@ pub(crate) struct Journal {
     is_appendable: bool,
 }
 
-/// The checkpoint and the records after it.
-pub(crate) type Content<C, R> = Option<(C, Vec<R>)>;
+/// The checkpoint and the records after it, as they are stored.
+pub(crate) struct StoredContent<'a> {
+    /// At most [`FORMAT_VERSION`].
+    pub version: u32,
+    checkpoint: &'a [u8],
+    records: &'a [&'a [u8]],
+}
+
+impl StoredContent<'_> {
+    pub fn decode_payloads<C: DeserializeOwned, R: DeserializeOwned>(&self) -> Result<(C, Vec<R>)> {
+        let records = self.records.iter().map(|record| decode_payload(record));
+        Ok((decode_payload(self.checkpoint)?, records.collect::<Result<_>>()?))
+    }
+}
 
 impl Journal {
     /// Opens the files `name.0` and `name.1`. The content is `Corrupt` if durable data was lost.
-    pub fn open<C: DeserializeOwned, R: DeserializeOwned>(
+    /// Nothing is appended to an older format: its next write is a checkpoint.
+    pub fn open<T>(
         store: &dyn DeviceStore,
         name: &str,
-    ) -> Result<(Self, Result<Content<C, R>>)> {
+        decode_content: impl FnOnce(StoredContent) -> Result<T>,
+    ) -> Result<(Self, Result<Option<T>>)> {
         let files =
             [store.open_file(&format!("{name}.0"))?, store.open_file(&format!("{name}.1"))?];
         let images = [read_file(&*files[0])?, read_file(&*files[1])?];
@@ -56,7 +70,7 @@ impl Journal {
             durable_length: 0,
             is_appendable: false,
         };
-        let content = journal.load_newest(&images).map_err(|mut error| {
+        let content = journal.load_newest(&images, decode_content).map_err(|mut error| {
             journal.is_appendable = false;
             error.message = format!("replica file {name}: {}", error.message);
             error
@@ -64,10 +78,11 @@ impl Journal {
         Ok((journal, content))
     }
 
-    fn load_newest<C: DeserializeOwned, R: DeserializeOwned>(
+    fn load_newest<T>(
         &mut self,
         images: &[Vec<u8>; 2],
-    ) -> Result<Content<C, R>> {
+        decode_content: impl FnOnce(StoredContent) -> Result<T>,
+    ) -> Result<Option<T>> {
         let generations = [read_generation(&images[0])?, read_generation(&images[1])?];
         let newest_index = usize::from(generations[1] > generations[0]);
         for index in [newest_index, 1 - newest_index] {
@@ -78,10 +93,9 @@ impl Journal {
             self.generation = generation;
             self.checkpoint_length = checkpoint.len() as u64;
             self.length = length as u64;
-            self.is_appendable = length == image.len();
-            let records =
-                records.iter().map(|record| decode_payload(record)).collect::<Result<_>>()?;
-            return Ok(Some((decode_payload(checkpoint)?, records)));
+            let version = read_integer(&image[8..12]) as u32;
+            self.is_appendable = length == image.len() && version == FORMAT_VERSION;
+            return decode_content(StoredContent { version, checkpoint, records }).map(Some);
         }
         // Only the first checkpoint, which holds no data, can be torn without a predecessor.
         let is_new = images[1].is_empty()
@@ -90,6 +104,10 @@ impl Journal {
             bail!(Corrupt, "no valid checkpoint");
         }
         Ok(None)
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.length
     }
 
     /// Returns whether [`Self::write_checkpoint`] must precede the next append.
@@ -162,8 +180,8 @@ fn read_generation(image: &[u8]) -> Result<Option<u64>> {
         return Ok(None);
     }
     let version = read_integer(&image[8..12]);
-    if version != u64::from(FORMAT_VERSION) {
-        bail!(UnsupportedVersion, "format version is {version}, expected {FORMAT_VERSION}");
+    if !(1..=u64::from(FORMAT_VERSION)).contains(&version) {
+        bail!(UnsupportedVersion, "format version is {version}, expected 1 to {FORMAT_VERSION}");
     }
     Ok(Some(read_integer(&image[12..20])))
 }

@@ -8,20 +8,27 @@ use std::collections::BTreeMap;
 
 use lazypage_core::{
     LeaseId, Lsn, Result, TransactionId, bail,
-    script::{RowidRange, Script},
+    script::{RowidAllocator, Script},
     wire::SnapshotInfo,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     cache::VolumeIdentity,
+    entries::Entries,
     entry::{EntryState, OutboxEntry},
-    journal::Journal,
+    journal::{Journal, StoredContent},
+    read_tokens::{Successor, Successors},
+    rowid_slot::RowidSlot,
+    script_file::StoredScript,
     store::DeviceStore,
+    version1,
 };
 
 /// Older unreleased leases are left to expire.
 const MAX_UNRELEASED_LEASE_COUNT: usize = 1024;
+/// A shorter journal is not worth a checkpoint.
+const MIN_SHRUNK_JOURNAL_BYTES: u64 = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Content {
@@ -34,11 +41,10 @@ pub(crate) struct Content {
     pub lease_id: Option<LeaseId>,
     /// Leases of other sync attempts, each with its snapshot if the replica was ever there.
     pub other_leases: Vec<(LeaseId, Option<Lsn>)>,
-    /// In the order in which they take effect.
-    pub entries: Vec<OutboxEntry>,
+    pub entries: Entries,
     pub pins: BTreeMap<String, Script>,
-    /// The pinned rowids that their committed writes did not receive, until that is reported.
-    pub reassigned_rowids: Vec<(TransactionId, RowidRange)>,
+    pub rowid_slot: RowidSlot,
+    pub token_successors: Successors,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,27 +58,27 @@ pub(crate) enum Change {
         snapshot: SnapshotInfo,
         lease_id: LeaseId,
     },
-    /// Replaces the entry with the same id, or appends it.
+    /// Replaces any entry with the same id.
     EntryStored(Box<OutboxEntry>),
     EntrySent(TransactionId),
     EntryDecided(TransactionId, EntryState),
     EntryRemoved(TransactionId),
     Pinned(String, Option<Box<Script>>),
     EntryReported(TransactionId),
-    RowidsReassigned((TransactionId, RowidRange)),
-    ReassignmentsReported,
+    /// The servers have staged this many bytes of the entry.
+    EntryStaged(TransactionId, u64),
+    ScriptMoved(TransactionId, StoredScript),
+    SlotOwnerChosen(Option<u64>),
+    SlotAssigned {
+        owner: u64,
+        slot: u32,
+    },
+    RowidsAllocated(RowidAllocator),
+    TokenSucceeded(Successor),
 }
 
 impl Content {
-    pub fn find_entry(&self, id: TransactionId) -> Option<&OutboxEntry> {
-        self.entries.iter().find(|entry| entry.get_id() == id)
-    }
-
-    fn find_entry_mut(&mut self, id: TransactionId) -> Option<&mut OutboxEntry> {
-        self.entries.iter_mut().find(|entry| entry.get_id() == id)
-    }
-
-    fn apply_change(&mut self, change: Change) {
+    pub fn apply_change(&mut self, change: Change) {
         match change {
             Change::Bound(identity) => self.identity = Some(identity),
             Change::ResetDue => self.is_reset_due = true,
@@ -81,7 +87,13 @@ impl Content {
                 self.is_reset_due = false;
                 (self.identity, self.snapshot, self.lease_id) = (None, None, None);
                 self.other_leases.clear();
-                self.entries.retain_mut(OutboxEntry::detach_from_volume);
+                (self.rowid_slot.assignment, self.token_successors) = Default::default();
+                for mut entry in self.entries.iterate_entries().cloned().collect::<Vec<_>>() {
+                    match entry.detach_from_volume() {
+                        true => self.entries.insert_entry(entry),
+                        false => self.entries.remove_entry(entry.get_id()),
+                    }
+                }
             }
             Change::LeaseRequested(lease_id) => {
                 if self.other_leases.len() >= MAX_UNRELEASED_LEASE_COUNT {
@@ -97,40 +109,60 @@ impl Content {
                 self.other_leases.extend(previous_lease.map(|id| (id, previous_lsn)));
                 self.remove_included_entries();
             }
-            Change::EntryStored(entry) => match self.find_entry_mut(entry.get_id()) {
-                Some(existing) => *existing = *entry,
-                None => self.entries.push(*entry),
-            },
-            Change::EntrySent(id) => self.find_entry_mut(id).into_iter().for_each(|entry| {
-                entry.is_sent = true;
-            }),
-            Change::EntryReported(id) => self.find_entry_mut(id).into_iter().for_each(|entry| {
-                entry.is_reported = true;
-            }),
-            Change::EntryDecided(id, state) => {
-                if let Some(entry) = self.find_entry_mut(id) {
-                    entry.state = state;
+            Change::EntryStored(entry) => {
+                if !entry.is_live() {
+                    self.token_successors.remove_write(entry.get_id());
                 }
+                self.entries.insert_entry(*entry);
+            }
+            Change::EntrySent(id) => self.entries.update_entry(id, |entry| entry.is_sent = true),
+            Change::EntryReported(id) => self.entries.update_entry(id, |it| it.is_reported = true),
+            Change::EntryStaged(id, byte_count) => {
+                self.entries.update_entry(id, |entry| entry.staged_bytes = byte_count);
+            }
+            Change::ScriptMoved(id, script) => {
+                self.entries.update_entry(id, |entry| entry.stored_script = Some(script));
+            }
+            Change::EntryDecided(id, state) => {
+                if !matches!(state, EntryState::Committed { .. }) {
+                    self.token_successors.remove_write(id);
+                }
+                self.entries.update_entry(id, |entry| entry.state = state);
                 self.remove_included_entries();
             }
-            Change::EntryRemoved(id) => self.entries.retain(|entry| entry.get_id() != id),
+            Change::EntryRemoved(id) => self.entries.remove_entry(id),
             Change::Pinned(name, Some(script)) => drop(self.pins.insert(name, *script)),
             Change::Pinned(name, None) => drop(self.pins.remove(&name)),
-            Change::RowidsReassigned(reassignment) => {
-                // After a crash, the server may repeat the outcome.
-                if !self.reassigned_rowids.contains(&reassignment) {
-                    self.reassigned_rowids.push(reassignment);
-                }
+            Change::SlotOwnerChosen(seed) => self.rowid_slot.owner_seed = seed,
+            Change::SlotAssigned { owner, slot } => {
+                self.rowid_slot.assignment = Some((owner, slot))
             }
-            Change::ReassignmentsReported => self.reassigned_rowids.clear(),
+            Change::RowidsAllocated(allocator) => self.rowid_slot.allocator = allocator,
+            Change::TokenSucceeded(successor) => self.token_successors.add_successor(successor),
         }
     }
 
     /// Removes the committed entries that the snapshot includes.
     fn remove_included_entries(&mut self) {
-        let lsn = self.snapshot.map_or(0, |snapshot| snapshot.id.lsn);
-        self.entries.retain(|entry| entry.get_commit().is_none_or(|commit| commit.lsn > lsn));
+        let snapshot_lsn = self.snapshot.map_or(0, |snapshot| snapshot.id.lsn);
+        while let Some(&(lsn, sequence)) = self.entries.get_index().committed.first()
+            && lsn <= snapshot_lsn
+        {
+            self.entries.remove_entry(self.entries.get_entry(sequence).get_id());
+        }
     }
+}
+
+/// Returns the content of the journal, and whether it has the format of release 0.1.0.
+fn decode_content(stored: StoredContent) -> Result<(Content, bool)> {
+    if stored.version == 1 {
+        let (checkpoint, records) = stored.decode_payloads()?;
+        return Ok((version1::convert_content(checkpoint, records), true));
+    }
+    let (mut content, records): (Content, Vec<Vec<Change>>) = stored.decode_payloads()?;
+    content.entries.rebuild_index();
+    records.into_iter().flatten().for_each(|change| content.apply_change(change));
+    Ok((content, false))
 }
 
 pub(crate) struct Ledger {
@@ -147,20 +179,20 @@ impl std::ops::Deref for Ledger {
 }
 
 impl Ledger {
-    pub fn open(store: &dyn DeviceStore, volume_name: &str) -> Result<Self> {
-        let (mut journal, stored) = Journal::open::<Content, Vec<Change>>(store, "state")?;
-        let (mut content, records) = stored?.unwrap_or_else(|| {
-            (Content { volume_name: volume_name.to_owned(), ..Content::default() }, Vec::new())
+    /// Also returns whether [`crate::ReplicaState::finish_conversion`] must precede any change.
+    pub fn open(store: &dyn DeviceStore, volume_name: &str) -> Result<(Self, bool)> {
+        let (mut journal, stored) = Journal::open(store, "state", decode_content)?;
+        let (content, is_converted) = stored?.unwrap_or_else(|| {
+            (Content { volume_name: volume_name.to_owned(), ..Content::default() }, false)
         });
         if content.volume_name != volume_name {
             let owner = &content.volume_name;
             bail!(InvalidArgument, "the replica belongs to volume {owner:?}, not {volume_name:?}");
         }
-        records.into_iter().flatten().for_each(|change| content.apply_change(change));
         // A killed process may have left records that a power loss could still take back. If this
         // fails, the next change writes a checkpoint.
         let _ = journal.sync();
-        Ok(Self { content, journal })
+        Ok((Self { content, journal }, is_converted))
     }
 
     fn prepare_journal(&mut self) -> Result<()> {
@@ -184,6 +216,25 @@ impl Ledger {
     pub fn append_change(&mut self, change: Change) {
         let _ = self.prepare_journal().and_then(|()| self.journal.append(&vec![&change]));
         self.content.apply_change(change);
+    }
+
+    /// Applies `change` to a ledger whose next write is a checkpoint.
+    pub fn apply_in_memory(&mut self, change: Change) {
+        assert!(self.journal.needs_checkpoint(), "the journal would lack a change");
+        self.content.apply_change(change);
+    }
+
+    /// Writes a checkpoint if the journal is much longer than one would be.
+    pub fn shrink_journal(&mut self) {
+        let length = self.journal.get_length();
+        if length < MIN_SHRUNK_JOURNAL_BYTES {
+            return;
+        }
+        let other_bytes = lazypage_core::count_message_bytes(&(&self.pins, &self.token_successors));
+        if length / 4 > self.entries.get_index().memory_bytes + other_bytes as u64 {
+            // After a failure, the next change writes a checkpoint.
+            let _ = self.journal.write_checkpoint(&self.content);
+        }
     }
 
     /// Makes every applied change durable.

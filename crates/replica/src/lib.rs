@@ -1,10 +1,16 @@
-//! The logic of a device's replica: its snapshot, leases, outbox, page cache and working set.
+//! All decisions of a device: its snapshot, leases, outbox, uploads, retries, syncs and page cache.
 //!
-//! [`ReplicaState`] builds requests and consumes reply frames. It reads no clock or randomness,
-//! opens no connection, and reaches storage only through [`DeviceStore`], so the same code runs
-//! natively, in a browser and in the simulator. Applications use `lazypage-client` instead.
+//! [`Device`] is the state machine that builds requests and consumes reply frames. [`ReplicaState`]
+//! is its durable part. Neither opens a connection or starts a thread. Clocks and randomness come
+//! from a [`Platform`] argument, and storage from a [`DeviceStore`], so the same code runs natively,
+//! in a browser and in a simulation. Applications use `lazypage-client` instead.
 
+mod backoff;
 mod cache;
+mod conflict;
+mod dependencies;
+mod device;
+mod entries;
 mod entry;
 mod journal;
 mod ledger;
@@ -12,24 +18,37 @@ mod memory_store;
 mod outbox;
 mod overlay;
 mod page_write;
+mod platform;
 mod read_ahead;
-mod rowids;
+mod read_tokens;
+mod reclaim;
+mod retry;
+mod rowid_slot;
+mod script_file;
 mod state;
 mod store;
 mod sync;
 mod transfer;
 mod upload;
+mod version1;
 mod working_set;
 
+pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};
-pub use entry::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
+pub use conflict::{
+    ColumnConflict, ConflictAnalysis, ConflictToken, Resolution, RowConflict, WriteConflict,
+};
+pub use device::{
+    Call, CallId, Device, SyncId, SyncOutcome, Task, Ticket, TicketStatus, describe_offline,
+};
+pub use entry::{EntryState, OutboxEntry, UploadProgress, WriteMode, derive_retry_id};
 pub use memory_store::MemoryStore;
 pub use overlay::{Overlay, SpillFile};
 pub use page_write::PageWrite;
+pub use platform::Platform;
 pub use read_ahead::ReadAhead;
 pub use state::{ReplicaState, SnapshotHold};
 pub use store::{DeviceFile, DeviceStore, FILE_NAMES};
 pub use sync::SyncAttempt;
 pub use transfer::PageTransfer;
-pub use upload::{Batch, UploadStep};
 pub use working_set::{MAX_LEARNED_PAGE_COUNT, WorkingSet};

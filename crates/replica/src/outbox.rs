@@ -7,178 +7,324 @@
 //!   entry that cannot succeed here is cancelled: the server records a refusal for its id, or
 //!   returns the outcome that the id already has.
 //! - An entry that requires one that is not live is not live either, unless it is committed.
-//! - A retry keeps its id unless the server has recorded a refusal for it. Then the new id is
-//!   derived from the old one, so two copies of a replica that both retry apply the write once.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Outcome, Result, TransactionId, bail, error,
-    limits::{self, check_limit},
+    Error, ErrorKind, Outcome, Result, TransactionId, bail, error, limits::check_limit,
     script::Script,
 };
 
-use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, ledger::Change};
+use crate::{
+    EntryState, OutboxEntry, ReplicaState, UploadProgress, WriteMode, dependencies::Footprint,
+    entry::is_rowid_collision, ledger::Change, read_tokens::list_successor_changes,
+};
 
-const MAX_ENTRY_COUNT: usize = 16_384;
-/// Encoded bytes of all entries, which are held in memory. Spilled pages do not count.
-const MAX_OUTBOX_BYTES: usize = 512 << 20;
-/// Above this many, new writes are refused. Dropping one would let a write name the wrong row.
-const MAX_UNREPORTED_REASSIGNMENTS: usize = 1024;
+const MAX_ENTRY_COUNT: usize = 250_000;
+/// Large scripts and spilled pages are on disk, and do not count.
+const MAX_OUTBOX_MEMORY_BYTES: u64 = 512 << 20;
 
 impl ReplicaState {
     /// Returns all entries in order.
-    pub fn get_entries(&self) -> &[OutboxEntry] {
-        &self.ledger.entries
+    pub fn iterate_entries(&self) -> impl DoubleEndedIterator<Item = &OutboxEntry> {
+        self.ledger.entries.iterate_entries()
     }
 
     /// Returns the entry with `id`.
     pub fn find_entry(&self, id: TransactionId) -> Option<&OutboxEntry> {
-        self.ledger.find_entry(id)
+        self.ledger.entries.find_entry(id)
     }
 
-    /// Returns the entries that reads should see on top of the snapshot.
-    pub fn iterate_live_entries(&self) -> impl Iterator<Item = &OutboxEntry> {
-        self.ledger.entries.iter().filter(|entry| entry.is_live())
-    }
-
-    fn get_entry(&self, id: TransactionId) -> Result<&OutboxEntry> {
+    pub(crate) fn get_entry(&self, id: TransactionId) -> Result<&OutboxEntry> {
         self.find_entry(id).ok_or_else(|| error!(InvalidArgument, "the outbox has no write {id}"))
     }
 
-    /// Adds to `entry.requires` those of `earlier_entries` that it depends on.
-    fn add_dependencies(
-        earlier_entries: &[OutboxEntry],
-        entry: &mut OutboxEntry,
-        candidates: &[TransactionId],
-        requires_all: bool,
-    ) {
-        let sources = entry.find_rowid_sources(earlier_entries.iter().filter(|it| !it.is_reported));
-        let mut sources = sources.into_iter().peekable();
-        for earlier in earlier_entries {
-            let is_candidate = earlier.is_queued() || candidates.contains(&earlier.get_id());
-            if sources.next_if(|source| source.get_id() == earlier.get_id()).is_some()
-                || (requires_all && earlier.is_queued())
-                || (is_candidate && entry.depends_on(earlier))
-            {
-                entry.add_requirement(earlier);
-            }
-        }
+    /// Returns the entries that reads should see on top of the snapshot.
+    pub fn iterate_live_entries(&self) -> impl DoubleEndedIterator<Item = &OutboxEntry> {
+        self.iterate_live_entries_after(0)
     }
 
-    /// Stores `entry` durably. `seen` are the entries that were visible when it was built. With
-    /// `requires_all`, it depends on every queued entry.
-    pub fn enqueue_entry(
+    /// Like [`Self::iterate_live_entries`], for those with a higher sequence than `sequence`.
+    pub fn iterate_live_entries_after(
+        &self,
+        sequence: u64,
+    ) -> impl DoubleEndedIterator<Item = &OutboxEntry> {
+        let entries = &self.ledger.entries;
+        entries.select_entries(entries.get_index().live.range(sequence.saturating_add(1)..))
+    }
+
+    /// Returns the entries without an outcome, in order.
+    pub fn iterate_undecided_entries(&self) -> impl DoubleEndedIterator<Item = &OutboxEntry> {
+        let entries = &self.ledger.entries;
+        entries.select_entries(entries.get_index().undecided.iter())
+    }
+
+    /// Returns the entries that are refused or unknown, in order.
+    pub fn iterate_failed_entries(&self) -> impl DoubleEndedIterator<Item = &OutboxEntry> {
+        let entries = &self.ledger.entries;
+        entries.select_entries(entries.get_index().failed.iter())
+    }
+
+    /// Returns a durable number that changes whenever the live entries change other than by an
+    /// append.
+    pub fn get_outbox_version(&self) -> u64 {
+        self.ledger.entries.get_version()
+    }
+
+    /// Returns the number of entries that are queued or committed.
+    pub fn get_live_entry_count(&self) -> usize {
+        self.ledger.entries.get_index().live.len()
+    }
+
+    /// Returns the number of entries whose outcome the application waits for.
+    pub fn get_queued_entry_count(&self) -> usize {
+        let index = self.ledger.entries.get_index();
+        index.undecided.len() - index.discarding.len()
+    }
+
+    pub(crate) fn get_undecided_entry_count(&self) -> usize {
+        self.ledger.entries.get_index().undecided.len()
+    }
+
+    pub(crate) fn list_queued_page_writes(&self) -> Vec<TransactionId> {
+        let entries = &self.ledger.entries;
+        let with_pages = entries.select_entries(entries.get_index().with_pages.iter());
+        with_pages.map(OutboxEntry::get_id).collect()
+    }
+
+    /// Returns the number of entries that are refused or unknown.
+    pub fn get_failed_entry_count(&self) -> usize {
+        self.ledger.entries.get_index().failed.len()
+    }
+
+    /// Returns whether only a sync can show some committed entry exactly.
+    pub fn has_commit_without_local_run(&self) -> bool {
+        !self.ledger.entries.get_index().committed_without_local_run.is_empty()
+    }
+
+    /// Returns how much of the queued entries the servers have stored.
+    pub fn get_upload_progress(&self) -> UploadProgress {
+        let index = self.ledger.entries.get_index();
+        UploadProgress { sent_bytes: index.sent_bytes, total_bytes: index.upload_bytes }
+    }
+
+    /// Returns the script of `entry`. Raw pages have none.
+    pub fn load_script(&self, entry: &OutboxEntry) -> Result<Option<Arc<Script>>> {
+        // The extent of a copy of the entry may have moved since the copy was made.
+        let stored = self.find_entry(entry.get_id()).unwrap_or(entry).stored_script.as_ref();
+        stored.map(|stored| self.script_file.load_script(stored).map(Arc::new)).transpose()
+    }
+
+    /// Like [`Self::load_script`], with NULL in place of each parameter of 16 KiB or more.
+    pub fn load_script_skeleton(&self, entry: &OutboxEntry) -> Result<Option<Script>> {
+        let stored = self.find_entry(entry.get_id()).unwrap_or(entry).stored_script.as_ref();
+        stored.map(|stored| self.script_file.load_skeleton(stored)).transpose()
+    }
+
+    /// Stores the new script of `entry`, and derives its size and what it depends on. It may also
+    /// depend on the entries `seen_ids`, which have failed since it was recorded on them.
+    pub(crate) fn complete_entry(
         &mut self,
-        mut entry: OutboxEntry,
-        seen: &[TransactionId],
-        requires_all: bool,
+        entry: &mut OutboxEntry,
+        seen_ids: &[TransactionId],
     ) -> Result<()> {
-        if self.find_entry(entry.get_id()).is_some() {
-            bail!(TransactionIdReused, "the outbox already has a write {}", entry.get_id());
+        let script = entry.new_script.take();
+        let footprint = script.as_deref().map(|it| Footprint::from_script(it, entry.is_recorded));
+        let used_keys;
+        (entry.footprint, used_keys) = footprint.unwrap_or_default();
+        entry.footprint.is_unbounded |= entry.pages.is_some() && !entry.is_recorded;
+        entry.footprint.requires_all |= entry.requires_earlier_writes || entry.pages.is_some();
+        let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
+        let is_visible = |sequence| {
+            let earlier = entries.get_entry(sequence);
+            earlier.is_queued() || seen_ids.contains(&earlier.get_id())
+        };
+        let mut required = index.dependencies.find_requirements(
+            entry.sequence,
+            (&entry.footprint, &used_keys),
+            is_visible,
+        );
+        // Until the application is told that an insert has failed, it takes the rowid to be valid.
+        if let Some(script) = script.as_ref().filter(|_| index.live.len() < entries.get_count()) {
+            let is_unreported = |sequence| {
+                let earlier = entries.get_entry(sequence);
+                !earlier.is_live() && !earlier.is_reported
+            };
+            let named_keys = script.list_named_keys();
+            required.extend(index.dependencies.find_writers(
+                entry.sequence,
+                &named_keys,
+                is_unreported,
+            ));
         }
-        // The id may have been chosen before the first sync.
-        entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
-        Self::add_dependencies(self.get_entries(), &mut entry, seen, requires_all);
-        entry.byte_count = lazypage_core::count_message_bytes(&entry);
-        let entries = self.get_entries();
-        let outbox_bytes: usize = entries.iter().map(|entry| entry.byte_count).sum();
-        if entry.mode != WriteMode::Strict {
-            check_limit("the script's size in bytes", entry.byte_count, limits::MAX_SCRIPT_BYTES)?;
+        required.extend(index.unreported_collisions.range(..entry.sequence));
+        entry.requires.extend(entries.select_entries(required.iter()).map(OutboxEntry::get_id));
+        entry.requires.sort_unstable();
+        entry.requires.dedup();
+        if let Some(script) = script {
+            let is_uploaded = entry.pages.is_none();
+            let (stored, byte_count) = self.script_file.store_script(script, is_uploaded)?;
+            (entry.stored_script, entry.byte_count) = (Some(stored), byte_count);
         }
-        check_limit(
-            "the outbox's size in bytes",
-            outbox_bytes.saturating_add(entry.byte_count),
-            MAX_OUTBOX_BYTES,
-        )?;
-        check_limit("the outbox's write count", entries.len() + 1, MAX_ENTRY_COUNT)?;
-        entry.check_requirement_count()?;
-        check_limit(
-            "the number of reassigned rowid ranges that await a sync",
-            self.get_reassigned_rowids().len(),
-            MAX_UNREPORTED_REASSIGNMENTS,
-        )?;
-        if entry.pages.as_ref().is_some_and(|pages| pages.is_spilled()) {
-            self.retain_spilled_pages();
+        if let Some(pages) = &entry.pages {
+            entry.byte_count = pages.count_upload_bytes();
         }
-        let id = entry.get_id();
-        self.ledger.commit_changes(vec![Change::EntryStored(Box::new(entry))])?;
-        self.check_reassigned_rowids(id);
-        self.cancel_dependents();
+        entry.is_sent &= entry.get_staged_extent().is_none();
         Ok(())
     }
 
-    /// Replaces the script of `id` with a recording of it, or one with pinned rowids. `seen` are
-    /// the entries that a first recording ran on, unless they are still queued.
-    pub fn amend_script(&mut self, id: TransactionId, mut script: Script, seen: &[TransactionId]) {
-        let Some(entry) = self.find_entry(id) else { return };
-        if !(entry.is_live() || entry.lacks_expectations()) {
-            return;
+    /// Stores `entry` durably, last. It depends on the queued entries whose changes it uses.
+    pub fn enqueue_entry(&mut self, mut entry: OutboxEntry) -> Result<()> {
+        if self.find_entry(entry.get_id()).is_some() {
+            bail!(TransactionIdReused, "the outbox already has a write {}", entry.get_id());
         }
-        // Another thread may have pinned rowids since `script` was recorded.
-        for range in entry.get_pinned_rowids() {
-            if !script.rowids.pinned.contains(range) {
-                script.rowids.pinned.push(range.clone());
+        let entries = &self.ledger.entries;
+        check_limit("the outbox's write count", entries.get_count() + 1, MAX_ENTRY_COUNT)?;
+        let memory_bytes = entries.get_index().memory_bytes;
+        check_limit("the outbox's memory in bytes", memory_bytes, MAX_OUTBOX_MEMORY_BYTES)?;
+        if let Some(script) = entry.new_script.as_ref().filter(|_| !entry.is_recorded) {
+            script.check_placeholders()?;
+        }
+        self.reserve_rowids(&mut entry)?;
+        self.append_entry(entry, Vec::new())
+    }
+
+    /// Stores `entry` durably and last, together with `changes`.
+    pub(crate) fn append_entry(
+        &mut self,
+        mut entry: OutboxEntry,
+        mut changes: Vec<Change>,
+    ) -> Result<()> {
+        // The id may have been chosen before the first sync.
+        entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
+        entry.sequence = self.ledger.entries.get_next_sequence();
+        if let Some(script) = &entry.new_script {
+            let allocator = &self.ledger.rowid_slot.allocator;
+            allocator.advance_past_script(script);
+            changes.push(Change::RowidsAllocated(allocator.clone()));
+            if let Some((token, successor)) =
+                script.based_on.as_ref().zip(entry.successor_token.take())
+            {
+                changes.extend(list_successor_changes(entry.reference.id, token, successor));
             }
         }
-        let mut entry = OutboxEntry { script: Some(Arc::new(script)), ..entry.clone() };
-        if !std::mem::replace(&mut entry.is_recorded, true) {
-            let earlier_entries = self.get_entries().split(|other| other.get_id() == id).next();
-            Self::add_dependencies(earlier_entries.unwrap_or_default(), &mut entry, seen, false);
+        self.complete_entry(&mut entry, &[])?;
+        if entry.pages.as_ref().is_some_and(|pages| pages.is_spilled()) {
+            self.retain_spilled_pages();
         }
-        if let Err(error) = entry.check_requirement_count()
-            && entry.is_queued()
+        self.block_if_requirement_failed(&mut entry);
+        changes.push(Change::EntryStored(Box::new(entry)));
+        self.ledger.commit_changes(changes)
+    }
+
+    fn block_if_requirement_failed(&self, entry: &mut OutboxEntry) {
+        let has_failed = |id| self.find_entry(id).is_some_and(|required| !required.is_live());
+        if let Some(cause) = entry.requires.iter().find(|id| entry.is_queued() && has_failed(**id))
         {
-            entry.state = EntryState::Cancelling(error);
+            entry.state = EntryState::Cancelling(describe_blocking(*cause));
         }
-        self.ledger.append_change(Change::EntryStored(Box::new(entry)));
-        self.cancel_dependents();
+    }
+
+    /// Stores `script` as the first recording of `id`. Any later one is ignored.
+    pub fn amend_script(&mut self, id: TransactionId, script: Script) {
+        self.store_recording(id, script, &[]);
+    }
+
+    /// Like [`Self::amend_script`]. `seen_ids` are the entries that the recording ran on.
+    pub(crate) fn store_recording(
+        &mut self,
+        id: TransactionId,
+        script: Script,
+        seen_ids: &[TransactionId],
+    ) {
+        let is_amendable = |entry: &&OutboxEntry| !entry.is_recorded && entry.has_script();
+        let Some(mut entry) = self.find_entry(id).filter(is_amendable).cloned() else { return };
+        entry.is_recorded = true;
+        entry.set_script(Arc::new(script));
+        let is_sent = entry.is_sent;
+        // On a full disk the entry stays unrecorded, and the server records it.
+        if self.complete_entry(&mut entry, seen_ids).is_ok() {
+            entry.is_sent = is_sent;
+            self.block_if_requirement_failed(&mut entry);
+            let is_live = entry.is_live();
+            self.ledger.append_change(Change::EntryStored(Box::new(entry)));
+            if !is_live {
+                self.cancel_dependents(id);
+            }
+        }
+    }
+
+    /// Adds to the server's `error` what only the device knows.
+    fn explain_refusal(&self, entry: &OutboxEntry, error: Error) -> Error {
+        let error = match &entry.state {
+            // Any other refusal was recorded for another attempt, and has a cause of its own.
+            EntryState::Cancelling(cause)
+                if [cause.kind, ErrorKind::StaleSnapshot].contains(&error.kind) =>
+            {
+                cause.clone()
+            }
+            _ => match self.load_script_skeleton(entry) {
+                Ok(Some(script)) => script.explain_conflict(error),
+                _ => error,
+            },
+        };
+        error.with_transaction_id(entry.get_id())
     }
 
     /// Applies the server's final answer for `id`.
     pub fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
         let Some(entry) = self.find_entry(id).filter(|entry| entry.is_undecided()) else { return };
-        let was_live = entry.is_live();
-        let is_recorded =
-            !matches!(&outcome, Outcome::Refused(error) if error.kind == ErrorKind::StaleSnapshot);
-        let outcome = match outcome {
-            Outcome::Refused(error) => Outcome::Refused(entry.explain_refusal(error)),
-            success => success,
-        };
-        let moved_rowids = match (&outcome, &entry.script, &entry.pages) {
-            (Outcome::Committed { rows, .. }, Some(script), None) => script.find_moved_rowids(rows),
-            _ => Vec::new(),
-        };
-        let state = match &outcome {
-            Outcome::Committed { snapshot, rows } => Some(EntryState::Committed {
-                snapshot: *snapshot,
-                rowids: rows.inserted_rowids.clone(),
-            }),
-            Outcome::Unchanged { .. } => None,
-            Outcome::Refused(_) if entry.state == EntryState::Discarding => None,
-            Outcome::Refused(error) if error.kind == ErrorKind::OutcomeUnknown => {
-                Some(EntryState::Unknown(error.clone()))
+        let (state, outcome) = match outcome {
+            Outcome::Committed { snapshot, ref rows } => {
+                self.get_rowid_allocator().advance_past_rowid(rows.last_insert_rowid);
+                let known = self.latest_commit.filter(|known| known.lsn > snapshot.lsn);
+                self.latest_commit = known.or(Some(snapshot));
+                (Some(EntryState::Committed { snapshot }), outcome)
             }
+            Outcome::Unchanged { .. } => (None, outcome),
             Outcome::Refused(error) => {
-                Some(EntryState::Refused { error: error.clone(), is_recorded })
+                let is_recorded = error.kind != ErrorKind::StaleSnapshot;
+                let error = self.explain_refusal(entry, error);
+                let state = match error.kind {
+                    ErrorKind::OutcomeUnknown => EntryState::Unknown(error),
+                    _ => EntryState::Refused { error, is_recorded },
+                };
+                return self.fail_entry(id, state);
             }
         };
-        // These precede the outcome in the journal, so that a crash cannot keep it without them.
-        for range in &moved_rowids {
-            self.ledger.append_change(Change::RowidsReassigned((id, range.clone())));
-        }
         self.ledger.append_change(
             state.map_or(Change::EntryRemoved(id), |state| Change::EntryDecided(id, state)),
         );
-        if was_live && matches!(outcome, Outcome::Refused(_)) {
-            self.cancel_dependents();
-        }
-        if let Outcome::Committed { snapshot, .. } = &outcome {
-            let known = self.latest_commit.filter(|known| known.lsn > snapshot.lsn);
-            self.latest_commit = known.or(Some(*snapshot));
-        }
-        self.cancel_rowid_users(&moved_rowids);
         self.outcomes.push((id, outcome));
+    }
+
+    /// Ends the undecided entry `id` in `state`, which is `Refused` or `Unknown`.
+    pub(crate) fn fail_entry(&mut self, id: TransactionId, state: EntryState) {
+        let (EntryState::Refused { error, .. } | EntryState::Unknown(error)) = &state else {
+            unreachable!("state {state:?} of write {id} is no failure");
+        };
+        let Some(entry) = self.find_entry(id) else { return };
+        let (error, is_discarded) = (error.clone(), entry.state == EntryState::Discarding);
+        if is_rowid_collision(&error) {
+            self.block_entries_after(id);
+            self.ledger.append_change(Change::SlotOwnerChosen(None));
+        }
+        self.ledger.append_change(match is_discarded {
+            true => Change::EntryRemoved(id),
+            false => Change::EntryDecided(id, state),
+        });
+        self.cancel_dependents(id);
+        self.outcomes.push((id, Outcome::Refused(error)));
+    }
+
+    /// Makes every later undecided entry require `id`, since any of them may name its rowids.
+    fn block_entries_after(&mut self, id: TransactionId) {
+        let sequence = self.find_entry(id).map_or(u64::MAX, |entry| entry.sequence);
+        let later = self.iterate_undecided_entries().filter(|entry| entry.sequence > sequence);
+        for mut entry in later.cloned().collect::<Vec<_>>() {
+            entry.requires.extend((!entry.requires.contains(&id)).then_some(id));
+            self.ledger.append_change(Change::EntryStored(Box::new(entry)));
+        }
     }
 
     /// Asks the server to refuse `id` with `error`. Returns `false` if `id` is not queued.
@@ -186,39 +332,31 @@ impl ReplicaState {
         let is_queued = self.find_entry(id).is_some_and(OutboxEntry::is_queued);
         if is_queued {
             self.ledger.append_change(Change::EntryDecided(id, EntryState::Cancelling(error)));
-            self.cancel_dependents();
+            self.cancel_dependents(id);
         }
         is_queued
     }
 
-    /// Cancels the queued entries that require one that is not live, transitively.
-    pub(crate) fn cancel_dependents(&mut self) {
-        let mut failed_ids = HashSet::new();
-        let mut changes = Vec::new();
-        for entry in self.get_entries().iter().skip_while(|entry| entry.is_live()) {
-            let cause = entry.requires.iter().find(|required| failed_ids.contains(&required.id));
-            let cause = cause.filter(|_| entry.is_queued());
-            if let Some(cause) = cause {
-                let error = error!(
-                    Blocked,
-                    "this write depends on write {}, which did not succeed", cause.id
-                );
-                changes.push(Change::EntryDecided(entry.get_id(), EntryState::Cancelling(error)));
-            }
-            if cause.is_some() || !entry.is_live() {
-                failed_ids.insert(entry.get_id());
+    /// Cancels the queued entries that require `id`, transitively.
+    pub(crate) fn cancel_dependents(&mut self, id: TransactionId) {
+        let mut failed_ids = vec![id];
+        while let Some(cause) = failed_ids.pop() {
+            let dependents = self.ledger.entries.iterate_dependents(cause);
+            let queued = dependents.filter(|entry| entry.is_queued()).map(OutboxEntry::get_id);
+            for id in queued.collect::<Vec<_>>() {
+                let state = EntryState::Cancelling(describe_blocking(cause));
+                self.ledger.append_change(Change::EntryDecided(id, state));
+                failed_ids.push(id);
             }
         }
-        changes.into_iter().for_each(|change| self.ledger.append_change(change));
     }
 
     /// Records that the application has been told of the failed entries for which `is_included`.
     /// It then knows that their rowids are void, so new writes no longer depend on them.
     pub fn mark_failures_reported(&mut self, is_included: impl Fn(TransactionId) -> bool) {
-        let failed =
-            self.get_entries().iter().filter(|it| it.get_error().is_some() && !it.is_reported);
-        for id in failed.map(OutboxEntry::get_id).filter(|&id| is_included(id)).collect::<Vec<_>>()
-        {
+        let unreported = self.iterate_failed_entries().filter(|entry| !entry.is_reported);
+        let ids = unreported.map(OutboxEntry::get_id).filter(|&id| is_included(id));
+        for id in ids.collect::<Vec<_>>() {
             self.ledger.append_change(Change::EntryReported(id));
         }
     }
@@ -228,79 +366,10 @@ impl ReplicaState {
         std::mem::take(&mut self.outcomes)
     }
 
-    /// Queues a failed entry again, last, and returns its id.
-    ///
-    /// The entries that it blocked follow it, unless `is_forced`: a forced write may do something
-    /// else than what they were built on.
-    pub fn retry_entry(&mut self, id: TransactionId, is_forced: bool) -> Result<TransactionId> {
-        self.requeue_entry(id, is_forced, !is_forced)
-    }
-
-    /// If `id` has the refusal of an earlier write with the same supplied id, queues it again and
-    /// returns its new id. The entries that it blocked stay blocked, since that has been reported.
-    pub fn retry_if_refusal_is_obsolete(&mut self, id: TransactionId) -> Option<TransactionId> {
-        self.find_entry(id).filter(|entry| entry.has_obsolete_refusal())?;
-        self.requeue_entry(id, false, false).ok()
-    }
-
-    fn requeue_entry(
-        &mut self,
-        id: TransactionId,
-        is_forced: bool,
-        includes_blocked: bool,
-    ) -> Result<TransactionId> {
-        let entry = self.get_entry(id)?;
-        if entry.get_error().is_none() {
-            bail!(InvalidArgument, "write {id} has not been refused");
-        }
-        let mut retries = vec![(id, entry.build_retry(is_forced, self.get_lsn())?)];
-        for entry in self.get_entries().iter().filter(|_| includes_blocked) {
-            if entry.is_blocked() && retries.iter().any(|(id, _)| entry.requires_id(*id)) {
-                retries.extend(
-                    entry
-                        .build_retry(false, self.get_lsn())
-                        .ok()
-                        .map(|retry| (entry.get_id(), retry)),
-                );
-            }
-        }
-        let renamed: Vec<_> = retries.iter().map(|(id, retry)| (*id, retry.reference)).collect();
-        let mut changes = if is_forced { self.revoke_pinned_rowids(id) } else { Vec::new() };
-        let is_kept = |entry: &&OutboxEntry| {
-            !is_forced && renamed.iter().all(|(id, _)| *id != entry.get_id())
-        };
-        let mut requeued = Vec::<OutboxEntry>::new();
-        for (previous_id, mut retry) in retries {
-            retry.requires = (retry.requires.iter())
-                .filter_map(|required| {
-                    let renamed = renamed.iter().find(|(id, _)| *id == required.id);
-                    let kept = self.find_entry(required.id);
-                    let kept =
-                        kept.filter(|kept| !is_forced && kept.state != EntryState::Discarding);
-                    renamed.map(|(_, reference)| *reference).or(kept.map(|entry| entry.reference))
-                })
-                .collect();
-            let earlier = self.get_entries().iter().filter(is_kept).chain(&requeued);
-            for source in retry.find_rowid_sources(earlier) {
-                retry.add_requirement(source);
-            }
-            retry.check_requirement_count()?;
-            requeued.push(retry.clone());
-            // An earlier retry of a write with the same supplied id may still be in the outbox.
-            let removed_ids = [previous_id, retry.get_id()];
-            retry.is_sent |= self.find_entry(retry.get_id()).is_some_and(|entry| entry.is_sent);
-            changes.extend(removed_ids.map(Change::EntryRemoved));
-            changes.push(Change::EntryStored(retry.into()));
-        }
-        self.ledger.commit_changes(changes)?;
-        self.cancel_dependents();
-        Ok(renamed[0].1.id)
-    }
-
     /// Removes a refused entry whose caller has been told. After a crash it may be there again.
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
-        let changes = self.revoke_pinned_rowids(id).into_iter().chain([Change::EntryRemoved(id)]);
-        changes.for_each(|change| self.ledger.append_change(change));
+        self.ledger.append_change(Change::EntryRemoved(id));
+        self.reclaim_outbox_space();
     }
 
     /// Removes an entry that waits for the application, or cancels one that has not been sent.
@@ -309,28 +378,21 @@ impl ReplicaState {
         if entry.is_sent && entry.is_live() {
             bail!(InvalidArgument, "write {id} has been sent: sync to learn its outcome");
         }
-        let stub = OutboxEntry::new(entry.reference, entry.digest, entry.mode);
-        let stub = OutboxEntry { is_sent: entry.is_sent, state: EntryState::Discarding, ..stub };
-        let removal = match entry.get_error() {
+        let change = match entry.get_error() {
             Some(_) => Change::EntryRemoved(id),
-            None => Change::EntryStored(Box::new(stub)),
+            None => Change::EntryStored(Box::new(OutboxEntry {
+                sequence: entry.sequence,
+                is_sent: entry.is_sent,
+                state: EntryState::Discarding,
+                ..OutboxEntry::new(entry.reference, entry.digest, WriteMode::Script)
+            })),
         };
-        let mut changes = self.revoke_pinned_rowids(id);
-        changes.push(removal);
-        self.ledger.commit_changes(changes)?;
-        self.cancel_dependents();
+        self.ledger.commit_changes(vec![change])?;
+        self.cancel_dependents(id);
         Ok(())
     }
+}
 
-    /// Removes the discarded entries without an answer from the server, for a device that may not
-    /// send their cancellations.
-    pub fn abandon_discarded_entries(&mut self) {
-        let discarded =
-            self.get_entries().iter().filter(|entry| entry.state == EntryState::Discarding);
-        for id in discarded.map(OutboxEntry::get_id).collect::<Vec<_>>() {
-            let error =
-                error!(OutcomeUnknown, "write {id} was discarded, and the token cannot cancel it");
-            self.apply_outcome(id, Outcome::Refused(error));
-        }
-    }
+fn describe_blocking(cause: TransactionId) -> Error {
+    error!(Blocked, "this write depends on write {cause}, which did not succeed")
 }

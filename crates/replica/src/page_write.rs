@@ -5,6 +5,7 @@
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, PageContent, PageDelta, PageIndex, PageSize, Result,
     SnapshotId, TransactionId,
+    script::RowidChanges,
     wire::{Chunk, PageCommit},
 };
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,36 @@ pub struct PageWrite {
     pages: Vec<(PageIndex, StoredPage)>,
     /// The pages as they are sent, unless they are staged.
     inline_pages: Option<Vec<(PageIndex, PageContent)>>,
+    /// The rowids that the write inserted and deleted. They are unknown unless the caller sets them.
+    pub rowid_changes: RowidChanges,
+    /// The `user_version` that the application was written for, if the caller sets it.
+    pub user_version: Option<i32>,
+}
+
+/// A [`PageWrite`] as release 0.1.0 stored it.
+#[derive(Deserialize)]
+pub(crate) struct PageWriteVersion1 {
+    base: SnapshotId,
+    page_size: PageSize,
+    page_count: u32,
+    content_digest: ContentDigest,
+    pages: Vec<(PageIndex, StoredPage)>,
+    inline_pages: Option<Vec<(PageIndex, PageContent)>>,
+}
+
+impl From<PageWriteVersion1> for PageWrite {
+    fn from(old: PageWriteVersion1) -> Self {
+        Self {
+            base: old.base,
+            page_size: old.page_size,
+            page_count: old.page_count,
+            content_digest: old.content_digest,
+            pages: old.pages,
+            inline_pages: old.inline_pages,
+            rowid_changes: RowidChanges::default(),
+            user_version: None,
+        }
+    }
 }
 
 impl PageWrite {
@@ -82,6 +113,8 @@ impl PageWrite {
             content_digest,
             pages: pages.into_iter().collect(),
             inline_pages: is_inline.then_some(inline_pages),
+            rowid_changes: RowidChanges::default(),
+            user_version: None,
         })
     }
 
@@ -103,6 +136,18 @@ impl PageWrite {
     /// Returns the number of written pages.
     pub fn get_written_page_count(&self) -> usize {
         self.pages.len()
+    }
+
+    /// Returns the bytes of its deltas, or of its pages before compression if they are staged.
+    pub(crate) fn count_upload_bytes(&self) -> usize {
+        match &self.inline_pages {
+            Some(pages) => pages.iter().map(|(_, page)| page.get_byte_count()).sum(),
+            None => self.pages.len().saturating_mul(self.page_size.as_usize()),
+        }
+    }
+
+    pub(crate) fn count_memory_bytes(&self) -> usize {
+        lazypage_core::count_message_bytes(self)
     }
 
     fn get_chunk_page_count(&self) -> usize {
@@ -158,6 +203,8 @@ impl PageWrite {
             pages: self.inline_pages.clone().unwrap_or_default(),
             chunk_count: self.get_chunk_count(),
             content: self.inline_pages.is_none().then_some(self.content_digest),
+            rowid_changes: self.rowid_changes.clone(),
+            user_version: self.user_version,
         }
     }
 

@@ -14,6 +14,7 @@ use lazypage_core::{
 use crate::{
     DeviceStore, PageCache, SpillFile, VolumeIdentity,
     ledger::{Change, Ledger},
+    script_file::ScriptFile,
 };
 
 /// Pinned and learned scripts share one request.
@@ -35,8 +36,9 @@ pub struct ReplicaState {
     pub(crate) latest_commit: Option<SnapshotId>,
     /// The leases of the sync attempts in progress.
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
-    /// A lease's id on the wire is the stored one XOR this.
-    pub(crate) lease_mask: u64,
+    /// See [`DeviceStore::get_instance_id`]. A lease's id on the wire is the stored one XOR this.
+    pub(crate) instance_id: u64,
+    pub(crate) script_file: ScriptFile,
     holds: Vec<Weak<Lsn>>,
     spill_file: Arc<SpillFile>,
     /// No entry, on disk or in memory, refers to the spill file past this length.
@@ -47,20 +49,27 @@ impl ReplicaState {
     /// Opens the replica of `volume_name` in `store`, which may be empty.
     pub fn open(store: &dyn DeviceStore, volume_name: &str, cache_bytes: u64) -> Result<Self> {
         limits::check_name(volume_name)?;
-        let ledger = Ledger::open(store, volume_name)?;
+        let (ledger, is_converted) = Ledger::open(store, volume_name)?;
         let mut state = Self {
             cache: PageCache::open(store, ledger.identity, cache_bytes)?,
             ledger,
             outcomes: Vec::new(),
             latest_commit: None,
             attempt_leases: Vec::new(),
-            lease_mask: store.get_instance_id(),
+            instance_id: store.get_instance_id(),
+            script_file: ScriptFile::new(store.open_file("outbox")?)?,
             holds: Vec::new(),
             spill_file: SpillFile::new(store.open_file("spill")?)?,
             queued_spill_length: 0,
         };
+        if is_converted {
+            state.finish_conversion()?;
+        }
         // A crash may have kept a refusal, and lost the cancellations that followed it.
-        state.cancel_dependents();
+        let failed = state.iterate_entries().filter(|entry| !entry.is_live());
+        for id in failed.map(|entry| entry.get_id()).collect::<Vec<_>>() {
+            state.cancel_dependents(id);
+        }
         state.retain_spilled_pages();
         state.reclaim_space();
         Ok(state)
@@ -122,21 +131,23 @@ impl ReplicaState {
                 || self.attempt_leases.iter().filter_map(Weak::upgrade).any(|other| *other == id)
         };
         let unneeded = self.ledger.other_leases.iter().filter(|&&(id, lsn)| !is_needed(id, lsn));
-        unneeded.map(|&(id, _)| id ^ self.lease_mask).take(limits::MAX_RELEASED_LEASES).collect()
+        unneeded.map(|&(id, _)| id ^ self.instance_id).take(limits::MAX_RELEASED_LEASES).collect()
     }
 
     /// Notes that the server has released `lease_ids`.
     pub fn confirm_release(&mut self, mut lease_ids: Vec<LeaseId>) {
         if !lease_ids.is_empty() {
-            lease_ids.iter_mut().for_each(|id| *id ^= self.lease_mask);
+            lease_ids.iter_mut().for_each(|id| *id ^= self.instance_id);
             self.ledger.append_change(Change::LeasesReleased(lease_ids));
         }
     }
 
-    /// Drops the page versions and spilled pages that nothing refers to.
+    /// Drops the page versions, scripts and spilled pages that nothing refers to.
     pub fn reclaim_space(&mut self) {
         let floor_lsn = self.iterate_held_lsns().fold(self.get_lsn().unwrap_or(0), Lsn::min);
         self.cache.remove_hidden_versions(floor_lsn);
+        self.cache.shrink_to_limit();
+        self.reclaim_outbox_space();
         self.reclaim_spill_file();
     }
 
@@ -156,18 +167,13 @@ impl ReplicaState {
     }
 
     fn has_spilled_entry(&self) -> bool {
-        let mut writes = self.ledger.entries.iter().filter_map(|entry| entry.pages.as_ref());
+        let mut writes = self.iterate_entries().filter_map(|entry| entry.pages.as_ref());
         writes.any(|write| write.is_spilled())
     }
 
     /// Protects the spilled pages written so far, because an entry may refer to them.
     pub(crate) fn retain_spilled_pages(&mut self) {
         self.queued_spill_length = self.spill_file.get_length();
-    }
-
-    /// Makes every change to the outbox durable.
-    pub fn sync_outbox(&mut self) -> Result<()> {
-        self.ledger.sync()
     }
 
     /// Returns the pinned scripts by name.
@@ -200,10 +206,10 @@ impl ReplicaState {
         }
         self.ledger.commit_changes(vec![Change::Reset])?;
         self.latest_commit = None;
-        let failures = self.ledger.entries.iter().filter_map(|entry| {
+        let failures = self.iterate_failed_entries().filter_map(|entry| {
             Some((entry.get_id(), Outcome::Refused(entry.get_error()?.clone())))
         });
-        self.outcomes.extend(failures);
+        self.outcomes.extend(failures.collect::<Vec<_>>());
         self.cache.set_identity(None)?;
         Ok(true)
     }

@@ -1,7 +1,8 @@
 //! One attempt to move the replica to the head.
 //!
 //! The move is a single durable record, written only when:
-//! - the whole reply has arrived and is durable, so the working set is readable there;
+//! - the whole reply has arrived and is durable;
+//! - the pinned queries are readable there, because the server or the device has run them;
 //! - every entry that the new snapshot might include has a known outcome, so that no write is
 //!   shown twice; and
 //! - no entry still needs the old snapshot for its expectations.
@@ -9,7 +10,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, LeaseId, Result, TransactionId, bail,
+    Error, ErrorKind, LeaseId, Lsn, PageSet, Result, TransactionId, bail, count_message_bytes,
     limits::MAX_HELD_PAGES,
     script::Script,
     wire::{Frame, Prefetch, SnapshotInfo, SyncRequest},
@@ -19,8 +20,13 @@ use crate::{OutboxEntry, PageTransfer, ReplicaState, VolumeIdentity, ledger::Cha
 
 /// A larger summary would delay the wake by more than 16 ms at 1 Mbit/s.
 const SUMMARY_BYTE_LIMIT: u32 = 2 << 10;
-/// A learned query whose result has grown must not hold up the wake. Pins have no limit.
+/// A learned query whose result has grown must not hold up the wake.
 const LEARNED_BYTE_LIMIT: u32 = 256 << 10;
+/// The limit of a reply with pinned queries. The device fetches the rest as it runs them.
+const PINNED_BYTE_LIMIT: u32 = 2 << 20;
+/// Pins with more pages or more SQL are *large*. They are not sent, so that an idle sync is small.
+const MAX_SENT_PIN_PAGE_COUNT: u64 = 512;
+const MAX_SENT_PIN_BYTES: usize = 4 << 10;
 
 /// The receiving side of one sync.
 #[derive(Debug)]
@@ -32,6 +38,11 @@ pub struct SyncAttempt {
     scripts: Vec<(Option<String>, Script)>,
     /// The entries that were sent and undecided when the snapshot was announced.
     undecided_ids: Vec<TransactionId>,
+    /// Whether a pinned query has exceeded a limit of the server.
+    has_unfinished_pin: bool,
+    /// Whether the device has run the pinned queries on the new snapshot.
+    pub(crate) are_pins_traced: bool,
+    pub(crate) slot_owner: Option<u64>,
     /// The pinned queries that failed.
     pub failed_pins: Vec<(String, Error)>,
 }
@@ -41,9 +52,22 @@ impl SyncAttempt {
     pub fn get_snapshot(&self) -> Option<SnapshotInfo> {
         self.transfer.snapshot
     }
+
+    /// Notes that no snapshot up to `lsn` includes the write `id`.
+    pub(crate) fn exclude_write(&mut self, id: TransactionId, lsn: Lsn) {
+        if self.get_snapshot().is_some_and(|snapshot| snapshot.id.lsn <= lsn) {
+            self.undecided_ids.retain(|other| *other != id);
+        }
+    }
 }
 
 impl ReplicaState {
+    /// Returns whether the device runs the pinned queries itself before it moves.
+    pub(crate) fn has_large_pins(&mut self) -> bool {
+        self.cache.get_working_set().get_pinned_pages().len() > MAX_SENT_PIN_PAGE_COUNT
+            || count_message_bytes(&self.ledger.pins) > MAX_SENT_PIN_BYTES
+    }
+
     /// Builds a sync that also prefetches for `scripts`. `lease_id` is a new random number.
     pub fn start_sync(
         &mut self,
@@ -64,9 +88,19 @@ impl ReplicaState {
             .iter()
             .any(|index| !declared.contains(index));
 
-        let pins = self.ledger.pins.iter().map(|(name, pin)| (Some(name.clone()), pin.clone()));
-        let mut named_scripts: Vec<_> = pins.collect();
-        let byte_limit = named_scripts.is_empty().then_some(LEARNED_BYTE_LIMIT);
+        let has_large_pins = self.has_large_pins();
+        let pins = self.ledger.pins.iter().filter(|_| !has_large_pins);
+        let mut named_scripts: Vec<_> =
+            pins.map(|(name, pin)| (Some(name.clone()), pin.clone())).collect();
+        let pinned_script_count = named_scripts.len() as u16;
+        let byte_limit =
+            Some(if pinned_script_count > 0 { PINNED_BYTE_LIMIT } else { LEARNED_BYTE_LIMIT });
+        let summary_byte_limit = match has_undeclared {
+            // The summary says which pinned pages are still valid.
+            _ if has_large_pins => u32::MAX,
+            true => SUMMARY_BYTE_LIMIT,
+            false => 0,
+        };
         let working_set = self.cache.get_working_set();
         for script in scripts.iter().chain(working_set.iterate_scripts()) {
             if !named_scripts.iter().any(|(_, other)| other == script) {
@@ -83,14 +117,14 @@ impl ReplicaState {
         let transfer = self.start_transfer(&held);
         let request = SyncRequest {
             from: from.map(|snapshot| snapshot.id),
-            lease_id: *lease_id ^ self.lease_mask,
-            summary_byte_limit: if has_undeclared { SUMMARY_BYTE_LIMIT } else { 0 },
+            lease_id: *lease_id ^ self.instance_id,
+            summary_byte_limit,
             prefetch: Prefetch {
                 held,
                 pages,
                 scripts,
                 byte_limit,
-                pinned_script_count: self.ledger.pins.len() as u16,
+                pinned_script_count,
                 prelude: Vec::new(),
             },
             only_if_refused: false,
@@ -102,6 +136,9 @@ impl ReplicaState {
             transfer,
             scripts: named_scripts,
             undecided_ids: Vec::new(),
+            has_unfinished_pin: false,
+            are_pins_traced: false,
+            slot_owner: None,
             failed_pins: Vec::new(),
         };
         (request, attempt)
@@ -116,9 +153,18 @@ impl ReplicaState {
             Frame::Changes { since, until, pages } if attempt.get_snapshot().is_some() => {
                 self.cache.apply_summary(since, until, pages);
             }
+            Frame::RowidSlot(slot) => {
+                attempt
+                    .slot_owner
+                    .into_iter()
+                    .for_each(|owner| self.accept_rowid_slot(owner, slot));
+            }
             Frame::ScriptFailed { index, error } => match attempt.scripts.get(index as usize) {
                 // An empty `bind` only ends a script early.
                 _ if error.kind == ErrorKind::Conflict => {}
+                Some((Some(_), _)) if error.kind == ErrorKind::LimitExceeded => {
+                    attempt.has_unfinished_pin = true;
+                }
                 Some((Some(name), _)) => attempt.failed_pins.push((name.clone(), error)),
                 Some((None, script)) if error.kind == ErrorKind::LimitExceeded => {
                     self.cache.get_working_set().forget_script(script);
@@ -147,27 +193,55 @@ impl ReplicaState {
         self.cache.set_identity(Some(identity))?;
         attempt.transfer.identity = Some(identity);
         attempt.transfer.snapshot = Some(snapshot);
-        let undecided = self.get_entries().iter().filter(|e| e.is_undecided() && e.is_sent);
+        let undecided = self.iterate_undecided_entries().filter(|entry| entry.is_sent);
         attempt.undecided_ids = undecided.map(OutboxEntry::get_id).collect();
         Ok(())
     }
 
-    /// Returns whether the reply lacks pages of pinned queries that another attempt would get,
-    /// because it was truncated or a query has been pinned since.
-    pub fn needs_continuation(&self, attempt: &SyncAttempt) -> bool {
+    /// Forgets `attempt`, for which the server has taken no lease.
+    pub(crate) fn forget_sync(&mut self, attempt: SyncAttempt) {
+        self.ledger.append_change(Change::LeasesReleased(vec![*attempt.lease_id]));
+    }
+
+    /// Returns whether the reply may lack pages of pinned queries, because it is truncated or the
+    /// request did not have them all.
+    pub fn needs_pin_trace(&self, attempt: &SyncAttempt) -> bool {
         let SyncAttempt { scripts, transfer, .. } = attempt;
-        let is_requested = |pin: &Script| scripts.iter().any(|(_, script)| script == pin);
+        let is_requested = |pin: &Script| scripts.iter().any(|it| it.0.is_some() && it.1 == *pin);
         let pins = &self.ledger.pins;
-        !pins.values().all(is_requested)
-            || (!pins.is_empty() && transfer.is_truncated && !transfer.received.is_empty())
+        let is_current = transfer.snapshot.is_some_and(|it| Some(it.id.lsn) >= self.get_lsn());
+        let is_incomplete = transfer.is_truncated || attempt.has_unfinished_pin;
+        is_current
+            && !attempt.are_pins_traced
+            && !pins.is_empty()
+            && (is_incomplete || !pins.values().all(is_requested))
+    }
+
+    /// Returns the snapshot of `attempt`, and the pinned pages that are not resident there.
+    pub(crate) fn list_missing_pinned_pages(
+        &mut self,
+        attempt: &SyncAttempt,
+    ) -> Option<(SnapshotInfo, PageSet)> {
+        let snapshot = attempt.get_snapshot()?;
+        let pinned = self.cache.get_working_set().get_pinned_pages().clone();
+        let pages = pinned.iter().take_while(|&index| index < snapshot.page_count);
+        let missing = pages.filter(|&index| !self.cache.contains_page(index, snapshot.id.lsn));
+        Some((snapshot, missing.collect()))
+    }
+
+    /// Returns the undecided entries that the snapshot of `attempt` may include.
+    pub(crate) fn iterate_awaited_entries<'a>(
+        &'a self,
+        attempt: &'a SyncAttempt,
+    ) -> impl Iterator<Item = &'a OutboxEntry> {
+        let entries = attempt.undecided_ids.iter().filter_map(|&id| self.find_entry(id));
+        entries.filter(|entry| entry.is_undecided())
     }
 
     /// Returns whether the outbox permits the move of `attempt`.
     pub fn can_finish_sync(&self, attempt: &SyncAttempt) -> bool {
-        !self.get_entries().iter().any(|entry| {
-            entry.needs_recording()
-                || (entry.is_undecided() && attempt.undecided_ids.contains(&entry.get_id()))
-        })
+        self.ledger.entries.get_index().unrecorded.is_empty()
+            && self.iterate_awaited_entries(attempt).next().is_none()
     }
 
     /// Moves to the snapshot of a complete reply, unless the replica is already past it.
@@ -181,6 +255,9 @@ impl ReplicaState {
         }
         if let Some(error) = transfer.store_error.take() {
             return Err(error);
+        }
+        if transfer.is_truncated {
+            self.cache.get_working_set().forget_scripts();
         }
         self.cache.get_working_set().learn_pages(&transfer.received, false);
         self.cache.sync()?;

@@ -84,9 +84,12 @@ impl ReplicaState {
     pub(crate) fn list_pages_to_declare(&mut self) -> PageSet {
         /// A cache with at most this many other pages is declared whole.
         const MAX_EXTRA_PAGE_COUNT: usize = 128;
+        let has_large_pins = self.has_large_pins();
         let working_set = self.cache.get_working_set();
         let mut pages = working_set.get_recent_pages();
-        pages.extend(working_set.get_pinned_pages().iter().take((MAX_HELD_PAGES / 4) as usize));
+        if !has_large_pins {
+            *pages |= &**working_set.get_pinned_pages();
+        }
         let page_limit = pages.len() as usize + MAX_EXTRA_PAGE_COUNT;
         if self.cache.get_page_count() <= 2 * page_limit {
             let resident = self.cache.list_extendable(page_limit + 1);

@@ -1,21 +1,23 @@
 //! Decides what to send next, so that entries take effect in outbox order with many in flight.
+//!
+//! Only a background entry is overtaken, while its values are being staged.
 
 use std::{collections::HashSet, sync::Arc};
 
 use lazypage_core::{
-    Result, SnapshotId, TransactionId, limits,
+    Lsn, Result, TransactionId, limits,
     script::Script,
     wire::{Write, WriteBody, WriteRef},
 };
 
-use crate::{OutboxEntry, PageWrite, ReplicaState, WriteMode, ledger::Change};
+use crate::{OutboxEntry, PageWrite, ReplicaState, ledger::Change};
 
 /// A request is useless until it has arrived whole, so a batch must fit a short wake.
 const MAX_BATCH_BYTES: usize = 64 << 10;
 /// More would only share the uplink with the batches that must finish first.
 const MAX_IN_FLIGHT_BYTES: usize = 256 << 10;
-/// The approximate encoded size of a cancellation.
-const CANCELLATION_BYTES: usize = 48;
+/// A write names only requirements that are in flight or in its batch, so this bounds their number.
+const MAX_IN_FLIGHT_WRITE_COUNT: usize = limits::MAX_REQUIRED_WRITES;
 
 /// The earlier writes that are uploaded again so that a write can be recorded in its own exchange.
 const MAX_PRELUDE_COUNT: usize = 64;
@@ -23,16 +25,17 @@ const MAX_PRELUDE_BYTES: usize = 128 << 10;
 
 /// The next step towards an empty outbox.
 #[derive(Debug)]
-pub enum UploadStep {
-    /// Every queued entry is in flight.
+pub(crate) enum UploadStep {
+    /// Every undecided entry is in flight.
     Done,
     /// The next entry must wait for the outcome of one in flight.
     Wait,
-    /// The server must derive expectations. `scripts` run in order on `snapshot`; the id
-    /// is set for those whose recording is to be stored.
-    Record { snapshot: SnapshotId, scripts: Vec<(Option<TransactionId>, Arc<Script>)> },
-    /// The chunks of this entry must be staged.
-    Stage(TransactionId, Arc<PageWrite>),
+    /// The next entry must wait until its values, or those of one that it requires, are staged.
+    WaitForValues,
+    /// The device must record the entries that lack expectations, since no one exchange can.
+    Record,
+    /// The chunks of this entry's pages must be staged.
+    StagePages(TransactionId, Arc<PageWrite>),
     /// These entries can be sent in one exchange.
     Send(Batch),
 }
@@ -40,177 +43,195 @@ pub enum UploadStep {
 /// The scripts of live entries, each with its reference if it has no outcome.
 type Prelude = Vec<(Option<WriteRef>, Arc<Script>)>;
 
-/// Consecutive queued entries.
+/// Undecided entries for one exchange.
 #[derive(Debug, Default)]
-pub struct Batch {
+pub(crate) struct Batch {
     /// In outbox order.
     pub ids: Vec<TransactionId>,
-    /// Whether no unsent entry follows.
+    /// Whether every other undecided entry is in flight.
     pub is_last: bool,
     /// The positions in `ids` of the entries whose expectations the server derives.
     pub record_indexes: Vec<u16>,
     /// If there are any, the live entries before the batch.
     pub record_prelude: Prelude,
-    after: Option<WriteRef>,
+    /// The write in flight that the first one waits for.
+    pub after: Option<WriteRef>,
 }
 
-/// Returns whether the server could apply `entry` although it depends on one of the undecided
-/// entries `earlier` that is refused, or that receives other rowids.
-fn needs_earlier_outcome(entry: &OutboxEntry, earlier: &[&OutboxEntry]) -> bool {
-    // The server checks a strict write's base, which covers the entries that it is chained to.
-    let has_unchained_requirement = || {
-        let Some(oldest) = earlier.iter().position(|other| entry.requires_id(other.get_id()))
-        else {
-            return false;
-        };
-        let successors = earlier[oldest + 1..].iter().chain([&entry]);
-        !successors.zip(&earlier[oldest..]).all(|(next, previous)| next.is_chained_to(previous))
-    };
-    entry.is_queued()
-        && (entry.has_unguarded_rowid(earlier)
-            || (entry.pages.is_some() && has_unchained_requirement()))
-}
-
-fn count_upload_bytes(entry: &OutboxEntry) -> usize {
-    if entry.is_queued() { entry.byte_count } else { CANCELLATION_BYTES }
+/// What the plan needs to know about the calls in progress.
+pub(crate) struct UploadStatus<'a> {
+    pub in_flight: &'a HashSet<TransactionId>,
+    /// Returns whether the servers have all values or page chunks of the entry.
+    pub is_staged: &'a dyn Fn(&OutboxEntry) -> bool,
+    /// The entries up to this sequence are sent singly, since a request with them was rejected.
+    pub isolated_sequence: u64,
+    /// The device has failed to record the entries up to this sequence, so the server does.
+    pub unrecordable_sequence: u64,
 }
 
 impl ReplicaState {
-    /// Returns the next step. `staged` is the entry whose chunks are known to be stored.
-    pub fn plan_upload(
-        &self,
-        in_flight: &HashSet<TransactionId>,
-        staged: Option<TransactionId>,
-    ) -> UploadStep {
-        let undecided: Vec<&OutboxEntry> =
-            self.get_entries().iter().filter(|e| e.is_undecided()).collect();
-        let is_in_flight = |entry: &OutboxEntry| in_flight.contains(&entry.get_id());
-        let Some(start) = undecided.iter().position(|entry| !is_in_flight(entry)) else {
-            return UploadStep::Done;
-        };
-        let (earlier, unsent) = undecided.split_at(start);
-        let first = unsent[0];
-        let needs_staging = |entry: &OutboxEntry| {
-            let has_chunks = entry.pages.as_ref().is_some_and(|pages| pages.get_chunk_count() > 0);
-            has_chunks && entry.is_queued() && staged != Some(entry.get_id())
-        };
-        let mut byte_count = 0;
-        let indexed = (start..).zip(unsent).take(limits::MAX_WRITES_PER_EXCHANGE);
-        let batch = indexed.take_while(|&(index, entry)| {
-            byte_count += count_upload_bytes(entry);
-            index == start
-                || (byte_count <= MAX_BATCH_BYTES
-                    && !is_in_flight(entry)
-                    && !needs_staging(entry)
-                    && !needs_earlier_outcome(entry, &undecided[..index]))
-        });
-        let batch: Vec<&OutboxEntry> = batch.map(|(_, entry)| *entry).collect();
-        let Some((record_indexes, record_prelude)) = self.plan_inline_recording(&batch, unsent)
+    /// Returns the next step.
+    pub(crate) fn plan_upload(&self, status: &UploadStatus) -> UploadStep {
+        let (mut earlier, mut batch) = (Vec::new(), Vec::<&OutboxEntry>::new());
+        let mut overtaken_ids = HashSet::new();
+        let (mut byte_count, mut obstacle) = (0, None);
+        for entry in self.iterate_undecided_entries() {
+            if status.in_flight.contains(&entry.get_id()) {
+                if !batch.is_empty() {
+                    break;
+                }
+                earlier.push(entry);
+                continue;
+            }
+            let lacks_values = entry.get_staged_extent().is_some() && !(status.is_staged)(entry);
+            let is_waiting = lacks_values
+                || (entry.is_queued()
+                    && entry.requires.iter().any(|it| overtaken_ids.contains(it)));
+            if is_waiting {
+                obstacle = Some(UploadStep::WaitForValues);
+                if !entry.is_background {
+                    break;
+                }
+                overtaken_ids.insert(entry.get_id());
+                continue;
+            }
+            if let Some(pages) = entry.pages.clone().filter(|_| entry.has_staged_pages())
+                && !(status.is_staged)(entry)
+            {
+                obstacle = Some(match earlier.is_empty() {
+                    true => UploadStep::StagePages(entry.get_id(), pages),
+                    false => UploadStep::Wait,
+                });
+                break;
+            }
+            byte_count += entry.count_exchange_bytes();
+            let is_full = batch.first().is_some_and(|first| {
+                first.sequence <= status.isolated_sequence
+                    || byte_count > MAX_BATCH_BYTES
+                    || batch.len() == limits::MAX_WRITES_PER_EXCHANGE
+            });
+            if is_full {
+                break;
+            }
+            batch.push(entry);
+        }
+        let Some((record_indexes, record_prelude)) =
+            self.plan_inline_recording(&batch, !overtaken_ids.is_empty(), status)
         else {
-            return self.plan_recording();
+            return UploadStep::Record;
         };
+        if batch.is_empty() {
+            return obstacle.unwrap_or(UploadStep::Done);
+        }
+        let in_flight_bytes: usize = earlier.iter().map(|it| it.count_exchange_bytes()).sum();
         // `StaleSnapshot` leaves no record that a later request could wait for.
-        let must_wait = earlier
-            .last()
-            .is_some_and(|previous| previous.mode == WriteMode::Strict || needs_staging(first));
-        let in_flight_bytes: usize = earlier.iter().map(|entry| count_upload_bytes(entry)).sum();
-        if must_wait
-            || needs_earlier_outcome(first, earlier)
+        if earlier.iter().any(|entry| entry.pages.is_some())
             || in_flight_bytes > MAX_IN_FLIGHT_BYTES
+            || earlier.len() + batch.len() > MAX_IN_FLIGHT_WRITE_COUNT
         {
             return UploadStep::Wait;
         }
-        if let Some(pages) = first.pages.clone().filter(|_| needs_staging(first)) {
-            return UploadStep::Stage(first.get_id(), pages);
-        }
+        let undecided_count = self.ledger.entries.get_index().undecided.len();
         UploadStep::Send(Batch {
             ids: batch.iter().map(|entry| entry.get_id()).collect(),
-            is_last: unsent[batch.len()..].iter().all(|entry| is_in_flight(entry)),
+            is_last: status.in_flight.len() + batch.len() >= undecided_count,
             record_indexes,
             record_prelude,
             after: earlier.last().map(|entry| entry.reference),
         })
     }
 
-    /// Returns the positions and the prelude with which the exchange of `batch`, the start of
-    /// `unsent`, records its own entries. That must be all that need it, so that each is recorded
-    /// while the entries before it are in the outbox, whatever their outcome will be.
+    /// Returns the positions and the prelude with which the exchange of `batch` records its own
+    /// entries. That must be all that need it, so that each is recorded while the entries before it
+    /// are live, whatever their outcome will be.
     fn plan_inline_recording(
         &self,
         batch: &[&OutboxEntry],
-        unsent: &[&OutboxEntry],
+        has_overtaken: bool,
+        status: &UploadStatus,
     ) -> Option<(Vec<u16>, Prelude)> {
-        let Some(last_index) = unsent.iter().rposition(|entry| entry.needs_recording()) else {
+        let entries = &self.ledger.entries;
+        let unrecorded = entries.select_entries(entries.get_index().unrecorded.iter());
+        let Some(last) = unrecorded.rev().find(|it| !status.in_flight.contains(&it.get_id()))
+        else {
             return Some(Default::default());
         };
-        let recorded = batch.get(..=last_index)?;
-        if recorded.iter().any(|entry| entry.is_queued() && entry.pages.is_some()) {
-            return None;
-        }
-        let indexes = (0..).zip(recorded).filter(|(_, entry)| entry.needs_recording());
-        let prelude = self.collect_prelude(Some(batch[0].get_id()))?;
-        Some((indexes.map(|(index, _)| index).collect(), prelude))
+        let is_plain_script =
+            |entry: &OutboxEntry| entry.pages.is_none() && entry.get_staged_extent().is_none();
+        let mut recorded = batch.iter().take_while(|entry| entry.sequence <= last.sequence);
+        let is_possible = !has_overtaken
+            && batch.iter().any(|entry| entry.sequence == last.sequence)
+            && recorded.all(|entry| !entry.is_queued() || is_plain_script(entry));
+        let prelude = batch.first().and_then(|first| self.collect_prelude(Some(first.get_id())));
+        // A recording that lacks an earlier write can only cause a spurious conflict.
+        let prelude = match last.sequence <= status.unrecordable_sequence {
+            true => prelude.unwrap_or_default(),
+            false => prelude.filter(|_| is_possible)?,
+        };
+        let indexes = (0..).zip(batch).filter(|(_, entry)| entry.needs_recording());
+        let indexes: Vec<u16> = indexes.map(|(index, _)| index).collect();
+        let prelude = if indexes.is_empty() { Vec::new() } else { prelude };
+        Some((indexes, prelude))
     }
 
     /// Returns the scripts of the live entries before `id`, or of all, unless they are too many to
     /// upload again.
     pub fn collect_prelude(&self, id: Option<TransactionId>) -> Option<Prelude> {
-        let earlier = self.get_entries().iter().take_while(|entry| Some(entry.get_id()) != id);
-        let earlier: Vec<&OutboxEntry> =
-            earlier.filter(|entry| entry.is_live()).take(MAX_PRELUDE_COUNT + 1).collect();
-        let byte_count: usize = earlier.iter().map(|entry| entry.byte_count).sum();
+        let end = id.and_then(|id| self.find_entry(id)).map_or(u64::MAX, |entry| entry.sequence);
+        let earlier = self.iterate_live_entries().take_while(|entry| entry.sequence < end);
+        let earlier: Vec<&OutboxEntry> = earlier.take(MAX_PRELUDE_COUNT + 1).collect();
+        let count_bytes = |entry: &&OutboxEntry| {
+            entry.byte_count.max(entry.get_extent().map_or(0, |it| it.count_value_bytes() as usize))
+        };
+        let byte_count = earlier.iter().map(count_bytes).fold(0, usize::saturating_add);
         let is_short = earlier.len() <= MAX_PRELUDE_COUNT && byte_count <= MAX_PRELUDE_BYTES;
         let describe = |entry: &OutboxEntry| {
-            Some((entry.is_queued().then_some(entry.reference), entry.script.clone()?))
+            Some((entry.is_queued().then_some(entry.reference), self.load_script(entry).ok()??))
         };
         is_short.then(|| earlier.into_iter().map(describe).collect())?
     }
 
-    fn plan_recording(&self) -> UploadStep {
-        let mut scripts = Vec::new();
-        let mut byte_count = 0;
-        for entry in self.iterate_live_entries() {
-            let Some(script) = entry.script.clone() else { continue };
-            byte_count += entry.byte_count;
-            let is_full = scripts.len() == limits::MAX_SCRIPTS_PER_REQUEST
-                || byte_count > limits::MAX_SCRIPT_BYTES;
-            if is_full {
-                if scripts.iter().any(|(id, _): &(Option<_>, _)| id.is_some()) {
-                    break;
-                }
-                // A recording that lacks an earlier write can only cause a spurious conflict.
-                (scripts, byte_count) = (Vec::new(), entry.byte_count);
-            }
-            scripts.push((entry.needs_recording().then(|| entry.get_id()), script));
-        }
-        while scripts.pop_if(|(id, _)| id.is_none()).is_some() {}
-        UploadStep::Record { snapshot: self.get_snapshot().unwrap_or_default().id, scripts }
+    /// Returns the snapshot that is the replica's with exactly the writes of `batch.record_prelude`
+    /// applied: they are committed, and nobody else's commit lies between them.
+    pub(crate) fn find_equivalent_lsn(&self, batch: &Batch) -> Option<Lsn> {
+        let mut prelude = self.iterate_live_entries().take(batch.record_prelude.len());
+        prelude.try_fold(self.get_lsn()?, |lsn, entry| {
+            entry.get_commit().map(|commit| commit.lsn).filter(|&next_lsn| next_lsn == lsn + 1)
+        })
     }
 
-    /// Durably marks the entries of `batch` as sent, and returns them as they go on the wire.
-    pub fn build_writes(&mut self, batch: &Batch) -> Result<Vec<Write>> {
-        let entries = batch.ids.iter().filter_map(|&id| self.find_entry(id));
-        let mut marks = Vec::new();
-        let mut writes = Vec::new();
-        for entry in entries {
-            marks.extend((!entry.is_sent).then(|| Change::EntrySent(entry.get_id())));
-            let is_uncommitted = |required: &WriteRef| {
-                self.find_entry(required.id).is_none_or(|entry| entry.get_commit().is_none())
+    /// Returns `entry` as it goes on the wire.
+    fn build_write(&self, entry: &OutboxEntry) -> Result<Write> {
+        let body = match (entry.get_cancellation(), &entry.pages, &entry.stored_script) {
+            (Some(kind), _, _) => WriteBody::Cancel(kind),
+            (None, Some(pages), _) => WriteBody::Pages(pages.build_commit()),
+            (None, None, Some(script)) => self.script_file.build_body(script)?,
+            (None, None, None) => WriteBody::Script(Box::default()),
+        };
+        let requires = entry.requires.iter().filter_map(|&id| self.find_entry(id)).filter(|it| {
+            // The base of a strict write already says which strict writes precede it.
+            let is_chained = entry.pages.is_some() && it.pages.is_some();
+            entry.is_queued() && it.is_undecided() && !is_chained
+        });
+        let requires = requires.map(|required| required.reference).collect();
+        Ok(Write { reference: entry.reference, digest: entry.digest, after: None, requires, body })
+    }
+
+    /// Durably marks the entries of `batch` as sent, and returns them as they go on the wire. One
+    /// whose script is damaged on the device is cancelled.
+    pub(crate) fn build_writes(&mut self, batch: &Batch) -> Result<Vec<Write>> {
+        let (mut marks, mut writes) = (Vec::new(), Vec::new());
+        for &id in &batch.ids {
+            let entry = self.get_entry(id)?;
+            marks.extend((!entry.is_sent).then_some(Change::EntrySent(id)));
+            let write = match self.build_write(entry) {
+                Err(error) if error.kind == lazypage_core::ErrorKind::Corrupt => {
+                    self.cancel_entry(id, error);
+                    self.build_write(self.get_entry(id)?)?
+                }
+                write => write?,
             };
-            let (body, requires) = match (entry.get_cancellation(), &entry.pages) {
-                (Some(kind), _) => (WriteBody::Cancel(kind), Vec::new()),
-                // The base of a strict write already says which writes precede it.
-                (None, Some(pages)) => (WriteBody::Pages(pages.build_commit()), Vec::new()),
-                (None, None) => (
-                    WriteBody::Script(
-                        entry.script.as_deref().map(Script::to_wire).unwrap_or_default().into(),
-                    ),
-                    entry.requires.iter().copied().filter(is_uncommitted).collect(),
-                ),
-            };
-            let after = batch.after.filter(|_| writes.is_empty());
-            let (reference, digest) = (entry.reference, entry.digest);
-            writes.push(Write { reference, digest, after, requires, body });
+            writes.push(Write { after: batch.after.filter(|_| writes.is_empty()), ..write });
         }
         if !marks.is_empty() {
             self.ledger.commit_changes(marks)?;
@@ -220,7 +241,7 @@ impl ReplicaState {
 
     /// Keeps the pages of a committed write that was staged, so that they are not downloaded
     /// again. Those of a small write come back as deltas.
-    pub fn cache_staged_pages(&mut self, write: &PageWrite) {
+    pub(crate) fn cache_staged_pages(&mut self, write: &PageWrite) {
         if write.get_written_page_count() > self.cache.get_capacity() / 2 {
             return;
         }

@@ -40,22 +40,35 @@ impl RecentPages {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct LearnedScript {
-    script: Script,
+struct LearnedScript<S> {
+    script: S,
     byte_count: usize,
 }
 
 /// The learned queries and pages, and the pages of the pinned queries.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct WorkingSet {
+pub struct WorkingSet<S = Script> {
     /// Most recently used first.
-    scripts: Vec<LearnedScript>,
+    scripts: Vec<LearnedScript<S>>,
     recent_pages: RecentPages,
     /// Pages that were read by index, so that no script stands for them.
     raw_pages: RecentPages,
     pinned_pages: PageSet,
     #[serde(skip)]
     is_changed: bool,
+}
+
+impl<S: Into<Script>> WorkingSet<S> {
+    /// Converts the scripts of an older format.
+    pub(crate) fn convert_scripts(self) -> WorkingSet {
+        let Self { scripts, recent_pages, raw_pages, pinned_pages, is_changed } = self;
+        let convert = |it: LearnedScript<S>| LearnedScript {
+            script: it.script.into(),
+            byte_count: it.byte_count,
+        };
+        let scripts = scripts.into_iter().map(convert).collect();
+        WorkingSet { scripts, recent_pages, raw_pages, pinned_pages, is_changed }
+    }
 }
 
 impl WorkingSet {
@@ -91,6 +104,11 @@ impl WorkingSet {
     pub(crate) fn forget_script(&mut self, script: &Script) {
         self.scripts.retain(|learned| learned.script != *script);
         self.is_changed = true;
+    }
+
+    /// Forgets all learned scripts. Those that are still in use are learned again.
+    pub(crate) fn forget_scripts(&mut self) {
+        self.is_changed |= !std::mem::take(&mut self.scripts).is_empty();
     }
 
     /// Notes that an operation touched `pages`. `is_raw` means that no script stands for them.

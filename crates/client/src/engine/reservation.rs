@@ -12,8 +12,9 @@ use lazypage_core::{
     script::Script,
     wire::{Exchange, Operation, Reserve},
 };
+use lazypage_replica::{Ticket, TicketStatus};
 
-use super::{Engine, Retry, Watcher};
+use super::{Engine, Retry};
 
 /// Enough to download a grant's pages and upload a commit on a bad link.
 const RETRY_DURATION_MS: u32 = 2_000;
@@ -21,13 +22,6 @@ const RETRY_DURATION_MS: u32 = 2_000;
 const RENEWED_DURATION_MS: u32 = 10_000;
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A position in the volume's queue of reservations, and what to ask for with it.
-#[derive(Clone, Debug)]
-pub(crate) struct Ticket {
-    pub number: u64,
-    pub reserve: Option<Reserve>,
-}
 
 impl Engine {
     fn get_ticket_number(&self) -> u64 {
@@ -49,26 +43,24 @@ impl Engine {
         if is_contended {
             let reserve = Some(Reserve { duration_ms: RETRY_DURATION_MS, only_if_refused: false });
             let ticket = Ticket { number: self.get_ticket_number(), reserve };
-            let (snapshot, _) = self.sync(&[script], Some(&ticket), &mut Retry::new(self))?;
+            let snapshot = self.sync(&[script], Some(&ticket), &mut Retry::new(self))?.snapshot;
             self.lock().is_contended = Some(snapshot.id.lsn) != lsn;
         }
         Ok(is_contended)
     }
 
-    /// Waits for the sync, and any grant, that follows the refusal seen by `watcher`.
-    pub fn wait_for_grant(&self, watcher: &Watcher) -> Result<()> {
+    /// Waits for the sync, and any grant, that follows the refusal of a write with the retry ticket.
+    pub fn wait_for_grant(&self) -> Result<()> {
         self.lock().is_contended = true;
-        let mut retry = Retry::new(self);
-        let handle = watcher.sync.lock().clone();
-        if let Some(handle) = handle
-            && self.upload_until(&mut retry, None, |_| handle.get().map(Result::is_ok))?
-        {
+        let (number, mut retry) = (self.get_ticket_number(), Retry::new(self));
+        let status = self.upload_until(&mut retry, None, |shared| {
+            Some(shared.get_ticket_status(number)).filter(|it| *it != TicketStatus::Pending)
+        })?;
+        if status == TicketStatus::Granted {
             return Ok(());
         }
-        let mut ticket = watcher.ticket.clone();
-        let reserve = ticket.as_mut().and_then(|ticket| ticket.reserve.as_mut());
-        reserve.into_iter().for_each(|reserve| reserve.only_if_refused = false);
-        self.sync(&[], ticket.as_ref(), &mut retry).map(drop)
+        let reserve = Some(Reserve { duration_ms: RETRY_DURATION_MS, only_if_refused: false });
+        self.sync(&[], Some(&Ticket { number, reserve }), &mut retry).map(drop)
     }
 
     /// Ends the use of the current ticket. `may_be_held` releases it, which takes a round trip.
@@ -93,7 +85,7 @@ impl Engine {
         let number = self.get_ticket_number();
         let reserve = Some(Reserve { duration_ms: RENEWED_DURATION_MS, only_if_refused: false });
         self.sync(&[], Some(&Ticket { number, reserve }), &mut Retry::new(self))?;
-        let interval = (self.lock().granted_duration / 3).max(MIN_RENEWAL_INTERVAL);
+        let interval = (self.lock().get_granted_duration() / 3).max(MIN_RENEWAL_INTERVAL);
         let is_finished = AtomicBool::new(false);
         let renew = || {
             let check = || is_finished.load(Ordering::Relaxed).then_some(());

@@ -3,18 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{Error, ErrorKind, Result, error};
+use lazypage_replica::Backoff;
 
 use super::Engine;
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A callback that returns expired tokens must not cause an endless loop.
 const MAX_REFRESH_COUNT: u32 = 2;
 
 pub(crate) struct Retry {
     timeout: Duration,
     deadline: Duration,
-    delay: Duration,
+    backoff: Backoff,
     token: Arc<str>,
     refresh_count: u32,
     last_error: Option<Error>,
@@ -29,7 +28,7 @@ impl Retry {
         Self {
             timeout,
             deadline: engine.get_time().saturating_add(timeout),
-            delay: MIN_RETRY_DELAY,
+            backoff: Backoff::default(),
             token: engine.client.get_token(),
             refresh_count: 0,
             last_error: None,
@@ -46,8 +45,12 @@ impl Retry {
 
     /// Restarts the timeout and the backoff.
     pub fn record_progress(&mut self, engine: &Engine) {
-        let token = self.token.clone();
-        *self = Self { token, ..Self::with_timeout(engine, self.timeout) };
+        *self = Self::with_timeout(engine, self.timeout);
+    }
+
+    /// Sets the error that a timeout reports.
+    pub fn set_error(&mut self, error: Error) {
+        self.last_error = Some(error);
     }
 
     pub fn describe_timeout(&self) -> Error {
@@ -68,10 +71,8 @@ impl Retry {
         if !error.kind.is_transient() {
             return Err(error);
         }
-        let requested_delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
-        let jitter = (engine.client.generate_random_number() % 512) as f64 / 1024.0;
-        let retry_time = engine.get_time() + self.delay.max(requested_delay).mul_f64(1.0 + jitter);
-        self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
+        let delay = self.backoff.choose_delay(&error, engine.client.generate_random_number());
+        let retry_time = engine.get_time() + delay;
         let offline = engine
             .wait_until(retry_time.min(self.deadline), |shared, _| shared.is_offline.then_some(()));
         if offline.is_some() || retry_time >= self.deadline {

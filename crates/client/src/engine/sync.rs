@@ -1,79 +1,30 @@
-//! Syncs: those that the application asks for, and those that follow its writes.
+//! Waits for syncs: those that the application asks for, and those that follow its writes.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::time::Duration;
 
-use lazypage_core::{Error, Result, script::Script, wire::SnapshotInfo};
-use lazypage_replica::WriteMode;
+use lazypage_core::{Result, script::Script};
+use lazypage_replica::{SyncOutcome, Ticket};
 
-use super::{Engine, Retry, Shared, Ticket};
+use super::{Engine, Retry};
 
 /// After this long without progress, a read replays its own writes on the old snapshot instead.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The new snapshot, and the pinned queries that failed.
-pub(crate) type SyncResult = Result<(SnapshotInfo, Vec<(String, Error)>)>;
-/// Is set once the sync has ended.
-pub(crate) type SyncHandle = Arc<OnceLock<SyncResult>>;
-
-/// A sync that has not started yet.
-#[derive(Default)]
-pub(crate) struct PendingSync {
-    /// Prefetched in addition to the working set.
-    pub scripts: Vec<Script>,
-    pub ticket: Option<Ticket>,
-    pub handle: SyncHandle,
-}
-
-impl Shared {
-    /// Returns whether the server has run a write whose pages the replica does not have.
-    fn has_unsynced_script(&self) -> bool {
-        let mut entries = self.state.get_entries().iter();
-        entries.any(|entry| entry.mode != WriteMode::Strict && entry.get_commit().is_some())
-    }
-
-    /// Makes the next write carry a sync, even in `script` mode.
-    pub fn request_sync_with_write(&mut self) {
-        (self.has_read_since_sync, self.expects_read_after_write) = (true, true);
-    }
-
-    /// Resets the replica if the application has been told `VolumeRecreated`.
-    pub fn reset_if_due(&mut self) -> Result<bool> {
-        let is_reset = self.state.reset_if_due()?;
-        if is_reset {
-            self.cached_view = None;
-            self.abort_exchanges(&lazypage_core::error!(VolumeRecreated, "the replica was reset"));
-        }
-        Ok(is_reset)
-    }
-}
-
 impl Engine {
-    /// Uploads the outbox and moves to the head. Returns the pinned queries that failed too.
+    /// Uploads the outbox and moves to the head.
     pub fn sync(
         &self,
         scripts: &[Script],
         ticket: Option<&Ticket>,
         retry: &mut Retry,
-    ) -> SyncResult {
+    ) -> Result<SyncOutcome> {
         loop {
-            let handle = SyncHandle::default();
-            let pending_sync = PendingSync {
-                scripts: scripts.to_vec(),
-                ticket: ticket.cloned(),
-                handle: handle.clone(),
-            };
-            let progress_count = self.lock().progress_count;
-            match self.upload_until(retry, Some(pending_sync), |_| handle.get().cloned())? {
-                Err(error) => {
-                    if self.lock().progress_count != progress_count {
-                        retry.record_progress(self);
-                    }
-                    retry.recover_from(self, error)?;
-                }
-                result => return result,
+            let id = self.lock().request_sync(scripts.to_vec(), ticket.cloned());
+            let result = self.upload_until(retry, Some(id), |it| it.get_sync_result(id).cloned());
+            self.lock().remove_sync_request(id);
+            match result? {
+                Err(error) => retry.recover_from(self, error)?,
+                outcome => return outcome,
             }
         }
     }
@@ -85,12 +36,13 @@ impl Engine {
             if !shared.is_sync_arriving() || shared.is_unreachable {
                 return;
             }
-            shared.progress_count
+            shared.get_progress_count()
         };
         loop {
             let deadline = self.get_time() + REFRESH_TIMEOUT.min(self.client.timeout);
             let is_done = self.wait_until(deadline, |shared, _| {
-                let previous_count = std::mem::replace(&mut progress_count, shared.progress_count);
+                let previous_count =
+                    std::mem::replace(&mut progress_count, shared.get_progress_count());
                 let is_done = !shared.is_sync_arriving();
                 (is_done || previous_count != progress_count).then_some(is_done)
             });
@@ -102,18 +54,13 @@ impl Engine {
         }
     }
 
-    /// Tries to reach a snapshot with every acknowledged write, but not for long: reads can also
-    /// replay those writes.
+    /// Tries to reach a snapshot with every acknowledged write that the device cannot replay
+    /// exactly, but not for long.
     pub fn refresh_after_writes(&self) {
-        let mut shared = self.lock_current();
-        shared.expects_read_after_write |= std::mem::take(&mut shared.is_write_unread);
-        if shared.state.get_entries().is_empty() {
-            return;
-        }
-        drop(shared);
+        self.lock().record_read();
         self.wait_for_arriving_sync();
         let shared = self.lock();
-        if shared.has_unsynced_script() && !shared.is_offline && !shared.is_unreachable {
+        if shared.state.has_commit_without_local_run() && !shared.is_offline {
             drop(shared);
             self.try_sync_briefly();
         }

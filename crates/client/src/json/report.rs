@@ -2,12 +2,13 @@
 //!
 //! Each function destructures its argument, so that a new field cannot be left out unnoticed.
 
-use lazypage_core::{Error, script::Conflict};
+use lazypage_core::{Error, Result, bail, script::Conflict};
 use serde_json::{Value as Json, json};
 
-use super::{convert_rows, convert_script};
+use super::{convert_rows, convert_script, convert_value, parse_value};
 use crate::{
-    OutboxWrite, Replica, ReplicaStatus, Statistics, SyncReport, WriteResult, WriteStatus,
+    ColumnConflict, OutboxWrite, Replica, ReplicaStatus, Resolution, RowConflict, Statistics,
+    SyncReport, UploadProgress, WriteConflict, WriteResult, WriteStatus,
 };
 
 /// Converts an error to `{error, message}`, with `transaction_id`, `retry_after_ms` and `conflict`
@@ -19,6 +20,9 @@ pub fn convert_error(error: &Error) -> Json {
     }
     if let Some(retry_after_ms) = error.retry_after_ms {
         json["retry_after_ms"] = retry_after_ms.into();
+    }
+    if let Some(sqlite_code) = error.sqlite_code {
+        json["sqlite_code"] = sqlite_code.into();
     }
     if let Some(conflict) = &error.conflict {
         json["conflict"] = convert_conflict(conflict);
@@ -46,8 +50,54 @@ pub fn convert_outbox_write(write: &OutboxWrite) -> Json {
     json["state"] = write.state.as_str().into();
     json["mode"] = format!("{:?}", write.mode).to_lowercase().into();
     json["statements"] = statements.map(|statement| statement.sql.as_str()).collect();
+    json["progress"] = convert_upload_progress(write.progress);
     json["script"] = write.script.as_ref().map(convert_script).into();
     json
+}
+
+/// Converts the progress of an upload.
+pub fn convert_upload_progress(progress: UploadProgress) -> Json {
+    let UploadProgress { sent_bytes, total_bytes } = progress;
+    json!({ "sent_bytes": sent_bytes, "total_bytes": total_bytes })
+}
+
+fn convert_row_conflict(row: &RowConflict) -> Json {
+    let RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns } = row;
+    let columns = columns.iter().map(|ColumnConflict { name, base, mine, theirs }| {
+        let [base, mine, theirs] = [base, mine, theirs].map(convert_value);
+        json!({ "name": name, "base": base, "mine": mine, "theirs": theirs })
+    });
+    json!({
+        "table": table,
+        "key": key.iter().map(|(name, value)| (name, convert_value(value))).collect::<Json>(),
+        "is_deleted_by_me": is_deleted_by_me,
+        "is_deleted_by_them": is_deleted_by_them,
+        "columns": columns.collect::<Json>(),
+    })
+}
+
+/// Converts a conflict: the fields of its error, with `token`, `rows` and `blocked_ids`.
+pub fn convert_write_conflict(conflict: &WriteConflict) -> Json {
+    let WriteConflict { token, transaction_id, error, rows, blocked_ids } = conflict;
+    let mut json = convert_error(error);
+    json["token"] = token.to_string().into();
+    json["transaction_id"] = transaction_id.to_string().into();
+    json["rows"] = rows.iter().map(convert_row_conflict).collect();
+    json["blocked_ids"] = blocked_ids.iter().map(ToString::to_string).collect();
+    json
+}
+
+/// Parses `"mine"`, `"theirs"`, or an object of values by column name.
+pub fn parse_resolution(json: &Json) -> Result<Resolution> {
+    match json {
+        Json::String(text) if text == "mine" => Ok(Resolution::KeepMine),
+        Json::String(text) if text == "theirs" => Ok(Resolution::KeepTheirs),
+        Json::Object(values) => {
+            let values = values.iter().map(|(name, json)| Ok((name.clone(), parse_value(json)?)));
+            values.collect::<Result<_>>().map(Resolution::Values)
+        }
+        _ => bail!(InvalidArgument, "resolution {json} is not \"mine\", \"theirs\" or an object"),
+    }
 }
 
 /// Converts a list of outbox entries.
@@ -57,31 +107,18 @@ pub fn convert_outbox(writes: &[OutboxWrite]) -> Json {
 
 /// Converts the result of a sync.
 pub fn convert_sync_report(report: &SyncReport) -> Json {
-    let SyncReport {
-        snapshot,
-        committed,
-        refused,
-        failed_pins,
-        reassigned_rowids,
-        was_reset,
-        statistics,
-    } = report;
+    let SyncReport { snapshot, committed, refused, failed_pins, was_reset, statistics } = report;
     let committed = committed
         .iter()
         .map(|(id, snapshot)| json!({ "transaction_id": id.to_string(), "lsn": snapshot.lsn }));
     let failed_pins = failed_pins
         .iter()
         .map(|(name, error)| json!({ "name": name, "message": error.to_string() }));
-    let reassigned_rowids = reassigned_rowids.iter().map(|(id, range)| {
-        let (id, table) = (id.to_string(), &range.table);
-        json!({ "transaction_id": id, "table": table, "first": range.first, "last": range.last })
-    });
     let json = json!({
         "lsn": snapshot.id.lsn,
         "committed": committed.collect::<Json>(),
         "conflicts": convert_outbox(refused),
         "failed_pins": failed_pins.collect::<Json>(),
-        "reassigned_rowids": reassigned_rowids.collect::<Json>(),
         "was_reset": was_reset,
     });
     add_statistics(json, *statistics)

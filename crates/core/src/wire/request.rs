@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::{ClusterOperation, StagedScript, ValueChunk, VolumeAdminOperation};
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, PageContent, PageIndex, PageSet,
-    SnapshotHash, SnapshotId, TransactionId, VolumeId, script::Script,
+    SnapshotHash, SnapshotId, TransactionId, VolumeId,
+    script::{RowidChanges, Script},
 };
 
 /// A request and its authorization.
@@ -49,15 +50,6 @@ pub enum Operation {
         since: Lsn,
         until: Option<Lsn>,
     },
-    /// Runs `scripts` in order on a scratch copy of the snapshot `lsn`, each seeing the earlier
-    /// ones' changes: one `Recorded` per script. A script that fails is rolled back.
-    /// `VolumeRecreated` if the volume has no snapshot `lsn` with `hash`.
-    Record {
-        lsn: Lsn,
-        hash: SnapshotHash,
-        #[serde(with = "crate::decoded_size::counted_list")]
-        scripts: Vec<Script>,
-    },
     /// Stores one chunk of a large commit durably: no frames, or `StaleSnapshot`.
     Stage(Chunk),
     /// The chunks stored for a transaction: one `StagedChunks`, or `StaleSnapshot` if the head is
@@ -95,8 +87,8 @@ pub struct Exchange {
     /// Leases that the device no longer needs.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub released_leases: Vec<LeaseId>,
-    /// The positions in `writes` of the `checked` scripts whose expectations are derived as by
-    /// `Record`. If one is refused, a `Recorded` precedes its outcome.
+    /// The positions in `writes` of the `checked` scripts whose expectations the server derives.
+    /// If one is refused, a `Recorded` precedes its outcome.
     pub record_indexes: Vec<u16>,
     /// The snapshot on which `record_prelude` and then the scripts in `writes` run for that.
     pub record_lsn: Lsn,
@@ -176,6 +168,11 @@ pub struct PageCommit {
     /// The digest of all pages, required with chunks: a late duplicate from another attempt may
     /// have replaced one. A mismatch leaves the write undecided, so the caller stages again.
     pub content: Option<ContentDigest>,
+    /// The rowids that the pages insert and delete, if the device knows them.
+    pub rowid_changes: RowidChanges,
+    /// The `user_version` that the application was written for. The write is refused with
+    /// `SchemaOutdated` if this is below the volume's minimum.
+    pub user_version: Option<i32>,
 }
 
 /// Part of a large commit. Chunks and inline pages cover disjoint pages.

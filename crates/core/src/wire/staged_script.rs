@@ -57,8 +57,11 @@ pub struct StagedScript {
 }
 
 fn iterate_parameters(script: &mut Script) -> impl Iterator<Item = &mut Value> {
-    let positional = script.statements.iter_mut().flat_map(|statement| &mut statement.parameters);
-    positional.chain(script.parameters.iter_mut().map(|(_, value)| value))
+    let of_statements = script.statements.iter_mut().flat_map(|statement| {
+        let named = statement.named_parameters.iter_mut().map(|(_, value)| value);
+        statement.parameters.iter_mut().chain(named)
+    });
+    of_statements.chain(script.parameters.iter_mut().map(|(_, value)| value))
 }
 
 /// Replaces each parameter of at least [`VALUE_CHUNK_BYTES`] by NULL, and returns it with its

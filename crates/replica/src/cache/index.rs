@@ -167,6 +167,15 @@ impl Index {
         }
     }
 
+    pub fn get_slot_count(&self) -> usize {
+        self.slot_owners.len()
+    }
+
+    pub fn list_entries_from_slot(&self, first_slot: usize) -> Vec<(PageVersion, Entry)> {
+        let keys = self.slot_owners.iter().skip(first_slot).flatten();
+        keys.filter_map(|&key| Some((key, *self.entries.get(key)?))).collect()
+    }
+
     /// Drops the free slots at the end, and returns the number of slots that remain.
     pub fn trim_slots(&mut self) -> usize {
         while self.slot_owners.pop_if(|owner| owner.is_none()).is_some() {}

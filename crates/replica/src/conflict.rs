@@ -1,0 +1,238 @@
+//! Describes a refused write by row and column, with the later edits of the same values merged in.
+//!
+//! The recording of a write has the old and new value of each cell that it assigned. The caller
+//! reads the current values with [`ConflictAnalysis::build_queries`], since that needs SQL.
+
+mod resolution;
+
+use std::{fmt, str::FromStr};
+
+use lazypage_core::{
+    Digest, Error, ErrorKind, Result, TransactionId, bail, error,
+    script::{RowChange, RowChangeKind, Statement, Value},
+};
+pub use resolution::Resolution;
+use serde::Serialize;
+
+use crate::{
+    EntryState, OutboxEntry, ReplicaState, dependencies::find_native_rowid,
+    entry::is_rowid_collision,
+};
+
+/// One value that this device and another one have both changed.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct ColumnConflict {
+    /// The column's name.
+    pub name: String,
+    /// What this device saw before its first edit. NULL if it inserted the row.
+    pub base: Value,
+    /// Its latest edit. NULL if it deleted the row.
+    pub mine: Value,
+    /// The current value. NULL if the row is deleted.
+    pub theirs: Value,
+}
+
+/// One row that this device and another one have both changed.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RowConflict {
+    /// The table's name.
+    pub table: String,
+    /// The primary key, or the rowid, by column name.
+    pub key: Vec<(String, Value)>,
+    /// Whether this device's latest edit deletes the row.
+    pub is_deleted_by_me: bool,
+    /// Whether the row no longer exists.
+    pub is_deleted_by_them: bool,
+    /// The columns that conflict. For a row that no longer exists, all that this device assigned.
+    pub columns: Vec<ColumnConflict>,
+}
+
+/// Identifies a conflict with the values that it showed. `to_string` and `parse` convert to and
+/// from its text form.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConflictToken {
+    transaction_id: TransactionId,
+    rows_digest: Digest,
+}
+
+impl ConflictToken {
+    /// Returns the id of the refused write.
+    pub fn get_transaction_id(&self) -> TransactionId {
+        self.transaction_id
+    }
+}
+
+impl fmt::Display for ConflictToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.transaction_id, self.rows_digest)
+    }
+}
+
+impl FromStr for ConflictToken {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parts = text.trim().split_once('.');
+        let parts = parts.and_then(|(id, digest)| Some((id.parse().ok()?, digest.parse().ok()?)));
+        let (transaction_id, rows_digest) =
+            parts.ok_or_else(|| error!(InvalidArgument, "{text:?} is not a conflict token"))?;
+        Ok(Self { transaction_id, rows_digest })
+    }
+}
+
+/// A write that was refused because of another device's commit.
+#[derive(Clone, Debug, PartialEq)]
+pub struct WriteConflict {
+    /// Pass it to `resolve_conflict`.
+    pub token: ConflictToken,
+    /// The id of the refused write.
+    pub transaction_id: TransactionId,
+    /// Why the server refused it.
+    pub error: Error,
+    /// It is empty if the cause is not a value that the write assigns, but for example a read.
+    pub rows: Vec<RowConflict>,
+    /// The writes that wait for its resolution, in order.
+    pub blocked_ids: Vec<TransactionId>,
+}
+
+/// One row that the refused write changes, with every cell that it assigns.
+struct EditedRow {
+    is_inserted: bool,
+    /// `theirs` is not set yet.
+    row: RowConflict,
+}
+
+/// The edits of one refused write, and of those that it blocks.
+pub struct ConflictAnalysis {
+    transaction_id: TransactionId,
+    error: Error,
+    blocked_ids: Vec<TransactionId>,
+    rows: Vec<EditedRow>,
+}
+
+fn quote_identifier(name: &str) -> String {
+    // Unlike a double-quoted name, this one is an error if the column has been dropped.
+    format!("`{}`", name.replace('`', "``"))
+}
+
+/// Returns the condition that `columns` have the next parameters, whatever their collations.
+fn format_condition<'a>(key: &[(String, Value)], columns: impl Iterator<Item = &'a str>) -> String {
+    let key_terms = key.iter().map(|(name, _)| format!("{} = ?", quote_identifier(name)));
+    let terms = columns.map(|name| format!("{} IS ? COLLATE BINARY", quote_identifier(name)));
+    key_terms.chain(terms).collect::<Vec<_>>().join(" AND ")
+}
+
+impl RowConflict {
+    fn is_changed_by(&self, change: &RowChange) -> bool {
+        self.table == change.table && self.key == change.key
+    }
+
+    fn find_column(&self, name: &str) -> Option<&ColumnConflict> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+}
+
+impl ConflictAnalysis {
+    /// Merges `change`. Only the refused write itself adds rows and columns.
+    fn add_change(&mut self, change: RowChange, is_refused_write: bool) {
+        let position = self.rows.iter().position(|edited| edited.row.is_changed_by(&change));
+        if position.is_none() {
+            if !is_refused_write {
+                return;
+            }
+            let row = RowConflict {
+                table: change.table,
+                key: change.key,
+                is_deleted_by_me: false,
+                is_deleted_by_them: false,
+                columns: Vec::new(),
+            };
+            self.rows.push(EditedRow { is_inserted: change.kind == RowChangeKind::Insert, row });
+        }
+        let position = position.unwrap_or(self.rows.len() - 1);
+        let EditedRow { is_inserted, row } = &mut self.rows[position];
+        row.is_deleted_by_me = change.kind == RowChangeKind::Delete;
+        for (name, old, new) in change.columns {
+            match row.columns.iter_mut().find(|column| column.name == name) {
+                Some(column) => column.mine = new,
+                None if is_refused_write => {
+                    let base = if *is_inserted { Value::Null } else { old };
+                    row.columns.push(ColumnConflict { name, base, mine: new, theirs: Value::Null });
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Returns one query for each edited row, which returns its current values or no row.
+    pub fn build_queries(&self) -> Vec<Statement> {
+        let build_query = |EditedRow { row, .. }: &EditedRow| {
+            let columns = row.columns.iter().map(|column| quote_identifier(&column.name));
+            let columns = columns.chain(["1".to_owned()]).collect::<Vec<_>>().join(", ");
+            let condition = format_condition(&row.key, [].into_iter());
+            let sql =
+                format!("SELECT {columns} FROM {} WHERE {condition}", quote_identifier(&row.table));
+            let parameters = row.key.iter().map(|(_, value)| value.clone()).collect();
+            Statement { parameters, ..Statement::new(sql) }
+        };
+        self.rows.iter().map(build_query).collect()
+    }
+
+    /// Returns the conflict. `current_rows` are the results of [`Self::build_queries`].
+    pub fn describe_conflict(self, current_rows: Vec<Option<Vec<Value>>>) -> WriteConflict {
+        let rows = self.rows.into_iter().zip(current_rows).filter_map(|(edited, current)| {
+            let EditedRow { is_inserted, mut row } = edited;
+            let Some(values) = current else {
+                row.is_deleted_by_them = true;
+                return (!is_inserted).then_some(row);
+            };
+            row.columns.iter_mut().zip(values).for_each(|(column, value)| column.theirs = value);
+            row.columns.retain(|it| it.theirs != *if is_inserted { &it.mine } else { &it.base });
+            (is_inserted || !row.columns.is_empty()).then_some(row)
+        });
+        let rows: Vec<RowConflict> = rows.collect();
+        let rows_digest = Digest::hash_bytes(&postcard::to_stdvec(&rows).unwrap_or_default());
+        let Self { transaction_id, error, blocked_ids, .. } = self;
+        let token = ConflictToken { transaction_id, rows_digest };
+        WriteConflict { token, transaction_id, error, rows, blocked_ids }
+    }
+}
+
+/// Returns the error of `entry`, if another device's commit has caused its refusal.
+fn find_conflict_error(entry: &OutboxEntry) -> Option<&Error> {
+    let EntryState::Refused { error, .. } = &entry.state else { return None };
+    matches!(error.kind, ErrorKind::Conflict | ErrorKind::StaleSnapshot).then_some(error)
+}
+
+impl ReplicaState {
+    /// Returns the writes that were refused because of another device's commit, in order.
+    pub fn list_conflict_ids(&self) -> Vec<TransactionId> {
+        let conflicts =
+            self.iterate_failed_entries().filter(|it| find_conflict_error(it).is_some());
+        conflicts.map(OutboxEntry::get_id).collect()
+    }
+
+    /// Collects the edits of the refused write `id`.
+    pub fn analyze_conflict(&self, id: TransactionId) -> Result<ConflictAnalysis> {
+        let Some(error) = find_conflict_error(self.get_entry(id)?) else {
+            bail!(InvalidArgument, "write {id} has no conflict");
+        };
+        let blocked_ids = self.list_blocked_ids(id);
+        let mut analysis = ConflictAnalysis {
+            transaction_id: id,
+            error: error.clone(),
+            blocked_ids: blocked_ids.clone(),
+            rows: Vec::new(),
+        };
+        // The row that has taken a rowid is not another version of this device's row.
+        for write_id in [id].into_iter().chain(blocked_ids).filter(|_| !is_rowid_collision(error)) {
+            let script = self.load_script_skeleton(self.get_entry(write_id)?)?;
+            let script = script.unwrap_or_default();
+            let changes = script.write_set.row_changes.iter();
+            for change in changes.filter(|change| find_native_rowid(&script, change).is_none()) {
+                analysis.add_change(change.clone(), write_id == id);
+            }
+        }
+        Ok(analysis)
+    }
+}

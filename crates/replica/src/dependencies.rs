@@ -1,0 +1,126 @@
+//! Finds the earlier entries that a write depends on. No other code on a device does.
+//!
+//! A write depends on an earlier one if it uses a key that the earlier one wrote. The runner derives
+//! the keys, from the cells and ids of a recording. Requirements are transitive, so a search stops
+//! at the first entry that depends on the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lazypage_core::script::{RowChange, RowChangeKind, RowidSource, Script, Value};
+use serde::{Deserialize, Serialize};
+
+/// What later writes can depend on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    /// Each key that the write wrote, and whether it also used it.
+    written_keys: Vec<(u64, bool)>,
+    /// Its changes are not known, so every later write depends on it.
+    pub is_unbounded: bool,
+    /// It depends on every earlier write.
+    pub requires_all: bool,
+}
+
+/// Returns the rowid that `change` inserts, if SQLite's own rule may have chosen it. Such a rowid
+/// of a `strict` write is not final: in a later snapshot it may belong to an unrelated row.
+pub(crate) fn find_native_rowid(script: &Script, change: &RowChange) -> Option<i64> {
+    match change.key[..] {
+        [(_, Value::Integer(rowid))]
+            if change.kind == RowChangeKind::Insert && script.rowids == RowidSource::Native =>
+        {
+            Some(rowid)
+        }
+        _ => None,
+    }
+}
+
+impl Footprint {
+    /// Returns the footprint of `script`, and the keys that it uses.
+    pub fn from_script(script: &Script, is_recorded: bool) -> (Self, Vec<u64>) {
+        let (mut written_keys, mut used_keys) =
+            (script.write_set.written_keys.clone(), script.write_set.used_keys.clone());
+        if !is_recorded {
+            written_keys.extend(script.list_reserved_keys());
+            used_keys.extend(script.list_named_keys());
+            used_keys.sort_unstable();
+        }
+        let describe_key = |key| (key, used_keys.binary_search(&key).is_ok());
+        let written_keys = written_keys.into_iter().map(describe_key).collect();
+        (Self { written_keys, ..Self::default() }, used_keys)
+    }
+
+    pub fn count_memory_bytes(&self) -> usize {
+        // The index has a copy of each key.
+        self.written_keys.len() * 3 * size_of::<(u64, bool)>()
+    }
+}
+
+/// The footprints of the entries, by sequence.
+#[derive(Default)]
+pub(crate) struct DependencyIndex {
+    /// For a key and an entry that wrote it, whether that entry also used it.
+    writers: BTreeMap<(u64, u64), bool>,
+    /// For each entry, [`Footprint::requires_all`].
+    entries: BTreeMap<u64, bool>,
+    unbounded_entries: BTreeSet<u64>,
+}
+
+/// Iterates over the visible ones of `candidates`, up to the first that depends on the rest.
+fn select_requirements(
+    candidates: impl Iterator<Item = (u64, bool)>,
+    is_visible: impl Fn(u64) -> bool,
+) -> impl Iterator<Item = u64> {
+    let mut visible = candidates.filter(move |(sequence, _)| is_visible(*sequence));
+    let mut is_complete = false;
+    std::iter::from_fn(move || {
+        let sequence;
+        (sequence, is_complete) = (!is_complete).then(|| visible.next())??;
+        Some(sequence)
+    })
+}
+
+impl DependencyIndex {
+    pub fn insert_write(&mut self, sequence: u64, footprint: &Footprint) {
+        let keys = footprint.written_keys.iter();
+        self.writers.extend(keys.map(|&(key, is_used)| ((key, sequence), is_used)));
+        self.entries.insert(sequence, footprint.requires_all);
+        self.unbounded_entries.extend(footprint.is_unbounded.then_some(sequence));
+    }
+
+    pub fn remove_write(&mut self, sequence: u64, footprint: &Footprint) {
+        for &(key, _) in &footprint.written_keys {
+            self.writers.remove(&(key, sequence));
+        }
+        self.entries.remove(&sequence);
+        self.unbounded_entries.remove(&sequence);
+    }
+
+    /// Returns the visible entries before `sequence` that wrote one of `used_keys`.
+    pub fn find_writers(
+        &self,
+        sequence: u64,
+        used_keys: &[u64],
+        is_visible: impl Fn(u64) -> bool,
+    ) -> BTreeSet<u64> {
+        let find_key_writers = |&key| {
+            let writers = self.writers.range((key, 0)..(key, sequence)).rev();
+            select_requirements(writers.map(|(key, is_used)| (key.1, *is_used)), &is_visible)
+        };
+        used_keys.iter().flat_map(find_key_writers).collect()
+    }
+
+    /// Returns the visible entries before `sequence` that a write with `footprint` depends on.
+    pub fn find_requirements(
+        &self,
+        sequence: u64,
+        (footprint, used_keys): (&Footprint, &[u64]),
+        is_visible: impl Fn(u64) -> bool,
+    ) -> BTreeSet<u64> {
+        if footprint.requires_all {
+            let earlier = self.entries.range(..sequence).rev().map(|(key, value)| (*key, *value));
+            return select_requirements(earlier, is_visible).collect();
+        }
+        let mut required = self.find_writers(sequence, used_keys, &is_visible);
+        required.extend(self.unbounded_entries.range(..sequence).rfind(|it| is_visible(**it)));
+        required
+    }
+}

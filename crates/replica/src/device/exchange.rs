@@ -1,0 +1,355 @@
+//! Exchanges: each carries writes, a reservation request and a sync, or some of them.
+
+use std::time::Duration;
+
+use lazypage_core::{
+    Error, ErrorKind, LeaseId, Outcome, Result, TransactionId, error,
+    wire::{Exchange, Frame, Operation, WriteBody},
+};
+
+use super::{
+    Call, CallState, Device, SyncId, Ticket, is_rejection,
+    syncs::{RunningSync, SyncKind},
+};
+use crate::{OutboxEntry, Platform, WriteMode, upload::Batch};
+
+/// Writes go without a sync until this many wait in the outbox for one.
+const MAX_UNSYNCED_WRITE_COUNT: usize = 16;
+/// The same, for a replica whose syncs run large pinned queries.
+const MAX_UNSYNCED_WRITE_COUNT_WITH_LARGE_PINS: usize = 1024;
+/// A burst of writes needs no sync for each of them.
+const MAX_IMPLICIT_SYNC_COUNT: usize = 2;
+
+/// Predicts whether a read will need the pages of a write that did not run on the device.
+pub(super) struct ReadPattern {
+    has_read_since_sync: bool,
+    /// A write has been sent, and neither a read nor a requested sync has followed it.
+    is_write_unread: bool,
+    /// Whether a read came first the last time.
+    expects_read_after_write: bool,
+}
+
+impl Default for ReadPattern {
+    fn default() -> Self {
+        Self { has_read_since_sync: true, is_write_unread: false, expects_read_after_write: true }
+    }
+}
+
+/// What became of the reservation that a refused write asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TicketStatus {
+    /// An exchange waits for the grant, or for the sync that follows it.
+    Pending,
+    /// The replica has synced under the reservation.
+    Granted,
+    /// A new sync must ask for it.
+    Absent,
+}
+
+pub(super) struct ExchangeCall {
+    /// The writes without an outcome that its recordings run on.
+    queued_ids: Vec<TransactionId>,
+    undecided_ids: Vec<TransactionId>,
+    write_count: usize,
+    released_leases: Vec<LeaseId>,
+    sync: Option<RunningSync>,
+    has_outcome: bool,
+    has_refusal: bool,
+    /// A write of this exchange was undecided, so the server leaves the later ones undecided too.
+    has_undecided_frame: bool,
+    /// The reservation is requested only if a write is refused.
+    reserves_on_refusal: bool,
+    may_wait_for_grant: bool,
+}
+
+impl ExchangeCall {
+    pub fn has_undecided_write(&self) -> bool {
+        !self.undecided_ids.is_empty()
+    }
+
+    pub fn carries_sync(&self, id: SyncId) -> bool {
+        self.sync.as_ref().is_some_and(|sync| sync.kind == SyncKind::Requested(id))
+    }
+}
+
+impl Device {
+    /// Notes that the application reads, and so would need the pages of the last write.
+    pub fn record_read(&mut self) {
+        let pattern = &mut self.read_pattern;
+        pattern.has_read_since_sync = true;
+        pattern.expects_read_after_write |= std::mem::take(&mut pattern.is_write_unread);
+    }
+
+    /// Makes the next write that does not run on the device carry a sync.
+    pub fn request_sync_with_write(&mut self) {
+        self.read_pattern.has_read_since_sync = true;
+        self.read_pattern.expects_read_after_write = true;
+    }
+
+    /// Sends `ticket` with the undecided write `id`.
+    pub fn set_ticket(&mut self, id: TransactionId, ticket: Ticket) {
+        self.tickets.insert(id, ticket);
+    }
+
+    /// Returns the status of the reservation of the ticket `number`.
+    pub fn get_ticket_status(&self, number: u64) -> TicketStatus {
+        let running = self.iterate_exchanges().filter_map(|call| call.sync.as_ref());
+        let mut syncs = running.chain(self.syncs.iterate_received());
+        match syncs.any(|sync| sync.ticket_number == Some(number)) {
+            _ if self.granted_ticket == Some(number) => TicketStatus::Granted,
+            true => TicketStatus::Pending,
+            false => TicketStatus::Absent,
+        }
+    }
+
+    /// Returns the duration of the last reservation that was granted.
+    pub fn get_granted_duration(&self) -> Duration {
+        self.granted_duration
+    }
+
+    /// Returns whether the pages that follow an outcome are on their way.
+    pub fn is_sync_arriving(&self) -> bool {
+        self.iterate_exchanges().any(|call| {
+            call.sync.is_some()
+                && call.has_outcome
+                && call.undecided_ids.is_empty()
+                && !call.may_wait_for_grant
+        })
+    }
+
+    /// Returns the sync that the reply to `batch` has although no call has requested one.
+    fn choose_implicit_sync(&mut self, batch: &Batch) -> Option<SyncKind> {
+        let running_count = self.iterate_exchanges().filter(|call| call.sync.is_some()).count();
+        if running_count + self.syncs.iterate_received().count() >= MAX_IMPLICIT_SYNC_COUNT {
+            return None;
+        }
+        let live_count = self.state.get_live_entry_count();
+        if self.state.has_large_pins() {
+            let is_due = live_count > MAX_UNSYNCED_WRITE_COUNT_WITH_LARGE_PINS;
+            return is_due.then_some(SyncKind::Implicit);
+        }
+        let pattern = &self.read_pattern;
+        let is_read_expected = pattern.has_read_since_sync && pattern.expects_read_after_write;
+        let mut entries = batch.ids.iter().filter_map(|&id| self.state.find_entry(id));
+        let needs_sync = live_count > MAX_UNSYNCED_WRITE_COUNT
+            || entries.any(|entry| entry.mode != WriteMode::Script || is_read_expected);
+        needs_sync.then_some(SyncKind::Implicit)
+    }
+
+    /// Builds the exchange of `batch`, which may be empty.
+    pub(super) fn build_exchange(
+        &mut self,
+        platform: &dyn Platform,
+        batch: &Batch,
+    ) -> Result<Call> {
+        let first = batch.ids.first().and_then(|&id| self.state.find_entry(id));
+        let is_isolated = first.is_some_and(|entry| entry.sequence <= self.isolated_sequence);
+        let may_sync = batch.is_last && !is_isolated;
+        let sync_kind = match self.syncs.find_unstarted_request().filter(|_| may_sync) {
+            Some(id) => Some(SyncKind::Requested(id)),
+            None => may_sync.then(|| self.choose_implicit_sync(batch)).flatten(),
+        };
+        let is_requested = matches!(sync_kind, Some(SyncKind::Requested(_)));
+        let pattern = &mut self.read_pattern;
+        if std::mem::replace(&mut pattern.is_write_unread, !is_requested) && is_requested {
+            pattern.expects_read_after_write = false;
+        }
+        self.build_exchange_with_sync(platform, batch, sync_kind)
+    }
+
+    /// Builds a sync that does not wait for the writes whose values are being staged.
+    pub(super) fn build_early_sync(&mut self, platform: &dyn Platform) -> Result<Call> {
+        self.build_exchange_with_sync(platform, &Batch::default(), Some(SyncKind::Implicit))
+    }
+
+    fn build_exchange_with_sync(
+        &mut self,
+        platform: &dyn Platform,
+        batch: &Batch,
+        sync_kind: Option<SyncKind>,
+    ) -> Result<Call> {
+        let writes = self.state.build_writes(batch)?;
+        let queued = writes.iter().filter(|write| !matches!(write.body, WriteBody::Cancel(_)));
+        let prelude = batch.record_prelude.iter();
+        let queued = prelude.clone().filter_map(|it| it.0).chain(queued.map(|it| it.reference));
+        let queued_ids = queued.map(|reference| reference.id).collect();
+        let ticket = sync_kind.and_then(|kind| self.syncs.find_ticket(kind));
+        let ticket =
+            ticket.or_else(|| batch.ids.iter().find_map(|id| self.tickets.get(id))).cloned();
+        let ticket_number = ticket.as_ref().map(|ticket| ticket.number);
+        self.granted_ticket.take_if(|_| ticket.is_some());
+        let released_leases = self.state.list_releasable_leases();
+        let (request, sync) =
+            sync_kind.map(|kind| self.start_sync(platform, kind, ticket_number)).unzip();
+        self.read_pattern.has_read_since_sync &=
+            request.as_ref().is_none_or(|it| it.only_if_refused);
+        let is_recording = !batch.record_indexes.is_empty();
+        let exchange = Exchange {
+            known_snapshot: self.state.get_latest_known_snapshot().filter(|_| !writes.is_empty()),
+            writes,
+            ticket: ticket_number,
+            reserve: ticket.and_then(|ticket| ticket.reserve),
+            sync: request,
+            released_leases: released_leases.clone(),
+            record_indexes: batch.record_indexes.clone(),
+            record_lsn: self.state.get_lsn().unwrap_or(0),
+            record_prelude: prelude.map(|(reference, it)| (*reference, it.to_wire())).collect(),
+            record_equivalent_lsn: self.state.find_equivalent_lsn(batch).filter(|_| is_recording),
+        };
+        let reserves_on_refusal = exchange.reserve.as_ref().is_some_and(|it| it.only_if_refused);
+        for &id in &batch.ids {
+            assert!(self.in_flight.insert(id), "write {id} is already in flight");
+        }
+        let call = ExchangeCall {
+            queued_ids,
+            undecided_ids: batch.ids.clone(),
+            write_count: batch.ids.len(),
+            released_leases,
+            sync,
+            has_outcome: false,
+            has_refusal: false,
+            has_undecided_frame: false,
+            reserves_on_refusal,
+            may_wait_for_grant: exchange.reserve.is_some() && !reserves_on_refusal,
+        };
+        let state = CallState::Exchange(Box::new(call));
+        Ok(self.register_call(state, Operation::Exchange(exchange), false))
+    }
+
+    pub(super) fn apply_exchange_frame(
+        &mut self,
+        call: &mut ExchangeCall,
+        frame: Frame,
+    ) -> Result<()> {
+        match frame {
+            Frame::Outcome { id, outcome } => {
+                if self.remove_in_flight(call, id) {
+                    call.has_outcome = true;
+                    call.has_refusal |= matches!(outcome, Outcome::Refused(_));
+                    call.may_wait_for_grant |= call.reserves_on_refusal && call.has_refusal;
+                    self.apply_outcome(id, outcome);
+                }
+                if call.undecided_ids.is_empty() && !call.has_refusal && !call.has_undecided_frame {
+                    self.drop_conditional_sync(call);
+                }
+            }
+            Frame::Undecided { id, error } => {
+                if self.remove_in_flight(call, id) {
+                    let is_first = !std::mem::replace(&mut call.has_undecided_frame, true);
+                    self.apply_undecided(id, error, is_first);
+                }
+            }
+            Frame::Recorded(recording) => {
+                if let (Some(&id), Ok(script)) = (call.undecided_ids.first(), recording) {
+                    self.state.store_recording(id, *script, &call.queued_ids);
+                }
+            }
+            Frame::Granted { duration_ms } => {
+                call.may_wait_for_grant = false;
+                self.granted_duration = Duration::from_millis(duration_ms.into());
+            }
+            frame => {
+                call.may_wait_for_grant = false;
+                if let Some(sync) = &mut call.sync {
+                    let page_count = self.state.apply_sync_frame(&mut sync.attempt, frame)? as u64;
+                    self.fetched_page_count += page_count;
+                    self.record_progress(page_count);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets a sync that the server skips because no write is refused. It has taken no lease.
+    fn drop_conditional_sync(&mut self, call: &mut ExchangeCall) {
+        if let Some(sync) = call.sync.take_if(|sync| sync.kind == SyncKind::IfRefused) {
+            self.state.forget_sync(sync.attempt);
+        }
+    }
+
+    /// Marks `id` as no longer in flight. Returns `false` if `call` does not carry it.
+    fn remove_in_flight(&mut self, call: &mut ExchangeCall, id: TransactionId) -> bool {
+        let position = call.undecided_ids.iter().position(|&other| other == id);
+        position.is_some_and(|position| self.in_flight.remove(&call.undecided_ids.remove(position)))
+    }
+
+    pub(super) fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
+        self.record_progress(1);
+        self.tickets.remove(&id);
+        self.pages.forget_write(id);
+        if let Some(entry) = self.state.find_entry(id) {
+            self.values.forget_values(entry);
+            if let (Some(pages), Outcome::Committed { snapshot, .. }) = (&entry.pages, &outcome)
+                && pages.derive_snapshot(id) == *snapshot
+            {
+                self.state.cache_staged_pages(&pages.clone());
+            }
+        }
+        self.state.apply_outcome(id, outcome);
+    }
+
+    /// Cancels a write that the server cannot decide, so that it does not hold up the others. One
+    /// that the server could not decide *yet* stays queued.
+    fn apply_undecided(&mut self, id: TransactionId, error: Error, is_first: bool) {
+        use ErrorKind::*;
+        self.pages.forget_write(id);
+        let is_permanent =
+            is_rejection(&error) || matches!(error.kind, Internal | PermissionDenied);
+        match error.kind {
+            OutcomeUnknown => self.apply_outcome(id, Outcome::Refused(error)),
+            NotResident => self.restage_values(id, error),
+            _ if is_permanent && self.state.cancel_entry(id, error.clone()) => {}
+            // A later write has the failure of the first one.
+            _ if is_first => self.record_failure(error),
+            _ => {}
+        }
+    }
+
+    /// Cancels the queued strict writes, which a `submit` token does not permit.
+    pub(super) fn cancel_strict_writes(&mut self) {
+        for id in self.state.list_queued_page_writes() {
+            let error =
+                error!(PermissionDenied, "the token has submit access; a strict write needs write");
+            if !self.in_flight.contains(&id) {
+                self.state.cancel_entry(id, error);
+            }
+        }
+    }
+
+    pub(super) fn finish_exchange(&mut self, mut call: ExchangeCall) {
+        if call.has_undecided_write() {
+            let error = error!(Unavailable, "the reply ended without the outcome of a write");
+            return self.fail_exchange(call, error);
+        }
+        self.state.confirm_release(std::mem::take(&mut call.released_leases));
+        let is_skipped = |sync: &RunningSync| {
+            sync.kind == SyncKind::IfRefused && sync.attempt.get_snapshot().is_none()
+        };
+        if let Some(sync) = call.sync.filter(|sync| !is_skipped(sync)) {
+            self.syncs.add_received(sync);
+        }
+    }
+
+    pub(super) fn fail_exchange(&mut self, call: ExchangeCall, error: Error) {
+        self.in_flight.retain(|id| !call.undecided_ids.contains(id));
+        let has_sync = call.sync.is_some();
+        match call.undecided_ids[..] {
+            [] => {}
+            // The request is repeated in parts, to find the write that causes the rejection.
+            [.., last_id] if is_rejection(&error) && (call.write_count > 1 || has_sync) => {
+                let sequence =
+                    self.state.find_entry(last_id).map_or(0, |it: &OutboxEntry| it.sequence);
+                self.isolated_sequence = self.isolated_sequence.max(sequence);
+                return call.sync.iter().for_each(|sync| self.syncs.restart_request(sync.kind));
+            }
+            [id] if is_rejection(&error) && self.state.cancel_entry(id, error.clone()) => {}
+            _ => {
+                call.undecided_ids.iter().for_each(|&id| self.pages.forget_write(id));
+                self.record_failure(error.clone());
+            }
+        }
+        if let Some(sync) = call.sync {
+            self.fail_sync(sync.kind, error);
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Syncs, from their request until the replica has moved.
+
+use std::collections::BTreeMap;
+
+use lazypage_core::{
+    Access, Error, ErrorKind, Result,
+    script::Script,
+    wire::{SnapshotInfo, SyncRequest},
+};
+
+use super::{Device, Task, Ticket};
+use crate::{Platform, SyncAttempt};
+
+/// Complete syncs that wait for an undecided write, and that no call waits for. Each holds a lease.
+const MAX_ABANDONED_SYNC_COUNT: usize = 4;
+
+/// Identifies a sync that a caller has requested.
+pub type SyncId = u64;
+
+/// The result of a sync.
+#[derive(Clone, Debug)]
+pub struct SyncOutcome {
+    /// The replica's snapshot.
+    pub snapshot: SnapshotInfo,
+    /// The pinned queries that failed.
+    pub failed_pins: Vec<(String, Error)>,
+    /// Whether [`Task::TracePins`] has run for it.
+    pub are_pins_traced: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SyncKind {
+    Requested(SyncId),
+    /// No call waits for it.
+    Implicit,
+    /// Like `Implicit`, and the server skips it unless a write is refused.
+    IfRefused,
+}
+
+struct Request {
+    /// Prefetched in addition to the working set.
+    scripts: Vec<Script>,
+    ticket: Option<Ticket>,
+    is_started: bool,
+    /// Whether a sync has been sent ahead of the values that are being staged.
+    has_early_sync: bool,
+    result: Option<Result<SyncOutcome>>,
+}
+
+impl Request {
+    fn is_unstarted(&self) -> bool {
+        !self.is_started && self.result.is_none()
+    }
+}
+
+pub(super) struct RunningSync {
+    pub attempt: SyncAttempt,
+    pub kind: SyncKind,
+    pub ticket_number: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Syncs {
+    requests: BTreeMap<SyncId, Request>,
+    last_id: SyncId,
+    /// The syncs whose reply is complete, oldest first.
+    received: Vec<RunningSync>,
+    /// The sync whose pinned queries the driver is running.
+    traced: Option<RunningSync>,
+}
+
+impl Syncs {
+    pub fn find_unstarted_request(&self) -> Option<SyncId> {
+        self.requests.iter().find(|(_, request)| request.is_unstarted()).map(|(id, _)| *id)
+    }
+
+    pub fn has_unstarted_request(&self) -> bool {
+        self.find_unstarted_request().is_some()
+    }
+
+    /// Returns `true` once for each request that waits for an upload.
+    pub fn take_early_sync(&mut self) -> bool {
+        let mut waiting = self.requests.values_mut().filter(|request| request.is_unstarted());
+        waiting.any(|request| !std::mem::replace(&mut request.has_early_sync, true))
+    }
+
+    fn find_request(&mut self, kind: SyncKind) -> Option<&mut Request> {
+        let SyncKind::Requested(id) = kind else { return None };
+        self.requests.get_mut(&id)
+    }
+
+    pub fn find_ticket(&self, kind: SyncKind) -> Option<&Ticket> {
+        let SyncKind::Requested(id) = kind else { return None };
+        self.requests.get(&id)?.ticket.as_ref()
+    }
+
+    pub fn restart_request(&mut self, kind: SyncKind) {
+        self.find_request(kind).into_iter().for_each(|request| request.is_started = false);
+    }
+
+    fn set_result(&mut self, kind: SyncKind, result: Result<SyncOutcome>) {
+        if let Some(request) = self.find_request(kind) {
+            request.result.get_or_insert(result);
+        }
+    }
+
+    pub fn iterate_received(&self) -> impl Iterator<Item = &RunningSync> {
+        self.received.iter().chain(&self.traced)
+    }
+
+    pub fn iterate_received_mut(&mut self) -> impl Iterator<Item = &mut RunningSync> {
+        self.received.iter_mut()
+    }
+
+    pub fn add_received(&mut self, sync: RunningSync) {
+        self.received.push(sync);
+        let is_abandoned = |sync: &RunningSync| match sync.kind {
+            SyncKind::Requested(id) => !self.requests.contains_key(&id),
+            SyncKind::Implicit | SyncKind::IfRefused => true,
+        };
+        let abandoned_count = self.received.iter().filter(|sync| is_abandoned(sync)).count();
+        let excess_count = abandoned_count.saturating_sub(MAX_ABANDONED_SYNC_COUNT);
+        self.received.extract_if(.., |sync| is_abandoned(sync)).take(excess_count).for_each(drop);
+    }
+
+    pub fn fail_all(&mut self, error: &Error) {
+        self.received.clear();
+        for request in self.requests.values_mut() {
+            request.result.get_or_insert_with(|| Err(error.clone()));
+        }
+    }
+}
+
+impl Device {
+    /// Requests a sync that follows the upload of the outbox, and also prefetches for `scripts`.
+    /// The request stays until [`Self::remove_sync_request`].
+    pub fn request_sync(&mut self, scripts: Vec<Script>, ticket: Option<Ticket>) -> SyncId {
+        let request =
+            Request { scripts, ticket, is_started: false, has_early_sync: false, result: None };
+        self.syncs.last_id += 1;
+        self.syncs.requests.insert(self.syncs.last_id, request);
+        self.syncs.last_id
+    }
+
+    /// Returns the result of the sync `id`, once it has one.
+    pub fn get_sync_result(&self, id: SyncId) -> Option<&Result<SyncOutcome>> {
+        self.syncs.requests.get(&id)?.result.as_ref()
+    }
+
+    /// Forgets the request `id`. A reply that is on its way still moves the replica.
+    pub fn remove_sync_request(&mut self, id: SyncId) {
+        self.syncs.requests.remove(&id);
+    }
+
+    pub(super) fn start_sync(
+        &mut self,
+        platform: &dyn Platform,
+        kind: SyncKind,
+        ticket_number: Option<u64>,
+    ) -> (SyncRequest, RunningSync) {
+        let scripts = self.syncs.find_request(kind).map_or(&[][..], |request| {
+            request.is_started = true;
+            &request.scripts
+        });
+        let (lease_id, time_ms) = (platform.generate_random_number(), platform.get_unix_time_ms());
+        let (mut request, mut attempt) = self.state.start_sync(lease_id, time_ms, scripts);
+        request.only_if_refused = kind == SyncKind::IfRefused;
+        if self.access != Some(Access::Read) {
+            request.slot_owner = self.state.choose_slot_owner(lease_id);
+            attempt.slot_owner = request.slot_owner;
+        }
+        (request, RunningSync { attempt, kind, ticket_number })
+    }
+
+    /// Repeats a requested sync after a transient `error`, and otherwise ends it.
+    pub(super) fn fail_sync(&mut self, kind: SyncKind, error: Error) {
+        if !error.kind.is_transient() {
+            self.syncs.set_result(kind, Err(error));
+        } else if self.syncs.find_request(kind).is_some() {
+            self.syncs.restart_request(kind);
+            self.record_failure(error);
+        }
+    }
+
+    /// Moves the replica for each complete sync that the outbox and the pins permit.
+    pub(super) fn finish_syncs(&mut self) {
+        for mut sync in std::mem::take(&mut self.syncs.received) {
+            if !self.state.can_finish_sync(&sync.attempt)
+                || self.state.needs_pin_trace(&sync.attempt)
+            {
+                self.syncs.received.push(sync);
+                continue;
+            }
+            let failed_pins = std::mem::take(&mut sync.attempt.failed_pins);
+            let are_pins_traced = sync.attempt.are_pins_traced;
+            let result = self.state.finish_sync(sync.attempt);
+            if result.is_ok() && sync.ticket_number.is_some() {
+                self.granted_ticket = sync.ticket_number;
+            }
+            let outcome = |snapshot| SyncOutcome { snapshot, failed_pins, are_pins_traced };
+            self.syncs.set_result(sync.kind, result.map(outcome));
+        }
+    }
+
+    pub(super) fn start_pin_trace(&mut self) -> Option<Task> {
+        let mut received = self.syncs.received.iter();
+        let position = received.position(|sync| self.state.needs_pin_trace(&sync.attempt))?;
+        let sync = self.syncs.received.remove(position);
+        let (snapshot, pages) = self.state.list_missing_pinned_pages(&sync.attempt)?;
+        self.syncs.traced = Some(sync);
+        Some(Task::TracePins { snapshot, pages })
+    }
+
+    /// Ends [`Task::TracePins`]. `result` has the pinned queries that failed.
+    pub fn handle_pins_traced(&mut self, result: Result<Vec<(String, Error)>>) {
+        self.task_sequence = None;
+        let Some(mut sync) = self.syncs.traced.take() else { return };
+        match result {
+            Ok(failed_pins) => {
+                (sync.attempt.failed_pins, sync.attempt.are_pins_traced) = (failed_pins, true);
+                self.syncs.received.insert(0, sync);
+                self.record_progress(1);
+                self.finish_syncs();
+            }
+            // Only an administrator ends the lease of a sync in progress.
+            Err(error) if error.kind == ErrorKind::SnapshotExpired => {
+                self.fail_sync(sync.kind, Error { kind: ErrorKind::Unavailable, ..error });
+            }
+            Err(error) => self.fail_sync(sync.kind, error),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The entries of the outbox in order, with indexes so that no operation on one entry scans all.
+//!
+//! Invariant: the indexes are a function of the entries. Every change passes through
+//! [`Entries::insert_entry`] and [`Entries::remove_entry`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lazypage_core::{Lsn, TransactionId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{EntryState, OutboxEntry, dependencies::DependencyIndex, entry::is_rowid_collision};
+
+/// The entries, by [`OutboxEntry::sequence`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Entries {
+    entries: BTreeMap<u64, OutboxEntry>,
+    last_sequence: u64,
+    /// Changes whenever an entry stops being live.
+    version: u64,
+    #[serde(skip)]
+    index: Index,
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    sequences: FxHashMap<TransactionId, u64>,
+    pub live: BTreeSet<u64>,
+    pub undecided: BTreeSet<u64>,
+    /// The committed entries, by the LSN that they made.
+    pub committed: BTreeSet<(Lsn, u64)>,
+    /// The committed entries that did not run on the device as they did on the server.
+    pub committed_without_local_run: BTreeSet<u64>,
+    /// The entries that wait for the application.
+    pub failed: BTreeSet<u64>,
+    /// The failed entries whose rowid was taken, until the application is told.
+    pub unreported_collisions: BTreeSet<u64>,
+    /// The queued entries that have pages.
+    pub with_pages: BTreeSet<u64>,
+    pub discarding: BTreeSet<u64>,
+    /// The entries for which [`OutboxEntry::needs_recording`].
+    pub unrecorded: BTreeSet<u64>,
+    /// The queued entries that have values to stage, foreground ones first.
+    pub with_values: BTreeSet<(bool, u64)>,
+    /// The id of a required entry, and the sequence of one that requires it.
+    dependents: BTreeSet<(TransactionId, u64)>,
+    pub dependencies: DependencyIndex,
+    /// The sums of [`OutboxEntry::count_memory_bytes`] and of the extents in the file `outbox`.
+    pub memory_bytes: u64,
+    pub file_bytes: u64,
+    /// The sums of [`OutboxEntry::get_progress`] over the queued entries.
+    pub sent_bytes: u64,
+    pub upload_bytes: u64,
+}
+
+fn set_membership<T: Ord>(set: &mut BTreeSet<T>, member: T, is_member: bool) {
+    _ = if is_member { set.insert(member) } else { set.remove(&member) };
+}
+
+impl Index {
+    /// Adds or removes the parts that depend on the entry's state.
+    fn account_state(&mut self, entry: &OutboxEntry, is_added: bool) {
+        let sequence = entry.sequence;
+        let is_committed = entry.get_commit().is_some();
+        let is_collision = entry.get_error().is_some_and(is_rowid_collision);
+        for (set, is_member) in [
+            (&mut self.live, entry.is_live()),
+            (&mut self.undecided, entry.is_undecided()),
+            (&mut self.committed_without_local_run, is_committed && !entry.has_exact_local_run()),
+            (&mut self.failed, entry.get_error().is_some()),
+            (&mut self.unreported_collisions, is_collision && !entry.is_reported),
+            (&mut self.with_pages, entry.is_queued() && entry.pages.is_some()),
+            (&mut self.discarding, entry.state == EntryState::Discarding),
+            (&mut self.unrecorded, entry.needs_recording()),
+        ] {
+            if is_member {
+                set_membership(set, sequence, is_added);
+            }
+        }
+        if let Some(commit) = entry.get_commit() {
+            set_membership(&mut self.committed, (commit.lsn, sequence), is_added);
+        }
+        if entry.get_staged_extent().is_some() {
+            set_membership(&mut self.with_values, (entry.is_background, sequence), is_added);
+        }
+        let progress = if entry.is_queued() { entry.get_progress() } else { Default::default() };
+        for (sum, byte_count) in [
+            (&mut self.memory_bytes, entry.count_memory_bytes()),
+            (&mut self.file_bytes, entry.get_extent().map_or(0, |extent| extent.count_bytes())),
+            (&mut self.sent_bytes, progress.sent_bytes),
+            (&mut self.upload_bytes, progress.total_bytes),
+        ] {
+            *sum =
+                if is_added { sum.wrapping_add(byte_count) } else { sum.wrapping_sub(byte_count) };
+        }
+    }
+
+    fn account_entry(&mut self, entry: &OutboxEntry, is_added: bool) {
+        self.account_state(entry, is_added);
+        for &required in &entry.requires {
+            set_membership(&mut self.dependents, (required, entry.sequence), is_added);
+        }
+        if is_added {
+            self.sequences.insert(entry.get_id(), entry.sequence);
+            self.dependencies.insert_write(entry.sequence, &entry.footprint);
+        } else {
+            self.sequences.remove(&entry.get_id());
+            self.dependencies.remove_write(entry.sequence, &entry.footprint);
+        }
+    }
+}
+
+impl Entries {
+    /// Builds the indexes of decoded entries.
+    pub fn rebuild_index(&mut self) {
+        for (_, entry) in std::mem::take(&mut self.entries) {
+            self.insert_entry(entry);
+        }
+    }
+
+    pub fn get_index(&self) -> &Index {
+        &self.index
+    }
+
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.last_sequence.saturating_add(1)
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn iterate_entries(&self) -> impl DoubleEndedIterator<Item = &OutboxEntry> {
+        self.entries.values()
+    }
+
+    /// Returns the entries with `sequences`, which come from an index.
+    pub fn select_entries<'a>(
+        &'a self,
+        sequences: impl DoubleEndedIterator<Item = &'a u64>,
+    ) -> impl DoubleEndedIterator<Item = &'a OutboxEntry> {
+        sequences.map(|sequence| &self.entries[sequence])
+    }
+
+    /// Returns the entry with `sequence`, which comes from an index.
+    pub fn get_entry(&self, sequence: u64) -> &OutboxEntry {
+        &self.entries[&sequence]
+    }
+
+    pub fn find_entry(&self, id: TransactionId) -> Option<&OutboxEntry> {
+        self.entries.get(self.index.sequences.get(&id)?)
+    }
+
+    /// Returns the entries that name `id` as a requirement.
+    pub fn iterate_dependents(&self, id: TransactionId) -> impl Iterator<Item = &OutboxEntry> {
+        let dependents = self.index.dependents.range((id, 0)..=(id, u64::MAX));
+        dependents.map(|(_, sequence)| &self.entries[sequence])
+    }
+
+    /// Adds `entry`, in place of any with the same id or sequence.
+    pub fn insert_entry(&mut self, entry: OutboxEntry) {
+        let previous_sequence = self.index.sequences.get(&entry.get_id()).copied();
+        for sequence in previous_sequence.into_iter().chain([entry.sequence]) {
+            let Some(previous) = self.entries.remove(&sequence) else { continue };
+            self.index.account_entry(&previous, false);
+            if previous.is_live() && !(entry.is_live() && sequence == entry.sequence) {
+                self.version = self.version.wrapping_add(1);
+            }
+        }
+        self.index.account_entry(&entry, true);
+        self.last_sequence = self.last_sequence.max(entry.sequence);
+        self.entries.insert(entry.sequence, entry);
+    }
+
+    pub fn remove_entry(&mut self, id: TransactionId) {
+        let sequence = self.index.sequences.get(&id).copied();
+        if let Some(entry) = sequence.and_then(|sequence| self.entries.remove(&sequence)) {
+            self.index.account_entry(&entry, false);
+            self.version = self.version.wrapping_add(entry.is_live().into());
+        }
+    }
+
+    /// Applies `change`, which leaves the id, the requirements and the footprint as they are.
+    pub fn update_entry(&mut self, id: TransactionId, change: impl FnOnce(&mut OutboxEntry)) {
+        let sequence = self.index.sequences.get(&id);
+        let Some(entry) = sequence.and_then(|sequence| self.entries.get_mut(sequence)) else {
+            return;
+        };
+        let was_live = entry.is_live();
+        self.index.account_state(entry, false);
+        change(entry);
+        self.index.account_state(entry, true);
+        self.version = self.version.wrapping_add((was_live != entry.is_live()).into());
+    }
+}
