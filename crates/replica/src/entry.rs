@@ -111,7 +111,8 @@ pub fn derive_retry_id(id: TransactionId) -> TransactionId {
 
 /// Returns whether `error` says that another row has a rowid that the write was given.
 pub(crate) fn is_rowid_collision(error: &Error) -> bool {
-    error.conflict.as_ref().is_some_and(|conflict| conflict.kind == ConflictKind::RowidTaken)
+    error.kind == ErrorKind::Conflict
+        && error.conflict.as_ref().is_some_and(|conflict| conflict.kind == ConflictKind::RowidTaken)
 }
 
 impl OutboxEntry {

@@ -12,10 +12,10 @@ fn create_entry(slot: u32) -> Entry {
 /// Opens a page file of two slots, with a checkpoint of `entries` that is followed by `records`.
 fn open_cache(entries: &[(PageVersion, Entry)], records: &[Record]) -> PageCache {
     let store = MemoryStore::from_files([("pages".to_owned(), PAGE.repeat(2))].into());
-    let (mut journal, _) = Journal::open::<Checkpoint, Record>(&store, "index").unwrap();
+    let (mut journal, _) = Journal::open(&store, "index", decode_content).unwrap();
     // The stored fields of `Index`: `entries`, `use_count` and `shared_lsn`.
     let index = (entries, 0u64, 1u64);
-    journal.write_checkpoint(&(None::<VolumeIdentity>, index, WorkingSet::default())).unwrap();
+    journal.write_checkpoint(&(None::<VolumeIdentity>, index, <WorkingSet>::default())).unwrap();
     records.iter().for_each(|record| journal.append(record).unwrap());
     PageCache::open(&store, None, 1 << 20).unwrap()
 }

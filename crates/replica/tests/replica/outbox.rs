@@ -1,115 +1,104 @@
 //! Ordering, blocking and retrying of entries.
 
-use std::collections::HashSet;
-
 use lazypage_core::{
-    ErrorKind, Outcome, TransactionId, error, script::RowidRange, wire::WriteBody,
+    ErrorKind, Outcome, TransactionId, error,
+    limits::MAX_REQUIRED_WRITES,
+    script::{Conflict, ConflictKind, RowidSequence, Script},
+    wire::Frame,
 };
-use lazypage_replica::{MemoryStore, ReplicaState, UploadStep, WriteMode, derive_retry_id};
+use lazypage_replica::{MemoryStore, ReplicaState, WriteMode, derive_retry_id};
 
 use crate::support::*;
 
-/// Queues entries 1, 2 and 3, of which 3 writes the same row as 1.
-fn create_state(store: &MemoryStore) -> ReplicaState {
-    let mut state = open_state(store);
-    run_sync(&mut state, 1, &[]);
-    for (number, row_hash) in [(1, 10), (2, 20), (3, 10)] {
-        state.enqueue_entry(create_entry(number, row_hash), &[], false).unwrap();
-    }
-    state
+/// Queues entries 1, 2 and 3, of which 3 writes the same cell as 1.
+fn create_driver(store: &MemoryStore) -> Driver {
+    Driver::create(
+        store,
+        [(1, 10), (2, 20), (3, 10)].map(|(number, key)| create_entry(number, key)),
+    )
 }
 
 fn refuse_entry(state: &mut ReplicaState, id: TransactionId) {
     state.apply_outcome(id, Outcome::Refused(error!(Conflict, "changed")));
 }
 
-fn list_error_kinds(state: &ReplicaState) -> Vec<Option<ErrorKind>> {
-    state.get_entries().iter().map(|entry| entry.get_error().map(|error| error.kind)).collect()
-}
-
-/// Sends every undecided entry, and returns the kind of each that is a cancellation.
-fn send_entries(state: &mut ReplicaState) -> Vec<Option<ErrorKind>> {
-    let UploadStep::Send(batch) = state.plan_upload(&HashSet::new(), None) else {
-        panic!("an entry is undecided");
-    };
-    let get_cancellation = |body| match body {
-        WriteBody::Cancel(kind) => Some(kind),
-        _ => None,
-    };
-    state
-        .build_writes(&batch)
-        .unwrap()
-        .into_iter()
-        .map(|write| get_cancellation(write.body))
-        .collect()
-}
-
 fn block_entry(state: &mut ReplicaState, id: TransactionId) {
     state.apply_outcome(id, Outcome::Refused(error!(Blocked, "cancelled")));
 }
 
+fn list_error_kinds(state: &ReplicaState) -> Vec<Option<ErrorKind>> {
+    state.iterate_entries().map(|entry| entry.get_error().map(|error| error.kind)).collect()
+}
+
+fn list_requirements(state: &ReplicaState, number: u8) -> Vec<TransactionId> {
+    state.find_entry(create_id(number)).unwrap().requires.clone()
+}
+
 #[test]
 fn later_exchange_names_its_predecessor_and_requirements() {
-    let mut state = create_state(&MemoryStore::default());
-    let UploadStep::Send(batch) = state.plan_upload(&HashSet::from([create_id(1)]), None) else {
-        panic!("entries 2 and 3 can be sent");
-    };
-    let writes = state.build_writes(&batch).unwrap();
+    let mut driver = Driver::create(&MemoryStore::default(), [create_entry(1, 10)]);
+    driver.poll_exchange();
+    driver.device.state.enqueue_entry(create_entry(2, 20)).unwrap();
+    driver.device.state.enqueue_entry(create_entry(3, 10)).unwrap();
+    let writes = driver.poll_exchange().1.writes;
     assert_eq!(writes[0].after.map(|after| after.id), Some(create_id(1)));
     assert_eq!((writes[0].requires.len(), writes[1].after), (0, None));
     assert_eq!(writes[1].requires[0].id, create_id(1));
-    assert!(state.discard_entry(create_id(2)).is_err(), "a sent entry may have been applied");
+    let discard = driver.device.state.discard_entry(create_id(2));
+    assert!(discard.is_err(), "a sent entry may have been applied");
 }
 
 #[test]
 fn refusal_cancels_only_dependent_entries_and_leaves_them_undecided() {
     let store = MemoryStore::default();
-    refuse_entry(&mut create_state(&store), create_id(1));
-    let mut state = open_state(&store);
-    assert_eq!(list_error_kinds(&state), [Some(ErrorKind::Conflict), None, None]);
-    assert_eq!(state.iterate_live_entries().count(), 1);
-    assert_eq!(send_entries(&mut state), [None, Some(ErrorKind::Blocked)]);
+    refuse_entry(&mut create_driver(&store).device.state, create_id(1));
+    let mut driver = Driver::from_state(open_state(&store));
+    assert_eq!(list_error_kinds(&driver.device.state), [Some(ErrorKind::Conflict), None, None]);
+    assert_eq!(driver.device.state.get_live_entry_count(), 1);
+    assert_eq!(driver.list_next_cancellations(), [None, Some(ErrorKind::Blocked)]);
 }
 
 #[test]
 fn retry_derives_the_ids_of_recorded_refusals_and_brings_blocked_entries_along() {
     for is_blocked in [false, true] {
-        let mut state = create_state(&MemoryStore::default());
-        refuse_entry(&mut state, create_id(1));
+        let mut driver = create_driver(&MemoryStore::default());
+        let state = &mut driver.device.state;
+        refuse_entry(state, create_id(1));
         let mut dependent_id = create_id(3);
         if is_blocked {
-            block_entry(&mut state, dependent_id);
+            block_entry(state, dependent_id);
             dependent_id = derive_retry_id(dependent_id);
         }
         let id = state.retry_entry(create_id(1), false).unwrap();
         assert_eq!(id, derive_retry_id(create_id(1)));
-        assert_eq!(list_ids(&state), [create_id(2), id, dependent_id]);
-        assert_eq!(send_entries(&mut state), [None; 3]);
-        assert_eq!(state.get_entries()[2].requires[0].id, id);
+        assert_eq!(list_ids(state), [create_id(2), id, dependent_id]);
+        assert_eq!(state.find_entry(dependent_id).unwrap().requires, [id]);
+        assert_eq!(driver.list_next_cancellations(), [None; 3]);
     }
 }
 
 #[test]
 fn forced_retry_leaves_dependent_entries_cancelled() {
-    let mut state = create_state(&MemoryStore::default());
-    refuse_entry(&mut state, create_id(1));
-    state.retry_entry(create_id(1), true).unwrap();
-    assert_eq!(send_entries(&mut state), [None, Some(ErrorKind::Blocked), None]);
-    assert_eq!(state.get_entries()[2].mode, WriteMode::Script);
+    let mut driver = create_driver(&MemoryStore::default());
+    refuse_entry(&mut driver.device.state, create_id(1));
+    let id = driver.device.state.retry_entry(create_id(1), true).unwrap();
+    assert_eq!(driver.list_next_cancellations(), [None, Some(ErrorKind::Blocked), None]);
+    assert_eq!(driver.device.state.find_entry(id).unwrap().mode, WriteMode::Script);
 }
 
 #[test]
 fn entry_does_not_wait_for_a_refusal_that_the_server_never_recorded() {
-    let mut state = create_state(&MemoryStore::default());
-    send_entries(&mut state);
+    let mut driver = create_driver(&MemoryStore::default());
+    driver.list_next_cancellations();
+    let state = &mut driver.device.state;
     state.apply_outcome(create_id(1), Outcome::Refused(error!(StaleSnapshot, "moved")));
     state.forget_refused_entry(create_id(1));
-    assert_eq!(send_entries(&mut state), [None, Some(ErrorKind::Blocked)]);
+    assert_eq!(driver.list_next_cancellations(), [None, Some(ErrorKind::Blocked)]);
 }
 
 #[test]
 fn reset_keeps_every_undecided_entry_and_no_page() {
-    let mut state = create_state(&MemoryStore::default());
+    let mut state = create_driver(&MemoryStore::default()).device.state;
     run_sync(&mut state, 2, &[0]);
     state.schedule_reset();
     assert!(state.reset_if_due().unwrap());
@@ -120,65 +109,118 @@ fn reset_keeps_every_undecided_entry_and_no_page() {
 #[test]
 fn discarded_entry_stays_until_the_server_has_refused_it() {
     let store = MemoryStore::default();
-    create_state(&store).discard_entry(create_id(1)).unwrap();
-    let mut state = open_state(&store);
+    create_driver(&store).device.state.discard_entry(create_id(1)).unwrap();
+    let mut driver = Driver::from_state(open_state(&store));
     let cancellation = Some(ErrorKind::Blocked);
-    assert_eq!(send_entries(&mut state), [cancellation, None, cancellation]);
-    block_entry(&mut state, create_id(1));
-    assert_eq!(list_ids(&state), [create_id(2), create_id(3)]);
+    assert_eq!(driver.list_next_cancellations(), [cancellation, None, cancellation]);
+    block_entry(&mut driver.device.state, create_id(1));
+    assert_eq!(list_ids(&driver.device.state), [create_id(2), create_id(3)]);
 }
 
 #[test]
 fn new_entry_does_not_require_one_that_is_being_cancelled() {
-    let mut state = create_state(&MemoryStore::default());
+    let mut state = create_driver(&MemoryStore::default()).device.state;
     refuse_entry(&mut state, create_id(1));
-    state.enqueue_entry(create_entry(4, 10), &[], true).unwrap();
-    assert_eq!(state.get_entries()[3].requires, [state.get_entries()[1].reference]);
+    let mut entry = create_entry(4, 10);
+    entry.requires_earlier_writes = true;
+    state.enqueue_entry(entry).unwrap();
+    assert_eq!(list_requirements(&state, 4), [create_id(2)]);
 }
 
 #[test]
-fn chain_of_ordered_entries_names_one_requirement_each() {
-    let mut state = open_state(&MemoryStore::default());
-    for number in 1..=5 {
-        state.enqueue_entry(create_entry(number, number.into()), &[], true).unwrap();
+fn chain_of_entries_names_one_requirement_each() {
+    for requires_earlier_writes in [false, true] {
+        let mut state = open_state(&MemoryStore::default());
+        for number in 1..=5 {
+            let mut entry =
+                create_entry(number, u64::from(number) * u64::from(requires_earlier_writes));
+            entry.requires_earlier_writes = requires_earlier_writes;
+            state.enqueue_entry(entry).unwrap();
+        }
+        assert_eq!(list_requirements(&state, 5), [create_id(4)]);
     }
-    assert_eq!(state.get_entries()[4].requires, [state.get_entries()[3].reference]);
 }
 
-/// The server would reject every exchange that carries it, and a sent write cannot be discarded.
 #[test]
-fn recording_that_requires_too_many_writes_is_cancelled() {
-    let mut state = open_state(&MemoryStore::default());
-    let row_hashes = 0..=lazypage_core::limits::MAX_REQUIRED_WRITES as u64;
-    for row_hash in row_hashes.clone() {
-        let mut entry = create_entry(0, row_hash);
-        entry.reference.id.0 = u128::from(row_hash).to_le_bytes();
-        state.enqueue_entry(entry, &[], false).unwrap();
+fn entry_with_thousands_of_requirements_is_sent_within_the_limit() {
+    let keys = 0..3 * MAX_REQUIRED_WRITES as u64;
+    let inserts = keys.clone().map(|key| {
+        let mut entry = create_entry(0, key);
+        entry.reference.id.0 = u128::from(key).to_le_bytes();
+        entry
+    });
+    let mut update = create_script(0);
+    update.write_set.used_keys = keys.collect();
+    let entries = inserts.chain([create_script_entry(1, update)]);
+    let mut driver = Driver::create(&MemoryStore::default(), entries);
+    assert_eq!(list_requirements(&driver.device.state, 1).len(), 3 * MAX_REQUIRED_WRITES);
+
+    let mut sent_count = 0;
+    while driver.device.state.get_queued_entry_count() > 0 {
+        for call in std::iter::from_fn(|| driver.poll_call()).collect::<Vec<_>>() {
+            let lazypage_core::wire::Operation::Exchange(exchange) = call.operation else {
+                panic!()
+            };
+            assert!(
+                exchange.writes.iter().all(|write| write.requires.len() <= MAX_REQUIRED_WRITES)
+            );
+            sent_count += exchange.writes.len();
+            let outcomes = (exchange.writes.iter())
+                .map(|write| Frame::Outcome { id: write.reference.id, outcome: create_commit(2) });
+            driver.send_reply(call.id, outcomes);
+        }
     }
-    let mut unrecorded = create_entry(1, 0);
-    unrecorded.is_recorded = false;
-    let mut recording = unrecorded.script.as_deref().unwrap().clone();
-    recording.write_set.row_hashes = row_hashes.collect();
-    state.enqueue_entry(unrecorded, &[], false).unwrap();
+    assert_eq!(sent_count, 3 * MAX_REQUIRED_WRITES + 1);
+}
 
-    state.amend_script(create_id(1), recording, &[]);
-    let cancellation = state.find_entry(create_id(1)).unwrap().get_cancellation();
-    assert_eq!(cancellation, Some(ErrorKind::LimitExceeded));
+/// Returns the next rowid that the replica would give to an insert.
+fn allocate_rowid(state: &ReplicaState, script: &mut Script) -> i64 {
+    state.get_rowid_allocator().reserve_rowids(script).unwrap();
+    RowidSequence::from_script(script).unwrap().get_reserved_rowid(0).unwrap()
 }
 
 #[test]
-fn writes_are_refused_while_too_many_reassigned_rowids_are_unreported() {
-    let mut state = open_state(&MemoryStore::default());
-    let mut entry = create_entry(1, 0);
-    let create_range = |first| RowidRange { first, last: first, ..RowidRange::default() };
-    let script = std::sync::Arc::make_mut(entry.script.as_mut().unwrap());
-    script.rowids.pinned = (0..1025).map(create_range).collect();
-    state.enqueue_entry(entry, &[], false).unwrap();
-    let outcome = Outcome::Committed { snapshot: Default::default(), rows: Default::default() };
-    state.apply_outcome(create_id(1), outcome);
+fn rowids_keep_increasing_after_their_write_has_left_and_the_replica_was_reopened() {
+    let store = MemoryStore::default();
+    let (mut state, mut script) = (open_state(&store), create_script(1));
+    let first_rowid = allocate_rowid(&state, &mut script);
+    state.enqueue_entry(create_script_entry(1, script)).unwrap();
+    state.apply_outcome(create_id(1), Outcome::Unchanged { lsn: 1, rows: Default::default() });
+    drop(state);
+    assert!(allocate_rowid(&open_state(&store), &mut create_script(1)) > first_rowid);
+}
 
-    let error = state.enqueue_entry(create_entry(2, 0), &[], false).unwrap_err();
-    assert_eq!(error.kind, ErrorKind::LimitExceeded);
-    assert_eq!(state.take_reassigned_rowids().len(), 1025);
-    state.enqueue_entry(create_entry(2, 0), &[], false).unwrap();
+#[test]
+fn taken_rowid_blocks_all_later_entries_until_it_is_reported_and_changes_the_slot() {
+    let mut driver = Driver::create(&MemoryStore::default(), []);
+    let sync_with_slot = |driver: &mut Driver, slot| {
+        driver.device.request_sync(Vec::new(), None);
+        let (id, exchange) = driver.poll_exchange();
+        let cancellations = exchange.writes.iter().map(|write| Frame::Outcome {
+            id: write.reference.id,
+            outcome: Outcome::Refused(error!(Blocked, "cancelled")),
+        });
+        let frames = [Frame::Snapshot(create_snapshot(1)), Frame::RowidSlot(slot)];
+        driver.send_reply(id, cancellations.chain(frames));
+        exchange.sync.unwrap().slot_owner.unwrap()
+    };
+    let first_owner = sync_with_slot(&mut driver, 7);
+    assert_eq!(sync_with_slot(&mut driver, 7), first_owner);
+
+    let state = &mut driver.device.state;
+    assert_eq!(state.get_rowid_allocator().get_slot(), Some(7));
+    (1..=2).for_each(|number| state.enqueue_entry(create_entry(number, number.into())).unwrap());
+    let conflict = Conflict { kind: ConflictKind::RowidTaken, ..Conflict::default() };
+    state.apply_outcome(create_id(1), Outcome::Refused(conflict.into()));
+    state.enqueue_entry(create_entry(3, 3)).unwrap();
+    assert_eq!((state.get_live_entry_count(), state.get_rowid_allocator().get_slot()), (0, None));
+
+    assert_ne!(sync_with_slot(&mut driver, 8), first_owner);
+    let state = &mut driver.device.state;
+    state.mark_failures_reported(|_| true);
+    state.enqueue_entry(create_entry(4, 4)).unwrap();
+    assert_eq!(
+        (state.get_live_entry_count(), state.get_rowid_allocator().get_slot()),
+        (1, Some(8))
+    );
 }

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use lazypage_core::{ErrorKind, Outcome, Result};
+use lazypage_core::{
+    ErrorKind, Outcome, Result,
+    script::{Script, Value},
+};
 use lazypage_replica::{DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, ReplicaState};
 use parking_lot::Mutex;
 use proptest::prelude::*;
@@ -85,14 +88,18 @@ fn simulate_power_loss(log: &[(String, FileOperation)], fates: &[u8]) -> MemoryS
     store
 }
 
+/// Large enough for several checkpoints. Every third one is stored in the file `outbox`.
+fn create_long_script(number: u8) -> Script {
+    let mut script = create_script(number.into());
+    script.statements[0].sql = "x".repeat(if number.is_multiple_of(3) { 3000 } else { 1900 });
+    script
+}
+
 /// Queues entry N and then syncs to LSN N, for N up to `count`. Every sync rewrites page 0.
 fn run_history(store: &dyn DeviceStore, count: u8, mut on_step: impl FnMut(u8)) {
     let mut state = open_state(store);
     for number in 1..=count {
-        let mut entry = create_entry(number, number.into());
-        // Large enough for several checkpoints.
-        Arc::make_mut(entry.script.as_mut().unwrap()).statements[0].sql = "x".repeat(3000);
-        state.enqueue_entry(entry, &[], false).unwrap();
+        state.enqueue_entry(create_script_entry(number, create_long_script(number))).unwrap();
         run_sync(&mut state, number.into(), &[0, number.into()]);
         on_step(number);
     }
@@ -121,7 +128,10 @@ proptest! {
         let mut state = open_state(&survivor);
         let lsn = state.get_lsn().unwrap_or(0);
         prop_assert!(lsn as usize >= finished_count);
-        prop_assert!(state.get_entries().len() >= finished_count);
+        prop_assert!(list_ids(&state).len() >= finished_count);
+        for (number, entry) in (1..).zip(state.iterate_entries()) {
+            prop_assert_eq!(state.load_script(entry)?, Some(Arc::new(create_long_script(number))));
+        }
         for index in 1..=lsn as u32 {
             let expected = Some(create_content(index, index.into()));
             prop_assert_eq!(read_page(&mut state, index, lsn), expected);
@@ -129,7 +139,7 @@ proptest! {
         if lsn > 0 {
             prop_assert_eq!(read_page(&mut state, 0, lsn), Some(create_content(0, lsn)));
         }
-        state.enqueue_entry(create_entry(200, 0), &[], false).unwrap();
+        state.enqueue_entry(create_entry(200, 0)).unwrap();
         prop_assert_eq!(list_ids(&open_state(&survivor)), list_ids(&state));
     }
 
@@ -149,12 +159,38 @@ proptest! {
                 prop_assert!(matches!(error.kind, ErrorKind::Corrupt | ErrorKind::UnsupportedVersion));
             }
             Ok(mut state) => {
-                prop_assert_eq!(state.get_entries().len(), 4);
+                prop_assert_eq!(list_ids(&state).len(), 4);
                 let lsn = state.get_lsn().unwrap();
                 let page = read_page(&mut state, 0, lsn);
                 prop_assert!(page.is_none_or(|page| page == create_content(0, lsn)));
             }
         }
+    }
+
+    /// The first entries leave, so the later ones move to the start of the file `outbox`.
+    #[test]
+    fn power_loss_during_a_compaction_keeps_every_script(
+        cut in any::<prop::sample::Index>(),
+        fates in prop::collection::vec(0..3u8, 1..8),
+    ) {
+        let store = LoggingStore::default();
+        let mut state = open_state(&store);
+        for (number, byte_count) in [(1, 30_000), (2, 20_000), (3, 900_000), (4, 20_000), (5, 40_000)] {
+            state.enqueue_entry(create_photo_entry(number, byte_count)).unwrap();
+        }
+        let start = store.log.lock().len();
+        [1, 3].into_iter().for_each(|number| state.apply_outcome(create_id(number), create_commit(1)));
+        run_sync(&mut state, 1, &[]);
+        prop_assert!(store.memory.copy_files()["outbox"].len() < 81_000);
+
+        let log = store.log.lock().clone();
+        let state = open_state(&simulate_power_loss(&log[..start + cut.index(log.len() - start + 1)], &fates));
+        for entry in state.iterate_entries() {
+            let script = state.load_script(entry)?.unwrap();
+            let parameter = &script.statements[0].parameters[0];
+            prop_assert!(matches!(parameter, Value::Blob(bytes) if bytes[0] == entry.get_id().0[0]));
+        }
+        prop_assert!([2, 4, 5].iter().all(|&number| state.find_entry(create_id(number)).is_some()));
     }
 
     #[test]
@@ -167,10 +203,30 @@ proptest! {
 }
 
 #[test]
+fn files_shrink_when_the_outbox_drains_or_the_cache_limit_is_lowered() {
+    let store = MemoryStore::default();
+    let mut state = open_state(&store);
+    run_sync(&mut state, 1, &Vec::from_iter(0..2000));
+    for number in 0..=255 {
+        state.enqueue_entry(create_script_entry(number, create_long_script(number))).unwrap();
+    }
+    (0..=255).for_each(|number| state.apply_outcome(create_id(number), create_commit(2)));
+    state.get_cache().apply_summary(1, 2, Default::default());
+    run_sync(&mut state, 2, &[]);
+    assert_eq!(read_page(&mut state, 1999, 2), Some(create_content(1999, 1)));
+    drop(state);
+
+    let mut state = ReplicaState::open(&store, "volume", 64 * PAGE_BYTES as u64).unwrap();
+    assert_eq!(read_page(&mut state, 1999, 2), Some(create_content(1999, 1)));
+    let byte_count: usize = store.copy_files().values().map(Vec::len).sum();
+    assert!(byte_count < 80 * PAGE_BYTES, "{byte_count} bytes");
+}
+
+#[test]
 fn state_that_a_restart_has_seen_survives_a_power_loss() {
     let store = LoggingStore::default();
     let mut state = open_state(&store);
-    state.enqueue_entry(create_entry(1, 1), &[], false).unwrap();
+    state.enqueue_entry(create_entry(1, 1)).unwrap();
     state.apply_outcome(create_id(1), Outcome::Unchanged { lsn: 1, rows: Default::default() });
     drop(state);
     assert_eq!(list_ids(&open_state(&store)), []);
@@ -184,7 +240,7 @@ fn unknown_format_version_and_other_volume_are_refused() {
         ReplicaState::open(&MemoryStore::from_files(files.clone()), volume, 1 << 20).err().unwrap()
     };
     assert_eq!(open(&files, "other").kind, ErrorKind::InvalidArgument);
-    files.get_mut("state.0").unwrap()[8] = 2;
+    files.get_mut("state.0").unwrap()[8] = 3;
     assert_eq!(open(&files, "volume").kind, ErrorKind::UnsupportedVersion);
 }
 
@@ -193,12 +249,9 @@ fn full_disk_refuses_new_writes_and_keeps_outcomes_in_memory() {
     let store = MemoryStore::default();
     let mut state = open_state(&store);
     run_sync(&mut state, 1, &[0]);
-    state.enqueue_entry(create_entry(1, 1), &[], false).unwrap();
+    state.enqueue_entry(create_entry(1, 1)).unwrap();
     store.set_full(true);
-    assert_eq!(
-        state.enqueue_entry(create_entry(2, 2), &[], false).unwrap_err().kind,
-        ErrorKind::Io
-    );
+    assert_eq!(state.enqueue_entry(create_entry(2, 2)).unwrap_err().kind, ErrorKind::Io);
     state.apply_outcome(create_id(1), Outcome::Unchanged { lsn: 1, rows: Default::default() });
     let attempt = receive_sync(&mut state, 2, &[0]);
     assert_eq!(state.finish_sync(attempt).unwrap_err().kind, ErrorKind::Io);

@@ -106,9 +106,9 @@ fn move_waits_for_writes_that_the_snapshot_may_include() {
     run_sync(&mut state, 1, &[]);
     let mut sent = create_entry(1, 1);
     sent.is_sent = true;
-    state.enqueue_entry(sent, &[], false).unwrap();
+    state.enqueue_entry(sent).unwrap();
     let attempt = receive_sync(&mut state, 2, &[]);
-    state.enqueue_entry(create_entry(2, 2), &[], false).unwrap();
+    state.enqueue_entry(create_entry(2, 2)).unwrap();
     assert!(!state.can_finish_sync(&attempt));
 
     let outcome = Outcome::Committed { snapshot: create_snapshot(2).id, rows: Default::default() };
@@ -123,9 +123,9 @@ fn sync_that_began_before_a_pin_does_not_move_the_replica() {
     let mut state = open_state(&MemoryStore::default());
     let attempt = receive_sync(&mut state, 1, &[]);
     state.set_pin("jobs", Some(Default::default())).unwrap();
-    assert!(state.needs_continuation(&attempt));
+    assert!(state.needs_pin_trace(&attempt));
     let attempt = receive_sync(&mut state, 2, &[]);
-    assert!(!state.needs_continuation(&attempt));
+    assert!(!state.needs_pin_trace(&attempt));
 }
 
 #[test]
