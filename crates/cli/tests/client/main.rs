@@ -1,6 +1,7 @@
 //! The Rust client against a running cluster, with faults injected between the two.
 
 mod admin_duplicates;
+mod conflicts;
 mod copies;
 mod faults;
 mod link;
@@ -13,4 +14,5 @@ mod retention;
 mod rowids;
 mod settings;
 mod support;
+mod uploads;
 mod writes;

@@ -31,6 +31,15 @@ fn run_examples(config_path: &Path, directory: &Path, volume: &str) -> Result<()
     assert_eq!(replica.query(my_jobs, params![8])?.view.included_write_count, 1);
 
     replica.set_offline(false);
+    replica.sync()?;
+    for conflict in replica.list_conflicts()? {
+        for column in conflict.rows.iter().flat_map(|row| &row.columns) {
+            let ColumnConflict { name, base, mine, theirs } = column;
+            println!("{name}: was {base}, mine is {mine}, theirs is {theirs}");
+        }
+        replica.resolve_conflict(&conflict.token, &Resolution::KeepMine)?;
+    }
+
     for write in replica.sync()?.refused {
         println!("{:?} was not applied: {:?}", write.script, write.error);
         replica.discard_write(write.transaction_id)?;
@@ -56,6 +65,13 @@ fn run_examples(config_path: &Path, directory: &Path, volume: &str) -> Result<()
     transaction.execute("UPDATE job SET owner = ? WHERE id = 10", params![8])?;
     transaction.execute("INSERT INTO note VALUES (NULL, 10, 'reassigned')", &[])?;
     transaction.commit()?;
+
+    let photo = vec![7; 100_000];
+    let options = WriteOptions { is_background: true, ..WriteOptions::default() };
+    let add_photo = parse_script("UPDATE job SET detail = ? WHERE id = 8", params![photo]);
+    let pending = replica.queue_script(&add_photo, &options)?;
+    assert!(replica.get_upload_progress().total_bytes > 0);
+    pending.wait()?;
 
     let migration = WriteOptions { reserve: true, ..WriteOptions::default() };
     replica.execute("CREATE INDEX note_by_job ON note (job_id)", &[], &migration)?;

@@ -1,4 +1,4 @@
-//! Offline writes: queueing, conflicts, blocking, retrying and provisional rowids.
+//! Offline writes: queueing, conflicts, blocking and retrying.
 
 use lazypage_client::{
     ErrorKind, ReadOptions, Value, WriteMode, WriteOptions, WriteState, WriteStatus, params,
@@ -73,17 +73,19 @@ fn refusal_blocks_dependent_writes_until_it_is_forced() {
     let volume = Volume::create(JOBS_SQL);
     let device = volume.create_device().download_all();
     let first = device.queue_sql(EDIT_SQL, WriteMode::Checked);
-    let dependent = device.queue_sql(&format_increment(1), WriteMode::Checked);
+    let sql = "UPDATE job SET status = upper(status) WHERE id = 1";
+    let dependent = device.queue_sql(sql, WriteMode::Checked);
+    device.queue_sql(&format_increment(1), WriteMode::Checked);
     device.queue_sql(&format_increment(2), WriteMode::Checked);
     volume.commit_sql("UPDATE job SET status = 'moved' WHERE id = 1");
-    assert_eq!(device.sync().unwrap().committed.len(), 1);
+    assert_eq!(device.sync().unwrap().committed.len(), 2);
     assert_eq!(device.list_states(), [WriteState::Refused, WriteState::Blocked]);
 
     device.force_write(first).unwrap();
     device.retry_write(dependent).unwrap();
     assert_eq!(device.sync().unwrap().refused, []);
     let sql = "SELECT group_concat(status || visits) FROM job WHERE id <= 2";
-    assert_eq!(volume.read_verified(sql), "done1,open1".into());
+    assert_eq!(volume.read_verified(sql), "DONE1,open1".into());
 }
 
 #[test]
@@ -159,7 +161,7 @@ fn writes_without_resident_pages_block_their_dependents_and_can_be_retried() {
         assert_eq!(device.list_states(), [WriteState::Refused, WriteState::Blocked]);
         let operations = device.link.take_operations();
         assert_eq!(
-            operations.iter().any(|it| matches!(it, Operation::Record { .. })),
+            operations.iter().any(|it| matches!(it, Operation::Fetch { .. })),
             filler_count > 0
         );
 
@@ -195,9 +197,9 @@ fn rowid_that_the_application_saw_never_means_another_row() {
         device.set_offline(false);
 
         let report = device.sync().unwrap();
-        assert!(!report.refused.is_empty(), "{mode:?}");
-        let is_committed = is_sent && mode != WriteMode::Strict;
-        assert_eq!(report.reassigned_rowids.len(), usize::from(is_committed));
+        assert_eq!(report.refused.is_empty(), mode != WriteMode::Strict, "{mode:?}");
+        let note_count = volume.read_verified("SELECT count(*) FROM note");
+        assert_eq!(note_count, (mode != WriteMode::Strict).into());
         let sql = "SELECT count(*) FROM note JOIN job ON job.id = job_id WHERE status <> 'mine'";
         assert_eq!(volume.read_verified(sql), 0.into(), "{mode:?}");
     }

@@ -1,0 +1,211 @@
+//! Conflicts by row and column, and their resolution.
+
+use lazypage_client::{
+    ColumnConflict, ErrorKind, Resolution, Value, WriteConflict, WriteMode, WriteOptions,
+    WriteState, params,
+};
+
+use crate::support::*;
+
+const SCHEMA_SQL: &str = "
+    CREATE TABLE job (id INTEGER PRIMARY KEY, status TEXT, hours INTEGER, note TEXT);
+    CREATE TABLE event (id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job, text TEXT);
+    CREATE TABLE setting (name TEXT PRIMARY KEY, value) WITHOUT ROWID;
+    INSERT INTO job VALUES (1, 'open', 0, ''), (2, 'open', 0, '');";
+const JOB_SQL: &str = "SELECT status || ',' || hours || ',' || note FROM job WHERE id = 1";
+
+/// Queues `edits` on a new device, commits `rival_sql` from another, and syncs the first.
+fn run_race(
+    schema_sql: &str,
+    mode: WriteMode,
+    edits: &[&str],
+    rival_sql: &str,
+) -> (Volume, Device) {
+    let volume = Volume::create(schema_sql);
+    let device = volume.create_device().download_all();
+    edits.iter().for_each(|sql| _ = device.queue_sql(sql, mode));
+    volume.commit_sql(rival_sql);
+    device.sync().unwrap();
+    (volume, device)
+}
+
+fn get_only_conflict(device: &Device) -> WriteConflict {
+    let [conflict] = device.list_conflicts().unwrap().try_into().unwrap();
+    conflict
+}
+
+fn resolve_and_sync(device: &Device, resolution: &Resolution) {
+    let token = get_only_conflict(device).token.to_string().parse().unwrap();
+    device.resolve_conflict(&token, resolution).unwrap();
+    assert_eq!(device.sync().unwrap().refused, []);
+}
+
+#[test]
+fn edits_of_one_value_are_one_conflict_and_each_resolution_keeps_the_other_changes() {
+    let edits = [
+        "UPDATE job SET status = 'on site', note = 'gate' WHERE id = 1; \
+         INSERT INTO event (job_id, text) VALUES (1, 'arrived')",
+        "UPDATE job SET hours = 2 WHERE id = 1",
+        "UPDATE job SET status = 'done' WHERE id = 1",
+        "UPDATE job SET note = note || ' code' WHERE id = 1",
+    ];
+    let merged = Resolution::Values(vec![("status".into(), "review".into())]);
+    for mode in [WriteMode::Checked, WriteMode::Strict] {
+        for (resolution, expected) in [
+            (Resolution::KeepMine, "done,2,gate code"),
+            (Resolution::KeepTheirs, "cancelled,2,gate code"),
+            (merged.clone(), "review,2,gate code"),
+        ] {
+            let rival_sql = "UPDATE job SET status = 'cancelled' WHERE id = 1";
+            let (volume, device) = run_race(SCHEMA_SQL, mode, &edits, rival_sql);
+            let conflict = get_only_conflict(&device);
+            let [row] = &conflict.rows[..] else { panic!("{conflict:?}") };
+            assert_eq!((&row.table[..], &row.key[0].1), ("job", &1.into()));
+            let [base, mine, theirs] = ["open", "done", "cancelled"].map(Value::from);
+            assert_eq!(row.columns, [ColumnConflict { name: "status".into(), base, mine, theirs }]);
+            assert_eq!(conflict.blocked_ids.len(), if mode == WriteMode::Strict { 3 } else { 2 });
+
+            device.resolve_conflict(&conflict.token, &resolution).unwrap();
+            device.set_offline(true);
+            assert_eq!(device.read_value(JOB_SQL), expected.into(), "{mode:?}");
+            let device = volume.copy_device(&device);
+            assert_eq!(device.sync().unwrap().refused, []);
+            assert_eq!(volume.read_verified(JOB_SQL), expected.into(), "{mode:?}");
+            assert_eq!(volume.read_verified("SELECT count(*) FROM event"), 1.into());
+        }
+    }
+}
+
+#[test]
+fn keep_mine_never_overwrites_a_value_that_was_not_shown() {
+    let edits = ["UPDATE job SET hours = hours + 2 WHERE id = 1"];
+    let set_hours = |hours| format!("UPDATE job SET hours = {hours} WHERE id = 1");
+    let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &edits, &set_hours(5));
+    let get_theirs = |conflict: &WriteConflict| conflict.rows[0].columns[0].theirs.clone();
+
+    let shown = get_only_conflict(&device);
+    volume.commit_sql(&set_hours(6));
+    device.sync().unwrap();
+    let error = device.resolve_conflict(&shown.token, &Resolution::KeepMine).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Conflict);
+
+    let shown = get_only_conflict(&device);
+    assert_eq!(get_theirs(&shown), 6.into());
+    device.resolve_conflict(&shown.token, &Resolution::KeepMine).unwrap();
+    volume.commit_sql(&set_hours(7));
+    assert_eq!(device.sync().unwrap().refused.len(), 1);
+    assert_eq!(get_theirs(&get_only_conflict(&device)), 7.into());
+
+    resolve_and_sync(&device, &Resolution::KeepMine);
+    assert_eq!(volume.read_verified(JOB_SQL), "open,2,".into());
+}
+
+#[test]
+fn resolved_insert_keeps_the_rowid_that_a_blocked_write_names() {
+    let volume = Volume::create(SCHEMA_SQL);
+    let device = volume.create_device().download_all();
+    device.set_offline(true);
+    let sql = "UPDATE job SET status = 'split' WHERE id = 1; \
+               INSERT INTO job (status) VALUES ('follow-up') RETURNING id";
+    let job_id = device.execute(sql, &[], &WriteOptions::default()).unwrap().rows.rows.remove(0);
+    let sql = "INSERT INTO event (job_id, text) VALUES (?, 'created')";
+    device.execute(sql, &job_id, &WriteOptions::default()).unwrap();
+    volume.commit_sql(
+        "UPDATE job SET status = 'x' WHERE id = 1; INSERT INTO job (status) VALUES ('y')",
+    );
+    device.set_offline(false);
+    device.sync().unwrap();
+    assert_eq!(device.list_states(), [WriteState::Refused, WriteState::Blocked]);
+
+    resolve_and_sync(&device, &Resolution::KeepTheirs);
+    let sql = "SELECT status FROM event JOIN job ON job.id = job_id";
+    assert_eq!(volume.read_verified(sql), "follow-up".into());
+}
+
+#[test]
+fn deletions_and_inserts_of_one_key_are_resolved() {
+    const ROWS_SQL: &str = "SELECT coalesce((SELECT status FROM job WHERE id = 1), 'none') \
+                            || coalesce((SELECT value FROM setting), '')";
+    let (update, delete) =
+        ("UPDATE job SET status = 'x' WHERE id = 1", "DELETE FROM job WHERE id = 1");
+    let inserts = ["'a'", "'b'"].map(|it| format!("INSERT INTO setting VALUES ('unit', {it})"));
+    for (edit, rival_sql, resolution, expected) in [
+        (delete, update, Resolution::KeepMine, "none"),
+        (delete, update, Resolution::KeepTheirs, "x"),
+        (delete, delete, Resolution::KeepMine, "none"),
+        (update, delete, Resolution::KeepTheirs, "none"),
+        (&inserts[0], &inserts[1], Resolution::KeepMine, "opena"),
+        (&inserts[0], &inserts[1], Resolution::KeepTheirs, "openb"),
+    ] {
+        let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &[edit], rival_sql);
+        let conflict = get_only_conflict(&device);
+        let row = &conflict.rows[0];
+        assert_eq!(
+            [row.is_deleted_by_me, row.is_deleted_by_them],
+            [edit, rival_sql].map(|it| it == delete)
+        );
+        if (edit, rival_sql) == (update, delete) {
+            let error =
+                device.resolve_conflict(&conflict.token, &Resolution::KeepMine).unwrap_err();
+            assert_eq!(error.kind, ErrorKind::InvalidArgument);
+        }
+        resolve_and_sync(&device, &resolution);
+        assert_eq!(volume.read_verified(ROWS_SQL), expected.into(), "{edit}, {resolution:?}");
+    }
+}
+
+#[test]
+fn conflict_in_a_trigger_is_resolved_and_the_trigger_runs_once() {
+    let schema_sql = format!(
+        "{SCHEMA_SQL} CREATE TRIGGER count_edit AFTER UPDATE OF status, note ON job BEGIN
+             UPDATE job SET hours = hours + 1 WHERE id = NEW.id; END;"
+    );
+    let edits = ["UPDATE job SET status = 'done' WHERE id = 1"];
+    let rival_sql = "UPDATE job SET note = 'late' WHERE id = 1";
+    let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &edits, rival_sql);
+    assert_eq!(get_only_conflict(&device).rows, []);
+    resolve_and_sync(&device, &Resolution::KeepMine);
+    assert_eq!(volume.read_verified(JOB_SQL), "done,2,late".into());
+}
+
+#[test]
+fn strict_insert_whose_rowid_is_taken_never_gives_its_child_to_another_row() {
+    let edits = [
+        "INSERT INTO job (status) VALUES ('mine')",
+        "INSERT INTO event (job_id, text) VALUES (3, 'for mine')",
+    ];
+    let rival_sql = "INSERT INTO job (status) VALUES ('theirs')";
+    let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Strict, &edits, rival_sql);
+    for _ in 0..2 {
+        device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
+        device.sync().unwrap();
+    }
+    for write in device.list_outbox() {
+        device.force_write(write.transaction_id).unwrap();
+    }
+    assert_eq!(device.sync().unwrap().refused.len(), 2);
+    let sql = "SELECT status || (SELECT count(*) FROM event) FROM job WHERE id = 3";
+    assert_eq!(volume.read_verified(sql), "theirs0".into());
+}
+
+#[test]
+fn corrections_on_one_screen_conflict_only_with_other_devices() {
+    for (mode, is_offline) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        let volume = Volume::create(SCHEMA_SQL);
+        let device = volume.create_device().download_all();
+        let screen = device.query("SELECT hours FROM job WHERE id = 1", &[]).unwrap();
+        let options = WriteOptions::based_on(screen.read_token).with_mode(mode);
+        let set_hours = |device: &Device, hours: i64| {
+            device.execute("UPDATE job SET hours = ? WHERE id = 1", params![hours], &options)
+        };
+        device.set_offline(is_offline);
+        [2, 0, 3].into_iter().for_each(|hours| _ = set_hours(&device, hours).unwrap());
+
+        let device = volume.copy_device(&device);
+        assert_eq!(device.sync().unwrap().refused, [], "{mode:?}");
+        set_hours(&device, 4).unwrap();
+        volume.commit_sql("UPDATE job SET hours = 9 WHERE id = 1");
+        device.sync().unwrap();
+        assert_eq!(set_hours(&device, 5).unwrap_err().kind, ErrorKind::Conflict, "{mode:?}");
+    }
+}
