@@ -36,7 +36,7 @@ use self::{
     value_staging::{ValueCall, ValueStaging},
 };
 use crate::{
-    Backoff, OutboxEntry, Platform, ReplicaState,
+    Backoff, Platform, ReplicaState,
     upload::{Batch, UploadStatus, UploadStep},
 };
 
@@ -204,11 +204,10 @@ impl Device {
         if self.access == Some(Access::Submit) {
             self.cancel_strict_writes();
         }
-        let is_staged =
-            |entry: &OutboxEntry| self.values.is_staged(entry) || self.pages.is_staged(entry);
         let step = self.state.plan_upload(&UploadStatus {
             in_flight: &self.in_flight,
-            is_staged: &is_staged,
+            has_values: &|entry| self.values.is_staged(entry),
+            has_chunks: &|entry| self.pages.is_staged(entry),
             isolated_sequence: self.isolated_sequence,
             unrecordable_sequence: self.unrecordable_sequence,
         });

@@ -246,8 +246,8 @@ impl OutboxEntry {
 
     /// Returns the extent whose values must be staged before the entry is sent.
     pub(crate) fn get_staged_extent(&self) -> Option<&Extent> {
-        let is_sent_as_script = self.is_queued() && self.pages.is_none();
-        self.get_extent().filter(|extent| is_sent_as_script && !extent.values.is_empty())
+        let uses_values = self.is_queued() && self.pages.as_ref().is_none_or(|it| it.has_splices());
+        self.get_extent().filter(|extent| uses_values && !extent.values.is_empty())
     }
 
     /// Returns whether chunks of its pages must be staged before it is sent.

@@ -12,12 +12,13 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Error, ErrorKind, Outcome, Result, TransactionId, bail, error, limits::check_limit,
-    script::Script,
+    script::Script, wire::MAX_STAGED_SCRIPT_BYTES,
 };
 
 use crate::{
-    EntryState, OutboxEntry, ReplicaState, UploadProgress, WriteMode, dependencies::Footprint,
-    entry::is_rowid_collision, ledger::Change, read_tokens::list_successor_changes,
+    EntryState, OutboxEntry, PageWrite, ReplicaState, UploadProgress, WriteMode,
+    dependencies::Footprint, entry::is_rowid_collision, ledger::Change,
+    read_tokens::list_successor_changes, script_file::Extent,
 };
 
 const MAX_ENTRY_COUNT: usize = 250_000;
@@ -166,11 +167,32 @@ impl ReplicaState {
             let (stored, byte_count) = self.script_file.store_script(script, is_uploaded)?;
             (entry.stored_script, entry.byte_count) = (Some(stored), byte_count);
         }
+        if let Some(pages) = self.splice_parameters(entry)? {
+            entry.pages = Some(Arc::new(pages));
+        }
         if let Some(pages) = &entry.pages {
-            entry.byte_count = pages.count_upload_bytes();
+            let value_bytes = entry.get_staged_extent().map_or(0, Extent::count_value_bytes);
+            entry.byte_count = pages.count_upload_bytes() + value_bytes as usize;
         }
         entry.is_sent &= entry.get_staged_extent().is_none();
         Ok(())
+    }
+
+    /// Returns the pages of `entry` with its large parameters spliced in, if that saves an upload.
+    fn splice_parameters(&self, entry: &OutboxEntry) -> Result<Option<PageWrite>> {
+        let is_spliceable =
+            |pages: &&PageWrite| pages.get_chunk_count() > 0 && !pages.has_splices();
+        let is_stageable = |extent: &&Extent| {
+            (1..=MAX_STAGED_SCRIPT_BYTES as u64).contains(&extent.count_value_bytes())
+        };
+        let (pages, extent) = (entry.pages.as_deref(), entry.get_extent());
+        let Some((pages, extent)) = pages.filter(is_spliceable).zip(extent.filter(is_stageable))
+        else {
+            return Ok(None);
+        };
+        let values = (extent.iterate_values())
+            .map(|(offset, value)| (value, move || self.script_file.read_value(offset, value)));
+        pages.splice_values(values, &self.get_spill_file())
     }
 
     /// Stores `entry` durably, last. It depends on the queued entries whose changes it uses.

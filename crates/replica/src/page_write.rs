@@ -2,14 +2,17 @@
 //!
 //! Chunk boundaries depend on the write alone, so an upload resumes after a restart.
 
+mod splice;
+
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, PageContent, PageDelta, PageIndex, PageSize, Result,
     SnapshotId, TransactionId,
     script::RowidChanges,
-    wire::{Chunk, PageCommit},
+    wire::{Chunk, OVERFLOW_HEADER_BYTES, Operation, PageCommit, SplicedPages},
 };
 use serde::{Deserialize, Serialize};
 
+use self::splice::Splice;
 use crate::{
     cache::Page,
     overlay::{Overlay, SpillFile, StoredPage},
@@ -24,6 +27,8 @@ const MIN_CHUNK_BYTES: usize = 64 << 10;
 const MAX_CHUNK_BYTES: usize = 4 << 20;
 const PREFERRED_CHUNK_COUNT: usize = 256;
 
+type PageList = [(PageIndex, StoredPage)];
+
 /// The pages of one commit.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct PageWrite {
@@ -32,7 +37,9 @@ pub struct PageWrite {
     page_size: PageSize,
     page_count: u32,
     content_digest: ContentDigest,
+    /// The pages that are sent as they are, ascending, and then those of each of `splices`.
     pages: Vec<(PageIndex, StoredPage)>,
+    splices: Vec<Splice>,
     /// The pages as they are sent, unless they are staged.
     inline_pages: Option<Vec<(PageIndex, PageContent)>>,
     /// The rowids that the write inserted and deleted. They are unknown unless the caller sets them.
@@ -60,6 +67,7 @@ impl From<PageWriteVersion1> for PageWrite {
             page_count: old.page_count,
             content_digest: old.content_digest,
             pages: old.pages,
+            splices: Vec::new(),
             inline_pages: old.inline_pages,
             rowid_changes: RowidChanges::default(),
             user_version: None,
@@ -112,6 +120,7 @@ impl PageWrite {
             page_count,
             content_digest,
             pages: pages.into_iter().collect(),
+            splices: Vec::new(),
             inline_pages: is_inline.then_some(inline_pages),
             rowid_changes: RowidChanges::default(),
             user_version: None,
@@ -142,7 +151,7 @@ impl PageWrite {
     pub(crate) fn count_upload_bytes(&self) -> usize {
         match &self.inline_pages {
             Some(pages) => pages.iter().map(|(_, page)| page.get_byte_count()).sum(),
-            None => self.pages.len().saturating_mul(self.page_size.as_usize()),
+            None => self.count_plain_pages().saturating_mul(self.page_size.as_usize()),
         }
     }
 
@@ -150,9 +159,37 @@ impl PageWrite {
         lazypage_core::count_message_bytes(self)
     }
 
+    /// Returns whether values must be staged before its chunks.
+    pub(crate) fn has_splices(&self) -> bool {
+        !self.splices.is_empty()
+    }
+
+    /// Returns the number of pages that are not spliced.
+    fn count_plain_pages(&self) -> usize {
+        self.pages.len().saturating_sub(self.splices.iter().map(|it| it.offsets.len()).sum())
+    }
+
+    fn count_plain_chunks(&self) -> usize {
+        self.count_plain_pages().div_ceil(self.get_chunk_page_count())
+    }
+
+    /// Returns the pages of one chunk, and its splice if it has one.
+    fn find_chunk(&self, chunk_index: u32) -> Option<(&PageList, Option<&Splice>)> {
+        let (plain, spliced) = self.pages.split_at(self.count_plain_pages());
+        let Some(position) = (chunk_index as usize).checked_sub(self.count_plain_chunks()) else {
+            return Some((
+                plain.chunks(self.get_chunk_page_count()).nth(chunk_index as usize)?,
+                None,
+            ));
+        };
+        let splice = self.splices.get(position)?;
+        let start: usize = self.splices[..position].iter().map(|it| it.offsets.len()).sum();
+        Some((spliced.get(start..start + splice.offsets.len())?, Some(splice)))
+    }
+
     fn get_chunk_page_count(&self) -> usize {
         let page_bytes = self.page_size.as_usize();
-        (self.pages.len() / PREFERRED_CHUNK_COUNT)
+        (self.count_plain_pages() / PREFERRED_CHUNK_COUNT)
             .clamp(MIN_CHUNK_BYTES / page_bytes, MAX_CHUNK_BYTES / page_bytes)
     }
 
@@ -160,13 +197,13 @@ impl PageWrite {
     pub fn get_chunk_count(&self) -> u32 {
         match self.inline_pages {
             Some(_) => 0,
-            None => self.pages.len().div_ceil(self.get_chunk_page_count()) as u32,
+            None => (self.count_plain_chunks() + self.splices.len()) as u32,
         }
     }
 
     /// Reads the pages of one chunk, as the versions that the commit makes.
     pub fn read_chunk_pages(&self, chunk_index: u32, spill_file: &SpillFile) -> Result<Vec<Page>> {
-        let chunk = self.pages.chunks(self.get_chunk_page_count()).nth(chunk_index as usize);
+        let chunk = self.find_chunk(chunk_index).map(|(pages, _)| pages);
         let read_page = |(index, stored): &(PageIndex, StoredPage)| {
             let mut content = vec![0; self.page_size.as_usize()];
             spill_file.read_page(stored, &mut content)?;
@@ -175,23 +212,41 @@ impl PageWrite {
         chunk.unwrap_or_default().iter().map(read_page).collect()
     }
 
-    /// Returns the chunk to stage, or `None` if it has the digest `staged`.
-    pub fn build_chunk(
+    /// Returns the request that stages a chunk, or `None` if the chunk has the digest `staged`.
+    pub(crate) fn build_chunk(
         &self,
         transaction_id: TransactionId,
         chunk_index: u32,
         staged: Option<ContentDigest>,
         spill_file: &SpillFile,
-    ) -> Result<Option<Chunk>> {
+    ) -> Result<Option<Operation>> {
         let pages = self.read_chunk_pages(chunk_index, spill_file)?;
         let mut digest = ContentDigest::default();
         pages.iter().for_each(|page| digest.add_page(page.index, &page.content));
-        let compress = |page: &Page| (page.index, CompressedPage::compress(&page.content));
-        Ok((staged != Some(digest)).then(|| Chunk {
+        if staged == Some(digest) {
+            return Ok(None);
+        }
+        let chunk = Chunk {
             transaction_id,
             base_lsn: self.base.lsn,
             index: chunk_index,
-            pages: pages.iter().map(compress).collect(),
+            pages: Vec::new(),
+        };
+        let Some((_, Some(splice))) = self.find_chunk(chunk_index) else {
+            let compress = |page: &Page| (page.index, CompressedPage::compress(&page.content));
+            return Ok(Some(Operation::Stage(Chunk {
+                pages: pages.iter().map(compress).collect(),
+                ..chunk
+            })));
+        };
+        let describe_page = |(page, offset): (&Page, &u32)| {
+            let header: [u8; OVERFLOW_HEADER_BYTES] = std::array::from_fn(|it| page.content[it]);
+            (page.index, header, *offset)
+        };
+        let pages = pages.iter().zip(&splice.offsets).map(describe_page).collect();
+        Ok(Some(Operation::StageSpliced {
+            chunk,
+            spliced: SplicedPages { value: splice.value, pages },
         }))
     }
 

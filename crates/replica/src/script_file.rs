@@ -106,7 +106,7 @@ impl ScriptFile {
         if parameters.is_empty() && skeleton.len() <= MAX_JOURNAL_SCRIPT_BYTES {
             return Ok((StoredScript::Journal(skeleton.into()), wire_bytes));
         }
-        let is_skeleton_staged = wire_bytes > MAX_INLINE_SKELETON_BYTES;
+        let is_skeleton_staged = is_uploaded && wire_bytes > MAX_INLINE_SKELETON_BYTES;
         let mut extent = Extent {
             offset: self.length,
             parameter_positions: parameters.iter().map(|(position, _)| *position).collect(),
@@ -173,7 +173,7 @@ impl ScriptFile {
         decode_value(&bytes)
     }
 
-    fn read_value(&self, offset: u64, value: StagedValue) -> Result<Vec<u8>> {
+    pub fn read_value(&self, offset: u64, value: StagedValue) -> Result<Vec<u8>> {
         let bytes = self.read_bytes(offset, value.value_bytes as usize)?;
         if Digest::hash_bytes(&bytes) != value.digest {
             bail!(Corrupt, "the value at offset {offset} of file outbox is damaged");

@@ -61,8 +61,9 @@ pub(crate) struct Batch {
 /// What the plan needs to know about the calls in progress.
 pub(crate) struct UploadStatus<'a> {
     pub in_flight: &'a HashSet<TransactionId>,
-    /// Returns whether the servers have all values or page chunks of the entry.
-    pub is_staged: &'a dyn Fn(&OutboxEntry) -> bool,
+    /// Return whether the servers have all values, and all page chunks, of the entry.
+    pub has_values: &'a dyn Fn(&OutboxEntry) -> bool,
+    pub has_chunks: &'a dyn Fn(&OutboxEntry) -> bool,
     /// The entries up to this sequence are sent singly, since a request with them was rejected.
     pub isolated_sequence: u64,
     /// The device has failed to record the entries up to this sequence, so the server does.
@@ -83,7 +84,7 @@ impl ReplicaState {
                 earlier.push(entry);
                 continue;
             }
-            let lacks_values = entry.get_staged_extent().is_some() && !(status.is_staged)(entry);
+            let lacks_values = entry.get_staged_extent().is_some() && !(status.has_values)(entry);
             let is_waiting = lacks_values
                 || (entry.is_queued()
                     && entry.requires.iter().any(|it| overtaken_ids.contains(it)));
@@ -96,7 +97,7 @@ impl ReplicaState {
                 continue;
             }
             if let Some(pages) = entry.pages.clone().filter(|_| entry.has_staged_pages())
-                && !(status.is_staged)(entry)
+                && !(status.has_chunks)(entry)
             {
                 obstacle = Some(match earlier.is_empty() {
                     true => UploadStep::StagePages(entry.get_id(), pages),

@@ -85,6 +85,19 @@ fn photo_is_uploaded_once_across_cut_wakes_and_a_conflict() {
 }
 
 #[test]
+fn strict_photo_is_not_uploaded_again_after_a_stale_base() {
+    let volume = Volume::create(JOBS_SQL);
+    let (device, photo) = (volume.create_device().download_all(), create_photo(1_000_000));
+    volume.commit_sql(&format_increment(2));
+    let options = WriteOptions { retry: true, ..create_options(WriteMode::Strict) };
+    let result = device.execute(PHOTO_SQL, params![&photo[..]], &options).unwrap();
+    assert_eq!(result.attempt_count, 2);
+    assert!(result.statistics.bytes_up < 1_200_000, "{:?}", result.statistics);
+    assert_eq!(volume.read_verified("SELECT length(text) FROM note"), 1_000_000.into());
+    assert_eq!(volume.create_device().read_value("SELECT text FROM note"), photo.into());
+}
+
+#[test]
 fn transaction_of_100_megabytes_commits_with_a_submit_token_and_frees_its_space() {
     let volume = Volume::create(JOBS_SQL);
     let directory = tempfile::tempdir().unwrap();

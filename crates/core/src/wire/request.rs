@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterOperation, StagedScript, ValueChunk, VolumeAdminOperation};
+use super::{ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdminOperation};
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, PageContent, PageIndex, PageSet,
     SnapshotHash, SnapshotId, TransactionId, VolumeId,
@@ -68,6 +68,12 @@ pub enum Operation {
     StageValue(ValueChunk),
     /// One `StagedValues`, for the values with these digests.
     ListStagedValues(Vec<Digest>),
+    /// Like `Stage`, for a chunk whose pages are `spliced` instead of its own. `NotResident` if the
+    /// value is not staged.
+    StageSpliced {
+        chunk: Chunk,
+        spliced: SplicedPages,
+    },
 }
 
 /// Uploads writes, then optionally waits for a reservation, then optionally syncs.

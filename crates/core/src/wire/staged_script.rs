@@ -8,10 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Result, bail, count_message_bytes,
+    CompressedPage, Digest, PageIndex, PageSize, Result, bail, count_message_bytes,
     decoded_size::limit_decoded_size,
     error,
-    limits::{MAX_SCRIPT_BYTES, check_limit},
+    limits::{MAX_CHUNK_BYTES, MAX_SCRIPT_BYTES, check_limit},
     script::{Script, Value},
 };
 
@@ -54,6 +54,43 @@ pub struct StagedScript {
     pub values: Vec<StagedValue>,
     /// The encoded skeleton, or no bytes.
     pub inline_skeleton: Bytes,
+}
+
+/// The bytes of a spliced page that precede its slice.
+pub const OVERFLOW_HEADER_BYTES: usize = 4;
+
+/// Pages of a `strict` write that each consist of a header and a slice of one staged value.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SplicedPages {
+    pub value: StagedValue,
+    /// The index, the header and the slice's offset of each page, in ascending order of index.
+    pub pages: Vec<(PageIndex, [u8; OVERFLOW_HEADER_BYTES], u32)>,
+}
+
+impl SplicedPages {
+    /// Returns the pages. `content` is the verified bytes of [`Self::value`].
+    pub fn build_pages(
+        &self,
+        content: &[u8],
+        page_size: PageSize,
+    ) -> Result<Vec<(PageIndex, CompressedPage)>> {
+        let byte_count = self.pages.len().saturating_mul(page_size.as_usize());
+        check_limit("the size of the spliced pages in bytes", byte_count, MAX_CHUNK_BYTES)?;
+        let slice_bytes = page_size.as_usize() - OVERFLOW_HEADER_BYTES;
+        let build_page =
+            |&(index, header, offset): &(PageIndex, [u8; OVERFLOW_HEADER_BYTES], u32)| {
+                let Some(slice) =
+                    content.get(offset as usize..).and_then(|it| it.get(..slice_bytes))
+                else {
+                    bail!(
+                        InvalidArgument,
+                        "the slice of page {index} at offset {offset} is past its value"
+                    );
+                };
+                Ok((index, CompressedPage::compress(&[&header, slice].concat())))
+            };
+        self.pages.iter().map(build_page).collect()
+    }
 }
 
 fn iterate_parameters(script: &mut Script) -> impl Iterator<Item = &mut Value> {

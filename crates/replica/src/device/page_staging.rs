@@ -87,7 +87,7 @@ impl Device {
                 staging.in_flight_count += 1;
                 let call =
                     CallState::Page(PageCall { generation: staging.generation, listed: None });
-                return Ok(Some(self.register_call(call, Operation::Stage(chunk), true)));
+                return Ok(Some(self.register_call(call, chunk, true)));
             }
         }
         Ok(if staging.in_flight_count == 0 { self.end_page_staging() } else { None })
@@ -110,8 +110,10 @@ impl Device {
         }
         staging.in_flight_count -= 1;
         let staged_count = u64::from(staging.next_index) - staging.in_flight_count as u64;
-        let total_bytes = self.state.find_entry(id).map_or(0, |entry| entry.byte_count as u64);
-        let staged_bytes = total_bytes * staged_count / u64::from(staging.chunk_count);
+        let Some(entry) = self.state.find_entry(id) else { return };
+        let page_bytes = entry.pages.as_ref().map_or(0, |pages| pages.count_upload_bytes() as u64);
+        let value_bytes = (entry.byte_count as u64).saturating_sub(page_bytes);
+        let staged_bytes = value_bytes + page_bytes * staged_count / u64::from(staging.chunk_count);
         self.state.ledger.append_change(Change::EntryStaged(id, staged_bytes));
         self.record_progress(1);
     }
@@ -124,7 +126,9 @@ impl Device {
             staging.is_complete = true;
         } else {
             staging.forget_write(id);
-            if !(is_rejection(&error) && self.state.cancel_entry(id, error.clone())) {
+            if error.kind == ErrorKind::NotResident {
+                self.restage_values(id, error);
+            } else if !(is_rejection(&error) && self.state.cancel_entry(id, error.clone())) {
                 self.record_failure(error);
             }
         }

@@ -79,12 +79,12 @@ fn count_chunk_bytes(value: StagedValue, first_index: u32, chunk_count: usize) -
 }
 
 impl ValueStaging {
-    /// Returns whether the servers have every value of `entry`, which is sent as a script.
+    /// Returns whether the servers have every value of `entry`.
     pub fn is_staged(&self, entry: &OutboxEntry) -> bool {
         let is_stored = |value: &StagedValue| {
             self.uploads.get(&value.digest).is_some_and(|upload| upload.missing_bytes == 0)
         };
-        entry.pages.is_none() && list_values(entry).iter().all(is_stored)
+        list_values(entry).iter().all(is_stored)
     }
 
     /// Makes the next write with a stored value of `entry` list that value again.

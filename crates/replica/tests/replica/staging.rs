@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use lazypage_core::{
-    Digest, ErrorKind, PageSet, error,
+    CompressedPage, Digest, ErrorKind, PageSet, error,
     script::Script,
     wire::{Frame, Operation, VALUE_CHUNK_BYTES, WriteBody},
 };
-use lazypage_replica::{Call, MemoryStore};
+use lazypage_replica::{Call, MemoryStore, Overlay, PageWrite};
 
 use crate::support::*;
 
@@ -15,6 +15,7 @@ use crate::support::*;
 #[derive(Default)]
 struct Server {
     chunks: BTreeMap<(Digest, u32), Vec<u8>>,
+    pages: BTreeMap<u32, Vec<u8>>,
     received_bytes: usize,
     commits: Vec<(u8, Option<Script>)>,
 }
@@ -24,6 +25,15 @@ impl Server {
         let chunks = self.chunks.range((digest, 0)..=(digest, u32::MAX));
         let content: Vec<u8> = chunks.flat_map(|(_, bytes)| bytes).copied().collect();
         (Digest::hash_bytes(&content) == digest).then_some(content)
+    }
+
+    fn store_pages(&mut self, pages: Vec<(u32, CompressedPage)>) -> Vec<Frame> {
+        assert!(pages.is_sorted_by(|left, right| left.0 < right.0));
+        for (index, page) in pages {
+            let content = page.decompress(create_snapshot(1).page_size).unwrap().into();
+            assert_eq!(self.pages.insert(index, content), None);
+        }
+        Vec::new()
     }
 
     fn build_reply(&mut self, operation: Operation) -> Vec<Frame> {
@@ -42,6 +52,17 @@ impl Server {
                     self.chunks.insert((chunk.digest, index), bytes.to_vec());
                 }
                 Vec::new()
+            }
+            Operation::ListStagedChunks { .. } => vec![Frame::StagedChunks(Vec::new())],
+            Operation::Stage(chunk) => {
+                self.received_bytes += chunk.pages.len() * PAGE_BYTES;
+                self.store_pages(chunk.pages)
+            }
+            Operation::StageSpliced { spliced, .. } => {
+                let content = self.read_value(spliced.value.digest).unwrap();
+                self.store_pages(
+                    spliced.build_pages(&content, create_snapshot(1).page_size).unwrap(),
+                )
             }
             Operation::Exchange(exchange) => {
                 let mut frames = Vec::new();
@@ -103,6 +124,33 @@ fn upload_resumes_after_every_restart_and_sends_no_chunk_twice() {
     assert!(sent_bytes.len() > 10 && sent_bytes.is_sorted_by(|left, right| left < right));
     assert!(server.received_bytes < PHOTO_BYTES + 10);
     assert_eq!(server.commits, [(1, Some(expected.to_wire()))]);
+}
+
+#[test]
+fn strict_write_names_its_photo_and_its_pages_are_rebuilt_exactly() {
+    let mut driver = Driver::create(&MemoryStore::default(), []);
+    let photo: Vec<u8> = (0..300).flat_map(|index| create_content(index, index.into())).collect();
+    let snapshot = create_snapshot(1);
+    let spill_file = driver.device.state.get_spill_file();
+    let (mut overlay, mut expected) =
+        (Overlay::new(snapshot.page_size, 0, spill_file), BTreeMap::new());
+    // As in SQLite, the first bytes are in the row's page, and free pages are reused in any order.
+    for (index, slice) in (0..400u32).rev().zip(photo[77..].chunks(PAGE_BYTES - 4)) {
+        let mut page = [&index.to_be_bytes(), slice].concat();
+        page.resize(PAGE_BYTES, 0);
+        overlay.write_page(index, &page).unwrap();
+        expected.insert(index, page);
+    }
+    let mut script = create_script(1);
+    script.statements[0].parameters.push(photo.clone().into());
+    let mut entry = create_script_entry(1, script);
+    entry.pages = Some(PageWrite::build(snapshot.id, &overlay, |_, _| false).unwrap().into());
+    driver.device.state.enqueue_entry(entry).unwrap();
+
+    let mut server = Server::default();
+    server.serve_calls(&mut driver, 100);
+    assert_eq!((server.list_commit_numbers(), &server.pages), (vec![1], &expected));
+    assert!(server.received_bytes < photo.len() + 2 * PAGE_BYTES);
 }
 
 #[test]
