@@ -1,6 +1,7 @@
 //! The JSON forms of values, scripts and reports, shared by the command line and the bindings.
 //!
 //! A blob is `{"hex": "00ff"}`, and an infinite real is `{"real": "inf"}` or `{"real": "-inf"}`.
+//! Text that is not UTF-8 is `{"text_hex": "4de4"}`.
 
 mod report;
 mod script;
@@ -24,13 +25,24 @@ pub fn convert_value(value: &Value) -> Json {
         Value::Real(real) => json!(real),
         Value::Text(text) => json!(text),
         Value::Blob(bytes) => json!({ "hex": hex::encode(bytes) }),
+        Value::NonUtf8Text(bytes) => json!({ "text_hex": hex::encode(bytes) }),
     }
 }
 
-/// Converts a result set to `{columns, rows}`.
+/// Converts a result set to `{columns, rows}`, with `last_insert_rowid` and `is_truncated` where
+/// they apply.
 pub fn convert_rows(rows: &Rows) -> Json {
     let convert_row = |row: &Vec<Value>| row.iter().map(convert_value).collect::<Json>();
-    json!({ "columns": rows.columns, "rows": rows.rows.iter().map(convert_row).collect::<Json>() })
+    let Rows { columns, rows, last_insert_rowid, is_truncated, declared_types: _ } = rows;
+    let mut json =
+        json!({ "columns": columns, "rows": rows.iter().map(convert_row).collect::<Json>() });
+    if *last_insert_rowid != 0 {
+        json["last_insert_rowid"] = (*last_insert_rowid).into();
+    }
+    if *is_truncated {
+        json["is_truncated"] = true.into();
+    }
+    json
 }
 
 /// Parses `strict`, `checked` or `script`.
@@ -52,10 +64,14 @@ pub fn parse_value(json: &Json) -> Result<Value> {
         Json::Number(number) if number.is_f64() => number.as_f64().map(Value::Real),
         Json::Number(number) => number.as_i64().map(Value::Integer),
         Json::String(text) => Some(Value::Text(text.clone())),
-        _ => match (get_tagged_text("hex"), get_tagged_text("real")) {
-            (Some(digits), _) => hex::decode(digits).ok().map(Value::Blob),
-            (_, Some("inf")) => Some(Value::Real(f64::INFINITY)),
-            (_, Some("-inf")) => Some(Value::Real(f64::NEG_INFINITY)),
+        _ => match (get_tagged_text("hex"), get_tagged_text("text_hex"), get_tagged_text("real")) {
+            (Some(digits), ..) => hex::decode(digits).ok().map(Value::Blob),
+            (_, Some(digits), _) => hex::decode(digits).ok().map(|bytes| {
+                String::from_utf8(bytes)
+                    .map_or_else(|error| Value::NonUtf8Text(error.into_bytes()), Value::Text)
+            }),
+            (.., Some("inf")) => Some(Value::Real(f64::INFINITY)),
+            (.., Some("-inf")) => Some(Value::Real(f64::NEG_INFINITY)),
             _ => None,
         },
     };
@@ -81,6 +97,7 @@ mod tests {
             (prop::num::f64::ANY.prop_filter("NaN", |real| !real.is_nan())).prop_map(Value::Real),
             any::<String>().prop_map(Value::Text),
             any::<Vec<u8>>().prop_map(Value::Blob),
+            any::<u8>().prop_map(|byte| Value::NonUtf8Text(vec![byte, 0xff])),
         ]) {
             let json = serde_json::from_str(&convert_value(&value).to_string())?;
             prop_assert_eq!(parse_value(&json)?, value);

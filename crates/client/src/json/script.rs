@@ -3,7 +3,7 @@
 use lazypage_core::{
     Result, bail, error,
     limits::{MAX_SCRIPT_BYTES, check_limit},
-    script::{Script, Statement},
+    script::{Script, Setting, Statement, Value},
 };
 use serde::Deserialize;
 use serde_json::{Map, Value as Json, json};
@@ -12,31 +12,41 @@ use super::{convert_value, parse_value};
 
 /// The inverse of [`parse_script`].
 pub fn convert_script(script: &Script) -> Json {
+    let convert_named = |values: &[(String, Value)]| {
+        values.iter().map(|(name, value)| (name, convert_value(value))).collect::<Json>()
+    };
     let convert_statement = |statement: &Statement| {
-        json!({
+        let mut json = json!({
             "sql": statement.sql,
             "parameters": statement.parameters.iter().map(convert_value).collect::<Json>(),
             "bind": statement.bind,
             "optional": statement.optional,
-        })
+        });
+        if !statement.named_parameters.is_empty() {
+            json["named_parameters"] = convert_named(&statement.named_parameters);
+        }
+        json
     };
-    let parameters = script.parameters.iter().map(|(name, value)| (name, convert_value(value)));
-    json!({
+    let mut json = json!({
         "statements": script.statements.iter().map(convert_statement).collect::<Json>(),
-        "parameters": parameters.collect::<Json>(),
-        "foreign_keys": script.foreign_keys,
+        "parameters": convert_named(&script.parameters),
         "user_version": script.user_version,
-    })
+    });
+    for setting in Setting::ALL.into_iter().filter(|it| script.settings.is_specified(*it)) {
+        json[setting.get_name()] = script.settings.get(setting).into();
+    }
+    json
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "an object with a \"statements\" array")]
+#[derive(Default, Deserialize)]
+#[serde(expecting = "an object with a \"statements\" array")]
 struct ScriptFile {
     statements: Vec<Json>,
     #[serde(default)]
     parameters: Map<String, Json>,
-    foreign_keys: Option<bool>,
     user_version: Option<i32>,
+    #[serde(flatten)]
+    settings: Map<String, Json>,
 }
 
 #[derive(Deserialize)]
@@ -46,13 +56,16 @@ struct StatementEntry {
     #[serde(default)]
     parameters: Vec<Json>,
     #[serde(default)]
+    named_parameters: Map<String, Json>,
+    #[serde(default)]
     bind: Vec<String>,
     #[serde(default)]
     optional: bool,
 }
 
-/// Parses `{statements, parameters?, foreign_keys?, user_version?}`, or an array of statements.
-/// A statement is a string of SQL or `{sql, parameters?, bind?, optional?}`.
+/// Parses `{statements, parameters?, user_version?}`, or an array of statements. The object may
+/// also have a boolean for each [`Setting`], such as `foreign_keys`. A statement is a string of SQL
+/// or `{sql, parameters?, named_parameters?, bind?, optional?}`.
 ///
 /// The script's time and seed are left at zero.
 pub fn parse_script(text: &str) -> Result<Script> {
@@ -61,7 +74,7 @@ pub fn parse_script(text: &str) -> Result<Script> {
     let text = text.trim_start_matches('\u{feff}');
     let file: ScriptFile = if text.trim_start().starts_with('[') {
         let statements = serde_json::from_str(text).map_err(convert_cause)?;
-        ScriptFile { statements, parameters: Map::new(), foreign_keys: None, user_version: None }
+        ScriptFile { statements, ..ScriptFile::default() }
     } else {
         serde_json::from_str(text).map_err(convert_cause)?
     };
@@ -69,17 +82,26 @@ pub fn parse_script(text: &str) -> Result<Script> {
         bail!(InvalidArgument, "invalid script: it has no statement");
     }
     let mut script = Script { user_version: file.user_version, ..Script::default() };
-    script.foreign_keys = file.foreign_keys.unwrap_or(script.foreign_keys);
+    for (name, json) in &file.settings {
+        match (Setting::ALL.into_iter().find(|setting| setting.get_name() == name), json) {
+            (Some(setting), Json::Bool(value)) => script.settings.set(setting, *value),
+            (Some(_), Json::Null) => {}
+            (Some(_), _) => bail!(InvalidArgument, "invalid script: `{name}` is not a boolean"),
+            (None, _) => bail!(InvalidArgument, "invalid script: unknown field `{name}`"),
+        }
+    }
     for (index, entry) in file.statements.into_iter().enumerate() {
         let statement = parse_statement(entry).map_err(|cause| {
             error!(InvalidArgument, "invalid script: statement {index}: {}", cause.message)
         })?;
         script.statements.push(statement);
     }
-    for (name, json) in &file.parameters {
-        script.parameters.push((remove_parameter_prefix(name), parse_value(json)?));
-    }
+    script.parameters = parse_named_values(&file.parameters)?;
     Ok(script)
+}
+
+fn parse_named_values(values: &Map<String, Json>) -> Result<Vec<(String, Value)>> {
+    values.iter().map(|(name, it)| Ok((remove_parameter_prefix(name), parse_value(it)?))).collect()
 }
 
 fn parse_statement(entry: Json) -> Result<Statement> {
@@ -90,6 +112,7 @@ fn parse_statement(entry: Json) -> Result<Statement> {
         serde_json::from_value(entry).map_err(|cause| error!(InvalidArgument, "{cause}"))?;
     Ok(Statement {
         parameters: entry.parameters.iter().map(parse_value).collect::<Result<_>>()?,
+        named_parameters: parse_named_values(&entry.named_parameters)?,
         bind: entry.bind.iter().map(|name| remove_parameter_prefix(name)).collect(),
         optional: entry.optional,
         ..Statement::new(entry.sql)
@@ -105,24 +128,28 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::Value;
 
-    const SCRIPT: &str = r#"{"parameters": {":id": 7}, "user_version": 2, "statements": [
+    const SCRIPT: &str = r#"{"parameters": {":id": 7}, "user_version": 2,
+        "foreign_keys": false, "statements": [
         {"sql": "SELECT ?", "parameters": [{"hex": "00ff"}], "bind": ["x"], "optional": true},
-        "DELETE FROM job"]}"#;
+        "DELETE FROM job", {"sql": "SELECT :a", "named_parameters": {":a": 1}}]}"#;
 
     #[test]
     fn parses_every_field_of_a_script() {
         let script = parse_script(&format!("\u{feff}{SCRIPT}")).unwrap();
         assert_eq!(script.parameters, [("id".to_owned(), Value::Integer(7))]);
-        assert_eq!((script.user_version, script.foreign_keys), (Some(2), true));
+        assert_eq!(
+            (script.user_version, script.settings.get(Setting::ForeignKeys)),
+            (Some(2), false)
+        );
         let first_statement = Statement {
             parameters: vec![Value::Blob(vec![0, 255])],
             bind: vec!["x".into()],
             optional: true,
             ..Statement::new("SELECT ?")
         };
-        assert_eq!(script.statements, [first_statement, Statement::new("DELETE FROM job")]);
+        assert_eq!(script.statements[..2], [first_statement, Statement::new("DELETE FROM job")]);
+        assert_eq!(script.statements[2].named_parameters, [("a".to_owned(), Value::Integer(1))]);
         assert_eq!(parse_script(&convert_script(&script).to_string()), Ok(script));
     }
 
@@ -131,6 +158,7 @@ mod tests {
         for (text, expected_cause) in [
             (r#"[{"sql": "SELECT 1", "optinal": true}]"#, "statement 0: unknown field `optinal`"),
             (r#"[{"sql": "SELECT ?", "parameters": [9223372036854775808]}]"#, "64-bit"),
+            (r#"{"statements": ["SELECT 1"], "foreign_key": true}"#, "unknown field `foreign_key`"),
             ("[]", "no statement"),
             ("SELECT 1", "line 1"),
         ] {
