@@ -13,6 +13,7 @@ mod import_export;
 mod monitoring;
 mod object_storage;
 mod operations;
+mod outbox_conversion;
 mod raw_pages;
 mod rebuild;
 mod restored_servers;

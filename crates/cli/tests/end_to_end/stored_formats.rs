@@ -13,7 +13,7 @@ const READ_JOBS: &str = "SELECT id, counter FROM job WHERE id <= 4";
 const TRANSACTION_FLAG: &str = "--transaction-id 3f2b8c1a-5d4e-4f6a-9b7c-8d9e0f1a2b3c";
 const CENTURY: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 
-fn create_cluster() -> TestCluster {
+pub fn create_cluster() -> TestCluster {
     TestCluster::create_with(|options: &mut ClusterOptions| {
         (options.node_count, options.shard_count) = (1, 1);
         // Nothing in a fixture may expire, however much later it is opened.
