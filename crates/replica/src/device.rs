@@ -42,6 +42,8 @@ use crate::{
 
 /// Further writes wait and then share an exchange, so a busy volume gets fewer, larger requests.
 const MAX_IN_FLIGHT_UPLOAD_COUNT: usize = 4;
+/// A sync does not wait for a longer upload. This is 2 s on a 256 kbit/s link.
+const MAX_AWAITED_UPLOAD_BYTES: u64 = 64 << 10;
 
 /// Identifies a call of one [`Device`].
 pub type CallId = u64;
@@ -219,7 +221,7 @@ impl Device {
             UploadStep::Done if has_sync_request => self
                 .build_exchange(platform, &Batch { is_last: true, ..Batch::default() })
                 .map(Some),
-            UploadStep::WaitForValues if self.syncs.take_early_sync() => {
+            UploadStep::WaitForValues if self.is_upload_long() && self.syncs.take_early_sync() => {
                 self.build_early_sync(platform).map(Some)
             }
             UploadStep::StagePages(id, pages) => self.build_page_call(id, &pages),
@@ -228,6 +230,11 @@ impl Device {
                 self.build_value_call(platform)
             }
         }
+    }
+
+    fn is_upload_long(&self) -> bool {
+        let progress = self.state.get_upload_progress();
+        progress.total_bytes.saturating_sub(progress.sent_bytes) > MAX_AWAITED_UPLOAD_BYTES
     }
 
     fn is_upload_window_full(&self) -> bool {

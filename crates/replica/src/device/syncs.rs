@@ -9,7 +9,7 @@ use lazypage_core::{
 };
 
 use super::{Device, Task, Ticket};
-use crate::{Platform, SyncAttempt};
+use crate::{Backoff, Platform, SyncAttempt};
 
 /// Complete syncs that wait for an undecided write, and that no call waits for. Each holds a lease.
 const MAX_ABANDONED_SYNC_COUNT: usize = 4;
@@ -196,6 +196,9 @@ impl Device {
             let result = self.state.finish_sync(sync.attempt);
             if result.is_ok() && sync.ticket_number.is_some() {
                 self.granted_ticket = sync.ticket_number;
+            }
+            if self.state.get_undecided_entry_count() == 0 {
+                self.backoff = Backoff::default();
             }
             let outcome = |snapshot| SyncOutcome { snapshot, failed_pins, are_pins_traced };
             self.syncs.set_result(sync.kind, result.map(outcome));
