@@ -7,8 +7,7 @@ use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
     PendingWrite, Replica, Statistics, ViewInfo, WriteOptions, WriteResult,
-    pending_write::Submission, reader::PageReader, view::View,
-};
+    pending_write::Submission, reader::PageReader, };
 
 /// Reads and writes pages of one snapshot, plus the device's queued `strict` writes.
 ///
@@ -29,12 +28,8 @@ impl Replica {
         let start_statistics = self.engine.get_statistics();
         self.engine.ensure_snapshot(&[])?;
         self.engine.prepare_strict_base()?;
-        let mut shared = self.engine.lock_current();
-        shared.has_read_since_sync = true;
-        let mut view = View::create_confirmed(&mut shared)?;
-        shared.state.iterate_live_entries().for_each(|entry| view.apply_pages_of(entry));
-        drop(shared);
-        let changes = view.overlay.create_child();
+        let view = self.engine.open_page_view()?;
+        let changes = view.create_changes();
         let reader = PageReader::new(self.engine.clone(), view, true);
         Ok(PageTransaction { requested_page_count: None, reader, changes, start_statistics })
     }
@@ -138,7 +133,6 @@ impl PageTransaction {
         entry.pages = Some(Arc::new(pages));
         let submission = Submission {
             is_online: !engine.lock().is_offline,
-            seen_ids: self.reader.view.list_included_ids(),
             start_statistics: self.start_statistics,
             ..Submission::default()
         };

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use lazypage_core::{
     PageIndex, PageSet, Result, bail,
-    script::Script,
+    script::{Script, Statement, Value},
     transport::FrameStream,
     wire::{Operation, Prefetch},
 };
@@ -26,8 +26,56 @@ const MIN_PIPELINED_PAGE_COUNT: usize = 128;
 const MAX_FETCH_COUNT: usize = 4;
 /// After this many single-page fetches, a script whose reply was truncated is sent again.
 const MAX_SCATTERED_MISS_COUNT: u32 = 2;
-/// A longer outbox is not uploaded for the sake of a prefetch.
-const MAX_PRELUDE_SCRIPT_COUNT: usize = 64;
+/// A longer parameter is cut for a prefetch. Its start says which pages it needs.
+pub(crate) const MAX_QUERY_PARAMETER_BYTES: usize = 1 << 10;
+/// The pages of a larger script are fetched by index.
+const MAX_QUERY_BYTES: usize = 256 << 10;
+
+/// Returns what the server runs to find the pages of `script`, unless that is too large to send.
+pub(crate) fn create_prefetch_script(script: &Script) -> Option<Script> {
+    let script = shorten_script(script, MAX_QUERY_PARAMETER_BYTES);
+    (lazypage_core::count_message_bytes(&script) <= MAX_QUERY_BYTES).then_some(script)
+}
+
+fn shorten_value(value: &Value, byte_limit: usize) -> Value {
+    let shorten_bytes = |bytes: &[u8]| bytes[..bytes.len().min(byte_limit)].to_vec();
+    match value {
+        Value::Text(text) => text[..text.floor_char_boundary(byte_limit)].into(),
+        Value::Blob(bytes) => Value::Blob(shorten_bytes(bytes)),
+        Value::NonUtf8Text(bytes) => Value::NonUtf8Text(shorten_bytes(bytes)),
+        value => value.clone(),
+    }
+}
+
+fn shorten_named_values(named: &[(String, Value)], byte_limit: usize) -> Vec<(String, Value)> {
+    named.iter().map(|(name, value)| (name.clone(), shorten_value(value, byte_limit))).collect()
+}
+
+/// Returns `statement` without its expectation, and with each parameter cut to `byte_limit` bytes.
+pub(crate) fn shorten_statement(statement: &Statement, byte_limit: usize) -> Statement {
+    Statement {
+        sql: statement.sql.clone(),
+        parameters: statement.parameters.iter().map(|it| shorten_value(it, byte_limit)).collect(),
+        named_parameters: shorten_named_values(&statement.named_parameters, byte_limit),
+        bind: statement.bind.clone(),
+        expect: None,
+        ..*statement
+    }
+}
+
+/// Returns the uploaded form of `script`, with each parameter cut to `byte_limit` bytes.
+pub(crate) fn shorten_script(script: &Script, byte_limit: usize) -> Script {
+    let shortened = Script {
+        statements: script.statements.iter().map(|it| shorten_statement(it, byte_limit)).collect(),
+        parameters: shorten_named_values(&script.parameters, byte_limit),
+        time_zone: script.time_zone.clone(),
+        based_on: script.based_on.clone(),
+        rowids: script.rowids.clone(),
+        write_set: Box::default(),
+        ..*script
+    };
+    shortened.to_wire()
+}
 
 /// A reply that is being received.
 pub(crate) struct Fetch {
@@ -134,7 +182,7 @@ impl PageReader {
         page: &mut [u8],
         describe_query: impl FnOnce() -> Option<Script>,
     ) -> Result<()> {
-        if self.view.overlay.read_page(index, page)? {
+        if self.view.read_page(index, page)? {
             return Ok(());
         }
         if self.is_pinning {
@@ -252,20 +300,24 @@ impl PageReader {
             }
             return Ok(fetch);
         };
-        let script = query.script.to_wire();
-        let (mut prefetch, transfer) = self.engine.lock().state.start_query_fetch(
-            self.view.snapshot,
-            index,
-            script,
-            &self.touched,
-        );
+        let Some(script) = create_prefetch_script(&query.script) else {
+            self.query = None;
+            return self.start_range_fetch(index);
+        };
+        let mut shared = self.engine.lock();
+        let (mut prefetch, transfer) =
+            shared.state.start_query_fetch(self.view.snapshot, index, script, &self.touched);
         // The server counts compressed bytes.
         let byte_limit = (self.get_byte_limit() / 2).clamp(1, query.byte_limit as usize);
         prefetch.byte_limit = Some(byte_limit as u32);
-        if self.view.included.len() <= MAX_PRELUDE_SCRIPT_COUNT {
-            let scripts = self.view.included.iter().filter_map(|(_, script)| script.as_deref());
-            prefetch.prelude = scripts.map(Script::to_wire).collect();
+        prefetch.pinned_script_count = self.is_pinning.into();
+        // A long outbox is not uploaded for the sake of a prefetch.
+        let entry_count = self.view.progress.get_entry_count();
+        if entry_count > 0 && self.view.is_current(&shared.state) {
+            let prelude = shared.state.collect_prelude(None).into_iter().flatten();
+            prefetch.prelude = prelude.take(entry_count).map(|(_, it)| it.to_wire()).collect();
         }
+        drop(shared);
         self.engine.start_fetch(&self.view, (prefetch, transfer), false)
     }
 

@@ -10,6 +10,7 @@ mod settings;
 mod transaction;
 mod write;
 
+pub use lazypage_core::script::Counters;
 use lazypage_core::script::{Script, Statement, Value};
 pub use lazypage_script::{Aggregate, Collation, UserFunction};
 pub use read::{QueryResult, ReadOptions};

@@ -1,12 +1,22 @@
 //! What one transaction reads: a snapshot, with the device's own unconfirmed writes on top.
 //!
-//! A view never changes under its transaction, and holds its snapshot's lease and pages.
+//! The pages of leading `strict` writes are applied as they are. Every later write is replayed as
+//! SQL (`sql/replay.rs`). A view never changes under its transaction, and holds its snapshot's lease
+//! and pages.
+//!
+//! Invariant: whatever a view can read includes each live entry up to its last sequence, unless
+//! that is a queued `script` write whose guard fails on the view.
+
+mod replayed;
 
 use std::sync::Arc;
 
-use lazypage_core::{Result, SnapshotId, TransactionId, bail, script::Script, wire::SnapshotInfo};
-use lazypage_replica::{OutboxEntry, Overlay, SnapshotHold, VolumeIdentity};
+use lazypage_core::{
+    PageIndex, Result, SnapshotId, bail, page::compute_checksum, script::Script, wire::SnapshotInfo,
+};
+use lazypage_replica::{OutboxEntry, Overlay, ReplicaState, SnapshotHold, VolumeIdentity};
 
+pub(crate) use self::replayed::{ReplayedPages, ViewFile};
 use crate::engine::{Engine, Retry, Shared};
 
 /// Says what a read saw.
@@ -16,27 +26,71 @@ pub struct ViewInfo {
     pub snapshot: SnapshotInfo,
     /// The device's own writes that were applied on top of it.
     pub included_write_count: usize,
-    /// The device's own writes that were not, because they need pages that are not resident or no
-    /// longer fit the snapshot. Refused writes are in neither count.
+    /// The device's own writes that were not. Such a write either changes no table that the read
+    /// used, or is a `Script` write whose guard fails on this snapshot. Refused writes are in
+    /// neither count.
     pub missing_write_count: usize,
+}
+
+/// The live entries that a view has considered, and what came of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Progress {
+    pub last_sequence: u64,
+    /// A chained hash of the ids and sequences of the entries.
+    pub entry_digest: u64,
+    pub included_count: u32,
+    pub missing_count: u32,
+    /// Some key ranges are unknown, and only the patched SQLite can read the pages.
+    pub is_partial: bool,
+    /// A missing entry may have changed any page.
+    pub is_unreadable: bool,
+    /// The view is wrong if some entry commits with another effect than it had here.
+    pub has_assumed_outcome: bool,
+}
+
+impl Progress {
+    pub fn add_entry(&mut self, entry: &OutboxEntry, is_included: bool) {
+        let (digest, sequence) = (self.entry_digest.to_le_bytes(), entry.sequence.to_le_bytes());
+        self.entry_digest = compute_checksum(&[&digest, &sequence, &entry.get_id().0[..]].concat());
+        self.last_sequence = entry.sequence;
+        self.included_count += u32::from(is_included);
+        self.missing_count += u32::from(!is_included);
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        (self.included_count + self.missing_count) as usize
+    }
 }
 
 #[derive(Clone)]
 pub(crate) struct View {
     pub snapshot: SnapshotInfo,
     pub identity: Option<VolumeIdentity>,
+    /// The pages of the leading `strict` writes.
     pub overlay: Arc<Overlay>,
+    /// The pages of all later writes.
+    pub replayed: Option<ReplayedPages>,
     /// Equal versions mean equal content.
     pub version: u128,
     /// The snapshot that has exactly this content if all included writes commit. Only `strict`
     /// writes preserve it.
     pub base: Option<SnapshotId>,
-    /// The live entries that have been considered, in order.
-    pub considered_ids: Vec<TransactionId>,
-    pub included: Vec<(TransactionId, Option<Arc<Script>>)>,
-    /// Some entry is missing only because its pages are not resident.
-    pub needs_pages: bool,
+    pub progress: Progress,
+    /// The replica's count of fetched pages when the view was created.
+    pub fetched_page_count: u64,
+    outbox_version: u64,
+    /// The result of `count_inexact_commits` when the view was created.
+    inexact_commit_count: usize,
     _hold: SnapshotHold,
+}
+
+/// Returns the number of committed entries whose effect may differ from that of a local run.
+fn count_inexact_commits(state: &ReplicaState) -> usize {
+    if !state.has_commit_without_local_run() {
+        return 0;
+    }
+    let is_inexact = |entry: &&OutboxEntry| !entry.is_queued() && !entry.has_exact_local_run();
+    state.iterate_live_entries().filter(is_inexact).count()
 }
 
 impl View {
@@ -45,56 +99,97 @@ impl View {
         let Some(snapshot) = shared.state.get_snapshot() else {
             bail!(NotResident, "the replica has no snapshot yet: sync it first");
         };
+        Ok(Self::create_at(shared, snapshot))
+    }
+
+    /// Returns `snapshot` alone, which the replica need not have moved to.
+    pub fn create_at(shared: &mut Shared, snapshot: SnapshotInfo) -> Self {
         let spill_file = shared.state.get_spill_file();
-        Ok(Self {
+        Self {
             snapshot,
             identity: shared.state.get_identity(),
             overlay: Arc::new(Overlay::new(snapshot.page_size, snapshot.page_count, spill_file)),
+            replayed: None,
             version: u128::from_le_bytes(snapshot.id.hash.0),
             base: Some(snapshot.id),
-            considered_ids: Vec::new(),
-            included: Vec::new(),
-            needs_pages: false,
+            progress: Progress::default(),
+            fetched_page_count: shared.fetched_page_count,
+            outbox_version: shared.state.get_outbox_version(),
+            inexact_commit_count: count_inexact_commits(&shared.state),
             _hold: shared.state.hold_snapshot(snapshot.id.lsn),
-        })
+        }
     }
 
     pub fn get_info(&self) -> ViewInfo {
         ViewInfo {
             snapshot: self.snapshot,
-            included_write_count: self.included.len(),
-            missing_write_count: self.considered_ids.len() - self.included.len(),
+            included_write_count: self.progress.included_count as usize,
+            missing_write_count: self.progress.missing_count as usize,
         }
     }
 
-    pub fn list_included_ids(&self) -> Vec<TransactionId> {
-        self.included.iter().map(|(id, _)| *id).collect()
+    pub fn get_page_count(&self) -> u32 {
+        self.replayed.as_ref().map_or(self.overlay.get_page_count(), ReplayedPages::get_page_count)
     }
 
-    /// Considers `entry`, and applies it if it is pages that were built on this content.
-    pub fn apply_pages_of(&mut self, entry: &OutboxEntry) {
-        let id = entry.get_id();
-        self.considered_ids.push(id);
-        let Some(pages) = entry.pages.as_ref().filter(|pages| Some(pages.base) == self.base) else {
-            return;
-        };
-        let next = pages.derive_snapshot(id);
-        // An id that the application supplied may have been committed earlier, with other pages.
-        if entry.get_commit().is_some_and(|commit| commit != next) {
-            return;
+    /// Returns an overlay without changes on this view.
+    pub fn create_changes(&self) -> Overlay {
+        self.overlay.create_sibling(self.get_page_count())
+    }
+
+    /// Reads the page into `page`. Returns `false` if it is that of the snapshot.
+    pub fn read_page(&self, index: PageIndex, page: &mut [u8]) -> Result<bool> {
+        match &self.replayed {
+            Some(replayed) if replayed.read_page(index, page)? => Ok(true),
+            _ => self.overlay.read_page(index, page),
         }
-        self.included.push((id, entry.script.clone()));
-        if pages.get_written_page_count() > 0
-            || pages.get_page_count() != self.overlay.get_page_count()
-        {
+    }
+
+    /// Returns whether the view lacks nothing but the entries after its last sequence.
+    pub fn is_current(&self, state: &ReplicaState) -> bool {
+        state.get_snapshot() == Some(self.snapshot)
+            && state.get_identity() == self.identity
+            && state.get_outbox_version() == self.outbox_version
+            && !self.replayed.as_ref().is_some_and(ReplayedPages::is_damaged)
+            && (!self.progress.has_assumed_outcome
+                || count_inexact_commits(state) == self.inexact_commit_count)
+    }
+
+    /// Applies the next entries, as long as they are pages that were built on this content.
+    pub fn apply_page_writes(&mut self, state: &ReplicaState) {
+        for entry in state.iterate_live_entries_after(self.progress.last_sequence) {
+            // An id that the application supplied may have been committed with other pages.
+            let pages = entry.pages.as_ref().filter(|_| entry.has_exact_local_run());
+            let Some(pages) = pages.filter(|pages| Some(pages.base) == self.base) else { return };
+            let next = pages.derive_snapshot(entry.get_id());
             pages.apply_to(Arc::make_mut(&mut self.overlay));
-            self.base = Some(next);
-            self.version = u128::from_le_bytes(next.hash.0);
+            (self.base, self.version) = (Some(next), u128::from_le_bytes(next.hash.0));
+            self.progress.add_entry(entry, true);
+            self.progress.has_assumed_outcome |= entry.reference.is_supplied;
         }
     }
 }
 
 impl Engine {
+    /// Returns a view with every live entry, whose pages any SQLite can read.
+    pub(crate) fn open_page_view(self: &Arc<Self>) -> Result<View> {
+        self.lock().record_read();
+        #[cfg(feature = "sql")]
+        let view = Some(self.open_complete_view()?).filter(|view| !view.progress.is_partial);
+        #[cfg(not(feature = "sql"))]
+        let view = {
+            let mut shared = self.lock_current();
+            let mut view = View::create_confirmed(&mut shared)?;
+            view.apply_page_writes(&shared.state);
+            let live_count = shared.state.get_live_entry_count();
+            Some(view).filter(|view| view.progress.get_entry_count() == live_count)
+        };
+        match view {
+            Some(view) => Ok(view),
+            None => bail!(NotResident, "a queued write needs pages that are not on the device"),
+        }
+    }
+
     /// Gives a new replica its first snapshot, with the pages of `scripts`.
     pub(crate) fn ensure_snapshot(&self, scripts: &[Script]) -> Result<()> {
         let shared = self.lock();
@@ -109,8 +204,7 @@ impl Engine {
     pub(crate) fn prepare_strict_base(&self) -> Result<()> {
         self.wait_for_arriving_sync();
         let shared = self.lock();
-        let has_script = shared.state.iterate_live_entries().any(|entry| entry.pages.is_none());
-        if has_script && !shared.is_offline {
+        if !shared.is_offline && shared.state.iterate_live_entries().any(|it| it.pages.is_none()) {
             drop(shared);
             self.sync(&[], None, &mut Retry::new(self))?;
         }

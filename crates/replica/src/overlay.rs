@@ -102,9 +102,9 @@ impl Overlay {
         }
     }
 
-    /// Creates an overlay without changes on this one.
-    pub fn create_child(&self) -> Self {
-        Self::new(self.page_size, self.page_count, self.spill_file.clone())
+    /// Creates an overlay without changes on `page_count` pages, which shares the spill file.
+    pub fn create_sibling(&self, page_count: u32) -> Self {
+        Self::new(self.page_size, page_count, self.spill_file.clone())
     }
 
     /// Returns the page count with the changes.

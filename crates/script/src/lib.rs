@@ -27,7 +27,9 @@ mod write_set;
 
 pub use budget::attempt_short_run;
 pub use connection::Connection;
-pub use lazypage_vfs::{ContentVersion, DirtyPages, MemorySource, PageSource, SourceSnapshot};
+pub use lazypage_vfs::{
+    ContentVersion, DirtyPages, MemorySource, Omission, PageSource, PartialState, SourceSnapshot,
+};
 pub use lexer::{Verb, find_verb, is_complete_sql, may_write, split_statements};
 pub use options::{
     ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,

@@ -4,22 +4,19 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
-    script::Script,
+    script::{ReadToken, RowidSource, Script, Statement, TokenQuery},
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
-use lazypage_replica::{OutboxEntry, WriteMode};
+use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
 use lazypage_script::{
-    Execution, RunMode, RunOptions, Verb, find_verb, is_terminal_error, may_write,
+    Execution, Omission, RunMode, RunOptions, Verb, capture_time_zone, find_verb,
+    is_terminal_error, may_write,
 };
 
-use super::{
-    ReadOptions,
-    replay::{RowidCheck, SentRowids},
-    session::{Session, copy_changes},
-};
+use super::{ReadOptions, read::create_read_options, session::Session};
 use crate::{
     PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
-    pending_write::Submission,
+    pending_write::Submission, view::View,
 };
 
 /// Everything about one attempt but its SQL.
@@ -50,22 +47,25 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    pub fn get_run_options(&self, script: &Script) -> RunOptions {
+    pub fn get_run_options(&self, replica: &Replica, script: &Script) -> RunOptions {
         let has_vacuum = || script.statements.iter().any(|it| find_verb(&it.sql) == Verb::Vacuum);
         let mode = match self.mode {
             WriteMode::Strict if self.is_online && has_vacuum() => RunMode::Plain,
-            // The recording of a strict write has the rowids that reads may show before it commits,
-            // and lets `retry_write` send it as a checked one.
+            // The recording of a strict write lets `retry_write` send it as a checked one.
             WriteMode::Strict | WriteMode::Checked => RunMode::RecordChecked,
             WriteMode::Script => RunMode::RecordScript,
         };
-        RunOptions { mode, create_read_token: true, ..RunOptions::default() }
+        let is_allocating = self.mode != WriteMode::Strict;
+        let rowid_allocator =
+            is_allocating.then(|| replica.engine.lock().state.get_rowid_allocator());
+        RunOptions { mode, rowid_allocator, create_read_token: true, ..RunOptions::default() }
     }
 
     fn create_submission(&self) -> Submission {
         Submission {
             is_online: self.is_online,
             requires_earlier_writes: self.options.requires_earlier_writes,
+            is_background: self.options.is_background,
             ticket: self.ticket.clone(),
             start_statistics: self.start_statistics,
             ..Submission::default()
@@ -100,7 +100,7 @@ impl Replica {
             // Without an LSN, a resend after its outcome record has expired would apply again.
             engine.ensure_snapshot(&[])?;
         }
-        let mut script = self.prepare_script(script, attempt.options);
+        let mut script = self.prepare_script(script, attempt);
         if attempt.allows_no_change {
             let based_on = script.based_on.take();
             script.clear_expectations();
@@ -128,7 +128,7 @@ impl Replica {
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         let mut script = Arc::unwrap_or_clone(script);
         script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
-        entry.script = Some(Arc::new(script));
+        entry.set_script(Arc::new(script));
         engine.submit_entry(entry, attempt.create_submission())
     }
 
@@ -142,11 +142,18 @@ impl Replica {
         Some(i32::from_be_bytes(*page[USER_VERSION_OFFSET..].first_chunk()?))
     }
 
-    pub(super) fn prepare_script(&self, script: &Script, options: &WriteOptions) -> Script {
+    /// Returns `script` with everything that determines its result.
+    pub(super) fn prepare_script(&self, script: &Script, attempt: &Attempt) -> Script {
         let mut script = self.pin_script_environment(script);
-        if let Some(read_token) = options.based_on.clone() {
+        capture_time_zone(&mut script);
+        if attempt.mode == WriteMode::Strict {
+            script.rowids = RowidSource::Native;
+        }
+        if let Some(read_token) = attempt.options.based_on.clone() {
             script.based_on.get_or_insert_default().merge(read_token);
         }
+        let rebase_token = |token| self.engine.lock().state.rebase_read_token(token);
+        script.based_on = script.based_on.map(rebase_token);
         script
     }
 
@@ -156,33 +163,34 @@ impl Replica {
         script: &Arc<Script>,
         attempt: &Attempt,
     ) -> Result<Option<(Session, Execution)>> {
-        let may_fetch = attempt.is_online && attempt.mode != WriteMode::Script;
-        if attempt.mode == WriteMode::Script
-            && attempt.is_online
-            && !self.engine.lock().state.has_pinned_rowids()
-        {
+        if attempt.mode == WriteMode::Script && attempt.is_online {
             return Ok(None);
         }
-        self.prepare_snapshot(Some(script), attempt, may_fetch)?;
+        self.prepare_snapshot(Some(script), attempt)?;
         // The server can record a checked write in the exchange that commits it, which saves the
         // round trip of a miss.
-        let is_recordable = attempt.mode == WriteMode::Checked
-            && self.engine.lock().state.collect_prelude(None).is_some();
-        let mut session =
-            Session::open_with_writes(&self.engine, may_fetch && !is_recordable, &[])?;
+        let may_fetch = attempt.is_online
+            && (attempt.mode == WriteMode::Strict
+                || self.engine.lock().state.collect_prelude(None).is_none());
+        let mut session = self.open_write_session(self.engine.open_view()?, attempt, may_fetch)?;
+        let execution = session.run_script(script, attempt.get_run_options(self, script))?;
+        Ok(Some((session, execution)))
+    }
+
+    pub(super) fn open_write_session(
+        &self,
+        view: View,
+        attempt: &Attempt,
+        may_fetch: bool,
+    ) -> Result<Session> {
         if attempt.mode == WriteMode::Strict {
-            session = session.add_definitions(self)?;
+            // The reply to a strict write must bring the snapshot that the next one is built on.
+            self.engine.lock().record_read();
+            return self.open_session(view, may_fetch);
         }
-        let lacks_write =
-            session.get_reader().view.needs_pages && attempt.mode != WriteMode::Strict;
-        let result =
-            (!lacks_write).then(|| session.run_script(script, attempt.get_run_options(script)));
-        let is_miss =
-            |result: &Result<_>| result.as_ref().is_err_and(|e| e.kind == ErrorKind::NotResident);
-        if attempt.mode == WriteMode::Checked && result.as_ref().is_none_or(is_miss) {
-            session.learn_script(script, true);
-        }
-        Ok(result.transpose()?.map(|execution| (session, execution)))
+        let mut session = Session::open(&self.engine, view, may_fetch)?;
+        session.allow_partial_writes();
+        Ok(session)
     }
 
     /// Brings the replica to the snapshot that the write should be built on.
@@ -190,9 +198,8 @@ impl Replica {
         &self,
         script: Option<&Script>,
         attempt: &Attempt,
-        may_fetch: bool,
     ) -> Result<()> {
-        if may_fetch {
+        if attempt.is_online {
             self.ensure_snapshot_for(script)?;
             match attempt.mode {
                 WriteMode::Strict => self.engine.prepare_strict_base()?,
@@ -263,54 +270,100 @@ impl Replica {
     pub(super) fn submit_execution(
         &self,
         mut session: Session,
-        execution: Execution,
+        mut execution: Execution,
         script: Arc<Script>,
         digest: Digest,
         attempt: &Attempt,
     ) -> Result<PendingWrite> {
-        let Execution { mut rows, is_write, changes, observed_rowids, .. } = execution;
-        // The rows of a script that is sent at once come from the server.
-        let are_rows_shown = !is_write || !attempt.is_online || attempt.mode == WriteMode::Strict;
-        if are_rows_shown
-            && !matches!(session.pin_rowids(&observed_rowids, SentRowids::Pin)?, RowidCheck::Passed)
-            // A strict write commits only with the rowids that it was built on.
-            && !(is_write && attempt.mode == WriteMode::Strict)
-        {
-            rows.rows.clear();
+        let is_strict = attempt.mode == WriteMode::Strict;
+        let (lsn, mut rows) =
+            (session.get_view().snapshot.id.lsn, std::mem::take(&mut execution.rows));
+        if is_strict || !execution.is_write {
+            session.learn_script(&script, execution.is_write);
         }
-        if attempt.mode != WriteMode::Script {
-            session.learn_script(&script, is_write);
-        }
-        let reader = session.get_reader();
-        if !is_write {
-            let lsn = reader.view.snapshot.id.lsn;
+        if !execution.is_write {
             return Ok(self.finish_read(lsn, rows, execution.read_token, attempt));
         }
-        if attempt.is_online && attempt.mode != WriteMode::Strict {
+        // The rows of a script that is sent at once come from the server.
+        if attempt.is_online && !is_strict {
             rows = Default::default();
         }
-        let seen_ids = reader.view.list_included_ids();
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
-        entry.is_recorded = execution.script.is_some();
-        let mut recorded = execution.script;
-        if let Some(recorded) = recorded.as_mut().filter(|_| are_rows_shown) {
-            recorded.pin_rowids(&observed_rowids);
+        if is_strict {
+            let mut pages = session.build_page_write(&execution)?;
+            pages.user_version = script.user_version;
+            entry.pages = Some(Arc::new(pages));
         }
+        let mut recorded = execution.script.take();
+        let is_exact = session.get_omission() < Omission::Writes;
+        recorded.iter_mut().filter(|_| !is_exact).for_each(remove_write_expectations);
+        entry.is_recorded = recorded.is_some() && (is_exact || attempt.mode == WriteMode::Script);
         let script = recorded.map_or(script, Arc::new);
-        entry.script = Some(script.clone());
-        if attempt.mode == WriteMode::Strict {
-            let mut overlay = reader.view.overlay.create_child();
-            changes.iter().try_for_each(|changes| copy_changes(changes, &mut overlay))?;
-            entry.pages = Some(Arc::new(reader.build_page_write(&overlay)?));
-        }
-        let submission = Submission { seen_ids, rows, ..attempt.create_submission() };
+        // A failure to extend the view must not fail the write. The next read replays it.
+        let is_applied = (!is_strict || script.based_on.is_some())
+            && session.apply_changes(execution.changes.as_ref()).is_ok();
+        let token = script.based_on.as_ref().filter(|_| is_applied);
+        let successor_token = token.and_then(|token| session.repeat_queries(token));
+        entry.set_script(script);
+        let submission = Submission {
+            base_lsn: Some(lsn),
+            successor_token,
+            rows,
+            ..attempt.create_submission()
+        };
         let pending = self.engine.submit_entry(entry, submission)?;
-        // The write is queued, so a failure to extend the view must not fail the call.
-        if attempt.mode != WriteMode::Strict
-            && session.include_write(attempt.reference.id, script, changes.as_ref()).is_ok()
-        {
-            session.cache_view();
+        if is_applied && !is_strict {
+            let (shared, view) = (self.engine.lock(), &mut session.get_reader().view);
+            let next = shared.state.iterate_live_entries_after(view.progress.last_sequence).next();
+            if let Some(entry) = next.filter(|entry| entry.get_id() == attempt.reference.id) {
+                view.progress.add_entry(entry, true);
+                drop(shared);
+                session.cache_view();
+            }
         }
         Ok(pending)
+    }
+}
+
+/// Leaves the changes of a run that skipped some of them to a later recording with all pages.
+fn remove_write_expectations(script: &mut Script) {
+    for statement in script.statements.iter_mut().filter(|statement| may_write(&statement.sql)) {
+        statement.expect.take_if(|expectation| expectation.error_code.is_none());
+    }
+}
+
+impl Session {
+    fn build_page_write(&mut self, execution: &Execution) -> Result<PageWrite> {
+        let reader = self.get_reader();
+        let mut overlay = reader.view.create_changes();
+        if let Some(changes) = &execution.changes {
+            overlay.set_page_count(changes.get_page_count());
+            for page in changes.iter() {
+                page.and_then(|(index, page)| overlay.write_page(index, &page))?;
+            }
+        }
+        let mut pages = reader.build_page_write(&overlay)?;
+        pages.rowid_changes = execution.rowid_changes.clone();
+        Ok(pages)
+    }
+
+    /// Returns `token` with the results that its queries have on the session's view, if their
+    /// pages are resident.
+    fn repeat_queries(&mut self, token: &ReadToken) -> Option<ReadToken> {
+        self.get_reader().may_fetch = false;
+        let repeat_query = |query: &TokenQuery| {
+            let statement = Statement { expect: None, ..query.statement.clone() };
+            let script = Arc::new(Script {
+                statements: vec![statement.clone()],
+                time_ms: query.time_ms,
+                settings: query.settings,
+                time_zone: query.time_zone.clone(),
+                ..Script::default()
+            });
+            let execution = self.run_script(&script, create_read_options()).ok()?;
+            let expect = execution.read_token?.queries.pop()?.statement.expect;
+            Some(TokenQuery { statement: Statement { expect, ..statement }, ..query.clone() })
+        };
+        Some(ReadToken { queries: token.queries.iter().map(repeat_query).collect::<Option<_>>()? })
     }
 }

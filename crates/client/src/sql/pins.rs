@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 
-use lazypage_core::{ErrorKind, Result, script::Script};
+use lazypage_core::{Error, ErrorKind, Result, script::Script, wire::SnapshotInfo};
 use lazypage_script::{RunOptions, is_terminal_error};
 
 use super::session::{Session, normalize_script};
-use crate::{Replica, WriteMode, view::View};
+use crate::{Replica, WriteMode, engine::Engine, view::View};
 
 impl Replica {
     /// Keeps everything that `script` touches available offline, from now on if the replica is
     /// online and otherwise from the next sync. A pinned write is run and rolled back.
     pub fn pin_query(&self, name: &str, script: &Script) -> Result<()> {
         self.settings.check_portable(&script.statements)?;
-        let mut script = normalize_script(script);
-        self.settings.apply_to_script(&mut script);
+        let script = normalize_script(&self.pin_script_environment(script));
         match self.dry_run_script(&script) {
             Err(error) if !matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {
                 return Err(error);
@@ -37,47 +36,75 @@ impl Replica {
 
     /// Runs `script` and rolls it back, so that its pages are resident and in the working set.
     pub fn dry_run_script(&self, script: &Script) -> Result<()> {
-        self.dry_run_write(script, WriteMode::Checked)
+        self.dry_run_write(script, WriteMode::Strict)
     }
 
-    /// Like [`Self::dry_run_script`], for a write that will be sent in `mode`. One in `Script`
-    /// mode needs no pages, so syncs do not refresh them.
+    /// Like [`Self::dry_run_script`], for a write that will be sent in `mode`. Only a `Strict` one
+    /// needs all its pages, so syncs refresh only those.
     pub fn dry_run_write(&self, script: &Script, mode: WriteMode) -> Result<()> {
         self.ensure_snapshot_for(Some(script))?;
         self.engine.refresh_after_writes();
         let script = Arc::new(self.pin_script_environment(script));
-        let mut session = Session::open_with_writes(&self.engine, true, &[])?;
+        let mut session = self.open_session(self.engine.open_complete_view()?, true)?;
         let execution = session.run_script(&script, RunOptions::default())?;
-        if mode != WriteMode::Script {
+        if mode == WriteMode::Strict || !execution.is_write {
             session.learn_script(&script, execution.is_write);
         }
         Ok(())
     }
 
-    /// Runs the pinned scripts on the snapshot, and protects the pages that they touch.
+    /// Protects the pages of the pinned scripts at the replica's snapshot. It follows every sync.
     pub(crate) fn trace_pins(&self) -> Result<()> {
-        let mut shared = self.engine.lock();
-        let scripts: Vec<Script> = shared.state.get_pins().values().cloned().collect();
-        if scripts.is_empty() || shared.state.get_snapshot().is_none() {
-            shared.state.get_cache().get_working_set().set_pinned_pages(Default::default());
-            return Ok(());
-        }
-        let view = View::create_confirmed(&mut shared)?;
+        let shared = self.engine.lock();
+        let (snapshot, live_count) =
+            (shared.state.get_snapshot(), shared.state.get_live_entry_count());
         drop(shared);
-        let mut session = Session::open(&self.engine, view, true)?;
+        let Some(snapshot) = snapshot else { return Ok(()) };
+        if live_count == 0 {
+            self.engine.connections.load_view(&self.engine, snapshot.id, |_| false);
+        }
+        self.engine.trace_pins_at(snapshot).map(drop)
+    }
+}
+
+impl Engine {
+    /// Runs the pinned scripts on `snapshot`, and protects the pages that they and edits of their
+    /// rows need. Returns the pins that fail.
+    pub(crate) fn trace_pins_at(
+        self: &Arc<Self>,
+        snapshot: SnapshotInfo,
+    ) -> Result<Vec<(String, Error)>> {
+        let mut shared = self.lock();
+        let pins = shared.state.get_pins().clone();
+        if pins.is_empty() {
+            shared.state.get_cache().get_working_set().set_pinned_pages(Default::default());
+            return Ok(Vec::new());
+        }
+        let view = View::create_at(&mut shared, snapshot);
+        drop(shared);
+        let mut session = Session::open(self, view, true)?;
         session.get_reader().is_pinning = true;
         session.get_connection().start_page_trace();
-        let result = scripts.iter().try_for_each(|script| {
-            let script = Arc::new(self.pin_script_environment(script));
-            match session.run_script(&script, RunOptions::default()) {
-                Err(e) if e.kind != ErrorKind::NotResident && !is_terminal_error(&e) => Err(e),
-                _ => Ok(()),
+        let options = RunOptions { discard_rows: true, ..RunOptions::default() };
+        let mut failed_pins = Vec::new();
+        let result = pins.into_iter().try_for_each(|(name, mut script)| {
+            self.pin_time_and_seed(&mut script);
+            let script = Arc::new(script);
+            session.get_reader().set_query(script.clone());
+            match session.get_connection().trace_pinned_script(&script, &options) {
+                Ok(_) => {}
+                // An empty `bind` only ends a script early.
+                Err(error)
+                    if matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {}
+                Err(error) if is_terminal_error(&error) => failed_pins.push((name, error)),
+                Err(error) => return Err(error),
             }
+            Ok(())
         });
         let pages = session.get_connection().take_page_trace();
         result?;
-        let mut shared = self.engine.lock();
+        let mut shared = self.lock();
         shared.state.get_cache().get_working_set().set_pinned_pages(pages);
-        shared.state.get_cache().sync()
+        shared.state.get_cache().sync().map(|()| failed_pins)
     }
 }

@@ -3,17 +3,16 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Result,
+    ErrorKind, Result,
     script::{ReadToken, Rows, Script, Value},
 };
 use lazypage_script::RunOptions;
 
 use super::{
     parse_script,
-    replay::{RowidCheck, SentRowids},
     session::{Session, normalize_script},
 };
-use crate::{Replica, Statistics, ViewInfo, view::View};
+use crate::{Replica, Statistics, ViewInfo, reader::create_prefetch_script, view::View};
 
 /// Settings of one read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +40,11 @@ pub(super) fn create_read_options() -> RunOptions {
     RunOptions { deny_writes: true, create_read_token: true, ..RunOptions::default() }
 }
 
+/// Returns the scripts for a sync that is to fetch the pages of `script`.
+pub(super) fn list_prefetch_scripts(script: Option<&Script>) -> Vec<Script> {
+    Vec::from_iter(script.and_then(create_prefetch_script).map(|it| normalize_script(&it)))
+}
+
 impl Replica {
     /// Runs read-only `sql` on the snapshot plus the device's queued writes.
     ///
@@ -58,55 +62,63 @@ impl Replica {
     fn run_query(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
         let start = self.engine.get_statistics();
         let script = Arc::new(self.pin_script_environment(script));
-        let (mut hidden_ids, mut sent_rowids) = (Vec::new(), SentRowids::Sync);
-        loop {
-            let mut session = self.open_read_session(Some(&script), options, &hidden_ids)?;
+        let may_fetch = self.prepare_read(Some(&script))?;
+        let run_on_view = |view| {
+            let mut session = self.open_session(view, may_fetch)?;
             let run_options = RunOptions { keep_earlier_rows: true, ..create_read_options() };
-            let execution = session.run_script(&script, run_options)?;
-            match session.pin_rowids(&execution.observed_rowids, sent_rowids)? {
-                RowidCheck::NeedsSync => {
-                    let is_synced = self.engine.try_sync_briefly();
-                    sent_rowids = if is_synced { SentRowids::Hide } else { SentRowids::Pin };
-                }
-                RowidCheck::MustHide(ids) => hidden_ids.extend(ids),
-                RowidCheck::Passed => {
-                    session.learn_script(&script, false);
-                    return Ok(QueryResult {
-                        rows: execution.rows,
-                        earlier_rows: execution.earlier_rows,
-                        read_token: execution.read_token.unwrap_or_default(),
-                        view: session.get_reader().view.get_info(),
-                        statistics: self.engine.get_statistics().subtract_earlier(start),
-                    });
-                }
-            }
+            let result = session.run_script(&script, run_options);
+            Ok::<_, crate::Error>((session, result))
+        };
+        let (mut session, mut result) = run_on_view(match options.confirmed_only {
+            true => View::create_confirmed(&mut self.engine.lock_current())?,
+            false => self.engine.open_view()?,
+        })?;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotResident) {
+            let (view, scripts) =
+                (session.get_view().clone(), list_prefetch_scripts(Some(&script)));
+            drop(session);
+            let Some(view) = self.engine.complete_view(&view, &scripts, may_fetch)? else {
+                return Err(result.expect_err("the result is a miss"));
+            };
+            (session, result) = run_on_view(view)?;
         }
+        let execution = result?;
+        session.learn_script(&script, false);
+        Ok(QueryResult {
+            rows: execution.rows,
+            earlier_rows: execution.earlier_rows,
+            read_token: execution.read_token.unwrap_or_default(),
+            view: session.get_view().get_info(),
+            statistics: self.engine.get_statistics().subtract_earlier(start),
+        })
     }
 
-    pub(super) fn open_read_session(
-        &self,
-        script: Option<&Script>,
-        options: ReadOptions,
-        hidden_ids: &[lazypage_core::TransactionId],
-    ) -> Result<Session> {
-        let may_fetch = !self.settings.is_local_only;
-        if may_fetch {
-            self.ensure_snapshot_for(script)?;
-            self.engine.refresh_after_writes();
-        }
-        let session = if options.confirmed_only {
-            let view = View::create_confirmed(&mut self.engine.lock_current())?;
-            Session::open(&self.engine, view, may_fetch)?
-        } else {
-            Session::open_with_writes(&self.engine, may_fetch, hidden_ids)?
+    /// Opens the session of a read that cannot be repeated.
+    pub(super) fn open_read_session(&self, options: ReadOptions) -> Result<Session> {
+        let may_fetch = self.prepare_read(None)?;
+        let view = match (options.confirmed_only, may_fetch) {
+            (true, _) => View::create_confirmed(&mut self.engine.lock_current())?,
+            (false, true) => self.engine.open_complete_view()?,
+            (false, false) => self.engine.open_view()?,
         };
-        session.add_definitions(self)
+        self.open_session(view, may_fetch)
+    }
+
+    /// Brings the replica to the snapshot that a read should see. Returns whether it may fetch.
+    fn prepare_read(&self, script: Option<&Script>) -> Result<bool> {
+        if self.settings.is_local_only {
+            self.engine.lock().record_read();
+            return Ok(false);
+        }
+        self.ensure_snapshot_for(script)?;
+        self.engine.refresh_after_writes();
+        Ok(true)
     }
 
     pub(super) fn ensure_snapshot_for(&self, script: Option<&Script>) -> Result<()> {
         if self.engine.lock().state.get_snapshot().is_some() {
             return Ok(());
         }
-        self.engine.ensure_snapshot(script.map(normalize_script).as_slice())
+        self.engine.ensure_snapshot(&list_prefetch_scripts(script))
     }
 }

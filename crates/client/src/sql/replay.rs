@@ -1,183 +1,351 @@
 //! Builds the view with the device's unconfirmed writes, by running them on the snapshot.
 //!
-//! Invariant: a rowid that such a write receives here reaches the application only if the server
-//! has assigned the same one, or the write has been pinned to it.
+//! A replay uses only resident pages, and leaves out what it can do without
+//! (`journal/partial-writes.md`). If a write cannot run, the tables that it may change become
+//! unreadable. A transaction that needs such a part fails with `NotResident`, and asks for a
+//! complete view. Only [`Engine::record_outbox`] changes the outbox.
 
 use std::sync::Arc;
 
 use lazypage_core::{
-    ErrorKind, Result, TransactionId,
-    script::{RowidRange, Script},
+    ErrorKind, Result,
+    script::{RowidSource, Script},
 };
-use lazypage_replica::{EntryState, OutboxEntry, WriteMode};
-use lazypage_script::{DirtyPages, RunMode, is_terminal_error};
+use lazypage_replica::{OutboxEntry, ReplicaState, WriteMode};
+use lazypage_script::{DirtyPages, Omission, RunMode, RunOptions, is_terminal_error};
 
-use super::session::{Session, copy_changes};
-use crate::{engine::Engine, view::View};
+use super::session::Session;
+use crate::{
+    engine::{Engine, Retry},
+    view::{Progress, ReplayedPages, View},
+};
 
-/// What a transaction must do before it shows provisional rowids.
-pub(super) enum RowidCheck {
-    /// Nothing: they are safe to show.
-    Passed,
-    /// Sync, since some write has been sent and can no longer be pinned reliably.
-    NeedsSync,
-    /// Leave out these committed writes, which received other rowids on the server.
-    MustHide(Vec<TransactionId>),
+/// The entries that are loaded under one lock. A shorter outbox is never replayed twice because a
+/// sync has changed it meanwhile.
+const MAX_BATCH_ENTRY_COUNT: usize = 64;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    /// Continues the cached or stored view, without the network.
+    Extend,
+    /// Starts from the snapshot, and fetches pages if the replica is online.
+    Rebuild,
+    /// Like `Rebuild`, and stores the missing expectations. The view is not kept.
+    Record,
 }
 
-/// What to do when a result shows a rowid of a write that has been sent and has no outcome.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum SentRowids {
-    Sync,
-    /// After a sync: the write began later than the read, which need not see it.
-    Hide,
-    Pin,
+type Batch = Vec<(OutboxEntry, Option<Arc<Script>>)>;
+
+/// Returns the next live entries of `view`, up to `end_sequence`.
+fn load_batch(state: &ReplicaState, view: &View, end_sequence: u64) -> Result<Batch> {
+    let entries = state.iterate_live_entries_after(view.progress.last_sequence);
+    let (mut batch, mut byte_count) = (Vec::new(), 0);
+    for entry in entries.take_while(|entry| entry.sequence <= end_sequence) {
+        batch.push((entry.clone(), state.load_script(entry)?));
+        byte_count += entry.byte_count;
+        if batch.len() == MAX_BATCH_ENTRY_COUNT || byte_count > MAX_BATCH_BYTES {
+            break;
+        }
+    }
+    Ok(batch)
+}
+
+/// Returns whether `stored` was reached with the entries that are live now.
+fn is_prefix_of_outbox(stored: &Progress, state: &ReplicaState) -> bool {
+    let mut progress = Progress::default();
+    let entries = state.iterate_live_entries().take(stored.get_entry_count());
+    entries.for_each(|entry| progress.add_entry(entry, true));
+    progress.entry_digest == stored.entry_digest
+        && !(stored.has_assumed_outcome && state.has_commit_without_local_run())
+}
+
+impl Engine {
+    /// Returns the snapshot with every live entry, without using the network.
+    pub(super) fn open_view(self: &Arc<Self>) -> Result<View> {
+        self.build_view(Purpose::Extend)
+    }
+
+    /// Like [`Self::open_view`], for a transaction that cannot be repeated. If the view is partial,
+    /// tries to complete it first.
+    pub(crate) fn open_complete_view(self: &Arc<Self>) -> Result<View> {
+        let view = self.open_view()?;
+        let may_fetch = !self.lock().is_unreachable;
+        match self.complete_view(&view, &[], may_fetch) {
+            Err(error) if error.kind.is_transient() => {
+                self.lock().is_unreachable = true;
+                Ok(view)
+            }
+            result => Ok(result?.unwrap_or(view)),
+        }
+    }
+
+    /// Returns a view that may have what `view` lacks, if there can be one. A sync for it also
+    /// fetches the pages of `scripts`.
+    pub(super) fn complete_view(
+        self: &Arc<Self>,
+        view: &View,
+        scripts: &[Script],
+        may_fetch: bool,
+    ) -> Result<Option<View>> {
+        let is_damaged = view.replayed.as_ref().is_some_and(ReplayedPages::is_damaged);
+        if !view.progress.is_partial && !is_damaged {
+            return Ok(None);
+        }
+        let mut shared = self.lock_current();
+        if !may_fetch || shared.is_offline {
+            let has_new_pages = shared.fetched_page_count != view.fetched_page_count;
+            if !has_new_pages && view.is_current(&shared.state) {
+                return Ok(None);
+            }
+            shared.cached_view = None;
+            drop(shared);
+            self.connections.discard_stored_view();
+            return self.open_view().map(Some);
+        }
+        // A sync takes one round trip, but a read must not send a write that is only queued.
+        let are_all_committed = shared.state.iterate_undecided_entries().next().is_none();
+        drop(shared);
+        if are_all_committed {
+            self.sync(scripts, None, &mut Retry::new(self))?;
+        }
+        self.build_view(Purpose::Rebuild).map(Some)
+    }
+
+    /// Records each `checked` entry that lacks expectations, or cancels it if it fails.
+    pub(crate) fn record_outbox(self: &Arc<Self>) -> Result<()> {
+        self.build_view(Purpose::Record).map(drop)
+    }
+
+    fn build_view(self: &Arc<Self>, purpose: Purpose) -> Result<View> {
+        'restart: loop {
+            let mut shared = self.lock_current();
+            let cached = shared.cached_view.take_if(|_| purpose == Purpose::Extend);
+            let cached = cached.filter(|view| view.is_current(&shared.state));
+            let is_cached = cached.is_some();
+            let mut view = cached.map_or_else(|| View::create_confirmed(&mut shared), Ok)?;
+            view.apply_page_writes(&shared.state);
+            if purpose == Purpose::Extend {
+                if !is_cached {
+                    self.restore_view(&mut view, &shared.state);
+                }
+                shared.cached_view = (view.progress.last_sequence > 0).then(|| view.clone());
+            }
+            let mut entries = shared.state.iterate_live_entries().rev();
+            let last = entries.find(|entry| purpose != Purpose::Record || entry.needs_recording());
+            drop(entries);
+            let end_sequence = last.map_or(0, |entry| entry.sequence);
+            let mut batch = load_batch(&shared.state, &view, end_sequence)?;
+            if batch.is_empty() {
+                return Ok(view);
+            }
+            let may_fetch = purpose != Purpose::Extend && !shared.is_offline;
+            drop(shared);
+            let mut session = Session::open(self, view, may_fetch)?;
+            while !batch.is_empty() {
+                for (entry, script) in batch {
+                    session.replay_entry(&entry, script, purpose)?;
+                }
+                let (shared, view) = (self.lock(), session.get_view());
+                // Only the replica's move removes an entry that a recording depends on.
+                let is_current = match purpose {
+                    Purpose::Record => shared.state.get_snapshot() == Some(view.snapshot),
+                    _ => view.is_current(&shared.state),
+                };
+                if view.progress.last_sequence < end_sequence && !is_current {
+                    continue 'restart;
+                }
+                batch = load_batch(&shared.state, view, end_sequence)?;
+            }
+            if purpose != Purpose::Record {
+                session.cache_view();
+            }
+            return Ok(session.get_view().clone());
+        }
+    }
+
+    /// Advances `view` to the stored one if that is current, and otherwise frees its file.
+    fn restore_view(&self, view: &mut View, state: &ReplicaState) {
+        let is_usable = |stored: &Progress| {
+            stored.last_sequence > view.progress.last_sequence && is_prefix_of_outbox(stored, state)
+        };
+        if let Some((pages, progress)) =
+            self.connections.load_view(self, view.snapshot.id, is_usable)
+        {
+            (view.replayed, view.progress, view.base) = (Some(pages), progress, None);
+            view.version = u128::from_le_bytes(self.client.platform.generate_random_bytes());
+            // Pages may have arrived between the view's creation and the replica's opening.
+            view.fetched_page_count = u64::MAX;
+        }
+    }
 }
 
 impl Session {
-    /// Opens a session on the snapshot with every live entry that is not in `hidden_ids`.
-    pub fn open_with_writes(
-        engine: &Arc<Engine>,
-        may_fetch: bool,
-        hidden_ids: &[TransactionId],
-    ) -> Result<Self> {
-        let mut shared = engine.lock_current();
-        shared.has_read_since_sync = true;
-        let can_fetch = may_fetch && !shared.is_offline;
-        let cached = shared.cached_view.clone().filter(|view| {
-            let live_ids = shared.state.iterate_live_entries().map(OutboxEntry::get_id);
-            let is_prefix =
-                live_ids.take(view.considered_ids.len()).eq(view.considered_ids.clone());
-            let is_current = shared.state.get_snapshot() == Some(view.snapshot);
-            is_prefix && is_current && hidden_ids.is_empty() && !(view.needs_pages && can_fetch)
-        });
-        let view = cached.map_or_else(|| View::create_confirmed(&mut shared), Ok)?;
-        let unconsidered = shared.state.iterate_live_entries().skip(view.considered_ids.len());
-        let entries: Vec<OutboxEntry> = unconsidered.cloned().collect();
-        drop(shared);
-        let mut session = Self::open(engine, view, may_fetch)?;
-        for entry in &entries {
-            match &entry.script {
-                _ if hidden_ids.contains(&entry.get_id()) => {
-                    session.get_reader().view.considered_ids.push(entry.get_id());
-                }
-                Some(script) if entry.pages.is_none() => session.replay_script(entry, script)?,
-                _ => session.get_reader().view.apply_pages_of(entry),
-            }
-        }
-        if !entries.is_empty() && hidden_ids.is_empty() {
-            session.cache_view();
-        }
-        Ok(session)
-    }
-
+    /// Makes the session's view the one that later transactions continue, if it is still current.
     pub fn cache_view(&mut self) {
         let reader = self.get_reader();
-        let mut shared = reader.engine.lock();
-        if shared.state.get_snapshot() == Some(reader.view.snapshot) {
-            shared.cached_view = Some(reader.view.clone());
+        let (engine, view) = (&reader.engine, &mut reader.view);
+        if !view.is_current(&engine.lock().state) {
+            return;
+        }
+        if let Some(replayed) = &mut view.replayed {
+            // The outbox has everything that is needed to build the view again.
+            _ = replayed.save_if_due(view.snapshot.id, &view.progress);
+        }
+        let mut shared = engine.lock();
+        let is_newer = |cached: &View| {
+            cached.is_current(&shared.state)
+                && cached.progress.last_sequence > view.progress.last_sequence
+        };
+        if view.is_current(&shared.state) && !shared.cached_view.as_ref().is_some_and(is_newer) {
+            shared.cached_view = Some(view.clone());
         }
     }
 
-    fn replay_script(&mut self, entry: &OutboxEntry, script: &Arc<Script>) -> Result<()> {
-        let id = entry.get_id();
-        let view = &mut self.get_reader().view;
-        let mode = match entry.mode {
-            // Its expectations must include the effects of the missing write.
-            WriteMode::Checked if view.needs_pages && !entry.is_recorded => {
-                view.considered_ids.push(id);
-                return Ok(());
-            }
-            WriteMode::Checked => RunMode::RecordChecked,
-            WriteMode::Strict | WriteMode::Script => RunMode::RecordScript,
-        };
-        let execution = match self.run_script(script, mode.into()) {
-            Ok(execution) => execution,
-            Err(error) if error.kind == ErrorKind::NotResident || is_terminal_error(&error) => {
-                let view = &mut self.get_reader().view;
-                view.considered_ids.push(id);
-                view.needs_pages |= error.kind == ErrorKind::NotResident;
-                return Ok(());
-            }
-            Err(error) => return Err(error),
-        };
-        // On a newer snapshot, the inserts receive other rowids than when they were recorded.
-        let amended = execution.script.filter(|new| !entry.is_recorded || new != &**script);
-        if let Some(amended) = &amended {
-            self.get_reader().engine.lock().state.amend_script(id, amended.clone(), &[]);
-        }
-        let script = amended.map_or_else(|| script.clone(), Arc::new);
-        self.include_write(id, script, execution.changes.as_ref())
-    }
-
-    /// Adds the write that has just run on this session to its view.
-    pub fn include_write(
+    fn replay_entry(
         &mut self,
-        id: TransactionId,
-        script: Arc<Script>,
-        changes: Option<&DirtyPages>,
+        entry: &OutboxEntry,
+        script: Option<Arc<Script>>,
+        purpose: Purpose,
     ) -> Result<()> {
-        let reader = self.get_reader();
-        let view = &mut reader.view;
-        view.considered_ids.push(id);
-        view.included.push((id, Some(script)));
+        let is_included = match script {
+            Some(script) if purpose == Purpose::Record => self.record_entry(entry, script)?,
+            None if purpose == Purpose::Record => false,
+            Some(script) => self.replay_script(entry, script)?,
+            None => self.forget_writes_of(None).map(|()| false)?,
+        };
+        let view = &mut self.get_reader().view;
         view.base = None;
-        if let Some(changes) = changes {
-            copy_changes(changes, Arc::make_mut(&mut view.overlay))?;
-            let version =
-                u128::from_le_bytes(reader.engine.client.platform.generate_random_bytes());
-            view.version = version;
-            self.get_connection().confirm_changes(version);
+        view.progress.add_entry(entry, is_included);
+        Ok(())
+    }
+
+    /// Returns whether the write has run.
+    fn replay_script(&mut self, entry: &OutboxEntry, script: Arc<Script>) -> Result<bool> {
+        if self.get_view().progress.is_unreadable {
+            return Ok(false);
+        }
+        let script = remove_checks(script);
+        if !entry.is_opaque {
+            self.allow_partial_writes();
+            match self.run_script(&script, create_replay_options(entry)) {
+                Ok(execution) => {
+                    return self.apply_changes(execution.changes.as_ref()).map(|()| true);
+                }
+                Err(error) if error.kind == ErrorKind::Conflict && is_queued_script(entry) => {
+                    self.get_reader().view.progress.has_assumed_outcome = true;
+                    return Ok(false);
+                }
+                Err(error) if error.kind == ErrorKind::NotResident || is_terminal_error(&error) => {
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.forget_writes_of(Some(&script)).map(|()| false)
+    }
+
+    /// Returns whether the write has run. Without one that fails, later ones can only conflict.
+    fn record_entry(&mut self, entry: &OutboxEntry, script: Arc<Script>) -> Result<bool> {
+        let (engine, id) = (self.get_reader().engine.clone(), entry.get_id());
+        if !engine.lock().state.find_entry(id).is_some_and(OutboxEntry::is_live) {
+            return Ok(false);
+        }
+        let result = match entry.needs_recording() {
+            true => self.run_script(&script, RunMode::RecordChecked.into()),
+            false => self.run_script(&remove_checks(script), create_replay_options(entry)),
+        };
+        match result {
+            Ok(execution) => {
+                if let Some(script) = execution.script.filter(|_| entry.needs_recording()) {
+                    engine.update(|shared| shared.state.amend_script(id, script));
+                }
+                self.apply_changes(execution.changes.as_ref()).map(|()| true)
+            }
+            Err(error) if is_terminal_error(&error) => {
+                if entry.needs_recording() {
+                    engine.update(|shared| shared.state.cancel_entry(id, error));
+                }
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Makes the tables that `script` can write unreadable, or all of them.
+    fn forget_writes_of(&mut self, script: Option<&Script>) -> Result<()> {
+        self.get_reader().view.progress.is_partial = true;
+        self.allow_partial_writes();
+        match script.map(|script| self.get_connection().forget_written_tables(script)) {
+            Some(Ok(changes)) => return self.apply_changes(changes.as_ref()),
+            Some(Err(error))
+                if error.kind != ErrorKind::NotResident && !is_terminal_error(&error) =>
+            {
+                return Err(error);
+            }
+            _ => self.get_reader().view.progress.is_unreadable = true,
         }
         Ok(())
     }
 
-    /// Durably pins the `observed` rowids of the view's writes, unless there is a better remedy.
-    pub fn pin_rowids(
-        &mut self,
-        observed: &[RowidRange],
-        mut sent: SentRowids,
-    ) -> Result<RowidCheck> {
-        if observed.is_empty() {
-            return Ok(RowidCheck::Passed);
-        }
+    /// Adds the changes of the transaction that has just run on this session to its view.
+    pub fn apply_changes(&mut self, changes: Option<&DirtyPages>) -> Result<()> {
+        let is_partial = self.get_omission() > Omission::Nothing;
         let reader = self.get_reader();
-        let mut shared = reader.engine.lock();
-        if shared.is_offline {
-            sent = SentRowids::Pin;
-        }
-        let (mut hidden_ids, mut pinned) = (Vec::new(), Vec::new());
-        for (id, script) in &mut reader.view.included {
-            let Some(script) = script else { continue };
-            let mut new_script = Script::clone(script);
-            if !new_script.pin_rowids(observed) {
-                continue;
+        let (engine, view) = (&reader.engine, &mut reader.view);
+        view.base = None;
+        view.progress.is_partial |= is_partial;
+        let page_count = view.get_page_count();
+        let replayed = match &mut view.replayed {
+            Some(replayed) => replayed,
+            None => {
+                let file = engine.connections.open_view_file(engine)?;
+                view.replayed.insert(ReplayedPages::new(file, page_count))
             }
-            let entry = shared.state.find_entry(*id);
-            match entry.map(|entry| (entry, &entry.state)) {
-                Some((entry, _)) if entry.pages.is_some() && entry.get_commit().is_some() => {}
-                Some((_, EntryState::Committed { rowids, .. }))
-                    if new_script.rowids.pinned.iter().all(|range| rowids.contains(range)) => {}
-                Some((entry, _)) if sent != SentRowids::Pin && entry.is_sent => {
-                    if sent == SentRowids::Sync {
-                        return Ok(RowidCheck::NeedsSync);
-                    }
-                    hidden_ids.push(*id);
-                }
-                Some((_, EntryState::Queued)) => pinned.push((*id, script, new_script)),
-                // It was refused, or a sync has included it, since the view was built.
-                _ => hidden_ids.push(*id),
-            }
+        };
+        let Some(changes) = changes else { return Ok(()) };
+        replayed.set_page_count(changes.get_page_count());
+        for page in changes.iter() {
+            page.and_then(|(index, page)| replayed.write_page(index, page))?;
         }
-        if !hidden_ids.is_empty() {
-            return Ok(RowidCheck::MustHide(hidden_ids));
-        }
-        for (id, script, new_script) in pinned {
-            *script = Arc::new(new_script.clone());
-            shared.state.amend_script(id, new_script, &[]);
-            shared.cached_view = None;
-        }
-        shared.state.sync_outbox()?;
-        Ok(RowidCheck::Passed)
+        let version = u128::from_le_bytes(engine.client.platform.generate_random_bytes());
+        view.version = version;
+        self.get_connection().confirm_changes(version);
+        Ok(())
+    }
+}
+
+fn is_queued_script(entry: &OutboxEntry) -> bool {
+    entry.mode == WriteMode::Script && entry.is_queued()
+}
+
+fn create_replay_options(entry: &OutboxEntry) -> RunOptions {
+    let skip_row_guards = !is_queued_script(entry);
+    RunOptions { skip_row_guards, discard_rows: true, ..RunMode::Replay.into() }
+}
+
+/// Returns `script` without the checks that the server makes. A write is shown until it is refused.
+fn remove_checks(script: Arc<Script>) -> Arc<Script> {
+    let mut script = Arc::unwrap_or_clone(script);
+    script.based_on = None;
+    for statement in &mut script.statements {
+        // A statement that the application saw fail must not end the transaction.
+        statement.expect.take_if(|expectation| expectation.error_code.is_none());
+    }
+    Arc::new(script)
+}
+
+impl Engine {
+    /// Records the `strict` write `script` on exactly `view`, without using the network.
+    pub(crate) fn record_strict_script(
+        self: &Arc<Self>,
+        view: View,
+        script: &Script,
+    ) -> Result<Script> {
+        let mut script = Script { rowids: RowidSource::Native, ..script.clone() };
+        self.pin_time_and_seed(&mut script);
+        lazypage_script::capture_time_zone(&mut script);
+        let (script, mut session) = (Arc::new(script), Session::open(self, view, false)?);
+        let execution = session.run_script(&script, RunMode::RecordChecked.into())?;
+        Ok(execution.script.expect("a recording mode returns the script"))
     }
 }

@@ -3,21 +3,29 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    PageIndex, PageSize, Result, error,
-    script::{RowidUsage, Script, Value},
+    PageIndex, PageSize, Result, SnapshotId, bail, error,
+    script::{Counters, Script, Statement, tokens::tokenize},
 };
-use lazypage_replica::{MAX_LEARNED_PAGE_COUNT, Overlay};
+use lazypage_replica::MAX_LEARNED_PAGE_COUNT;
 use lazypage_script::{
-    Connection, ConnectionOptions, DirtyPages, Execution, PageSource, RunOptions, SourceSnapshot,
-    UserDefinitions,
+    Connection, ConnectionOptions, Execution, Omission, PageSource, PartialState, RunOptions,
+    SourceSnapshot, UserDefinitions,
 };
 use parking_lot::Mutex;
 
-use crate::{Replica, engine::Engine, reader::PageReader, view::View};
+use crate::{
+    Replica,
+    engine::Engine,
+    reader::{PageReader, shorten_script},
+    view::{Progress, ReplayedPages, View, ViewFile},
+};
 
 const MAX_IDLE_CONNECTION_COUNT: usize = 4;
 /// A longer parameter of a write is new content, which does not say what pages it needs.
 const MAX_LEARNED_PARAMETER_BYTES: usize = 40;
+/// These examine the pages themselves, which differ in a partial view.
+const PAGE_INSPECTIONS: [&str; 5] =
+    ["integrity_check", "quick_check", "pragma_integrity_check", "pragma_quick_check", "dbstat"];
 
 pub(super) struct Source {
     page_size: PageSize,
@@ -40,7 +48,10 @@ impl PageSource for Source {
 
     fn begin_read(&mut self) -> Result<SourceSnapshot> {
         let view = &self.get_reader()?.view;
-        Ok(SourceSnapshot { page_count: view.overlay.get_page_count(), version: view.version })
+        if view.progress.is_unreadable {
+            bail!(NotResident, "a queued write may change any table, and cannot run on the device");
+        }
+        Ok(SourceSnapshot { page_count: view.get_page_count(), version: view.version })
     }
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
@@ -48,52 +59,82 @@ impl PageSource for Source {
     }
 }
 
-/// Idle connections, which keep their parsed schema, statements and page cache.
+/// What a replica keeps between SQL transactions.
 #[derive(Default)]
-pub(crate) struct ConnectionPool(Mutex<Vec<Connection<Source>>>);
+pub(crate) struct ConnectionPool {
+    /// They keep their parsed schema, statements and page cache. The last was used most recently.
+    idle: Mutex<Vec<Connection<Source>>>,
+    /// Opened on first use. The flag says that its stored view must not be loaded.
+    view_file: Mutex<(Option<Arc<ViewFile>>, bool)>,
+}
 
 impl ConnectionPool {
     pub fn close_idle(&self) {
-        let idle = std::mem::take(&mut *self.0.lock());
+        let idle = std::mem::take(&mut *self.idle.lock());
         drop(idle);
+    }
+
+    pub(super) fn open_view_file(&self, engine: &Engine) -> Result<Arc<ViewFile>> {
+        let slot = &mut self.view_file.lock().0;
+        match slot {
+            Some(file) => Ok(file.clone()),
+            None => Ok(slot.insert(ViewFile::new(engine.store.open_file("view")?)?).clone()),
+        }
+    }
+
+    /// Returns the stored view of `snapshot` if it `is_usable`, and otherwise frees the file.
+    pub(super) fn load_view(
+        &self,
+        engine: &Engine,
+        snapshot: SnapshotId,
+        is_usable: impl FnOnce(&Progress) -> bool,
+    ) -> Option<(ReplayedPages, Progress)> {
+        self.open_view_file(engine).ok()?;
+        let (Some(file), is_discarded) = &mut *self.view_file.lock() else { return None };
+        let is_discarded = std::mem::take(is_discarded);
+        let loaded = ReplayedPages::load(file, snapshot, |it| !is_discarded && is_usable(it));
+        ViewFile::reclaim_space(file);
+        loaded
+    }
+
+    /// Makes the next [`Self::load_view`] fail.
+    pub(super) fn discard_stored_view(&self) {
+        self.view_file.lock().1 = true;
     }
 }
 
 pub(super) struct Session {
     /// Present until the session is dropped.
     connection: Option<Connection<Source>>,
+    /// Whether the connection has exactly the definitions of its source.
+    is_reusable: bool,
 }
 
 impl Session {
     /// Opens a session that has only SQLite's own functions and collations, as the server does.
     pub fn open(engine: &Arc<Engine>, view: View, may_fetch: bool) -> Result<Self> {
-        Self::attach_reader(PageReader::new(engine.clone(), view, may_fetch), None)
+        Self::open_with_definitions(engine, view, may_fetch, None)
     }
 
-    /// Moves the session to a connection that has the functions and collations of `replica`.
-    pub fn add_definitions(mut self, replica: &Replica) -> Result<Self> {
-        let Some(definitions) = &replica.settings.definitions else { return Ok(self) };
-        let reader = self.release_connection().expect("a session has a reader");
-        Self::attach_reader(reader, Some(definitions))
-    }
-
-    fn attach_reader(
-        reader: PageReader,
+    pub fn open_with_definitions(
+        engine: &Arc<Engine>,
+        view: View,
+        may_fetch: bool,
         definitions: Option<&Arc<UserDefinitions>>,
     ) -> Result<Self> {
-        let page_size = reader.view.snapshot.page_size;
+        let page_size = view.snapshot.page_size;
         let is_suitable = |connection: &Connection<Source>| {
             let source = connection.get_source();
             source.page_size == page_size
                 && source.definitions.as_ref().map(Arc::as_ptr) == definitions.map(Arc::as_ptr)
         };
-        let mut idle = reader.engine.connections.0.lock();
+        let mut idle = engine.connections.idle.lock();
         let reused = idle.iter().rposition(is_suitable).map(|index| idle.remove(index));
         drop(idle);
         let mut connection = match reused {
             Some(connection) => connection,
             None => {
-                let temporary_directory = reader.engine.store.get_temporary_directory();
+                let temporary_directory = engine.store.get_temporary_directory();
                 let options = ConnectionOptions { temporary_directory, ..Default::default() };
                 let source = Source { page_size, definitions: definitions.cloned(), reader: None };
                 let mut connection = Connection::open(source, &options)?;
@@ -101,22 +142,16 @@ impl Session {
                 connection
             }
         };
-        connection.get_source_mut().reader = Some(reader);
-        Ok(Self { connection: Some(connection) })
+        let has_unknown_pages = view.progress.is_partial;
+        *connection.get_partial_state() = PartialState { has_unknown_pages, ..Default::default() };
+        connection.get_source_mut().reader = Some(PageReader::new(engine.clone(), view, may_fetch));
+        Ok(Self { connection: Some(connection), is_reusable: true })
     }
 
-    /// Rolls back, returns the connection to the pool, and returns its reader.
-    fn release_connection(&mut self) -> Option<PageReader> {
-        let mut connection = self.connection.take()?;
-        connection.rollback_transaction();
-        let reader = connection.get_source_mut().reader.take()?;
-        let mut idle = reader.engine.connections.0.lock();
-        idle.push(connection);
-        let evicted = (idle.len() > MAX_IDLE_CONNECTION_COUNT).then(|| idle.remove(0));
-        // Closing a connection drops the application's functions, so it happens outside the lock.
-        drop(idle);
-        drop(evicted);
-        Some(reader)
+    /// Adds functions and collations, also during a transaction.
+    pub fn add_definitions(&mut self, definitions: &UserDefinitions) -> Result<()> {
+        self.is_reusable = false;
+        self.get_connection().install_definitions(definitions)
     }
 
     pub fn get_connection(&mut self) -> &mut Connection<Source> {
@@ -127,81 +162,114 @@ impl Session {
         self.get_connection().get_source_mut().get_reader().expect("a session has a reader")
     }
 
-    /// Adds the rowids of the view's unconfirmed writes to `options`.
-    pub fn complete_options(&mut self, options: RunOptions) -> RunOptions {
-        let included = &self.get_reader().view.included;
-        let scripts = included.iter().filter_map(|(_, script)| script.as_deref());
-        RunOptions { provisional_rowids: RowidUsage::collect(scripts), ..options }
+    pub fn get_view(&mut self) -> &View {
+        &self.get_reader().view
+    }
+
+    /// Lets the next transaction do without the pages that it cannot fetch. Its own pages must then
+    /// stay on the device.
+    pub fn allow_partial_writes(&mut self) {
+        let reader = self.get_reader();
+        let is_allowed =
+            reader.view.progress.is_partial || !reader.may_fetch || reader.engine.lock().is_offline;
+        let state = self.get_connection().get_partial_state();
+        (state.allows_partial_writes, state.omission) = (is_allowed, Omission::Nothing);
+    }
+
+    /// Returns what has been left out since [`Self::allow_partial_writes`].
+    pub fn get_omission(&mut self) -> Omission {
+        self.get_connection().get_partial_state().omission
+    }
+
+    /// Fails if the view is partial and one of `statements` examines its pages.
+    pub fn check_page_inspections(&mut self, statements: &[Statement]) -> Result<()> {
+        let mut tokens = statements.iter().flat_map(|statement| tokenize(&statement.sql));
+        if self.get_view().progress.is_partial
+            && tokens.any(|token| PAGE_INSPECTIONS.iter().any(|name| token.is_keyword(name)))
+        {
+            bail!(NotResident, "the statement examines pages, and queued writes lack some");
+        }
+        Ok(())
     }
 
     pub fn run_script(&mut self, script: &Arc<Script>, options: RunOptions) -> Result<Execution> {
-        let options = self.complete_options(options);
+        self.check_page_inspections(&script.statements)?;
         self.get_reader().set_query(script.clone());
         self.get_connection().run_script(script, &options)
     }
 
     /// Adds `script`, and the pages read since the last call, to the working set.
     pub fn learn_script(&mut self, script: &Script, is_write: bool) {
+        let definitions = self.get_connection().get_source().definitions.clone();
+        let uses_definition = |statement: &Statement| {
+            definitions.as_ref().is_some_and(|it| it.find_use(&statement.sql).is_some())
+        };
         let reader = self.get_reader();
         let touched = std::mem::take(&mut reader.touched);
         if touched.len() > MAX_LEARNED_PAGE_COUNT {
             return;
         }
-        let mut script = normalize_script(script);
-        if is_write {
-            let positional = script.statements.iter_mut().flat_map(|s| &mut s.parameters);
-            let named = script.parameters.iter_mut().map(|(_, value)| value);
-            positional.chain(named).for_each(shorten_value);
-        }
+        let script = (!script.statements.iter().any(uses_definition)).then(|| match is_write {
+            true => normalize_script(&shorten_script(script, MAX_LEARNED_PARAMETER_BYTES)),
+            false => normalize_script(script),
+        });
         let mut shared = reader.engine.lock();
         let working_set = shared.state.get_cache().get_working_set();
         working_set.learn_pages(&touched, false);
-        working_set.learn_script(script, is_write);
+        script.into_iter().for_each(|script| working_set.learn_script(script, is_write));
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.release_connection();
+        let Some(mut connection) = self.connection.take() else { return };
+        connection.rollback_transaction();
+        let reader = connection.get_source_mut().reader.take();
+        let Some(reader) = reader.filter(|_| self.is_reusable) else { return };
+        let mut idle = reader.engine.connections.idle.lock();
+        idle.push(connection);
+        let evicted = (idle.len() > MAX_IDLE_CONNECTION_COUNT).then(|| idle.remove(0));
+        // Closing a connection drops the application's functions, so it happens outside the lock.
+        drop(idle);
+        drop(evicted);
     }
 }
 
-/// Returns the SQL and parameters of `script`, which are all that a prefetch needs.
+/// Returns the SQL, parameters and pragmas of `script`, which are all that a prefetch needs.
 pub(super) fn normalize_script(script: &Script) -> Script {
     let (statements, parameters) = (script.statements.clone(), script.parameters.clone());
-    let foreign_keys = script.foreign_keys;
-    let mut normalized = Script { statements, parameters, foreign_keys, ..Script::default() };
+    let mut normalized =
+        Script { statements, parameters, settings: script.settings, ..Script::default() };
+    normalized.settings.counters = Counters::default();
     normalized.clear_expectations();
+    normalized.statements.iter_mut().for_each(|statement| statement.rowid_count = None);
     normalized
 }
 
-fn shorten_value(value: &mut Value) {
-    match value {
-        Value::Text(text) => text.truncate(text.floor_char_boundary(MAX_LEARNED_PARAMETER_BYTES)),
-        Value::Blob(bytes) => bytes.truncate(MAX_LEARNED_PARAMETER_BYTES),
-        _ => {}
+impl Engine {
+    /// Gives `script` the current time and a random seed, unless it has its own.
+    pub(super) fn pin_time_and_seed(&self, script: &mut Script) {
+        if script.time_ms == 0 {
+            script.time_ms = self.client.platform.get_unix_time_ms();
+        }
+        if script.seed == 0 {
+            script.seed = self.client.generate_random_number();
+        }
     }
 }
 
-/// Copies the pages that SQLite wrote into `overlay`.
-pub(super) fn copy_changes(changes: &DirtyPages, overlay: &mut Overlay) -> Result<()> {
-    overlay.set_page_count(changes.get_page_count());
-    changes
-        .iter()
-        .try_for_each(|page| page.and_then(|(index, page)| overlay.write_page(index, &page)))
-}
-
 impl Replica {
-    /// Returns a copy of `script` with the settings, the time and a random seed, unless it has its own.
+    /// Returns a copy of `script` with the settings, the time and a seed, unless it has its own.
     pub(super) fn pin_script_environment(&self, script: &Script) -> Script {
         let mut script = script.clone();
         self.settings.apply_to_script(&mut script);
-        if script.time_ms == 0 {
-            script.time_ms = self.engine.client.platform.get_unix_time_ms();
-        }
-        if script.seed == 0 {
-            script.seed = self.engine.client.generate_random_number();
-        }
+        self.engine.pin_time_and_seed(&mut script);
         script
+    }
+
+    /// Opens a session that has the functions and collations of this handle.
+    pub(super) fn open_session(&self, view: View, may_fetch: bool) -> Result<Session> {
+        let definitions = self.settings.definitions.as_ref();
+        Session::open_with_definitions(&self.engine, view, may_fetch, definitions)
     }
 }

@@ -7,7 +7,7 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use lazypage_core::{
     Access, Result, bail,
-    script::{Rows, Script, Statement},
+    script::{Counters, Rows, Script, Setting, Settings, Statement},
 };
 use lazypage_replica::WriteMode;
 use lazypage_script::{Collation, UserDefinitions, UserFunction};
@@ -19,11 +19,13 @@ use crate::Replica;
 /// clone. Pass it to [`Replica::with_settings`].
 #[derive(Clone, Default)]
 pub struct ConnectionSettings {
-    /// The pragmas that have been set, by name.
+    /// The pragmas that travel with each script.
+    pub(super) script_settings: Settings,
+    /// The other pragmas that have been set, by name.
     pragmas: Arc<BTreeMap<String, i64>>,
     /// Replaced by every change, so that its address identifies the content.
     pub(super) definitions: Option<Arc<UserDefinitions>>,
-    user_version: Option<i32>,
+    pub(super) user_version: Option<i32>,
     pub(super) is_local_only: bool,
 }
 
@@ -35,21 +37,36 @@ impl ConnectionSettings {
     }
 
     pub(super) fn apply_pragma(&mut self, pragma: Pragma) -> Result<Option<Rows>> {
-        let (domain, default, is_echoed) =
-            match CLIENT_PRAGMAS.iter().find(|known| known.name == pragma.name) {
-                Some(known) => (known.domain, known.default, known.is_echoed),
-                None if pragma.name == "foreign_keys" => (Domain::Boolean, 1, false),
-                None => return Ok(None),
-            };
-        if let Some(value) = domain.parse_argument(&pragma)? {
-            Arc::make_mut(&mut self.pragmas).insert(pragma.name.clone(), value);
-        }
+        let known = CLIENT_PRAGMAS.iter().find(|known| known.name == pragma.name);
+        let (value, is_echoed) = if let Some(setting) = Setting::from_pragma(&pragma.name) {
+            if let Some(value) = Domain::Boolean.parse_argument(&pragma)? {
+                self.script_settings.set(setting, value != 0);
+            }
+            (self.script_settings.get(setting).into(), false)
+        } else if let Some(known) = known {
+            if let Some(value) = known.domain.parse_argument(&pragma)? {
+                Arc::make_mut(&mut self.pragmas).insert(pragma.name.clone(), value);
+            }
+            let value = self.pragmas.get(&pragma.name).map_or(known.default, |&value| value);
+            (known.domain.format_value(value), known.is_echoed)
+        } else {
+            return Ok(None);
+        };
         let mut rows = Rows::default();
         if is_echoed || pragma.argument.is_none() {
-            let value = self.pragmas.get(&pragma.name).map_or(default, |&value| value);
-            (rows.columns, rows.rows) = (vec![pragma.name], vec![vec![domain.format_value(value)]]);
+            (rows.columns, rows.rows) = (vec![pragma.name], vec![vec![value]]);
         }
         Ok(Some(rows))
+    }
+
+    /// Returns what `last_insert_rowid()`, `changes()` and `total_changes()` start from.
+    pub fn get_counters(&self) -> Counters {
+        self.script_settings.counters
+    }
+
+    /// Sets the result of [`Self::get_counters`].
+    pub fn set_counters(&mut self, counters: Counters) {
+        self.script_settings.counters = counters;
     }
 
     /// States the `user_version` that the application was written for. A volume that requires
@@ -95,7 +112,15 @@ impl ConnectionSettings {
     /// Copies the settings that travel into `script`, unless it has its own.
     pub(super) fn apply_to_script(&self, script: &mut Script) {
         script.user_version = script.user_version.or(self.user_version);
-        script.foreign_keys &= self.pragmas.get("foreign_keys") != Some(&0);
+        for setting in Setting::ALL {
+            if self.script_settings.is_specified(setting) && !script.settings.is_specified(setting)
+            {
+                script.settings.set(setting, self.script_settings.get(setting));
+            }
+        }
+        if script.settings.counters == Counters::default() {
+            script.settings.counters = self.get_counters();
+        }
     }
 
     /// Fails if `PRAGMA query_only` is on.

@@ -4,20 +4,20 @@ use std::sync::Arc;
 
 use lazypage_core::{
     Result, bail,
-    script::{ReadToken, Rows, Script, Statement, Value},
+    script::{ReadToken, Rows, Script, Setting, Statement, Value},
 };
 use lazypage_replica::WriteMode;
-use lazypage_script::{RunOptions, may_write};
+use lazypage_script::{RunOptions, StatementOutput, may_write};
 
 use super::{
-    ConnectionSettings, ReadOptions,
-    attempt::Attempt,
-    create_statement,
-    read::create_read_options,
-    replay::{RowidCheck, SentRowids},
-    session::Session,
+    ConnectionSettings, ReadOptions, attempt::Attempt, create_statement, pragma::Pragma,
+    read::create_read_options, session::Session,
 };
-use crate::{PendingWrite, Replica, ViewInfo, WriteOptions, WriteResult, engine::WriterGuard};
+use crate::{
+    PendingWrite, Replica, ViewInfo, WriteOptions, WriteResult,
+    engine::WriterGuard,
+    reader::{MAX_QUERY_PARAMETER_BYTES, shorten_statement},
+};
 
 /// A miss sends at most this many earlier statements, so that the server's run matches.
 const MAX_PREFETCHED_STATEMENT_COUNT: usize = 32;
@@ -31,7 +31,6 @@ struct OpenTransaction {
 
 impl OpenTransaction {
     fn begin(mut session: Session, script: Script, options: RunOptions) -> Result<Self> {
-        let options = session.complete_options(options);
         session.get_reader().set_query(Arc::new(script.clone()));
         session.get_connection().begin_transaction(&script, &options)?;
         Ok(Self { session, script })
@@ -41,36 +40,31 @@ impl OpenTransaction {
         &mut self,
         statement: &Statement,
         named: &[(String, Value)],
-    ) -> Result<(Rows, u64)> {
+    ) -> Result<StatementOutput> {
         if !self.session.get_connection().is_in_transaction() {
             bail!(InvalidArgument, "an earlier error has rolled this transaction back");
         }
+        let mut statement = statement.clone();
+        statement.named_parameters.extend_from_slice(named);
+        self.session.check_page_inspections(std::slice::from_ref(&statement))?;
         let earlier = &self.script.statements;
         let is_needed = |earlier: &&Statement| !earlier.bind.is_empty() || may_write(&earlier.sql);
         let is_short = earlier.len() <= MAX_PREFETCHED_STATEMENT_COUNT;
         let earlier = earlier.iter().take_while(|_| is_short).filter(is_needed);
-        for (name, value) in named {
-            self.script.parameters.retain(|(other, _)| other != name);
-            self.script.parameters.push((name.clone(), value.clone()));
-        }
+        let statements = earlier.chain([&statement]);
         let query = Script {
-            statements: earlier.chain([statement]).cloned().collect(),
-            parameters: self.script.parameters.clone(),
+            statements: statements
+                .map(|it| shorten_statement(it, MAX_QUERY_PARAMETER_BYTES))
+                .collect(),
             time_ms: self.script.time_ms,
             seed: self.script.seed,
+            settings: self.script.settings,
             ..Script::default()
         };
         self.session.get_reader().set_query(Arc::new(query));
-        let output = self.session.get_connection().execute_statement(statement, named)?;
-        self.script.statements.push(statement.clone());
-        if !matches!(
-            self.session.pin_rowids(&output.observed_rowids, SentRowids::Pin)?,
-            RowidCheck::Passed
-        ) {
-            self.session.get_connection().rollback_transaction();
-            bail!(StaleSnapshot, "the rows show rowids that have changed: sync and begin again");
-        }
-        Ok((output.rows, output.changed_row_count))
+        let output = self.session.get_connection().execute_statement(&statement, &[])?;
+        self.script.statements.push(statement);
+        Ok(output)
     }
 }
 
@@ -92,7 +86,7 @@ pub struct WriteTransaction {
 impl Replica {
     /// Begins a read transaction.
     pub fn begin_read(&self, options: ReadOptions) -> Result<ReadTransaction> {
-        let session = self.open_read_session(None, options, &[])?;
+        let session = self.open_read_session(options)?;
         let script = self.pin_script_environment(&Script::default());
         OpenTransaction::begin(session, script, create_read_options()).map(ReadTransaction)
     }
@@ -104,14 +98,14 @@ impl Replica {
         }
         let _writer = self.engine.acquire_writer()?;
         let attempt = Attempt::new(self, options, true);
-        self.prepare_snapshot(None, &attempt, attempt.is_online)?;
-        let mut session = Session::open_with_writes(&self.engine, attempt.is_online, &[])?;
-        if attempt.mode == WriteMode::Strict {
-            session = session.add_definitions(self)?;
-        }
-        let script = self.prepare_script(&Script::default(), options);
-        // Only a recording has each statement's own named parameters, which a retry needs.
-        let run_options = attempt.get_run_options(&script);
+        self.prepare_snapshot(None, &attempt)?;
+        let session = self.open_write_session(
+            self.engine.open_complete_view()?,
+            &attempt,
+            attempt.is_online,
+        )?;
+        let script = self.prepare_script(&Script::default(), &attempt);
+        let run_options = attempt.get_run_options(self, &script);
         Ok(WriteTransaction {
             open: OpenTransaction::begin(session, script, run_options)?,
             replica: self.clone(),
@@ -135,12 +129,12 @@ impl ReadTransaction {
         statement: &Statement,
         named: &[(String, Value)],
     ) -> Result<Rows> {
-        Ok(self.0.run_statement(statement, named)?.0)
+        Ok(self.0.run_statement(statement, named)?.rows)
     }
 
     /// Returns the snapshot and the queued writes that the transaction sees.
     pub fn get_view(&mut self) -> ViewInfo {
-        self.0.session.get_reader().view.get_info()
+        self.0.session.get_view().get_info()
     }
 
     /// Ends the transaction, adds it to the working set, and returns the token of all its queries.
@@ -163,16 +157,16 @@ impl WriteTransaction {
         statement: &Statement,
         named: &[(String, Value)],
     ) -> Result<Rows> {
-        let mut settings = self.replica.settings.clone();
-        if let Some(rows) = settings.run_pragma(&statement.sql)? {
-            let mut script = Script::default();
-            settings.apply_to_script(&mut script);
-            if script.foreign_keys != self.open.script.foreign_keys {
-                self.open.run_statement(statement, named)?;
-                self.open.script.foreign_keys = script.foreign_keys;
+        let settings = &mut self.replica.settings;
+        self.changed_row_count = 0;
+        // A pragma that can change a result is a statement of the script.
+        if let Some(pragma) = Pragma::parse(&statement.sql) {
+            let is_in_script = Setting::from_pragma(&pragma.name).is_some();
+            if is_in_script && pragma.argument.is_some() {
+                settings.clone().apply_pragma(pragma)?;
+            } else if let Some(rows) = settings.apply_pragma(pragma)? {
+                return Ok(rows);
             }
-            (self.replica.settings, self.changed_row_count) = (settings, 0);
-            return Ok(rows);
         }
         if may_write(&statement.sql) {
             settings.check_writable()?;
@@ -180,9 +174,31 @@ impl WriteTransaction {
         if self.options.mode != Some(WriteMode::Strict) {
             settings.check_portable(std::slice::from_ref(statement))?;
         }
-        let rows;
-        (rows, self.changed_row_count) = self.open.run_statement(statement, named)?;
-        Ok(rows)
+        let output = self.open.run_statement(statement, named)?;
+        (settings.script_settings, self.changed_row_count) =
+            (output.settings, output.changed_row_count);
+        Ok(output.rows)
+    }
+
+    /// Replaces the settings for the following statements. The counters stay as they are, and a
+    /// function or collation that `settings` lacks stays until the transaction ends.
+    pub fn set_settings(&mut self, mut settings: ConnectionSettings) -> Result<()> {
+        for setting in Setting::ALL {
+            let value = settings.script_settings.get(setting);
+            if value != self.replica.settings.script_settings.get(setting) {
+                self.execute(&format!("PRAGMA {} = {value}", setting.get_name()), &[])?;
+            }
+        }
+        let previous = self.replica.settings.definitions.as_ref().map(Arc::as_ptr);
+        if let Some(definitions) = settings.definitions.as_ref()
+            && Some(Arc::as_ptr(definitions)) != previous
+            && self.options.mode == Some(WriteMode::Strict)
+        {
+            self.open.session.add_definitions(definitions)?;
+        }
+        settings.script_settings = self.replica.settings.script_settings;
+        self.replica.settings = settings;
+        Ok(())
     }
 
     /// Returns the number of rows that the last statement inserted, updated or deleted.
@@ -190,9 +206,9 @@ impl WriteTransaction {
         self.changed_row_count
     }
 
-    /// Returns the rowid of the transaction's last insert, or 0.
-    pub fn get_last_insert_rowid(&mut self) -> i64 {
-        self.open.session.get_connection().get_last_insert_rowid()
+    /// Returns the result of `last_insert_rowid()`.
+    pub fn get_last_insert_rowid(&self) -> i64 {
+        self.replica.settings.get_counters().last_insert_rowid
     }
 
     /// Returns the settings, with the pragmas that the transaction has run.
@@ -207,7 +223,7 @@ impl WriteTransaction {
 
     /// Returns the snapshot and the queued writes that the transaction sees.
     pub fn get_view(&mut self) -> ViewInfo {
-        self.open.session.get_reader().view.get_info()
+        self.open.session.get_view().get_info()
     }
 
     /// Commits as [`Replica::execute`] does.

@@ -6,7 +6,7 @@ use lazypage_core::{
 };
 use lazypage_replica::{WriteMode, derive_retry_id};
 
-use super::{attempt::Attempt, parse_script, session::normalize_script};
+use super::{attempt::Attempt, parse_script, read::list_prefetch_scripts};
 use crate::{PendingWrite, Replica, WriteOptions, WriteResult, WriteStatus};
 
 /// Returns whether `error` says that a recorded expectation does not hold.
@@ -14,7 +14,7 @@ fn is_expectation_failure(error: &Error) -> bool {
     use ConflictKind::*;
     let kind = error.conflict.as_ref().map(|conflict| conflict.kind);
     error.transaction_id.is_some()
-        && matches!(kind, Some(ResultChanged | RowsChanged | ConstraintChanged | RowidReassigned))
+        && matches!(kind, Some(ResultChanged | RowsChanged | ConstraintChanged | RowidTaken))
 }
 
 impl Replica {
@@ -74,7 +74,9 @@ impl Replica {
         mut attempt: Attempt,
     ) -> Result<WriteResult> {
         let _writer = self.engine.acquire_writer()?;
-        let is_reserved = self.engine.reserve_if_contended(normalize_script(script))?;
+        let is_reserved = self
+            .engine
+            .reserve_if_contended(list_prefetch_scripts(Some(script)).pop().unwrap_or_default())?;
         attempt.ticket = Some(self.engine.create_retry_ticket());
         let mut attempt_count = 1;
         loop {
@@ -86,10 +88,10 @@ impl Replica {
                 result => result
                     .inspect_err(|_| self.engine.retire_ticket(is_reserved || attempt_count > 1))?,
             };
-            match pending.wait_before_retry() {
+            match pending.wait_and_remove_if_refused() {
                 Err(error) if error.kind == ErrorKind::StaleSnapshot => {
                     attempt_count += 1;
-                    self.engine.wait_for_grant(&pending.watcher)?;
+                    self.engine.wait_for_grant()?;
                 }
                 Err(error) if error.kind.is_transient() => return Err(error),
                 result => {
@@ -111,7 +113,7 @@ impl Replica {
         loop {
             // The next checked write needs a snapshot that includes this one.
             self.engine.lock().request_sync_with_write();
-            match self.start_write(script, &attempt)?.wait_before_retry() {
+            match self.start_write(script, &attempt)?.wait_and_remove_if_refused() {
                 // The id was supplied by the application, and has lost before.
                 Err(error) if is_expectation_failure(&error) => {
                     attempt.reference.id = derive_retry_id(attempt.reference.id);

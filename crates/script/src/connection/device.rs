@@ -20,7 +20,6 @@ unsafe extern "C" {
 impl<S: PageSource + 'static> Connection<S> {
     /// Registers the application's functions and collations until the connection closes.
     pub fn install_definitions(&mut self, definitions: &UserDefinitions) -> Result<()> {
-        self.check_no_transaction()?;
         self.run_in_environment(|connection| {
             connection.session.handle.install_definitions(definitions)
         })
@@ -35,7 +34,7 @@ impl<S: PageSource + 'static> Connection<S> {
     /// run that lacks pages. Fails if it changes the schema, or cannot be compiled.
     pub fn forget_written_tables(&mut self, script: &Script) -> Result<Option<DirtyPages>> {
         assert!(self.get_partial_state().allows_partial_writes);
-        let settings = Script { foreign_keys: script.foreign_keys, ..Script::default() };
+        let settings = Script { settings: script.settings, ..Script::default() };
         self.begin_transaction(&settings, &RunOptions::default())?;
         let result = self.run_in_environment(|connection| {
             for sql in script.statements.iter().map(|statement| &statement.sql) {
@@ -55,10 +54,5 @@ impl<S: PageSource + 'static> Connection<S> {
         });
         result.inspect_err(|_| self.rollback_transaction())?;
         Ok(self.commit_transaction()?.changes)
-    }
-
-    /// Returns the rowid of the open transaction's last insert, or 0.
-    pub fn get_last_insert_rowid(&self) -> i64 {
-        self.session.handle.get_last_insert_rowid()
     }
 }

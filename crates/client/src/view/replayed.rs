@@ -1,0 +1,232 @@
+//! The pages that replayed writes have produced, and the file `view` that stores them.
+//!
+//! The file bounds the memory of a view, and saves a replay after reopening. It can always be
+//! rebuilt from the outbox, so any damage only discards it. Its layout is a header, then batches.
+//! A batch is some pages followed by their index, which links to the index of the previous batch.
+//! Batches are immutable. The header names the last one, and is written after an fsync.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use bytes::{Buf, BufMut, Bytes};
+use lazypage_core::{PageIndex, Result, SnapshotId, bail, page::compute_checksum};
+use lazypage_replica::DeviceFile;
+
+use super::Progress;
+
+/// Changes with the layout, and with the meaning of a partial write's pages.
+const FORMAT: &[u8; 16] = b"lazypage view 1\0";
+const HEADER_BYTES: usize = 128;
+/// The page bytes that a view keeps in memory.
+const MAX_RECENT_BYTES: usize = 4 << 20;
+/// The writes that are replayed after reopening.
+const MAX_UNSAVED_ENTRY_COUNT: usize = 64;
+
+/// A range of the file, and the checksum of its content.
+#[derive(Clone, Copy, Default)]
+struct Extent {
+    offset: u64,
+    length: u32,
+    checksum: u64,
+}
+
+impl Extent {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.put_u64(self.offset);
+        bytes.put_u32(self.length);
+        bytes.put_u64(self.checksum);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let (offset, length) = (bytes.try_get_u64().ok()?, bytes.try_get_u32().ok()?);
+        Some(Self { offset, length, checksum: bytes.try_get_u64().ok()? })
+    }
+
+    fn describe(offset: u64, content: &[u8]) -> Self {
+        Self { offset, length: content.len() as u32, checksum: compute_checksum(content) }
+    }
+}
+
+/// The file that all views of a replica share.
+pub(crate) struct ViewFile {
+    file: Box<dyn DeviceFile>,
+    length: AtomicU64,
+    is_damaged: AtomicBool,
+}
+
+impl ViewFile {
+    pub fn new(file: Box<dyn DeviceFile>) -> Result<Arc<Self>> {
+        let length = file.get_length()?.max(HEADER_BYTES as u64).into();
+        Ok(Arc::new(Self { file, length, is_damaged: false.into() }))
+    }
+
+    /// Empties the file, unless a view refers to it.
+    pub fn reclaim_space(file: &mut Arc<Self>) {
+        let Some(Self { file, length, is_damaged }) = Arc::get_mut(file) else { return };
+        if *length.get_mut() > HEADER_BYTES as u64 && file.truncate(0).is_ok() {
+            (*length, *is_damaged) = ((HEADER_BYTES as u64).into(), false.into());
+        }
+    }
+
+    fn read_extent(&self, extent: Extent, content: &mut [u8]) -> bool {
+        self.file.read_at(extent.offset, content).is_ok()
+            && compute_checksum(content) == extent.checksum
+    }
+}
+
+fn encode_header_prefix(snapshot: SnapshotId) -> Vec<u8> {
+    [FORMAT, &snapshot.lsn.to_be_bytes()[..], &snapshot.hash.0].concat()
+}
+
+/// Pages on top of a view's snapshot and `strict` writes. A clone takes time in proportion to the
+/// pages in memory.
+#[derive(Clone)]
+pub(crate) struct ReplayedPages {
+    file: Arc<ViewFile>,
+    /// Pages past it may remain here. SQLite writes such a page before it reads it again.
+    page_count: u32,
+    recent: BTreeMap<PageIndex, Bytes>,
+    stored: Arc<BTreeMap<PageIndex, Extent>>,
+    last_index: Extent,
+    /// The progress that the header was last written for, unless a batch has followed.
+    saved_entry_count: Option<usize>,
+}
+
+impl ReplayedPages {
+    pub fn new(file: Arc<ViewFile>, page_count: u32) -> Self {
+        let (recent, stored, last_index) = Default::default();
+        Self { file, page_count, recent, stored, last_index, saved_entry_count: Some(0) }
+    }
+
+    /// Returns what was last saved, if it is intact, belongs to `snapshot` and `is_usable`.
+    pub fn load(
+        file: &Arc<ViewFile>,
+        snapshot: SnapshotId,
+        is_usable: impl FnOnce(&Progress) -> bool,
+    ) -> Option<(Self, Progress)> {
+        let file_length = file.length.load(Ordering::Relaxed);
+        if file_length == HEADER_BYTES as u64 || file.is_damaged.load(Ordering::Relaxed) {
+            return None;
+        }
+        let mut header = [0; HEADER_BYTES];
+        file.file.read_at(0, &mut header).ok()?;
+        let (content, checksum) = header.split_last_chunk()?;
+        let content = Some(content).filter(|it| compute_checksum(it).to_be_bytes() == *checksum)?;
+        let mut fields = content.strip_prefix(&encode_header_prefix(snapshot)[..])?;
+        let progress = Progress {
+            last_sequence: fields.get_u64(),
+            entry_digest: fields.get_u64(),
+            included_count: fields.get_u32(),
+            missing_count: fields.get_u32(),
+            is_partial: fields.get_u8() != 0,
+            is_unreadable: fields.get_u8() != 0,
+            has_assumed_outcome: fields.get_u8() != 0,
+        };
+        let progress = Some(progress).filter(is_usable)?;
+        let mut pages = Self::new(file.clone(), fields.get_u32());
+        pages.last_index = Extent::decode(&mut fields)?;
+        pages.saved_entry_count = Some(progress.get_entry_count());
+        let (mut extent, mut end, mut stored) = (pages.last_index, file_length, Vec::new());
+        while extent.length > 0 {
+            extent.offset.checked_add(extent.length.into()).filter(|&it| it <= end)?;
+            let mut index = vec![0; extent.length as usize];
+            file.read_extent(extent, &mut index).then_some(())?;
+            let mut fields = &index[..];
+            (end, extent) = (extent.offset, Extent::decode(&mut fields)?);
+            while let Ok(page_index) = fields.try_get_u32() {
+                stored.push((page_index, Extent::decode(&mut fields)?));
+            }
+        }
+        // Of equal keys, the map keeps the last one, which is the newest.
+        pages.stored = Arc::new(stored.into_iter().rev().collect());
+        Some((pages, progress))
+    }
+
+    pub fn get_page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    pub fn set_page_count(&mut self, page_count: u32) {
+        self.page_count = page_count;
+    }
+
+    /// Returns whether it has pages in a file that has failed a read.
+    pub fn is_damaged(&self) -> bool {
+        !self.stored.is_empty() && self.file.is_damaged.load(Ordering::Relaxed)
+    }
+
+    /// Reads the page into `page`. Returns `false` if no replayed write has written it.
+    pub fn read_page(&self, index: PageIndex, page: &mut [u8]) -> Result<bool> {
+        if let Some(content) = self.recent.get(&index) {
+            page.copy_from_slice(content);
+            return Ok(true);
+        }
+        let Some(&extent) = self.stored.get(&index) else { return Ok(false) };
+        if !self.file.read_extent(extent, page) {
+            self.file.is_damaged.store(true, Ordering::Relaxed);
+            bail!(NotResident, "page {index} in the file view is damaged, and will be rebuilt");
+        }
+        Ok(true)
+    }
+
+    pub fn write_page(&mut self, index: PageIndex, page: Bytes) -> Result<()> {
+        if self.recent.len() * page.len() >= MAX_RECENT_BYTES {
+            self.write_batch()?;
+        }
+        self.recent.insert(index, page);
+        Ok(())
+    }
+
+    fn write_batch(&mut self) -> Result<()> {
+        const EXTENT_BYTES: usize = 20;
+        let page_bytes: usize = self.recent.values().map(Bytes::len).sum();
+        let length = page_bytes + EXTENT_BYTES + self.recent.len() * (4 + EXTENT_BYTES);
+        let start = self.file.length.fetch_add(length as u64, Ordering::Relaxed);
+        let (mut batch, mut extents) = (Vec::with_capacity(length), Vec::new());
+        for (&index, page) in &self.recent {
+            extents.push((index, Extent::describe(start + batch.len() as u64, page)));
+            batch.put_slice(page);
+        }
+        self.last_index.encode(&mut batch);
+        for (index, extent) in &extents {
+            batch.put_u32(*index);
+            extent.encode(&mut batch);
+        }
+        assert_eq!(batch.len(), length);
+        self.file.file.write_at(start, &batch)?;
+        self.last_index = Extent::describe(start + page_bytes as u64, &batch[page_bytes..]);
+        Arc::make_mut(&mut self.stored).extend(extents);
+        self.recent.clear();
+        self.saved_entry_count = None;
+        Ok(())
+    }
+
+    /// Stores the pages as the result of `progress` on `snapshot`, if enough has changed.
+    pub fn save_if_due(&mut self, snapshot: SnapshotId, progress: &Progress) -> Result<()> {
+        let entry_count = progress.get_entry_count();
+        if self.saved_entry_count.is_some_and(|it| entry_count < it + MAX_UNSAVED_ENTRY_COUNT) {
+            return Ok(());
+        }
+        // After a failure, the next attempt is due no sooner than after a success.
+        let result = self.write_batch().and_then(|()| self.file.file.sync());
+        self.saved_entry_count = Some(entry_count);
+        result?;
+        let mut header = encode_header_prefix(snapshot);
+        header.put_u64(progress.last_sequence);
+        header.put_u64(progress.entry_digest);
+        header.put_u32(progress.included_count);
+        header.put_u32(progress.missing_count);
+        let flags = [progress.is_partial, progress.is_unreadable, progress.has_assumed_outcome];
+        header.extend(flags.map(u8::from));
+        header.put_u32(self.page_count);
+        self.last_index.encode(&mut header);
+        header.resize(HEADER_BYTES - size_of::<u64>(), 0);
+        header.put_u64(compute_checksum(&header));
+        self.file.file.write_at(0, &header)
+    }
+}
