@@ -7,7 +7,8 @@ use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
     PendingWrite, Replica, Statistics, ViewInfo, WriteOptions, WriteResult,
-    pending_write::Submission, reader::PageReader, };
+    pending_write::Submission, reader::PageReader,
+};
 
 /// Reads and writes pages of one snapshot, plus the device's queued `strict` writes.
 ///

@@ -30,7 +30,6 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
         Operation::Changes { until, .. } => {
             request.target = until.map_or(Target::Head, Target::Snapshot);
         }
-        Operation::Record { lsn, .. } => request.target = Target::Snapshot(*lsn),
         Operation::Stage(chunk) => {
             let pages = (chunk.pages.iter())
                 .map(|(index, page)| (*index, Fingerprint::from_compressed(*index, &page.0)));
@@ -51,6 +50,7 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
         Operation::Admin(_)
         | Operation::ListStagedChunks { .. }
         | Operation::Subscribe
+        | Operation::StageSpliced { .. }
         | Operation::StageValue(_)
         | Operation::ListStagedValues(_) => {}
     }

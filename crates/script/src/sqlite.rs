@@ -223,9 +223,6 @@ impl Handle {
                 "the transaction exceeds max_memory_bytes, or nests too deeply"
             )
             .into(),
-            constants::SQLITE_CORRUPT | constants::SQLITE_NOTADB => {
-                error!(Corrupt, "SQLite: {message}").into()
-            }
             constants::SQLITE_TOOBIG => error!(LimitExceeded, "{message}").into(),
             constants::SQLITE_NOMEM
             | constants::SQLITE_IOERR
