@@ -16,7 +16,9 @@ use lazypage_core::{
 };
 use lazypage_replica::{OutboxEntry, Overlay, ReplicaState, SnapshotHold, VolumeIdentity};
 
-pub(crate) use self::replayed::{ReplayedPages, ViewFile};
+pub(crate) use self::replayed::ReplayedPages;
+#[cfg(feature = "sql")]
+pub(crate) use self::replayed::ViewFile;
 use crate::engine::{Engine, Retry, Shared};
 
 /// Says what a read saw.

@@ -1,10 +1,10 @@
 //! One attempt at a SQL write: its run on the device, and the outbox entry that results.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
-    script::{ReadToken, RowidSource, Script, Statement, TokenQuery},
+    script::{Conflict, ConflictKind, ReadToken, RowidSource, Script, Statement, TokenQuery},
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
@@ -29,6 +29,8 @@ pub(super) struct Attempt<'a> {
     /// Lifts the guard of `script` mode against an UPDATE or DELETE of no row.
     pub allows_no_change: bool,
     pub start_statistics: Statistics,
+    /// The view and script of a local run that assumed a constraint to hold.
+    unchecked_run: Cell<Option<(View, Arc<Script>)>>,
 }
 
 impl<'a> Attempt<'a> {
@@ -44,6 +46,7 @@ impl<'a> Attempt<'a> {
             ticket: None,
             allows_no_change: false,
             start_statistics: replica.engine.get_statistics(),
+            unchecked_run: Cell::default(),
         }
     }
 
@@ -174,7 +177,30 @@ impl Replica {
                 || self.engine.lock().state.collect_prelude(None).is_none());
         let mut session = self.open_write_session(self.engine.open_view()?, attempt, may_fetch)?;
         let execution = session.run_script(script, attempt.get_run_options(self, script))?;
+        if attempt.is_online && session.get_omission() >= Omission::Checks {
+            attempt.unchecked_run.set(Some((session.get_view().clone(), script.clone())));
+        }
         Ok(Some((session, execution)))
+    }
+
+    /// Replaces the conflict of a constraint that the local run could not check by the error that
+    /// it has with all pages, so that the error does not depend on the cache.
+    pub(super) fn explain_constraint_conflict(&self, error: Error, attempt: &Attempt) -> Error {
+        let is_constraint = |conflict: &Conflict| conflict.kind == ConflictKind::ConstraintChanged;
+        let run = attempt.unchecked_run.take();
+        let Some((view, script)) =
+            run.filter(|_| error.conflict.as_deref().is_some_and(is_constraint))
+        else {
+            return error;
+        };
+        let options = RunOptions { skip_row_guards: true, ..RunMode::Replay.into() };
+        let session = Session::open(&self.engine, view, true);
+        match session.and_then(|mut session| session.run_script(&script, options)) {
+            Err(cause) if cause.kind == ErrorKind::SqlError => {
+                Error { transaction_id: error.transaction_id, ..cause }
+            }
+            _ => error,
+        }
     }
 
     pub(super) fn open_write_session(

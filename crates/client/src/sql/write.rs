@@ -46,7 +46,8 @@ impl Replica {
             }
             WriteMode::Strict if options.retry => self.retry_under_reservation(script, attempt),
             WriteMode::Checked if options.retry => self.retry_on_head(script, attempt),
-            _ => self.start_write(script, &attempt)?.wait_as_latest_attempt(),
+            _ => (self.start_write(script, &attempt)?.wait_as_latest_attempt())
+                .map_err(|error| self.explain_constraint_conflict(error, &attempt)),
         }
     }
 
