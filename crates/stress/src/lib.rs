@@ -2,7 +2,7 @@
 //!
 //! The simulator runs realistic applications. These workloads reach what those rarely do:
 //! truncation, staged commits, tiny caches, long reads under garbage collection,
-//! read-modify-write cycles on a few rows in all three write modes at once, provisional rowids, and
+//! read-modify-write cycles on a few rows in all three write modes at once, assigned rowids, and
 //! retries from several copies of one replica.
 #![warn(missing_docs)]
 

@@ -99,7 +99,7 @@ impl Workload for References {
         }
     }
 
-    /// The read pins the rowids that it returns, at any moment of their upload.
+    /// Reads the rowids of queued inserts, at any moment of their upload.
     fn check_read(&self, replica: &Replica, _: &mut StdRng) -> Result<()> {
         replica.query(READ_NEWEST_JOBS, &[]).map(drop)
     }

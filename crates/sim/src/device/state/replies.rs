@@ -91,7 +91,7 @@ impl DeviceState {
         let operation = &mut self.operations[position];
         let refused_id = operation.submission.take().map(|submission| submission.transaction_id);
         operation.is_uncertain = false;
-        // A script conflicts on its own guards, or on a rowid that a read has shown meanwhile.
+        // A script conflicts on its own guards, or on a rowid that a clone has taken.
         let is_guard = operation.transaction.classify_conflict(error) != EmptyResult::Irrelevant;
         let is_conflict =
             error.kind == ErrorKind::Conflict && !(self.mode == Mode::Script && is_guard);
