@@ -86,7 +86,8 @@ pub struct Accesses {
     pub drops_table: bool,
     pub changes_schema: bool,
     pub creates_temporary_object: bool,
-    pub defers_foreign_keys: bool,
+    /// What `PRAGMA defer_foreign_keys` assigns.
+    pub defers_foreign_keys: Option<bool>,
     pub requires_autocommit: bool,
     /// Whether it is a pragma that the sandbox refuses.
     pub is_local_pragma: bool,
@@ -256,6 +257,7 @@ impl Accesses {
         self.setting = Setting::from_pragma(name).map(|it| (it, parse_pragma_boolean(argument)));
         self.changes_schema |= is_listed(name, HEADER_PRAGMAS);
         self.requires_autocommit |= is_listed(name, AUTOCOMMIT_PRAGMAS);
-        self.defers_foreign_keys |= is_listed(name, &["defer_foreign_keys"]);
+        self.defers_foreign_keys =
+            is_listed(name, &["defer_foreign_keys"]).then(|| parse_pragma_boolean(argument));
     }
 }

@@ -165,8 +165,11 @@ impl ChangeTracker {
         }
         if let Some(index) = table.version_column.filter(|_| self.needs_values()) {
             // The new version differs on the server. Under a trigger, the old one adds nothing to
-            // the comparison of the row that fired it.
-            let old = event.old.as_mut().filter(|_| !statement.is_direct_virtual_update);
+            // the comparison of the row that fired it. FTS5 assigns a rowid by inserting a row
+            // without a size, which it replaces at once.
+            let old = event.old.as_mut().filter(|old| {
+                !statement.is_direct_virtual_update || old.values[0] == ValueRef::Null
+            });
             old.into_iter().chain(&mut event.new).for_each(|it| it.values[index] = ValueRef::Null);
         }
         if let Some(recorder) = &mut self.recorder {

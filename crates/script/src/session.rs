@@ -208,7 +208,7 @@ impl Session {
         let has_order_by = has_order_by(sql)
             || (!compiled.columns.is_empty() && self.reads_ordered_view(&accesses)?);
         let verb = find_verb(sql);
-        self.has_deferred_foreign_keys |= accesses.defers_foreign_keys;
+        self.has_deferred_foreign_keys |= accesses.defers_foreign_keys.is_some();
         // SQLite does not count `PRAGMA journal_mode` as read-only, although it changes no page here.
         let is_write = !compiled.is_read_only
             && !verb.is_transaction_control()

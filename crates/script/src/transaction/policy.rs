@@ -49,6 +49,13 @@ impl Transaction {
         if self.deny_ddl && accesses.changes_schema {
             bail!(PermissionDenied, "a schema change needs `write` access");
         }
+        // SQLite then forgets the violations that it has deferred.
+        if self.deny_ddl && self.has_pending_work && accesses.defers_foreign_keys == Some(false) {
+            bail!(
+                PermissionDenied,
+                "switching defer_foreign_keys off after a write needs `write` access"
+            );
+        }
         if let Some((action, table)) = accesses.target.as_ref().filter(|_| !accesses.changes_schema)
         {
             let tracker = session.handle.callbacks.tracker.borrow();

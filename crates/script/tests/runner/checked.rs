@@ -1,7 +1,7 @@
 //! What `checked` mode, `script` mode and read tokens refuse, and what they accept.
 
 use lazypage_core::Result;
-use lazypage_core::script::{ConflictKind, ReadToken, Script, Statement};
+use lazypage_core::script::{ConflictKind, ReadToken, Script, Setting, Settings, Statement};
 use lazypage_script::{Execution, RunMode};
 
 use crate::support::{Volume, create_script, expect_conflict, format_rows};
@@ -49,7 +49,7 @@ fn refuses_writes_whose_data_changed() {
     let cases = [
         (
             "UPDATE job SET status = 'x' WHERE id = 1",
-            "UPDATE job SET owner = 'z' WHERE id = 1",
+            "UPDATE job SET status = 'z' WHERE id = 1",
             RowsChanged,
         ),
         ("UPDATE job SET status = 'x' WHERE id = 1", "DELETE FROM job WHERE id = 1", RowsChanged),
@@ -160,7 +160,7 @@ fn accepts_independent_writes_and_additive_migrations() {
             "UPDATE setting SET value = 5 WHERE key = 'a'",
             "UPDATE setting SET value = 6 WHERE key = 'b'",
         ),
-        ("INSERT INTO note VALUES (NULL, 1, 'x')", "INSERT INTO note VALUES (NULL, 2, 'z')"),
+        ("UPDATE job SET status = 'x' WHERE id = 3", "UPDATE job SET owner = 'z' WHERE id = 3"),
         ("INSERT INTO document VALUES ('x', 'y')", "INSERT INTO document VALUES ('z', 'a b c')"),
         (
             "UPDATE document SET body = 'x' WHERE rowid = 1",
@@ -230,8 +230,8 @@ fn queued_writes_do_not_conflict_with_each_other() {
         server.query("SELECT count, (SELECT count(*) FROM note WHERE body = 'edited') FROM total"),
         "3|3"
     );
-    assert!(device.outbox[1].depends_on(&device.outbox[0]));
-    assert!(!device.outbox[4].depends_on(&device.outbox[0]));
+    assert!(device.has_dependency(1, 0));
+    assert!(!device.has_dependency(4, 0));
 }
 
 #[test]
@@ -240,7 +240,8 @@ fn time_randomness_and_foreign_keys_are_pinned() {
     let mut device = server.create_device();
     let sql = "INSERT INTO total VALUES (datetime('now')), (random()), (random()), (randomblob(20));
         INSERT INTO total VALUES (random()), (total_changes()); INSERT INTO note VALUES (5, 99, 'orphan')";
-    let script = Script { time_ms: 86_400_000, seed: 7, foreign_keys: false, ..create_script(sql) };
+    let settings = Settings::default().with(Setting::ForeignKeys, false);
+    let script = Script { time_ms: 86_400_000, seed: 7, settings, ..create_script(sql) };
     device.run_script(&script, RunMode::RecordChecked).unwrap();
     server.query("UPDATE job SET owner = random()");
     device.upload_outbox(&mut server).remove(0).unwrap();
@@ -321,13 +322,17 @@ fn read_token_refuses_a_write_in_every_mode_once_its_rows_change() {
 
 #[test]
 fn uploaded_expectations_do_not_grow_with_the_rows() {
-    let server = Volume::create_server(
-        "CREATE TABLE big (body); WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)
-        INSERT INTO big SELECT randomblob(200) FROM n",
-    );
-    let mut device = server.create_device();
-    device.queue_write("SELECT * FROM big; UPDATE big SET body = 1", RunMode::RecordChecked);
-    assert!(postcard::to_stdvec(&device.outbox[0].to_wire()).unwrap().len() < 120);
+    let byte_counts = [2, 5000].map(|row_count| {
+        let server = Volume::create_server(&format!(
+            "CREATE TABLE big (body);
+            WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {row_count})
+            INSERT INTO big SELECT randomblob(200) FROM n",
+        ));
+        let mut device = server.create_device();
+        device.queue_write("SELECT * FROM big; UPDATE big SET body = 1", RunMode::RecordChecked);
+        postcard::to_stdvec(&device.outbox[0].to_wire()).unwrap().len()
+    });
+    assert!(byte_counts[0] == byte_counts[1] && byte_counts[0] < 140, "{byte_counts:?}");
 }
 
 #[test]

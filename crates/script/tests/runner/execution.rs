@@ -46,9 +46,10 @@ fn parameters_round_trip_exactly_and_must_have_values() {
         "a\0b".into(),
         "".into(),
         Vec::new().into(),
+        Value::NonUtf8Text(b"M\xe4nn".to_vec()),
     ];
     let statement =
-        Statement { parameters: values.clone(), ..Statement::new("SELECT ?, ?, ?, ?, ?, ?") };
+        Statement { parameters: values.clone(), ..Statement::new("SELECT ?, ?, ?, ?, ?, ?, ?") };
     let script = Script { statements: vec![statement], ..Script::default() };
     assert_eq!(volume.run_script(&script, &RunOptions::default()).unwrap().rows.rows, [values]);
     assert!(volume.run_sql("SELECT :absent").unwrap_err().message.contains("absent"));
@@ -215,13 +216,14 @@ fn interactive_transaction_moves_between_threads_and_rolls_back() {
 }
 
 #[test]
-fn volume_of_other_bytes_is_corrupt() {
+fn volume_of_other_bytes_is_corrupt_and_no_outcome() {
     let mut volume = Volume::open(MemorySource::new(PageSize::default(), &[7; 8192]), None);
     let error = volume.run_sql("SELECT * FROM sqlite_schema").unwrap_err();
     assert_eq!(
         (error.kind, error.message.as_str()),
         (ErrorKind::Corrupt, "SQLite: file is not a database")
     );
+    assert!(!is_terminal_error(&error));
 }
 
 #[test]

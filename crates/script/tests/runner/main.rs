@@ -1,10 +1,15 @@
 //! The runner and recorder, on volumes in memory.
 
 mod checked;
+mod columns;
 mod decoding;
 mod execution;
+mod permissions;
 mod pool;
 mod rowids;
 mod sandbox;
 mod schema_changes;
+mod sequential;
+mod settings;
 mod support;
+mod write_set;

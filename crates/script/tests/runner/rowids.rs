@@ -1,262 +1,228 @@
-//! Rowids that SQLite assigns on a device, and that another device takes first.
+//! Rowids are the same on the device and on the server, whatever other devices insert.
 
-use lazypage_core::script::ConflictKind;
-use lazypage_script::RunMode;
+use lazypage_core::script::{ConflictKind, RowidAllocator, RowidSource, Script, Value};
+use lazypage_script::{RunMode, RunOptions};
 
-use crate::support::{Device, Volume, create_script, expect_conflict};
+use crate::support::{Volume, create_script, expect_conflict};
 
 const MODES: [RunMode; 2] = [RunMode::RecordChecked, RunMode::RecordScript];
-const INSERT_JOB: &str = "INSERT INTO job (name) VALUES ('mine')";
-const LIST_NOTES: &str = "SELECT name, body FROM note JOIN job ON job.id = job_id";
 
-/// Lets `queue_writes` run offline, then has another device insert job 101, then uploads.
-fn race_for_rowid(queue_writes: impl FnOnce(&mut Device)) -> (Vec<Option<ConflictKind>>, Volume) {
-    let mut server = Volume::create_server(
-        "CREATE TABLE job (id INTEGER PRIMARY KEY, name TEXT, stamp);
-        CREATE TABLE note (job_id, body TEXT);
-        CREATE TABLE child (job_id REFERENCES job);
-        CREATE TABLE audit (job_id);
-        CREATE TRIGGER audit_job AFTER INSERT ON job BEGIN
-            INSERT INTO audit VALUES (NEW.id); UPDATE job SET stamp = 1 WHERE id = NEW.id; END;
-        INSERT INTO job (id, name) VALUES (100, 'old')",
-    );
-    let mut device = server.create_device();
-    queue_writes(&mut device);
-    let mut uncontended = Volume::open(server.source.fork_volume(), None);
-    device.upload_outbox(&mut uncontended).into_iter().for_each(|result| _ = result.unwrap());
-    server.query("INSERT INTO job (name) VALUES ('theirs')");
-    let results = device.upload_outbox(&mut server).into_iter();
-    (results.map(|result| result.is_err().then(|| expect_conflict(result).kind)).collect(), server)
+const SCHEMA: &str = "
+    CREATE TABLE job (id INTEGER PRIMARY KEY, name TEXT, label AS ('J' || id));
+    CREATE INDEX job_by_name ON job (name);
+    CREATE TABLE ticket (id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT);
+    CREATE TABLE note (job_id, name TEXT);
+    CREATE INDEX note_by_job ON note (job_id);
+    CREATE TABLE draft (job_id, name TEXT);
+    CREATE INDEX draft_by_job ON draft (job_id);
+    CREATE TABLE audit (url TEXT);
+    CREATE TRIGGER audit_job AFTER INSERT ON job BEGIN INSERT INTO audit VALUES ('/' || NEW.id); END;
+    CREATE VIRTUAL TABLE document USING fts5(name);
+    CREATE VIRTUAL TABLE legacy USING fts4(name);
+    CREATE VIRTUAL TABLE word USING fts5(name, content='', contentless_delete=1);
+    CREATE VIRTUAL TABLE area USING rtree(id, low, high, +name);
+    INSERT INTO job (id, name) VALUES (1, 'old');
+    INSERT INTO draft VALUES (1, 'mine')";
+
+const INSERT_THEIRS: &str = "
+    INSERT INTO job (name) VALUES ('theirs'); INSERT INTO ticket (name) VALUES ('theirs');
+    INSERT INTO note VALUES (1, 'theirs'); INSERT INTO document VALUES ('theirs');
+    INSERT INTO legacy VALUES ('theirs'); INSERT INTO word VALUES ('theirs');
+    INSERT INTO area VALUES (NULL, 0, 1, 'theirs')";
+
+const SERIES: &str =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300)";
+
+fn list_integers(volume: &mut Volume, sql: &str) -> Vec<i64> {
+    let rows = volume.run_sql(sql).unwrap().rows.rows.concat();
+    rows.iter().map(|value| value.to_string().parse().unwrap()).collect()
 }
 
 #[test]
-fn unseen_rowid_is_reassigned_together_with_its_copies() {
-    for mode in MODES {
-        let (conflicts, mut server) = race_for_rowid(|device| {
-            device.queue_write(
-                &format!("{INSERT_JOB}; INSERT INTO note VALUES (last_insert_rowid(), 'a')"),
-                mode,
-            );
-            assert_eq!(device.read_rows("SELECT name FROM job ORDER BY id").0, "'old';'mine'");
-            device.read_rows("SELECT id FROM job WHERE name = 'old'");
-            device
-                .queue_write("INSERT INTO note SELECT id, 'b' FROM job WHERE name = 'mine'", mode);
-            device.queue_write("UPDATE job SET name = 'renamed' WHERE name = 'mine'", mode);
-        });
-        assert_eq!(conflicts, [None; 3], "{mode:?}");
-        assert_eq!(server.query(LIST_NOTES), "'renamed'|'a';'renamed'|'b'");
-    }
-}
-
-#[test]
-fn rowid_seen_in_a_later_read_is_pinned_and_guarded() {
-    let queries = [
-        "SELECT id FROM job WHERE name = 'mine'",
-        "SELECT * FROM job",
-        "SELECT 'job-' || max(rowid) FROM job",
-        "SELECT job_id FROM audit",
-    ];
-    for (mode, query) in MODES.into_iter().flat_map(|mode| queries.map(|query| (mode, query))) {
-        let (conflicts, mut server) = race_for_rowid(|device| {
-            device.queue_write(INSERT_JOB, mode);
-            assert!(device.read_rows(query).0.contains("101"));
-            device.queue_write("INSERT INTO note VALUES (101, 'about mine')", mode);
-            device.queue_write("INSERT INTO note VALUES (100, 'about old')", mode);
-            assert!(device.outbox[1].depends_on(&device.outbox[0]));
-        });
-        let expected =
-            [Some(ConflictKind::RowidReassigned), Some(ConflictKind::RowidGuardFailed), None];
-        assert_eq!(conflicts, expected, "{mode:?}, {query}");
-        assert_eq!(server.query(LIST_NOTES), "'old'|'about old'");
-    }
-}
-
-#[test]
-fn rowid_returned_by_the_write_itself_is_pinned() {
-    let suffixes = [" RETURNING id", " RETURNING 'job-' || id", "; SELECT last_insert_rowid()"];
-    for (mode, suffix) in MODES.into_iter().flat_map(|mode| suffixes.map(|suffix| (mode, suffix))) {
-        let (conflicts, mut server) = race_for_rowid(|device| {
-            assert!(device.queue_write(&format!("{INSERT_JOB}{suffix}"), mode).contains("101"));
-            device.queue_write("INSERT INTO note VALUES (101, 'about mine')", mode);
-        });
-        assert!(conflicts.iter().all(Option::is_some), "{mode:?}, {suffix}: {conflicts:?}");
-        assert_eq!(server.query(LIST_NOTES), "");
-    }
-}
-
-#[test]
-fn predicted_rowid_is_guarded_where_the_schema_identifies_it() {
-    for mode in MODES {
-        let (conflicts, mut server) = race_for_rowid(|device| {
-            device.queue_write(INSERT_JOB, mode);
-            device.queue_write("INSERT INTO child VALUES (101)", mode);
-            device.queue_write("UPDATE job SET name = 'renamed' WHERE id = 101", mode);
-        });
-        let guard_failure = Some(ConflictKind::RowidGuardFailed);
-        assert_eq!(conflicts, [None, guard_failure, guard_failure]);
-        assert_eq!(server.query("SELECT name FROM job"), "'old';'theirs';'mine'");
-
-        let sql = format!("{INSERT_JOB}; INSERT INTO child VALUES (101)");
-        let conflicts = race_for_rowid(|device| _ = device.queue_write(&sql, mode)).0;
-        assert_eq!(conflicts, [Some(ConflictKind::RowidReassigned)]);
-    }
-}
-
-#[test]
-fn rowid_pinned_after_the_upload_is_reported_as_moved() {
-    let mut server = Volume::create_server("CREATE TABLE job (id INTEGER PRIMARY KEY, name TEXT)");
-    let mut device = server.create_device();
-    device.queue_write(INSERT_JOB, RunMode::RecordChecked);
-    let digest = device.outbox[0].compute_digest();
-    server.query("INSERT INTO job (name) VALUES ('theirs')");
-    let result = device.upload_outbox(&mut server).remove(0).unwrap().rows;
-    assert_eq!(device.outbox[0].find_moved_rowids(&result), []);
-    device.read_rows("SELECT id FROM job");
-    assert_eq!(device.outbox[0].find_moved_rowids(&result), device.outbox[0].rowids.inserted);
-    assert_eq!(device.outbox[0].compute_digest(), digest);
-}
-
-#[test]
-fn rowid_seen_in_a_derived_form_is_pinned_and_later_writes_depend_on_it() {
-    let schema =
-        "CREATE TABLE job (id INTEGER PRIMARY KEY AUTOINCREMENT, name, number AS (id + 1000),
-        stored_number AS (id + 2000) STORED); CREATE TABLE note (job_number)";
-    let insert_sql = "INSERT INTO job (name) VALUES ('mine')";
+fn every_kind_of_insert_commits_with_the_rowids_that_the_device_saw() {
+    let bulk_area = format!("{SERIES} INSERT INTO area SELECT NULL, i, i, 'mine' FROM n");
     let cases = [
-        ("", "SELECT number FROM job", true),
-        ("", "SELECT stored_number FROM job", true),
-        ("", "SELECT id + 1000 FROM job", true),
-        ("", "SELECT seq FROM sqlite_sequence", true),
-        (" RETURNING stored_number", "SELECT 1", true),
-        ("", "SELECT name FROM job", false),
+        (
+            "INSERT INTO job (name) VALUES ('mine'), ('mine')",
+            "SELECT * FROM job WHERE name = 'mine'",
+        ),
+        (
+            "INSERT INTO job (name) VALUES ('mine'); INSERT INTO note VALUES (last_insert_rowid() + 1, 'mine')",
+            "SELECT note.rowid, * FROM note, job, audit WHERE note.name = 'mine' AND url = '/' || id AND id = job_id - 1",
+        ),
+        ("INSERT INTO ticket (name) VALUES ('mine')", "SELECT * FROM ticket WHERE name = 'mine'"),
+        ("INSERT INTO note SELECT * FROM draft", "SELECT rowid FROM note WHERE name = 'mine'"),
+        ("INSERT INTO document VALUES ('mine')", "SELECT rowid FROM document('mine')"),
+        ("INSERT INTO legacy VALUES ('mine')", "SELECT docid FROM legacy WHERE name MATCH 'mine'"),
+        ("INSERT INTO word VALUES ('mine')", "SELECT rowid FROM word('mine')"),
+        (&bulk_area, "SELECT id, low FROM area WHERE name = 'mine' ORDER BY id"),
+        (
+            "INSERT INTO job (name) VALUES ('mine'); ALTER TABLE job RENAME TO task; INSERT INTO task (name) VALUES ('mine')",
+            "SELECT * FROM task WHERE name = 'mine'",
+        ),
     ];
-    for (mode, (suffix, query, is_seen)) in
-        MODES.into_iter().flat_map(|mode| cases.map(|case| (mode, case)))
-    {
-        let mut server = Volume::create_server(schema);
+    for (mode, (sql, query)) in MODES.into_iter().flat_map(|mode| cases.map(|case| (mode, case))) {
+        let mut server = Volume::create_server(SCHEMA);
+        let (mut device, mut rival) = (server.create_device(), server.create_device());
+        device.queue_write(sql, mode);
+        let seen_rows = device.volume.query(query);
+        rival.queue_write(INSERT_THEIRS, mode);
+        rival.commit_outbox(&mut server);
+        server.query(INSERT_THEIRS);
+        device.commit_outbox(&mut server);
+        assert!(!seen_rows.is_empty());
+        assert_eq!(server.query(query), seen_rows, "{mode:?}: {sql}");
+        assert_eq!(server.query("PRAGMA integrity_check"), "'ok'");
+    }
+}
+
+#[test]
+fn returned_rowid_is_the_committed_one() {
+    for mode in MODES {
+        let mut server = Volume::create_server(SCHEMA);
         let mut device = server.create_device();
-        let returned = device.queue_write(&format!("{insert_sql}{suffix}"), mode);
-        let number = if suffix.is_empty() { device.read_rows(query).0 } else { returned };
-        device.queue_write(&format!("INSERT INTO note VALUES ({number})"), mode);
-        server.query("INSERT INTO job (name) VALUES ('theirs')");
-        assert_eq!(server.submit_script(&device.outbox[0]).is_err(), is_seen, "{mode:?}, {query}");
-        assert_eq!(device.outbox[1].depends_on(&device.outbox[0]), is_seen, "{mode:?}, {query}");
+        let seen = device.queue_write("INSERT INTO job (name) VALUES ('mine') RETURNING id", mode);
+        server.query(INSERT_THEIRS);
+        let rows = device.upload_outbox(&mut server).remove(0).unwrap().rows;
+        assert_eq!([rows.rows[0][0].to_string(), rows.last_insert_rowid.to_string()], [&*seen; 2]);
     }
 }
 
 #[test]
-fn inserted_keys_around_older_rows_do_not_hide_which_row_changes() {
-    let close_first =
-        "UPDATE job SET status = 'done' WHERE id = (SELECT min(id) FROM job WHERE status = 'open')";
-    for keys in ["(1, 'x')", "(1, 'x'), (9, 'x')", "(4, 'x'), (7, 'x')", "(NULL, 'x')"] {
-        let insert_sql = format!("INSERT INTO job VALUES {keys}");
-        for writes in [
-            vec![insert_sql.clone(), close_first.into()],
-            vec![format!("{insert_sql}; {close_first}")],
-        ] {
-            let mut server = Volume::create_server(
-                "CREATE TABLE job (id INTEGER PRIMARY KEY, status); INSERT INTO job VALUES (5, 'open'), (6, 'open')",
-            );
-            let mut device = server.create_device();
-            writes.iter().for_each(|sql| _ = device.queue_write(sql, RunMode::RecordChecked));
-            server.query("UPDATE job SET status = 'taken' WHERE id = 5");
-            let conflict = expect_conflict(device.upload_outbox(&mut server).pop().unwrap());
-            assert_eq!(conflict.kind, ConflictKind::RowsChanged, "{writes:?}");
+fn taken_rowid_is_a_conflict_under_every_resolution_and_after_a_force() {
+    let inserts = ["INSERT", "INSERT OR REPLACE", "INSERT OR IGNORE"]
+        .into_iter()
+        .flat_map(|verb| ["job", "note", "document"].map(|it| format!("{verb} INTO {it} (name)")));
+    for (insert, mode) in inserts.flat_map(|insert| MODES.map(|mode| (insert.clone(), mode))) {
+        let mut server = Volume::create_server(SCHEMA);
+        let (mut device, mut clone) = (server.create_device(), server.create_device());
+        clone.allocator = RowidAllocator::new(0);
+        device.queue_write(&format!("SELECT 1; {insert} VALUES ('mine')"), mode);
+        clone.queue_write(&format!("{insert} VALUES ('clone')"), mode);
+        clone.commit_outbox(&mut server);
+        let head = server.source.get_head();
+        for _ in 0..2 {
+            let conflict = expect_conflict(device.upload_outbox(&mut server).remove(0));
+            assert_eq!((conflict.kind, conflict.statement_index), (ConflictKind::RowidTaken, 1));
+            device.outbox[0].clear_expectations();
         }
+        assert_eq!(server.source.get_head(), head);
     }
 }
 
-const DERIVATION_SCHEMA: &str = "
-    CREATE TABLE job (id INTEGER PRIMARY KEY, name, code, visits DEFAULT 0);
-    CREATE TABLE label (code, body);
-    CREATE TABLE note (job_code);
-    INSERT INTO job (id, name) VALUES (100, 'old');";
+#[test]
+fn schema_entries_and_tree_nodes_keep_the_rule_of_sqlite() {
+    let mut server = Volume::create_server(SCHEMA);
+    let (mut early, mut late) = (server.create_device(), server.create_device());
+    let sql =
+        format!("CREATE TABLE part (name); {SERIES} INSERT INTO area SELECT NULL, i, i, i FROM n");
+    let script = Script { time_ms: u64::MAX, ..create_script(&sql) };
+    late.run_script(&script, RunMode::RecordChecked).unwrap();
+    late.commit_outbox(&mut server);
+    early.volume = Volume::open(server.source.fork_volume(), None);
+    let sql =
+        "CREATE INDEX part_by_name ON part (name); CREATE TABLE copy AS SELECT * FROM job; ANALYZE";
+    early.queue_write(sql, RunMode::RecordChecked);
+    early.commit_outbox(&mut server);
 
-/// Queues `writes`, reads `query`, queues a write that names the result, and has another device
-/// take the rowid. Returns whether the first write is refused, and whether the last depends on it.
-fn race_for_derived_value(schema: &str, writes: &[&str], query: &str, mode: RunMode) -> [bool; 2] {
-    let mut server = Volume::create_server(&format!("{DERIVATION_SCHEMA}{schema}"));
-    let mut device = server.create_device();
-    let returned = writes.iter().map(|sql| device.queue_write(sql, mode)).collect::<String>();
-    let value = if query.is_empty() { returned } else { device.read_rows(query).0 };
-    device.queue_write(&format!("INSERT INTO note VALUES ({value})"), mode);
-    server.query("INSERT INTO job (name) VALUES ('theirs')");
-    let is_dependent = device.outbox[writes.len()].depends_on(&device.outbox[0]);
-    [server.submit_script(&device.outbox[0]).is_err(), is_dependent]
+    let mut reopened = Volume::open(server.source, None);
+    assert_eq!(reopened.query("PRAGMA integrity_check"), "'ok'");
+    for table in ["sqlite_schema", "sqlite_stat1", "area_node", "copy"] {
+        assert!(list_integers(&mut reopened, &format!("SELECT max(rowid) FROM {table}"))[0] < 100);
+    }
 }
 
 #[test]
-fn write_that_names_a_stored_derivation_of_a_rowid_depends_on_the_insert() {
-    let create_trigger =
-        |body| format!("CREATE TRIGGER derive AFTER INSERT ON job BEGIN {body}; END");
-    let (job_query, label_query) =
-        ("SELECT code FROM job WHERE name = 'mine'", "SELECT code FROM label");
-    let insert_both =
-        format!("{INSERT_JOB}; INSERT INTO label (code) VALUES ('J' || last_insert_rowid())");
-    let insert_returning = format!("{insert_both} RETURNING code");
-    let cases: [(String, &[&str], &str); 7] = [
-        (
-            create_trigger("UPDATE job SET code = 'J' || id WHERE id = NEW.id"),
-            &[INSERT_JOB],
-            job_query,
-        ),
-        (
-            create_trigger("INSERT INTO label (code) VALUES (NEW.id + 1000)"),
-            &[INSERT_JOB],
-            label_query,
-        ),
-        (
-            create_trigger("INSERT INTO label (body) VALUES (NEW.id)"),
-            &[INSERT_JOB, "UPDATE label SET code = hex(body)"],
-            label_query,
-        ),
-        (String::new(), &[&insert_both], label_query),
-        (String::new(), &[&insert_returning], ""),
-        (String::new(), &[INSERT_JOB, "UPDATE job SET code = 'J' || id"], job_query),
-        (
-            String::new(),
-            &[INSERT_JOB, "INSERT INTO label (code) SELECT -max(id) FROM job"],
-            label_query,
-        ),
-    ];
-    for (mode, (schema, writes, query)) in
-        MODES.iter().flat_map(|mode| cases.iter().map(move |case| (*mode, case)))
+fn ids_increase_although_the_clock_goes_back_and_strict_writers_follow_them() {
+    let mut server = Volume::create_server(SCHEMA);
+    let mut allocator = RowidAllocator::new(3);
+    for (index, time_ms) in
+        [2_000_000_000_000, 0, u64::MAX, 1_800_000_000_000].into_iter().enumerate()
     {
-        let result = race_for_derived_value(schema, writes, query, mode);
-        assert_eq!(result, [true, true], "{mode:?}, {schema}, {writes:?}");
+        let mut device = server.create_device();
+        device.allocator = allocator;
+        let script = create_script(&format!("INSERT INTO ticket (name) VALUES ('{index}a')"));
+        device.run_script(&Script { time_ms, ..script }, RunMode::RecordChecked).unwrap();
+        device.commit_outbox(&mut server);
+        server.query(&format!("{SERIES} INSERT INTO ticket (name) SELECT '{index}b' FROM n"));
+        allocator = device.allocator;
+    }
+    let names = server.query("SELECT name FROM ticket GROUP BY name ORDER BY max(id)");
+    assert_eq!(names, "'0a';'0b';'1a';'1b';'2a';'2b';'3a';'3b'");
+    assert_eq!(
+        server.query("SELECT max(id) < 1 << 53 AND max(id) = seq FROM ticket, sqlite_sequence"),
+        "1"
+    );
+}
+
+#[test]
+fn surplus_rows_on_the_server_do_not_move_the_ids_of_later_statements() {
+    let mut server = Volume::create_server(SCHEMA);
+    let mut device = server.create_device();
+    let sql = "INSERT INTO job (name) SELECT name FROM draft; INSERT INTO job (name) VALUES ('last') RETURNING id";
+    let seen_rowids = [(); 2].map(|()| device.queue_write(sql, RunMode::RecordScript));
+    server.query(&format!("{SERIES} INSERT INTO draft SELECT i, 'theirs' FROM n"));
+    device.commit_outbox(&mut server);
+    assert_eq!(server.query("SELECT id FROM job WHERE name = 'last'"), seen_rowids.join(";"));
+    assert_eq!(server.query("SELECT count(*) FROM job WHERE name = 'theirs'"), "600");
+}
+
+#[test]
+fn write_that_never_ran_on_its_device_gets_the_same_ids_in_every_run() {
+    let sql = format!(
+        "{SERIES} INSERT INTO job (name) SELECT i FROM n; INSERT INTO job (name) VALUES (301)"
+    );
+    let query = "SELECT id FROM job WHERE name + 0 > 0 ORDER BY name + 0";
+    for allocator in [None, Some(RowidAllocator::default()), Some(RowidAllocator::new(9))] {
+        let mut server = Volume::create_server(SCHEMA);
+        let mut script = create_script(&sql);
+        allocator.inspect(|allocator| allocator.reserve_rowids(&mut script).unwrap());
+        let mut recorder = Volume::open(server.source.fork_volume(), None);
+        let recorded = recorder.run_script(&script, &RunMode::RecordChecked.into()).unwrap().script;
+        server.query(INSERT_THEIRS);
+        let mut unrecorded = Volume::open(server.source.fork_volume(), None);
+        unrecorded.submit_script(&script).unwrap();
+        server.submit_script(&recorded.unwrap()).unwrap();
+        let rowids = list_integers(&mut server, query);
+        assert!(rowids.len() == 301 && rowids.is_sorted());
+        assert_eq!(
+            [list_integers(&mut recorder, query), list_integers(&mut unrecorded, query)],
+            [&*rowids; 2]
+        );
     }
 }
 
 #[test]
-fn stored_value_that_cannot_derive_from_a_rowid_pins_nothing() {
-    let insert_both = |literal| {
-        format!("{INSERT_JOB}; INSERT INTO label VALUES (last_insert_rowid(), {literal})")
-    };
-    let (text_sql, real_sql) = (insert_both("'it''s'"), insert_both("-1.5"));
-    let increment_sql = "UPDATE job SET visits = visits + 7 * 6 WHERE id = 100";
-    let cases: [(&[&str], &str); 3] = [
-        (&[&text_sql], "SELECT body FROM label"),
-        (&[&real_sql], "SELECT body FROM label"),
-        (&[INSERT_JOB, increment_sql], "SELECT visits FROM job WHERE name = 'old'"),
-    ];
-    for (mode, (writes, query)) in MODES.into_iter().flat_map(|mode| cases.map(|it| (mode, it))) {
-        assert_eq!(race_for_derived_value("", writes, query, mode), [false; 2], "{writes:?}");
+fn replicas_without_a_slot_never_conflict_over_ids_that_they_have_not_seen() {
+    let mut server = Volume::create_server(SCHEMA);
+    for _ in 0..3 {
+        let mut script = create_script("INSERT INTO note VALUES (1, 'a'), (1, 'b')");
+        RowidAllocator::default().reserve_rowids(&mut script).unwrap();
+        server.submit_script(&script).unwrap();
     }
+    assert_eq!(server.query("SELECT count(*) FROM note"), "6");
 }
 
 #[test]
-fn rowid_that_is_only_bound_follows_the_server_until_it_is_read() {
-    let mut script =
-        create_script(&format!("{INSERT_JOB} RETURNING id; INSERT INTO note VALUES (:id, 'a')"));
-    script.statements[0].bind = vec!["id".into()];
-    for (mode, is_read) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
-        let (conflicts, mut server) = race_for_rowid(|device| {
-            device.run_script(&script, mode).unwrap();
-            if is_read {
-                assert_eq!(device.read_rows("SELECT job_id FROM note").0, "101");
-            }
-        });
-        assert_eq!(conflicts, [is_read.then_some(ConflictKind::RowidReassigned)], "{mode:?}");
-        assert_eq!(server.query(LIST_NOTES), if is_read { "" } else { "'mine'|'a'" });
-    }
+fn strict_recording_keeps_the_rule_of_sqlite_and_compares_its_rowids() {
+    let mut server = Volume::create_server(SCHEMA);
+    let mut device = server.create_device();
+    let script = create_script("INSERT INTO job (name) VALUES ('mine') RETURNING id");
+    let execution = device
+        .run_script(&Script { rowids: RowidSource::Native, ..script }, RunMode::RecordChecked);
+    assert_eq!(execution.unwrap().rows.rows, [[Value::Integer(2)]]);
+    server.query(INSERT_THEIRS);
+    expect_conflict(device.upload_outbox(&mut server).remove(0));
+}
+
+#[test]
+fn replay_on_a_newer_snapshot_shows_the_same_ids() {
+    let mut server = Volume::create_server(SCHEMA);
+    let mut device = server.create_device();
+    let sql = "INSERT INTO job (name) VALUES ('mine') RETURNING id";
+    let seen_rowid = device.queue_write(sql, RunMode::RecordChecked);
+    server.query(INSERT_THEIRS);
+    let mut view = server.create_device().volume;
+    view.run_script(&device.outbox[0], &RunOptions::from(RunMode::Replay)).unwrap();
+    assert_eq!(view.query("SELECT id FROM job WHERE name = 'mine'"), seen_rowid);
 }

@@ -64,7 +64,7 @@ fn row_order_that_a_view_supplies_is_compared() {
         device.queue_write(&format!("{query}; {insert_sql}"), RunMode::RecordChecked);
         let scripts = [device.outbox.remove(0), Script { based_on, ..create_script(insert_sql) }];
         scripts.iter().for_each(|script| _ = server.submit_script(script).unwrap());
-        server.query("UPDATE job SET rank = 3 - rank; CREATE INDEX job_by_rank ON job (rank)");
+        server.query("UPDATE job SET rank = 3 - rank; CREATE INDEX job_by_rank ON job (rank); DELETE FROM log");
         assert_eq!(server.query(&query), "'b';'a'");
         for script in &scripts {
             assert_eq!(server.submit_script(script).is_err(), is_ordered, "{view}");

@@ -1,15 +1,23 @@
 //! A server and offline devices, reduced to their use of the runner.
 
-use lazypage_core::script::{Conflict, ReadToken, RowidUsage, Rows, Script, Statement, Value};
-use lazypage_core::{ErrorKind, PageSize, Result};
+use std::cell::Cell;
+
+use lazypage_core::script::{
+    Conflict, ReadToken, RowidAllocator, RowidHistory, Rows, Script, Statement, Value,
+};
+use lazypage_core::{ErrorKind, Lsn, PageSize, Result};
 use lazypage_script::{
     Connection, ConnectionOptions, Execution, MemorySource, RunMode, RunOptions, Sandbox,
     split_statements,
 };
 
+/// 2027-01-15.
+pub const TIME_MS: u64 = 1_800_000_000_000;
+
 pub fn create_script(sql: &str) -> Script {
     Script {
         statements: split_statements(sql).into_iter().map(Statement::new).collect(),
+        time_ms: TIME_MS,
         ..Script::default()
     }
 }
@@ -32,12 +40,22 @@ pub fn expect_conflict<T: std::fmt::Debug>(result: Result<T>) -> Conflict {
 pub struct Volume {
     pub source: MemorySource,
     pub connection: Connection<MemorySource>,
+    pub history: RowidHistory,
+    lsn: Lsn,
+    next_slot: Cell<u32>,
 }
 
 impl Volume {
     pub fn open(source: MemorySource, sandbox: Option<Sandbox>) -> Self {
         let options = ConnectionOptions { sandbox, ..ConnectionOptions::default() };
-        Self { connection: Connection::open(source.clone(), &options).unwrap(), source }
+        let connection = Connection::open(source.clone(), &options).unwrap();
+        Self {
+            connection,
+            source,
+            history: RowidHistory::default(),
+            lsn: 0,
+            next_slot: Cell::new(0),
+        }
     }
 
     /// Creates an unsandboxed volume by running `sql`.
@@ -55,6 +73,8 @@ impl Volume {
     pub fn publish_changes(&mut self, execution: &Execution) {
         if let Some(changes) = &execution.changes {
             self.connection.confirm_changes(self.source.apply_pages(changes).unwrap());
+            self.lsn += 1;
+            self.history.apply_commit(self.lsn, &execution.rowid_changes);
         }
     }
 
@@ -75,14 +95,25 @@ impl Volume {
 
     /// Executes the uploaded form of `script`, and explains a conflict as the device would.
     pub fn submit_script(&mut self, script: &Script) -> Result<Execution> {
+        self.submit_script_from(script, 0)
+    }
+
+    /// `base_lsn` is the snapshot that `script` was recorded on.
+    fn submit_script_from(&mut self, script: &Script, base_lsn: Lsn) -> Result<Execution> {
+        let reused_rowids = self.history.find_reused_since(base_lsn);
         let uploaded =
             postcard::from_bytes(&postcard::to_stdvec(&script.to_wire()).unwrap()).unwrap();
-        self.run_script(&uploaded, &RunMode::Verify.into())
+        self.run_script(&uploaded, &RunOptions { reused_rowids, ..RunMode::Verify.into() })
             .map_err(|error| script.explain_conflict(error))
     }
 
     pub fn create_device(&self) -> Device {
-        Device { volume: Self::open(self.source.fork_volume(), None), outbox: Vec::new() }
+        Device {
+            volume: Self::open(self.source.fork_volume(), None),
+            outbox: Vec::new(),
+            allocator: RowidAllocator::new(self.next_slot.replace(self.next_slot.get() + 1)),
+            base_lsn: self.lsn,
+        }
     }
 }
 
@@ -90,22 +121,20 @@ impl Volume {
 pub struct Device {
     pub volume: Volume,
     pub outbox: Vec<Script>,
+    pub allocator: RowidAllocator,
+    base_lsn: Lsn,
 }
 
 impl Device {
     pub fn run_script(&mut self, script: &Script, mode: RunMode) -> Result<Execution> {
-        let provisional_rowids = RowidUsage::collect(&self.outbox);
         let options = RunOptions {
             mode,
-            provisional_rowids,
+            rowid_allocator: Some(self.allocator.clone()),
             create_read_token: true,
             ..RunOptions::default()
         };
         let execution = self.volume.run_script(script, &options)?;
         self.outbox.extend(execution.script.clone());
-        for script in &mut self.outbox {
-            script.pin_rowids(&execution.observed_rowids);
-        }
         Ok(execution)
     }
 
@@ -121,6 +150,19 @@ impl Device {
     }
 
     pub fn upload_outbox(&self, server: &mut Volume) -> Vec<Result<Execution>> {
-        self.outbox.iter().map(|script| server.submit_script(script)).collect()
+        self.outbox.iter().map(|script| server.submit_script_from(script, self.base_lsn)).collect()
+    }
+
+    /// Uploads the outbox, of which every write must commit.
+    #[track_caller]
+    pub fn commit_outbox(&self, server: &mut Volume) {
+        for result in self.upload_outbox(server) {
+            result.unwrap();
+        }
+    }
+
+    /// Returns whether the write at `index` depends on the one at `earlier_index`.
+    pub fn has_dependency(&self, index: usize, earlier_index: usize) -> bool {
+        self.outbox[index].write_set.depends_on(&self.outbox[earlier_index].write_set)
     }
 }
