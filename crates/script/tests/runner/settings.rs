@@ -146,12 +146,12 @@ fn dump_with_a_virtual_table_is_restored_and_a_broken_schema_is_refused() {
     };
     let error = volume.run_sql(&insert_definition("CREATE TABEL")).unwrap_err();
     assert!(error.message.contains("cannot be loaded"), "{error}");
-    volume.query(&format!(
+    volume.query(
         "BEGIN; CREATE TABLE area_rowid (rowid INTEGER PRIMARY KEY, nodeno);
         CREATE TABLE area_node (nodeno INTEGER PRIMARY KEY, data);
         CREATE TABLE area_parent (nodeno INTEGER PRIMARY KEY, parentnode);
-        INSERT INTO area_node VALUES (1, zeroblob(820)); COMMIT"
-    ));
+        INSERT INTO area_node VALUES (1, zeroblob(820)); COMMIT",
+    );
     reader.query("SELECT * FROM area_node");
     let definition = insert_definition("CREATE VIRTUAL TABLE area USING rtree(id, low, high)");
     volume.query(&format!(
