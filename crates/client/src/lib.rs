@@ -27,6 +27,8 @@ pub mod admin;
 mod client;
 #[cfg(feature = "sql")]
 mod conflicts;
+#[cfg(feature = "sql")]
+mod connection;
 mod download;
 mod engine;
 #[cfg(feature = "native")]
@@ -47,6 +49,10 @@ mod view;
 mod write;
 
 pub use client::{Client, TokenRefresher};
+#[cfg(feature = "sql")]
+pub use connection::{
+    Connection, ConnectionOptions, Parameters, StatementResult, list_parameter_names,
+};
 #[cfg(feature = "native")]
 pub use file_store::FileStore;
 pub use lazypage_core::{
