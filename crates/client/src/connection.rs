@@ -1,0 +1,323 @@
+//! A connection that takes one statement at a time, as SQLite's does. It has the transaction state
+//! of the shell, the DB-API and the mobile bindings.
+//!
+//! Invariants:
+//! - Reads before a transaction's first write take no lock, and that write is based on all of them.
+//! - If an error other than `SqlError` loses part of a transaction, no later part of it commits.
+
+mod counters;
+mod execution;
+mod read_set;
+mod syntax;
+
+use counters::UnknownCounters;
+use lazypage_core::{
+    Result, bail, error,
+    script::{Counters, Rows, Script, Statement},
+};
+use lazypage_script::{Verb, find_verb, split_statements};
+use read_set::ReadSet;
+pub use syntax::{Parameters, list_parameter_names};
+use syntax::{StatementKind, classify_statement};
+
+use crate::{
+    ConnectionSettings, ReadTransaction, Replica, WriteMode, WriteOptions, WriteResult,
+    WriteTransaction,
+};
+
+/// How a [`Connection`] forms transactions.
+#[derive(Clone, Debug, Default)]
+pub struct ConnectionOptions {
+    /// The options of each write. In `Script` mode, or with `retry` or `reserve`, a transaction's
+    /// writes run at its commit, and no read may follow them.
+    pub write_options: WriteOptions,
+    /// Makes the first statement begin a transaction, as in DB-API 2.0. Otherwise each statement
+    /// outside `BEGIN` and `COMMIT` is its own transaction.
+    pub begins_implicitly: bool,
+    /// Syncs before each transaction, unless the replica is offline.
+    pub syncs_before_transaction: bool,
+}
+
+/// The result of one statement of a [`Connection`].
+#[derive(Clone, Debug, Default)]
+pub struct StatementResult {
+    /// Its rows.
+    pub rows: Rows,
+    /// Set for an INSERT, UPDATE or DELETE that has run on the device.
+    pub changed_row_count: Option<u64>,
+    /// Whether it is an INSERT.
+    pub is_insert: bool,
+    /// Set for an INSERT that has run on the device or has committed.
+    pub last_insert_rowid: Option<i64>,
+    /// Set if the statement ended a transaction that had written.
+    pub commit: Option<WriteResult>,
+}
+
+impl StatementResult {
+    /// Adds the commit of a transaction that has only this statement. The server's values replace
+    /// those of the device, which has a placeholder for the rowid of a sequential table.
+    fn set_commit(&mut self, commit: Option<WriteResult>) {
+        if let Some(WriteResult { rows, .. }) = &commit {
+            if !rows.columns.is_empty() && !rows.is_truncated {
+                (self.rows.columns, self.rows.rows) = (rows.columns.clone(), rows.rows.clone());
+            }
+            if self.is_insert && rows.last_insert_rowid != 0 {
+                self.last_insert_rowid = Some(rows.last_insert_rowid);
+            }
+        }
+        self.commit = commit;
+    }
+}
+
+impl From<Rows> for StatementResult {
+    fn from(rows: Rows) -> Self {
+        Self { rows, ..Self::default() }
+    }
+}
+
+/// Statements, transactions and settings on a replica. Dropping it rolls back.
+pub struct Connection {
+    replica: Replica,
+    /// They may change between transactions.
+    pub options: ConnectionOptions,
+    transaction: Transaction,
+    unknown_counters: UnknownCounters,
+}
+
+#[derive(Default)]
+struct Transaction {
+    opening: Option<Opening>,
+    savepoints: Vec<String>,
+    is_synced: bool,
+    has_changed_rows: bool,
+    reads: ReadSet,
+    /// A `PRAGMA defer_foreign_keys` that precedes the first write.
+    deferral_pragma: Option<Statement>,
+    phase: Phase,
+}
+
+/// The statement that began a transaction explicitly.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opening {
+    Begin,
+    Savepoint,
+}
+
+#[derive(Default)]
+enum Phase {
+    /// No view is held, and nothing is written.
+    #[default]
+    Idle,
+    /// The reads of an explicit transaction, which all see one view.
+    Reading(Box<ReadTransaction>),
+    Writing(Box<WriteTransaction>),
+    /// The writes that run at the commit.
+    Buffering(Box<Script>),
+    /// An error has rolled the transaction back.
+    Failed,
+}
+
+impl Connection {
+    /// Creates a connection with the settings of `replica`. Many may share one replica.
+    pub fn new(replica: Replica, options: ConnectionOptions) -> Self {
+        Self {
+            replica,
+            options,
+            transaction: Default::default(),
+            unknown_counters: Default::default(),
+        }
+    }
+
+    /// Returns the replica, with this connection's settings.
+    pub fn get_replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// Returns whether a transaction was begun explicitly or has written.
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.opening.is_some() || !matches!(self.transaction.phase, Phase::Idle)
+    }
+
+    /// Changes the settings, for example to add a function. Later statements use the result.
+    pub fn update_settings<T>(
+        &mut self,
+        update: impl FnOnce(&mut ConnectionSettings) -> Result<T>,
+    ) -> Result<T> {
+        let mut settings = self.replica.get_settings().clone();
+        let output = update(&mut settings)?;
+        self.finish_reading()?;
+        if let Phase::Writing(transaction) = &mut self.transaction.phase {
+            transaction.set_settings(settings.clone())?;
+        }
+        self.replica = self.replica.with_settings(settings);
+        Ok(output)
+    }
+
+    /// Runs one statement, which may also be transaction control or a pragma.
+    pub fn execute(&mut self, sql: &str, parameters: Parameters) -> Result<StatementResult> {
+        let sql = match split_statements(sql)[..] {
+            [] => return Ok(StatementResult::default()),
+            [sql] => sql,
+            ref all => bail!(InvalidArgument, "expected one statement, found {}", all.len()),
+        };
+        let kind = classify_statement(sql)?;
+        self.unknown_counters.check_statement(sql)?;
+        let parameters = parameters.into_positional(sql)?;
+        let statement = Statement { parameters, ..Statement::new(sql) };
+        let result = self.run_statement(kind, statement);
+        if self.is_autocommit() && result.is_err() {
+            self.rollback();
+        }
+        result
+    }
+
+    /// Like [`Self::execute`], for input whose author does not see the errors. After an error in
+    /// BEGIN or in a later statement, all statements fail until the transaction's COMMIT or ROLLBACK.
+    pub fn execute_or_fail_transaction(&mut self, sql: &str) -> Result<StatementResult> {
+        let is_within_transaction = match classify_statement(sql) {
+            Ok(StatementKind::Commit) => false,
+            Ok(StatementKind::Release(name)) if self.is_committing_savepoint(&name) => false,
+            _ => self.is_in_transaction() || find_verb(sql) == Verb::Begin,
+        };
+        let (opening, savepoint) =
+            (self.transaction.opening, self.transaction.savepoints.first().cloned());
+        self.execute(sql, Parameters::default()).inspect_err(|_| {
+            if is_within_transaction {
+                self.transaction = Transaction {
+                    opening: opening.or(Some(Opening::Begin)),
+                    savepoints: Vec::from_iter(savepoint),
+                    phase: Phase::Failed,
+                    ..Transaction::default()
+                };
+            }
+        })
+    }
+
+    /// Runs each statement of `sql` as [`Self::execute`] does, until one fails.
+    pub fn execute_batch(&mut self, sql: &str) -> Result<()> {
+        let mut statements = split_statements(sql).into_iter();
+        statements.try_for_each(|sql| self.execute(sql, Parameters::default()).map(drop))
+    }
+
+    /// Ends the transaction, also if that fails. Returns `None` if it has not written.
+    pub fn commit(&mut self) -> Result<Option<WriteResult>> {
+        let transaction = std::mem::take(&mut self.transaction);
+        let result = match transaction.phase {
+            Phase::Idle => return Ok(None),
+            Phase::Reading(reading) => return reading.finish().map(|_| None),
+            Phase::Writing(writing) => writing.commit()?,
+            Phase::Buffering(script) => {
+                let options = self.build_write_options(&transaction.reads)?;
+                self.unknown_counters.handle_script(&script);
+                self.replica.execute_script(&script, &options)?
+            }
+            Phase::Failed => {
+                bail!(InvalidArgument, "the transaction has failed; nothing was committed")
+            }
+        };
+        if result.rows.last_insert_rowid != 0 {
+            let last_insert_rowid = result.rows.last_insert_rowid;
+            let counters = self.replica.get_settings().get_counters();
+            self.set_counters(Counters { last_insert_rowid, ..counters });
+            self.unknown_counters.is_rowid_unknown = false;
+        }
+        Ok(Some(result))
+    }
+
+    /// Discards the transaction, if there is one.
+    pub fn rollback(&mut self) {
+        self.transaction = Transaction::default();
+    }
+
+    fn is_autocommit(&self) -> bool {
+        !self.options.begins_implicitly && self.transaction.opening.is_none()
+    }
+
+    fn is_buffered(&self) -> bool {
+        let options = &self.options.write_options;
+        options.mode == Some(WriteMode::Script) || options.retry || options.reserve
+    }
+
+    fn has_written(&self) -> bool {
+        matches!(self.transaction.phase, Phase::Writing(_) | Phase::Buffering(_))
+    }
+
+    fn run_statement(
+        &mut self,
+        kind: StatementKind,
+        statement: Statement,
+    ) -> Result<StatementResult> {
+        use StatementKind::*;
+        match kind {
+            Commit | Rollback if self.is_autocommit() => {
+                bail!(SqlError, "cannot {}: no transaction is active", statement.sql)
+            }
+            Commit => return Ok(StatementResult { commit: self.commit()?, ..Default::default() }),
+            Release(name) if self.is_committing_savepoint(&name) => {
+                return self.run_statement(Commit, statement);
+            }
+            Rollback => self.rollback(),
+            _ if matches!(self.transaction.phase, Phase::Failed) => {
+                bail!(InvalidArgument, "the transaction has failed; end it with ROLLBACK")
+            }
+            Begin { .. } if self.transaction.opening.is_some() => {
+                bail!(SqlError, "cannot start a transaction within a transaction")
+            }
+            Begin { is_immediate } => {
+                if is_immediate && !self.is_buffered() {
+                    self.start_writing(None)?;
+                }
+                self.transaction.opening = Some(Opening::Begin);
+            }
+            Savepoint(name) => {
+                self.forward_statement(statement)?;
+                if self.is_autocommit() {
+                    self.transaction.opening = Some(Opening::Savepoint);
+                }
+                self.transaction.savepoints.push(name);
+            }
+            Release(name) => {
+                let index = self.find_savepoint(&name)?;
+                self.forward_statement(statement)?;
+                self.transaction.savepoints.truncate(index);
+            }
+            RollbackTo(name) => {
+                let index = self.find_savepoint(&name)?;
+                self.forward_statement(statement)?;
+                self.transaction.savepoints.truncate(index + 1);
+            }
+            Vacuum if self.is_in_transaction() => {
+                bail!(SqlError, "cannot VACUUM from within a transaction")
+            }
+            Vacuum => return self.run_single_write(&kind, statement),
+            Pragma { name, has_argument } => {
+                return self.run_pragma(&name, has_argument, statement);
+            }
+            Read => return self.run_read(statement).map(Into::into),
+            Insert | UpdateOrDelete | OtherWrite => return self.run_write(&kind, statement),
+        }
+        Ok(StatementResult::default())
+    }
+
+    fn find_savepoint(&self, name: &str) -> Result<usize> {
+        let index = self.transaction.savepoints.iter().rposition(|other| other == name);
+        index.ok_or_else(|| error!(SqlError, "no such savepoint: {name}"))
+    }
+
+    /// Returns whether `name` is the savepoint that began the transaction.
+    fn is_committing_savepoint(&self, name: &str) -> bool {
+        self.transaction.opening == Some(Opening::Savepoint) && self.find_savepoint(name) == Ok(0)
+    }
+
+    fn set_counters(&mut self, counters: Counters) {
+        let mut settings = self.replica.get_settings().clone();
+        settings.set_counters(counters);
+        self.replica = self.replica.with_settings(settings);
+    }
+
+    fn build_write_options(&self, reads: &ReadSet) -> Result<WriteOptions> {
+        let mut options = self.options.write_options.clone();
+        reads.merge_into(&mut options.based_on)?;
+        Ok(options)
+    }
+}

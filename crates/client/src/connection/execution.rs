@@ -1,0 +1,231 @@
+//! Runs a connection's pragmas, reads and writes in the current phase of its transaction.
+
+use lazypage_core::{
+    ErrorKind, Result, bail,
+    script::{Rows, Script, Statement},
+};
+
+use super::{Connection, Phase, StatementResult, syntax::StatementKind};
+use crate::ReadOptions;
+
+const DEFERRAL_QUERY: &str = "PRAGMA defer_foreign_keys";
+const FOREIGN_KEYS_QUERY: &str = "PRAGMA foreign_keys";
+
+impl Connection {
+    pub(super) fn run_pragma(
+        &mut self,
+        name: &str,
+        has_argument: bool,
+        statement: Statement,
+    ) -> Result<StatementResult> {
+        if name == "defer_foreign_keys" && !self.has_written() {
+            let earlier = self.transaction.deferral_pragma.iter().cloned();
+            let script =
+                build_script(earlier.chain([statement.clone(), Statement::new(DEFERRAL_QUERY)]));
+            let rows = self.replica.query_script(&script, ReadOptions::default())?.rows;
+            if !has_argument {
+                return Ok(rows.into());
+            }
+            self.transaction.deferral_pragma = Some(statement);
+            return Ok(StatementResult::default());
+        }
+        if name == "defer_foreign_keys" && has_argument {
+            return self.forward_statement(statement).map(Into::into);
+        }
+        let mut settings = self.replica.get_settings().clone();
+        let old_rows = settings.run_pragma(FOREIGN_KEYS_QUERY)?;
+        let Some(rows) = settings.run_pragma(&statement.sql)? else {
+            return self.run_read(statement).map(Into::into);
+        };
+        if !has_argument {
+            return Ok(rows.into());
+        }
+        // SQLite ignores it there, and the application would not notice.
+        if name == "foreign_keys"
+            && (self.transaction.opening.is_some() || self.transaction.has_changed_rows)
+        {
+            if settings.run_pragma(FOREIGN_KEYS_QUERY)? != old_rows {
+                bail!(
+                    SqlError,
+                    "PRAGMA foreign_keys cannot change within a transaction; set it before"
+                );
+            }
+            return Ok(rows.into());
+        }
+        if matches!(self.transaction.phase, Phase::Buffering(_)) {
+            bail!(
+                Unsupported,
+                "PRAGMA {name} cannot follow a write that runs at the commit; set it before that write"
+            );
+        }
+        self.finish_reading()?;
+        self.forward_statement(statement)?;
+        self.replica = self.replica.with_settings(settings);
+        Ok(rows.into())
+    }
+
+    pub(super) fn run_read(&mut self, statement: Statement) -> Result<Rows> {
+        match self.transaction.phase {
+            Phase::Writing(_) => return self.forward_statement(statement),
+            Phase::Buffering(_) => bail!(
+                Unsupported,
+                "a read cannot follow a write that runs at the commit, as in script mode"
+            ),
+            _ => {}
+        }
+        let script = build_script([statement]);
+        self.sync_once(Some(&script))?;
+        if self.transaction.opening.is_some() && matches!(self.transaction.phase, Phase::Idle) {
+            let reading = self.replica.begin_read(ReadOptions::default())?;
+            self.transaction.phase = Phase::Reading(Box::new(reading));
+        }
+        if let Phase::Reading(reading) = &mut self.transaction.phase {
+            let result = reading.run_statement(&script.statements[0], &[]);
+            if result.as_ref().is_err_and(|error| error.kind != ErrorKind::SqlError) {
+                self.transaction.phase = Phase::Failed;
+            }
+            return result;
+        }
+        let result = self.replica.query_script(&script, ReadOptions::default())?;
+        if self.is_autocommit() {
+            self.rollback();
+        } else {
+            self.transaction.reads.replace_read(&script, result.read_token);
+        }
+        Ok(result.rows)
+    }
+
+    pub(super) fn run_write(
+        &mut self,
+        kind: &StatementKind,
+        statement: Statement,
+    ) -> Result<StatementResult> {
+        let is_autocommit = self.is_autocommit();
+        if is_autocommit && self.is_buffered() {
+            return self.run_single_write(kind, statement);
+        }
+        self.finish_reading()?;
+        let result = if self.has_written() {
+            self.forward_statement(statement)
+        } else {
+            let result = self
+                .start_writing(Some(&statement))
+                .and_then(|()| self.forward_statement(statement.clone()));
+            // The failure of the first write loses no other statement.
+            if matches!(self.transaction.phase, Phase::Failed) {
+                self.transaction.phase = Phase::Idle;
+            }
+            match result {
+                // A whole transaction can be queued without its pages.
+                Err(error) if is_autocommit && error.kind == ErrorKind::NotResident => {
+                    return self.run_single_write(kind, statement);
+                }
+                result => result,
+            }
+        };
+        let mut result = StatementResult::from(result?);
+        let changes_rows = *kind != StatementKind::OtherWrite;
+        self.transaction.has_changed_rows |= changes_rows;
+        result.is_insert = *kind == StatementKind::Insert;
+        self.unknown_counters.handle_statement(kind);
+        if let Phase::Writing(writing) = &mut self.transaction.phase {
+            result.changed_row_count = changes_rows.then(|| writing.get_changed_row_count());
+            result.last_insert_rowid = result.is_insert.then(|| writing.get_last_insert_rowid());
+        }
+        if is_autocommit {
+            result.set_commit(self.commit()?);
+        }
+        Ok(result)
+    }
+
+    /// Runs `statement` as a whole transaction, in one call of the replica.
+    pub(super) fn run_single_write(
+        &mut self,
+        kind: &StatementKind,
+        statement: Statement,
+    ) -> Result<StatementResult> {
+        let script =
+            build_script(self.transaction.deferral_pragma.take().into_iter().chain([statement]));
+        self.sync_once(Some(&script).filter(|_| !self.is_buffered()))?;
+        self.transaction.phase = Phase::Buffering(Box::new(script));
+        let is_insert = *kind == StatementKind::Insert;
+        let mut result = StatementResult { is_insert, ..StatementResult::default() };
+        result.set_commit(self.commit()?);
+        Ok(result)
+    }
+
+    /// Begins the write transaction, with the savepoints and the pragma that precede it.
+    pub(super) fn start_writing(&mut self, first_write: Option<&Statement>) -> Result<()> {
+        if self.has_written() {
+            return Ok(());
+        }
+        let first_write =
+            first_write.filter(|_| self.options.syncs_before_transaction && !self.is_buffered());
+        self.sync_once(first_write.map(|statement| build_script([statement.clone()])).as_ref())?;
+        self.finish_reading()?;
+        let options = self.build_write_options(&self.transaction.reads)?;
+        self.transaction.phase = if self.is_buffered() {
+            Phase::Buffering(Box::default())
+        } else {
+            Phase::Writing(Box::new(self.replica.begin_write(&options)?))
+        };
+        let savepoints = self.transaction.savepoints.iter();
+        let savepoints =
+            savepoints.map(|name| format!("SAVEPOINT \"{}\"", name.replace('"', "\"\"")));
+        let pragma = self.transaction.deferral_pragma.clone();
+        let statements: Vec<_> = savepoints.map(Statement::new).chain(pragma).collect();
+        statements.into_iter().try_for_each(|statement| self.forward_statement(statement).map(drop))
+    }
+
+    /// Passes `statement` to the write transaction, if there is one.
+    pub(super) fn forward_statement(&mut self, statement: Statement) -> Result<Rows> {
+        match &mut self.transaction.phase {
+            Phase::Writing(writing) => {
+                let result = writing.run_statement(&statement, &[]);
+                let (is_open, counters) =
+                    (writing.is_open(), writing.get_settings().get_counters());
+                self.set_counters(counters);
+                match &result {
+                    Err(_) if is_open => {}
+                    // The SQL itself has asked for the rollback, as with `INSERT OR ROLLBACK`.
+                    Err(error) if error.kind == ErrorKind::SqlError => self.rollback(),
+                    Err(_) => self.transaction.phase = Phase::Failed,
+                    Ok(_) => {}
+                }
+                return result;
+            }
+            Phase::Buffering(script) => script.statements.push(statement),
+            Phase::Idle | Phase::Reading(_) | Phase::Failed => {}
+        }
+        Ok(Rows::default())
+    }
+
+    /// Releases the view of an explicit transaction's reads, and keeps their token.
+    pub(super) fn finish_reading(&mut self) -> Result<()> {
+        self.transaction.phase = match std::mem::replace(&mut self.transaction.phase, Phase::Failed)
+        {
+            Phase::Reading(reading) => {
+                self.transaction.reads.add_reads(reading.finish()?);
+                Phase::Idle
+            }
+            phase => phase,
+        };
+        Ok(())
+    }
+
+    /// Syncs if the options ask for it, and fetches the pages of `script` in that round trip.
+    fn sync_once(&mut self, script: Option<&Script>) -> Result<()> {
+        if self.options.syncs_before_transaction
+            && !self.transaction.is_synced
+            && !self.replica.get_status().is_offline
+        {
+            self.replica.sync_and_prefetch(script.map(std::slice::from_ref).unwrap_or_default())?;
+        }
+        self.transaction.is_synced = true;
+        Ok(())
+    }
+}
+
+fn build_script(statements: impl IntoIterator<Item = Statement>) -> Script {
+    Script { statements: statements.into_iter().collect(), ..Script::default() }
+}
