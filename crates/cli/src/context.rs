@@ -4,7 +4,9 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use lazypage_client::{Client, FileStore, Replica, ReplicaOptions, admin::Admin};
+use lazypage_client::{
+    Client, ConnectionSettings, FileStore, Replica, ReplicaOptions, admin::Admin,
+};
 use lazypage_cluster::{AdminSettings, Deployment, read_toml_file};
 use lazypage_core::error;
 use lazypage_store::StoreAddress;
@@ -91,16 +93,19 @@ pub struct ReplicaArguments {
     /// The size of the replica's page cache, besides pinned queries
     #[arg(long, value_name = "BYTES", default_value_t = ReplicaOptions::default().cache_bytes)]
     cache_bytes: u64,
+    /// The schema version that the SQL was written for, which `volume require-user-version` checks
+    /// [default: the database's own]
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    user_version: Option<i32>,
 }
 
 impl ReplicaArguments {
     pub fn open_replica(&self, global: &GlobalArguments) -> Result<Replica> {
         let client = global.connect_client()?;
         let options = ReplicaOptions { cache_bytes: self.cache_bytes, ..ReplicaOptions::default() };
-        Ok(client.open_replica_in(
-            &self.volume,
-            Arc::new(FileStore::open(&self.replica)?),
-            options,
-        )?)
+        let store = Arc::new(FileStore::open(&self.replica)?);
+        let mut settings = ConnectionSettings::default();
+        settings.set_user_version(self.user_version);
+        Ok(client.open_replica_in(&self.volume, store, options)?.with_settings(settings))
     }
 }

@@ -3,8 +3,12 @@
 use anyhow::Result;
 use clap::Subcommand;
 use lazypage_client::{
-    ErrorKind, OutboxWrite, Replica, SyncReport, TransactionId,
-    json::{add_statistics, convert_outbox, convert_sync_report, convert_write_result},
+    ColumnConflict, ConflictToken, ErrorKind, OutboxWrite, Replica, TransactionId, UploadProgress,
+    WriteConflict,
+    json::{
+        add_statistics, convert_outbox, convert_sync_report, convert_write_conflict,
+        convert_write_result, describe_status, parse_resolution,
+    },
 };
 use serde_json::json;
 
@@ -18,6 +22,25 @@ use crate::{
 pub enum OutboxCommand {
     /// List the writes that are queued, refused, blocked or unknown
     List(ReplicaArguments),
+    /// Show each conflict's rows and columns: the base value, mine and theirs
+    Conflicts(ReplicaArguments),
+    /// Resolve a conflict, and send the writes that it blocked
+    #[command(group = clap::ArgGroup::new("resolution").args(["keep", "values"]).required(true))]
+    Resolve {
+        #[command(flatten)]
+        replica: ReplicaArguments,
+        /// From `outbox conflicts`. It holds the values that were shown
+        token: ConflictToken,
+        /// The side whose values to keep
+        #[arg(long, value_parser = ["mine", "theirs"])]
+        keep: Option<String>,
+        /// New values by column name, such as '{"status": "done"}'. Other columns keep mine
+        #[arg(long, value_name = "JSON", value_parser = |text: &str| text.parse::<serde_json::Value>())]
+        values: Option<serde_json::Value>,
+        /// Only queue the result, for the next sync
+        #[arg(long)]
+        offline: bool,
+    },
     /// Send a refused write again, with its original expectations
     Retry {
         #[command(flatten)]
@@ -42,7 +65,6 @@ pub enum OutboxCommand {
 
 pub fn run_sync_command(replica: &Replica) -> Result<Report> {
     let sync = replica.sync()?;
-    warn_of_reassigned_rowids(&sync);
     // The sync has succeeded. Pages that this leaves unverified are checked when they are read.
     if let Err(error) = replica.revalidate_cache() {
         eprintln!("warning: some cached pages are not readable offline yet: {error}");
@@ -56,10 +78,8 @@ pub fn run_sync_command(replica: &Replica) -> Result<Report> {
     if sync.refused.is_empty() {
         return Ok(Report::new(json, text));
     }
-    let message = format!(
-        "{} refused write(s) remain; resolve each with `lazypage outbox retry` or `discard`",
-        sync.refused.len()
-    );
+    let message =
+        format!("{} refused write(s) remain; see `lazypage outbox conflicts`", sync.refused.len());
     let text = format!("{text}{message}\n\n{}", format_writes(&sync.refused));
     (json["error"], json["message"]) = (ErrorKind::Conflict.to_string().into(), message.into());
     Ok(Report { exit_code: get_exit_code(ErrorKind::Conflict), ..Report::new(json, text) })
@@ -71,6 +91,24 @@ pub fn run_outbox_command(global: &GlobalArguments, command: OutboxCommand) -> R
             let writes = replica.open_replica(global)?.list_outbox();
             let transactions = convert_outbox(&writes);
             Ok(Report::new(json!({ "transactions": transactions }), format_writes(&writes)))
+        }
+        OutboxCommand::Conflicts(replica) => {
+            let conflicts = replica.open_replica(global)?.list_conflicts()?;
+            let items: Vec<_> = conflicts.iter().map(convert_write_conflict).collect();
+            Ok(Report::new(json!({ "conflicts": items }), format_conflicts(&conflicts)))
+        }
+        OutboxCommand::Resolve { replica, token, keep, values, offline } => {
+            let resolution = parse_resolution(&values.unwrap_or(keep.into()))?;
+            let replica = replica.open_replica(global)?;
+            replica.set_offline(offline);
+            replica.resolve_conflict(&token, &resolution)?;
+            if offline {
+                return Ok(Report::new(
+                    describe_status(&replica),
+                    "resolved; the next sync sends it",
+                ));
+            }
+            run_sync_command(&replica)
         }
         OutboxCommand::Retry { replica, transaction_id, force, offline } => {
             let replica = replica.open_replica(global)?;
@@ -97,16 +135,42 @@ pub fn format_writes(writes: &[OutboxWrite]) -> String {
         rows.push(vec![write.state.as_str().to_owned(), write.transaction_id.to_string()]);
         let statements = write.script.iter().flat_map(|script| &script.statements);
         rows.extend(statements.map(|statement| vec!["  sql".to_owned(), statement.sql.clone()]));
+        let UploadProgress { sent_bytes, total_bytes } = write.progress;
+        if (1..total_bytes).contains(&sent_bytes) {
+            rows.push(vec!["  sent".to_owned(), format!("{sent_bytes} of {total_bytes} bytes")]);
+        }
         rows.extend(write.error.iter().map(|error| vec!["  error".to_owned(), error.to_string()]));
     }
     if writes.is_empty() { "the outbox is empty\n".to_owned() } else { format_table(rows) }
 }
 
-pub fn warn_of_reassigned_rowids(sync: &SyncReport) {
-    for (id, range) in &sync.reassigned_rowids {
-        eprintln!(
-            "warning: write {id} committed, but not with the rowids {} to {} of {:?} that a read showed",
-            range.first, range.last, range.table
-        );
+pub fn format_conflicts(conflicts: &[WriteConflict]) -> String {
+    let mut lines = Vec::new();
+    let mut add_line = |label: &str, text: String| lines.push(vec![label.to_owned(), text]);
+    for conflict in conflicts {
+        add_line("conflict", conflict.transaction_id.to_string());
+        if conflict.rows.is_empty() {
+            add_line("  error", conflict.error.to_string());
+        }
+        for row in &conflict.rows {
+            let key: Vec<_> = row.key.iter().map(|(name, it)| format!("{name} = {it}")).collect();
+            add_line("  row", format!("{} ({})", row.table, key.join(", ")));
+            for (is_deleted, side) in
+                [(row.is_deleted_by_me, "me"), (row.is_deleted_by_them, "them")]
+            {
+                if is_deleted {
+                    add_line("    deleted", format!("by {side}"));
+                }
+            }
+            for ColumnConflict { name, base, mine, theirs } in &row.columns {
+                add_line(
+                    &format!("    {name}"),
+                    format!("base {base}, mine {mine}, theirs {theirs}"),
+                );
+            }
+        }
+        conflict.blocked_ids.iter().for_each(|id| add_line("  blocks", id.to_string()));
+        add_line("  token", conflict.token.to_string());
     }
+    if conflicts.is_empty() { "there is no conflict\n".to_owned() } else { format_table(lines) }
 }

@@ -1,21 +1,21 @@
 //! The interactive SQL shell. A statement outside `BEGIN` and `COMMIT` is its own transaction.
 
+pub(super) mod input;
+
 use std::{
-    io::{BufRead, IsTerminal, Read, Write},
+    io::{IsTerminal, Write},
     ops::ControlFlow,
 };
 
-use anyhow::{Context, Result, bail};
-use lazypage_client::{
-    Replica, Script, Statement, Value, WriteMode, WriteTransaction, parse_script,
-};
-use lazypage_core::limits::check_limit;
-use lazypage_script::{Verb, find_verb, is_complete_sql, split_statements};
+use anyhow::{Result, bail};
+use input::{StatementBuffer, read_lines};
+use lazypage_client::{Connection, ConnectionOptions, Parameters, Replica, Value};
+use lazypage_script::split_statements;
 use rustyline::{DefaultEditor, error::ReadlineError};
 
 use super::{
-    outbox::{format_writes, run_sync_command},
-    sql::{MAX_INPUT_BYTES, SqlArguments, format_result, format_rows},
+    outbox::{format_conflicts, format_writes, run_sync_command},
+    sql::{SqlArguments, format_rows, format_status},
 };
 use crate::output::{Report, describe_failure};
 
@@ -26,6 +26,7 @@ End each statement with a semicolon. BEGIN and COMMIT group statements.
 .schema [TABLE]  show CREATE statements
 .sync            upload queued writes and move to the latest snapshot
 .outbox          list queued and refused writes
+.conflicts       show the rows and columns of each conflict
 .status          show the snapshot, resident pages and traffic
 .quit            exit
 ";
@@ -34,38 +35,32 @@ const TABLES_SQL: &str = "SELECT name FROM sqlite_schema \
 const SCHEMA_SQL: &str = "SELECT sql || ';' FROM sqlite_schema \
     WHERE sql NOT NULL AND (?1 IS NULL OR tbl_name = ?1 COLLATE NOCASE)";
 
-enum Transaction {
-    /// Runs each statement as it is entered.
-    Interactive(Box<WriteTransaction>),
-    /// Runs at `COMMIT`, because the server or a retry needs all statements at once.
-    Buffered(Script),
-    /// `BEGIN` has failed, or a statement of piped input has. Later statements must not commit.
-    Aborted,
-}
-
 struct Shell<'a> {
-    replica: &'a Replica,
-    arguments: &'a SqlArguments,
+    connection: Connection,
+    volume: &'a str,
     is_interactive: bool,
-    /// The lines of a statement that is not yet complete.
-    input: String,
-    transaction: Option<Transaction>,
+    input: StatementBuffer,
     first_failure_code: Option<u8>,
 }
 
 /// With piped input, the exit code is that of the first failed statement.
 pub fn run_shell(replica: &Replica, arguments: &SqlArguments) -> Result<Report> {
     arguments.sync_replica(replica, None)?;
+    let options = ConnectionOptions {
+        write_options: arguments.build_write_options(),
+        syncs_before_transaction: !arguments.no_sync,
+        ..ConnectionOptions::default()
+    };
     let mut shell = Shell {
-        replica,
-        arguments,
+        connection: Connection::new(replica.clone(), options),
+        volume: &arguments.replica.volume,
         is_interactive: std::io::stdin().is_terminal(),
-        input: String::new(),
-        transaction: None,
+        input: StatementBuffer::default(),
         first_failure_code: None,
     };
     let result = if shell.is_interactive { shell.read_terminal() } else { shell.read_pipe() };
-    if shell.transaction.take().is_some() {
+    if shell.connection.is_in_transaction() {
+        shell.connection.rollback();
         shell.print_outcome(Err(anyhow::anyhow!("no COMMIT follows BEGIN; rolled back")))?;
     }
     replica.wait_for_own_writes();
@@ -78,23 +73,25 @@ impl Shell<'_> {
     fn read_terminal(&mut self) -> Result<()> {
         eprintln!("Enter SQL, or .help");
         let mut editor = DefaultEditor::new()?;
+        let mut entry = String::new();
         loop {
-            let prompt = match (self.input.trim().is_empty(), &self.transaction) {
+            let prompt = match (self.input.is_empty(), self.connection.is_in_transaction()) {
                 (false, _) => "...> ".to_owned(),
-                (true, None) => format!("{}> ", self.arguments.replica.volume),
-                (true, Some(_)) => format!("{}*> ", self.arguments.replica.volume),
+                (true, false) => format!("{}> ", self.volume),
+                (true, true) => format!("{}*> ", self.volume),
             };
             match editor.readline(&prompt) {
                 Ok(line) => {
-                    let entry = format!("{}{line}", self.input);
-                    if self.handle_line(&(line + "\n"))?.is_break() {
+                    let line = line + "\n";
+                    entry += &line;
+                    if self.handle_line(&line)?.is_break() {
                         return Ok(());
                     }
                     if self.input.is_empty() {
-                        editor.add_history_entry(entry.trim())?;
+                        editor.add_history_entry(std::mem::take(&mut entry).trim())?;
                     }
                 }
-                Err(ReadlineError::Interrupted) => self.input.clear(),
+                Err(ReadlineError::Interrupted) => (self.input, entry) = Default::default(),
                 Err(ReadlineError::Eof) => return Ok(()),
                 Err(error) => return Err(error.into()),
             }
@@ -103,55 +100,43 @@ impl Shell<'_> {
 
     /// The line editor would drop carriage returns and apply backspaces, in string literals too.
     fn read_pipe(&mut self) -> Result<()> {
-        let mut stdin = std::io::stdin().lock();
-        for line_number in 1.. {
-            let mut bytes = Vec::new();
-            if (&mut stdin).take(MAX_INPUT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
-                break;
-            }
-            check_limit(
-                "a statement's size in bytes",
-                self.input.len() + bytes.len(),
-                MAX_INPUT_BYTES,
-            )?;
-            let line = String::from_utf8(bytes).with_context(|| {
-                format!("line {line_number} of standard input is not UTF-8 text")
-            })?;
-            if self.handle_line(&line)?.is_break() {
+        for line in read_lines(std::io::stdin().lock()) {
+            if self.handle_line(&line?)?.is_break() {
                 break;
             }
         }
-        self.run_input()
+        let sql = self.input.take_text();
+        self.run_statements(&sql)
     }
 
     /// `line` includes its line break.
     fn handle_line(&mut self, line: &str) -> Result<ControlFlow<()>> {
         let command = line.trim_start_matches(BYTE_ORDER_MARK).trim();
-        // Comments may precede a command, unless they are still open.
-        if command.starts_with('.') && split_statements(&format!("{}.", self.input)) == ["."] {
-            self.input.clear();
+        if command.starts_with('.') && self.input.is_empty() {
             if matches!(command, ".quit" | ".exit") {
                 return Ok(ControlFlow::Break(()));
             }
             let result = self.run_dot_command(command);
             self.print_outcome(result)?;
-        } else {
-            self.input += line;
-            if line.contains(';') && is_complete_sql(&self.input) {
-                self.run_input()?;
-            }
+        } else if let Some(sql) = self.input.push_line(line)? {
+            self.run_statements(&sql)?;
         }
         Ok(ControlFlow::Continue(()))
     }
 
-    fn run_input(&mut self) -> Result<()> {
-        for statement in split_statements(&std::mem::take(&mut self.input)) {
-            let result = self.run_statement(statement);
+    fn run_statements(&mut self, sql: &str) -> Result<()> {
+        for statement in split_statements(sql) {
             // Nobody reads the error before the COMMIT that follows in a file.
-            if result.is_err() && !self.is_interactive && self.transaction.is_some() {
-                self.transaction = Some(Transaction::Aborted);
-            }
-            self.print_outcome(result)?;
+            let result = if self.is_interactive {
+                self.connection.execute(statement, Parameters::default())
+            } else {
+                self.connection.execute_or_fail_transaction(statement)
+            };
+            let text = result.map(|result| {
+                format_rows(&result.rows)
+                    + &result.commit.as_ref().map_or(String::new(), format_status)
+            });
+            self.print_outcome(text.map_err(Into::into))?;
         }
         Ok(())
     }
@@ -167,62 +152,19 @@ impl Shell<'_> {
         }
     }
 
-    fn run_statement(&mut self, sql: &str) -> Result<String> {
-        match (find_verb(sql), &mut self.transaction) {
-            (Verb::Begin, Some(_)) => bail!("a transaction is already open"),
-            (Verb::Begin, None) => {
-                self.transaction = Some(Transaction::Aborted);
-                self.transaction = Some(self.begin_transaction()?);
-            }
-            (Verb::Commit | Verb::Rollback, None) => bail!("no transaction is open"),
-            (Verb::Rollback, Some(_)) => self.transaction = None,
-            (Verb::Commit, Some(_)) => return self.commit_transaction(),
-            (_, None) => return self.run_script(&parse_script(sql, &[])),
-            (_, Some(Transaction::Interactive(transaction))) => {
-                return Ok(format_rows(&transaction.execute(sql, &[])?));
-            }
-            (_, Some(Transaction::Buffered(script))) => script.statements.push(Statement::new(sql)),
-            (_, Some(Transaction::Aborted)) => bail!("the transaction has failed; enter ROLLBACK"),
-        }
-        Ok(String::new())
-    }
-
-    fn begin_transaction(&self) -> Result<Transaction> {
-        let options = self.arguments.build_write_options();
-        if options.mode == Some(WriteMode::Script) || options.retry || options.reserve {
-            return Ok(Transaction::Buffered(Script::default()));
-        }
-        self.arguments.sync_replica(self.replica, None)?;
-        Ok(Transaction::Interactive(Box::new(self.replica.begin_write(&options)?)))
-    }
-
-    fn commit_transaction(&mut self) -> Result<String> {
-        match self.transaction.take() {
-            Some(Transaction::Interactive(transaction)) => {
-                Ok(format_result(&transaction.commit()?))
-            }
-            Some(Transaction::Buffered(script)) => self.run_script(&script),
-            Some(Transaction::Aborted) | None => {
-                bail!("the transaction has failed; nothing was committed")
-            }
-        }
-    }
-
-    fn run_script(&self, script: &Script) -> Result<String> {
-        Ok(format_result(&self.arguments.run_transaction(self.replica, script)?))
-    }
-
     fn run_dot_command(&mut self, line: &str) -> Result<String> {
         let (command, argument) = line.split_once(' ').unwrap_or((line, ""));
         let argument = Some(argument.trim()).filter(|text| !text.is_empty());
+        let replica = self.connection.get_replica();
         match command {
             ".help" => Ok(HELP.to_owned()),
             ".tables" => self.list_first_column(TABLES_SQL, &[]),
             ".schema" => self.list_first_column(SCHEMA_SQL, &[argument.into()]),
-            ".outbox" => Ok(format_writes(&self.replica.list_outbox())),
-            ".sync" => Ok(String::from_utf8(run_sync_command(self.replica)?.text)?),
+            ".outbox" => Ok(format_writes(&replica.list_outbox())),
+            ".conflicts" => Ok(format_conflicts(&replica.list_conflicts()?)),
+            ".sync" => Ok(String::from_utf8(run_sync_command(replica)?.text)?),
             ".status" => {
-                let (status, traffic) = (self.replica.get_status(), self.replica.get_statistics());
+                let (status, traffic) = (replica.get_status(), replica.get_statistics());
                 let snapshot = status.snapshot.unwrap_or_default();
                 Ok(format!(
                     "LSN {}; {} pages resident of {}; fetched {} pages ({} bytes) in {} round trips\n",
@@ -239,10 +181,7 @@ impl Shell<'_> {
     }
 
     fn list_first_column(&mut self, sql: &str, parameters: &[Value]) -> Result<String> {
-        let rows = match &mut self.transaction {
-            Some(Transaction::Interactive(transaction)) => transaction.execute(sql, parameters)?,
-            _ => self.replica.query(sql, parameters)?.rows,
-        };
+        let rows = self.connection.execute(sql, parameters.into())?.rows;
         let lines = rows.rows.iter().flat_map(|row| match row.first() {
             Some(Value::Text(text)) => text.lines(),
             _ => "".lines(),

@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Read},
+    io::{self, BufRead, Read},
     path::PathBuf,
 };
 
@@ -14,16 +14,29 @@ use lazypage_client::{
     json::{self, add_statistics, convert_write_result, parse_write_mode},
 };
 use lazypage_core::limits::{MAX_SCRIPT_BYTES, check_limit};
+use lazypage_script::split_statements;
 use serde_json::json;
 
-use super::{outbox::warn_of_reassigned_rowids, shell};
+use super::shell::{
+    self,
+    input::{StatementBuffer, read_lines},
+};
 use crate::{
     context::{GlobalArguments, ReplicaArguments},
     output::{Report, UsageError, format_table},
 };
 
 /// Escapes and hexadecimal blobs make the text of a script longer than its encoding.
-pub const MAX_INPUT_BYTES: usize = 2 * MAX_SCRIPT_BYTES;
+const MAX_INPUT_BYTES: usize = 2 * MAX_SCRIPT_BYTES;
+/// A strict transaction with more SQL on standard input runs while it is read.
+const MAX_BUFFERED_SQL_BYTES: usize = 1 << 20;
+
+enum Input {
+    Shell,
+    Script(Box<Script>),
+    /// These bytes, followed by the rest of standard input.
+    Stream(Vec<u8>),
+}
 
 #[derive(Args)]
 #[command(group = clap::ArgGroup::new("input").args(["sql", "script"]))]
@@ -37,12 +50,12 @@ pub struct SqlArguments {
     script: Option<PathBuf>,
     /// When another commit came first: strict refuses the write; checked commits it if it reads
     /// and changes the same rows; script runs it on the new data [default: strict, or checked
-    /// with --offline]
+    /// with --offline or a submit token]
     #[arg(long, value_name = "strict|checked|script", value_parser = parse_write_mode)]
     pub mode: Option<WriteMode>,
     /// Stay on the replica's snapshot, and fetch pages as needed
     #[arg(long)]
-    no_sync: bool,
+    pub no_sync: bool,
     /// Use no network; queue a write for the next sync
     #[arg(long)]
     offline: bool,
@@ -52,6 +65,9 @@ pub struct SqlArguments {
     /// Delay all other writers until this transaction commits, for a long migration
     #[arg(long, conflicts_with = "offline")]
     reserve: bool,
+    /// Let later writes that do not depend on this one commit before it, as for a large photo
+    #[arg(long)]
+    background: bool,
     /// Refuse the write if the results of the read that returned this token have changed
     #[arg(long, value_name = "READ_TOKEN", requires = "input")]
     based_on: Vec<ReadToken>,
@@ -72,6 +88,7 @@ impl SqlArguments {
             transaction_id: self.transaction_id,
             retry: self.retry,
             reserve: self.reserve,
+            is_background: self.background,
             ..WriteOptions::default()
         }
     }
@@ -81,18 +98,43 @@ impl SqlArguments {
         if !self.no_sync && !self.offline {
             // A script-mode write runs on the server and needs no pages.
             let script = script.filter(|_| self.mode != Some(WriteMode::Script));
-            warn_of_reassigned_rowids(&replica.sync_before_write(script.cloned().as_slice())?);
+            replica.sync_and_prefetch(script.map(std::slice::from_ref).unwrap_or_default())?;
         }
         Ok(())
     }
 
-    pub fn run_transaction(&self, replica: &Replica, script: &Script) -> Result<WriteResult> {
+    fn run_script(&self, replica: &Replica, script: &Script) -> Result<WriteResult> {
         self.sync_replica(replica, Some(script))?;
         Ok(replica.execute_script(script, &self.build_write_options())?)
     }
 
-    /// Returns `None` if there is no transaction to run but a shell to open.
-    fn read_script(&self, is_json: bool) -> Result<Option<Script>> {
+    /// Runs the statements of `input` as one transaction, and holds one of them at a time.
+    fn run_stream(&self, replica: &Replica, input: impl BufRead) -> Result<WriteResult> {
+        self.sync_replica(replica, None)?;
+        let mut transaction = replica.begin_write(&self.build_write_options())?;
+        let (mut buffer, mut last_rows) = (StatementBuffer::default(), Rows::default());
+        let mut run_statements = |sql: String, line_number: usize| {
+            split_statements(&sql).into_iter().try_for_each(|statement| {
+                last_rows = transaction.execute(statement, &[]).map_err(|mut error| {
+                    error.message +=
+                        &format!(" (in the statement that ends in line {line_number})");
+                    error
+                })?;
+                anyhow::Ok(())
+            })
+        };
+        let mut line_count = 0;
+        for line in read_lines(input) {
+            line_count += 1;
+            buffer.push_line(&line?)?.map_or(Ok(()), |sql| run_statements(sql, line_count))?;
+        }
+        run_statements(buffer.take_text(), line_count)?;
+        let mut result = transaction.commit()?;
+        (result.rows.columns, result.rows.rows) = (last_rows.columns, last_rows.rows);
+        Ok(result)
+    }
+
+    fn read_input(&self, is_json: bool) -> Result<Input> {
         let sql = match (&self.script, self.sql.as_deref()) {
             (Some(path), _) if path.extension().is_some_and(|it| it == "sql") => {
                 let message = format!("--script takes JSON; for SQL, pass - and redirect {path:?}");
@@ -100,26 +142,43 @@ impl SqlArguments {
             }
             (Some(path), _) => {
                 let text = read_text(File::open(path), &path.to_string_lossy())?;
-                return Ok(Some(json::parse_script(&text)?));
+                return Ok(Input::Script(Box::new(json::parse_script(&text)?)));
             }
-            (None, None) if !is_json => return Ok(None),
-            (None, None | Some("-")) => read_text(Ok(std::io::stdin()), "standard input")?,
+            (None, None) if !is_json => return Ok(Input::Shell),
+            (None, None | Some("-")) => {
+                let mut start = Vec::new();
+                let mut limited_input = io::stdin().take(MAX_BUFFERED_SQL_BYTES as u64);
+                limited_input.read_to_end(&mut start).context("cannot read standard input")?;
+                let needs_script = self.mode.is_some_and(|mode| mode != WriteMode::Strict)
+                    || self.offline
+                    || self.retry
+                    || self.reserve
+                    || self.transaction_id.is_some();
+                if start.len() == MAX_BUFFERED_SQL_BYTES && !needs_script {
+                    return Ok(Input::Stream(start));
+                }
+                read_text(Ok(start.chain(io::stdin())), "standard input")?
+            }
             (None, Some(sql)) => sql.to_owned(),
         };
         let script = lazypage_client::parse_script(&sql, &[]);
         if script.statements.is_empty() {
             return Err(UsageError("SQL has no statement".into()).into());
         }
-        Ok(Some(script))
+        Ok(Input::Script(Box::new(script)))
     }
 }
 
 pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Result<Report> {
-    let script = arguments.read_script(global.json)?;
+    let input = arguments.read_input(global.json)?;
     let replica = arguments.replica.open_replica(global)?;
     replica.set_offline(arguments.offline);
-    let Some(script) = script else { return shell::run_shell(&replica, arguments) };
-    let result = arguments.run_transaction(&replica, &script).map_err(|failure| {
+    let result = match input {
+        Input::Shell => return shell::run_shell(&replica, arguments),
+        Input::Script(script) => arguments.run_script(&replica, &script),
+        Input::Stream(start) => arguments.run_stream(&replica, start.chain(io::stdin().lock())),
+    };
+    let result = result.map_err(|failure| {
         match (failure.downcast::<lazypage_core::Error>(), arguments.transaction_id) {
             (Ok(error), Some(id)) if error.transaction_id.is_none() => {
                 error.with_transaction_id(id).into()
@@ -145,12 +204,16 @@ pub fn run_sql_command(global: &GlobalArguments, arguments: &SqlArguments) -> Re
 }
 
 pub fn format_result(result: &WriteResult) -> String {
-    let rows = format_rows(&result.rows);
+    format_rows(&result.rows) + &format_status(result)
+}
+
+/// Returns a line that says how far a write has come, or nothing for a read.
+pub fn format_status(result: &WriteResult) -> String {
     match (result.status, result.transaction_id) {
-        (WriteStatus::Queued, Some(id)) => format!("{rows}queued as {id}\n"),
-        (WriteStatus::Committed(_), _) => format!("{rows}committed LSN {}\n", result.lsn),
-        (WriteStatus::Unchanged, _) => format!("{rows}nothing changed\n"),
-        _ => rows,
+        (WriteStatus::Queued, Some(id)) => format!("queued as {id}\n"),
+        (WriteStatus::Committed(_), _) => format!("committed LSN {}\n", result.lsn),
+        (WriteStatus::Unchanged, _) => "nothing changed\n".to_owned(),
+        _ => String::new(),
     }
 }
 

@@ -1,11 +1,13 @@
-//! The scenario that every client passes, through the Rust API. `bindings/` has it in each language.
+//! The scenarios of `bindings/conformance`, through the Rust API.
 
 use std::time::Duration;
 
 use lazypage_client::{
-    Client, ErrorKind, QueryResult, Replica, Result, Value, WriteMode, WriteOptions, WriteResult,
-    WriteState, WriteStatus, params, parse_script,
+    Client, ErrorKind, QueryResult, Replica, Resolution, Result, Value, WriteMode, WriteOptions,
+    WriteResult, WriteState, WriteStatus, json, params, parse_script,
 };
+use rand::RngCore;
+use serde_json::{Value as Json, json};
 
 use crate::support::{TestCluster, wait_until};
 
@@ -106,5 +108,72 @@ fn the_rust_client_passes_the_conformance_scenario() -> anyhow::Result<()> {
     tablet.sync()?;
     assert_status(&tablet, 1200, "urgent");
     assert_eq!(tablet.query(LIST_JOBS, params![900])?.statistics.pages_fetched, 0);
+    Ok(())
+}
+
+fn read_pin(replica: &Replica, sql: &Json) -> Result<Json> {
+    let result = replica.query(sql.as_str().unwrap(), &[])?;
+    Ok(json::convert_rows(&result.rows)["rows"].take())
+}
+
+fn create_parameter(json: &Json, returned_id: &Value) -> Value {
+    let Some(byte_count) = json["random_bytes"].as_u64() else {
+        return if json == "$id" { returned_id.clone() } else { json::parse_value(json).unwrap() };
+    };
+    let mut bytes = vec![0; byte_count as usize];
+    rand::rng().fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+#[test]
+fn a_day_of_offline_edits_has_one_conflict() -> anyhow::Result<()> {
+    let day: Json = include_str!("../../../../bindings/conformance/day.json").parse()?;
+    let cluster = TestCluster::start();
+    cluster.cli.import_sql("v", include_str!("../../../../bindings/conformance/day.sql"));
+    let client = Client::connect(&cluster.get_client_config()?)?;
+    let open_replica = |name| client.open_replica("v", cluster.cli.get_path(name));
+    let (tablet, office) = (open_replica("tablet")?, open_replica("office")?);
+    let pins = day["pins"].as_object().unwrap();
+    for (name, sql) in pins {
+        tablet.pin_query(name, &parse_script(sql.as_str().unwrap(), &[]))?;
+    }
+    tablet.sync()?;
+
+    tablet.set_offline(true);
+    let mut returned_id = Value::Null;
+    for edit in day["edits"].as_array().unwrap() {
+        let parameters = edit["parameters"].as_array().unwrap().iter();
+        let parameters: Vec<_> = parameters.map(|it| create_parameter(it, &returned_id)).collect();
+        let screen = edit["based_on"].as_str().map(|sql| tablet.query(sql, &[])).transpose()?;
+        let options =
+            WriteOptions { based_on: screen.map(|it| it.read_token), ..Default::default() };
+        let result = tablet.execute(edit["sql"].as_str().unwrap(), &parameters, &options)?;
+        returned_id = result.rows.rows.concat().pop().unwrap_or(returned_id);
+        let rows = read_pin(&tablet, &pins[edit["pin"].as_str().unwrap()])?;
+        assert!(rows.as_array().unwrap().contains(&edit["row"]), "{rows} after {edit}");
+    }
+    for sql in day["dispatcher"].as_array().unwrap() {
+        office.execute(sql.as_str().unwrap(), &[], &WriteOptions::default())?;
+    }
+
+    tablet.set_offline(false);
+    assert_eq!(tablet.sync()?.committed.len(), 28);
+    let conflicts = tablet.list_conflicts()?;
+    let [conflict] = &conflicts[..] else { panic!("{conflicts:?}") };
+    let mut column = day["conflict"].as_object().unwrap().clone();
+    let expected_rows = json!([{
+        "table": column.remove("table"), "key": column.remove("key"), "columns": [column],
+        "is_deleted_by_me": false, "is_deleted_by_them": false,
+    }]);
+    assert_eq!(json::convert_write_conflict(conflict)["rows"], expected_rows);
+    tablet.resolve_conflict(&conflict.token, &Resolution::KeepMine)?;
+    tablet.sync()?;
+    assert_eq!(tablet.list_outbox(), []);
+
+    for replica in [tablet, open_replica("new")?] {
+        for (name, sql) in pins {
+            assert_eq!(read_pin(&replica, sql)?, day["final_rows"][name], "{name}");
+        }
+    }
     Ok(())
 }

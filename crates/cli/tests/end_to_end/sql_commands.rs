@@ -156,7 +156,7 @@ fn a_stale_queued_strict_write_is_kept_until_it_is_discarded() {
 }
 
 #[test]
-fn sql_does_not_apply_a_rowid_that_its_own_sync_finds_to_be_void() {
+fn a_rowid_that_was_shown_offline_names_the_same_row_after_another_insert() {
     let cluster = TestCluster::start();
     let cli = &cluster.cli;
     cli.import_sql(
@@ -165,11 +165,12 @@ fn sql_does_not_apply_a_rowid_that_its_own_sync_finds_to_be_void() {
     );
     cli.run_sql("v", "a", "", "SELECT * FROM job, note").expect_success();
     let insert = "INSERT INTO job (name) VALUES ('mine') RETURNING id";
-    assert_eq!(cli.run_sql("v", "a", "--offline", insert).expect_success()["rows"], json!([[1]]));
+    let id = cli.run_sql("v", "a", "--offline", insert).expect_success()["rows"][0][0].take();
     cli.run_sql("v", "b", "", "INSERT INTO job (name) VALUES ('theirs')").expect_success();
-    cli.run_sql("v", "a", "", "INSERT INTO note VALUES (1)").expect_error(1, "Blocked");
-    cli.run("sync v --replica a").expect_error(5, "Conflict");
-    cli.run_sql("v", "a", "", "INSERT INTO note VALUES (1)").expect_success();
+    cli.run_sql("v", "a", "", &format!("INSERT INTO note VALUES ({id})")).expect_success();
+    let result = cli.run_sql("v", "b", "", "SELECT name FROM note JOIN job ON id = job_id");
+    assert_eq!(result.expect_success()["rows"], json!([["mine"]]));
+    assert_eq!(list_outbox(cli, "a"), [] as [Value; 0]);
 }
 
 #[test]
@@ -243,9 +244,13 @@ fn a_recreated_volume_is_reported_and_its_old_pages_are_not_reused() {
 
 /// Returns the exit code, standard output and standard error of a shell that reads `input`.
 fn run_shell(cli: &Cli, input: &[u8]) -> (Option<i32>, String, String) {
+    run_with_input(cli, "sql v --replica a", input)
+}
+
+fn run_with_input(cli: &Cli, command_line: &str, input: &[u8]) -> (Option<i32>, String, String) {
     fs::write(cli.get_path("input.sql"), input).unwrap();
     let input_file = fs::File::open(cli.get_path("input.sql")).unwrap();
-    let output = cli.build_command("sql v --replica a").stdin(input_file).output().unwrap();
+    let output = cli.build_command(command_line).stdin(input_file).output().unwrap();
     let decode_text = |bytes| String::from_utf8(bytes).unwrap();
     (output.status.code(), decode_text(output.stdout), decode_text(output.stderr))
 }
@@ -265,6 +270,14 @@ fn piped_sql_keeps_its_literals_and_commits_no_part_of_a_failed_transaction() {
     let latin1_input = [format!("BEGIN; {INCREMENT};\n").as_bytes(), b"-- \xeb\nCOMMIT;"].concat();
     let (exit_code, _, stderr) = run_shell(cli, &latin1_input);
     assert!(exit_code == Some(1) && stderr.contains("line 2 of standard input"), "{stderr}");
+    for input in [
+        format!("SELECT 1; /*\n{INCREMENT};\n*/ BEGIN\n{INCREMENT};\n{INCREMENT};\nCOMMIT;"),
+        format!("BEGIN; INSERT OR ROLLBACK INTO job (id) VALUES (1); {INCREMENT}; COMMIT;"),
+        format!("SAVEPOINT a; SELECT missing; {INCREMENT}; RELEASE a;"),
+    ] {
+        let (exit_code, _, stderr) = run_shell(cli, input.as_bytes());
+        assert!(exit_code == Some(1) && stderr.contains("nothing was committed"), "{stderr}");
+    }
     assert_eq!(cli.run_ok("volume info v")["lsn"], 1);
 }
 
@@ -281,4 +294,95 @@ fn the_shell_runs_transactions_and_continues_after_an_error() {
     assert!(stderr.contains("no such column: missing"), "{stderr}");
     assert_eq!(exit_code, Some(1));
     assert_eq!(cli.run_ok("volume info v")["lsn"], 3);
+}
+
+/// The output of `.dump` in SQLite 3.40 for a database with FTS5, with a forward reference.
+const DUMP: &str = include_str!("../fixtures/dump.sql");
+
+#[test]
+fn a_dump_is_restored_with_any_line_ends_and_size() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    let many_rows = (10..40_000).map(|id| format!("INSERT INTO employee VALUES({id},3,'a;b');\n"));
+    let large_dump = DUMP.replace("DELETE FROM", &(many_rows.collect::<String>() + "DELETE FROM"));
+    let windows_dump = format!("\u{feff}{}", DUMP.replace('\n', "\r\n"));
+    let query = "INSERT INTO employee (name) VALUES ('new word');
+        SELECT count(*), max(id), (SELECT hex(name) FROM employee WHERE id = 2),
+            (SELECT count(*) FROM search('word')), (SELECT * FROM pragma_integrity_check)
+        FROM employee";
+    let dumps = [(DUMP, 4, 4), (&windows_dump, 4, 4), (&large_dump, 39_994, 40_000)];
+    for (index, (dump, row_count, max_id)) in dumps.into_iter().enumerate() {
+        for (volume, argument) in [(format!("shell{index}"), ""), (format!("input{index}"), "-")] {
+            cli.run_ok(&format!("volume create {volume}"));
+            let command_line = format!("sql {volume} --replica {volume} {argument}");
+            let (exit_code, stdout, stderr) =
+                run_with_input(cli, command_line.trim(), dump.as_bytes());
+            assert_eq!((exit_code, &*stdout), (Some(0), "committed LSN 1\n"), "{volume}: {stderr}");
+            let rows = cli.run_sql(&volume, &format!("new-{volume}"), "", query).expect_success();
+            assert_eq!(rows["rows"], json!([[row_count, max_id, "610D0A62", 2, "ok"]]), "{volume}");
+        }
+    }
+}
+
+#[test]
+fn the_shell_keeps_its_connection_state_in_every_mode() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    let input = "PRAGMA foreign_keys = OFF; DELETE FROM parent; PRAGMA foreign_keys = ON;
+        PRAGMA case_sensitive_like = ON; UPDATE child SET name = name LIKE 'A';
+        INSERT INTO parent VALUES (7); INSERT INTO child VALUES (last_insert_rowid(), 'b');
+        INSERT INTO child VALUES (8, 'c');";
+    for mode in ["strict", "checked", "script"] {
+        cli.import_sql(
+            mode,
+            "CREATE TABLE parent (id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1);
+            CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE, name);
+            INSERT INTO child VALUES (1, 'a')",
+        );
+        let command_line = format!("sql {mode} --replica {mode} --mode {mode}");
+        let (exit_code, _, stderr) = run_with_input(cli, &command_line, input.as_bytes());
+        assert!(exit_code == Some(1) && stderr.contains("FOREIGN KEY"), "{mode}: {stderr}");
+        let result = cli.run_sql(mode, mode, "", "SELECT * FROM child").expect_success();
+        assert_eq!(result["rows"], json!([[1, 0], [7, "b"]]), "{mode}: {stderr}");
+    }
+}
+
+#[test]
+fn text_that_is_not_utf8_is_printed_without_loss() {
+    let cluster = start_with_replicas();
+    let (cli, sql) = (&cluster.cli, "SELECT CAST(x'4de4' AS TEXT) AS name");
+    let rows = cli.run_sql("v", "a", "", sql).expect_success()["rows"].take();
+    assert_eq!(rows, json!([[{ "text_hex": "4de4" }]]));
+    assert_eq!(run_shell(cli, sql.as_bytes()).1, "name\nCAST(x'4de4' AS TEXT)\n");
+}
+
+#[test]
+fn a_resolution_applies_only_to_the_values_that_were_shown() {
+    let cluster = start_with_replicas();
+    let cli = &cluster.cli;
+    let set_counter = |replica, flags, value: i64| {
+        let sql = format!("UPDATE job SET counter = {value} WHERE id = 1");
+        cli.run_sql("v", replica, flags, &sql).expect_success();
+    };
+    let show_conflict = |theirs: i64| {
+        let conflicts = cli.run_ok("outbox conflicts v --replica a")["conflicts"].take();
+        let [conflict] = &conflicts.as_array().unwrap()[..] else { panic!("{conflicts}") };
+        let expected = json!([{ "name": "counter", "base": 0, "mine": 2, "theirs": theirs }]);
+        assert_eq!(conflict["rows"][0]["columns"], expected);
+        format!("outbox resolve v {} --replica a", conflict["token"])
+    };
+    set_counter("a", "--offline", 1);
+    set_counter("a", "--offline", 2);
+    set_counter("b", "", 10);
+    cli.run("sync v --replica a").expect_error(5, "Conflict");
+    let command = show_conflict(10);
+    let text = run_shell(cli, b".conflicts").1;
+    assert!(text.contains("job (id = 1)") && text.contains("base 0, mine 2, theirs 10"), "{text}");
+
+    set_counter("b", "", 20);
+    cli.run(&format!("{command} --keep mine")).expect_error(5, "Conflict");
+    assert_eq!(read_counter(cli, "b", ""), 20);
+    cli.run_ok(&format!("{} --keep mine", show_conflict(20)));
+    assert_eq!(read_counter(cli, "b", ""), 2);
+    assert_eq!(list_outbox(cli, "a"), [] as [Value; 0]);
 }
