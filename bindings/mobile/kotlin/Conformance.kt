@@ -96,6 +96,23 @@ private fun runScenario(client: Client) {
     tablet.discardWrite(refused.transactionId)
     tablet.assertStatus(7507, "cancelled")
 
+    // Resolution
+    tablet.setOffline(true)
+    tablet.setStatus(7507, "on site")
+    tablet.setStatus(7507, "done", WriteOptions(isBackground = true))
+    check(tablet.getUploadProgress().totalBytes > 0UL)
+    office.setStatus(7507, "urgent")
+    tablet.setOffline(false)
+    tablet.sync()
+    val conflict = tablet.listConflicts().single()
+    val expectedColumn = ColumnConflict("status", Value.Text("cancelled"), Value.Text("done"), Value.Text("urgent"))
+    val expectedRow = RowConflict("job", mapOf("id" to Value.Integer(7507)), false, false, listOf(expectedColumn))
+    assertEqual(conflict.rows, listOf(expectedRow))
+    tablet.resolveConflict(conflict.token, Resolution.Values(mapOf("status" to Value.Text("review"))))
+    check(tablet.sync().conflicts.isEmpty() && tablet.listOutbox().isEmpty())
+    office.sync()
+    office.assertStatus(7507, "review")
+
     // Reset
     office.setStatus(1200, "cancelled")
     val oldLsn = tablet.sync().lsn
@@ -105,6 +122,34 @@ private fun runScenario(client: Client) {
     tablet.sync()
     tablet.assertStatus(1200, "urgent")
     assertEqual(tablet.listJobs(900).statistics.pagesFetched, 0UL)
+}
+
+private fun checkConnection(client: Client) {
+    val replica = client.openReplica(VOLUME, "conformance-connection", userVersion = 1)
+    replica.sync()
+    val connection = replica.createConnection()
+    connection.executeBatch(
+        """
+        CREATE TABLE parent (id INTEGER PRIMARY KEY, name);
+        CREATE TABLE child (parent_id REFERENCES parent ON DELETE CASCADE);
+        BEGIN
+        """,
+    )
+    val text = Value.NonUtf8Text(byteArrayOf(0x4d, -0x1c))
+    val parentId = connection.execute("INSERT INTO parent (name) VALUES (?)", listOf(text)).lastInsertRowid!!
+    connection.execute("INSERT INTO child VALUES (?)", listOf(Value.Integer(parentId)))
+    assertFails(ErrorKind.SQL_ERROR) { connection.execute("PRAGMA foreign_keys = OFF") }
+    check(connection.isInTransaction() && !connection.execute("COMMIT").commit!!.isQueued)
+    val stored = replica.query("SELECT name FROM parent").rows[0][0]
+    check((stored as Value.NonUtf8Text).v1.contentEquals(text.v1))
+
+    // A pragma lasts on a connection, and is refused where it would be lost.
+    assertFails(ErrorKind.SQL_ERROR) { replica.execute("PRAGMA foreign_keys = OFF", listOf(), WriteOptions()) }
+    connection.executeBatch("PRAGMA foreign_keys = OFF; DELETE FROM parent; PRAGMA user_version = 2")
+    assertEqual(replica.query("SELECT * FROM child").rows, listOf(listOf(Value.Integer(parentId))))
+
+    runCommand("volume", "require-user-version", VOLUME, "2")
+    assertFails(ErrorKind.SCHEMA_OUTDATED) { replica.setStatus(7, "done", WriteOptions(mode = WriteMode.CHECKED)) }
 }
 
 private fun createToken(lifetime: String): String {
@@ -130,6 +175,7 @@ fun main() {
     val config = File(System.getenv("LAZYPAGE_CONFIG")).readText()
     runScenario(Client(config))
     checkTokenRefresh(config)
+    checkConnection(Client(config))
     // The example of docs/mobile.md, which the build extracts.
     runWakeCycle(config, "example-replica")
     println("Kotlin conformance passed")

@@ -2,16 +2,20 @@
 //!
 //! Every call blocks, so applications call from a background thread. Threads may share objects.
 
+mod conflicts;
+mod connection;
 mod types;
 
 use std::{sync::Arc, time::Duration};
 
 use lazypage_client::{
-    self as client, ClientConfig, ErrorKind, FileStore, Outcome, ReadOptions, ReplicaOptions,
-    Value, parse_script,
+    self as client, ClientConfig, ConnectionOptions, ConnectionSettings, ErrorKind, FileStore,
+    Outcome, ReadOptions, ReplicaOptions, UploadProgress, Value, WriteMode, parse_script,
 };
 use parking_lot::Mutex;
 
+pub use conflicts::*;
+pub use connection::*;
 pub use types::*;
 
 uniffi::setup_scaffolding!("lazypage");
@@ -52,20 +56,21 @@ impl Client {
     }
 
     /// Opens or creates the replica of `volume` in `directory`, without using the network.
-    #[uniffi::method(default(cache_bytes = None))]
+    /// `user_version` is the schema version that the application was written for.
+    #[uniffi::method(default(cache_bytes = None, user_version = None))]
     pub fn open_replica(
         &self,
         volume: &str,
         directory: &str,
         cache_bytes: Option<u64>,
+        user_version: Option<i32>,
     ) -> Result<Replica> {
         let mut options = ReplicaOptions::default();
         options.cache_bytes = cache_bytes.unwrap_or(options.cache_bytes);
-        Ok(Replica(self.0.open_replica_in(
-            volume,
-            Arc::new(FileStore::open(directory)?),
-            options,
-        )?))
+        let store = Arc::new(FileStore::open(directory)?);
+        let mut settings = ConnectionSettings::default();
+        settings.set_user_version(user_version);
+        Ok(Replica(self.0.open_replica_in(volume, store, options)?.with_settings(settings)))
     }
 
     pub fn set_token(&self, token: &str) {
@@ -78,8 +83,8 @@ impl Client {
     }
 }
 
-/// A device's partial copy of one volume. Its directory is locked until it and its subscriptions
-/// are closed.
+/// A device's partial copy of one volume. Its directory is locked until it, its connections and
+/// its subscriptions are closed.
 #[derive(uniffi::Object)]
 pub struct Replica(client::Replica);
 
@@ -131,6 +136,14 @@ impl Replica {
         Ok(pending.get_local_result().into())
     }
 
+    /// Creates a connection whose writes use `mode`.
+    #[uniffi::method(default(mode = None))]
+    pub fn create_connection(&self, mode: Option<WriteMode>) -> Connection {
+        let write_options = client::WriteOptions { mode, ..Default::default() };
+        let options = ConnectionOptions { write_options, ..Default::default() };
+        Connection(Mutex::new(client::Connection::new(self.0.clone(), options)))
+    }
+
     /// Keeps the pages of a query on the device, and current at every sync.
     #[uniffi::method(default(parameters = []))]
     pub fn pin_query(&self, name: &str, sql: &str, parameters: Vec<Value>) -> Result<()> {
@@ -144,6 +157,22 @@ impl Replica {
     /// Returns the writes that are not known to be committed, in order.
     pub fn list_outbox(&self) -> Vec<OutboxWrite> {
         self.0.list_outbox().into_iter().map(Into::into).collect()
+    }
+
+    /// Covers the whole outbox. Another thread may call it during `sync`.
+    pub fn get_upload_progress(&self) -> UploadProgress {
+        self.0.get_upload_progress()
+    }
+
+    /// Returns one conflict per refused write. Later edits of its values are merged into it.
+    pub fn list_conflicts(&self) -> Result<Vec<WriteConflict>> {
+        Ok(self.0.list_conflicts()?.into_iter().map(Into::into).collect())
+    }
+
+    /// Resolves the conflict with `token`, and releases the writes that it blocked. The next sync
+    /// sends the result. It is a conflict again if `theirs` has changed meanwhile.
+    pub fn resolve_conflict(&self, token: &str, resolution: Resolution) -> Result<()> {
+        Ok(self.0.resolve_conflict(&token.parse()?, &resolution.into())?)
     }
 
     /// Returns the LSN of a committed write, nothing if it is undecided, or throws its refusal.

@@ -1,6 +1,8 @@
 //! The records and enums that cross the language boundary.
 
-use lazypage_client::{self as client, ErrorKind, Value, WriteMode, WriteState, WriteStatus};
+use lazypage_client::{
+    self as client, ErrorKind, UploadProgress, Value, WriteMode, WriteState, WriteStatus,
+};
 
 #[uniffi::remote(Enum)]
 pub enum Value {
@@ -9,6 +11,8 @@ pub enum Value {
     Real(f64),
     Text(String),
     Blob(Vec<u8>),
+    /// A TEXT value that is not valid UTF-8.
+    NonUtf8Text(Vec<u8>),
 }
 
 #[uniffi::remote(Enum)]
@@ -53,6 +57,7 @@ pub enum ErrorKind {
     Corrupt,
     Io,
     Internal,
+    Unsupported,
 }
 
 /// What went wrong. After `Unavailable` or `Overloaded` with a `transaction_id`, that write stays
@@ -63,6 +68,8 @@ pub struct Failure {
     pub message: String,
     pub transaction_id: Option<String>,
     pub conflict: Option<Conflict>,
+    /// SQLite's extended result code, for an `SqlError`.
+    pub sqlite_code: Option<i32>,
 }
 
 /// The statement that conflicts, with the rows that the device saw and those on the server.
@@ -98,6 +105,7 @@ impl From<client::Error> for Failure {
         Self {
             kind: error.kind,
             message: error.message,
+            sqlite_code: error.sqlite_code,
             transaction_id: error.transaction_id.map(|id| id.to_string()),
             conflict: error.conflict.map(|conflict| Conflict {
                 sql: conflict.sql,
@@ -157,15 +165,18 @@ pub struct WriteOptions {
     /// Runs a stale or conflicting write again on the new snapshot until it commits.
     #[uniffi(default = false)]
     pub retry: bool,
+    /// Lets later writes that do not depend on this one commit before it.
+    #[uniffi(default = false)]
+    pub is_background: bool,
 }
 
 impl TryFrom<WriteOptions> for client::WriteOptions {
     type Error = client::Error;
 
     fn try_from(options: WriteOptions) -> client::Result<Self> {
-        let WriteOptions { based_on, mode, transaction_id, retry } = options;
+        let WriteOptions { based_on, mode, transaction_id, retry, is_background } = options;
         let transaction_id = transaction_id.map(|text| text.parse()).transpose()?;
-        let mut options = Self { mode, transaction_id, retry, ..Self::default() };
+        let mut options = Self { mode, transaction_id, retry, is_background, ..Self::default() };
         for token in based_on {
             options.based_on.get_or_insert_default().merge(token.parse()?);
         }
@@ -225,6 +236,10 @@ pub struct WriteResult {
     pub lsn: u64,
     /// The rows of the last statement.
     pub rows: Vec<Vec<Value>>,
+    /// Whether `rows` is missing, because a repetition was answered from the outcome record.
+    pub is_truncated: bool,
+    /// The rowid of the last INSERT, if it is known.
+    pub last_insert_rowid: Option<i64>,
     /// Absent if no statement could write.
     pub transaction_id: Option<String>,
 }
@@ -234,6 +249,8 @@ impl From<client::WriteResult> for WriteResult {
         Self {
             is_queued: result.status == WriteStatus::Queued,
             lsn: result.lsn,
+            is_truncated: result.rows.is_truncated,
+            last_insert_rowid: Some(result.rows.last_insert_rowid).filter(|&rowid| rowid != 0),
             rows: result.rows.rows,
             transaction_id: result.transaction_id.map(|id| id.to_string()),
         }
@@ -246,6 +263,7 @@ pub struct OutboxWrite {
     pub state: WriteState,
     pub failure: Option<Failure>,
     pub statements: Vec<Statement>,
+    pub progress: UploadProgress,
 }
 
 impl From<client::OutboxWrite> for OutboxWrite {
@@ -261,6 +279,7 @@ impl From<client::OutboxWrite> for OutboxWrite {
         Self {
             transaction_id: write.transaction_id.to_string(),
             state: write.state,
+            progress: write.progress,
             failure: write.error.map(Into::into),
             statements: statements.collect(),
         }
@@ -276,8 +295,6 @@ pub struct SyncReport {
     pub conflicts: Vec<OutboxWrite>,
     /// The names of the pinned queries that failed on this snapshot.
     pub failed_pins: Vec<String>,
-    /// Writes that committed under other rowids than a read showed. Read their rows again.
-    pub reassigned_ids: Vec<String>,
     /// Whether the pages of a re-created volume were discarded.
     pub was_reset: bool,
     pub statistics: Statistics,
@@ -290,7 +307,6 @@ impl From<client::SyncReport> for SyncReport {
             committed_ids: report.committed.iter().map(|(id, _)| id.to_string()).collect(),
             conflicts: report.refused.into_iter().map(Into::into).collect(),
             failed_pins: report.failed_pins.into_iter().map(|(name, _)| name).collect(),
-            reassigned_ids: report.reassigned_rowids.iter().map(|(id, _)| id.to_string()).collect(),
             was_reset: report.was_reset,
             statistics: report.statistics.into(),
         }

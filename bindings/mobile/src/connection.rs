@@ -1,0 +1,49 @@
+//! Transactions of several calls, and settings that outlast a call.
+
+use lazypage_client::{self as client, Parameters, Value};
+use parking_lot::Mutex;
+
+use crate::{Result, WriteResult};
+
+/// Takes one statement at a time, as a SQLite connection does. Pragmas last until it is closed, and
+/// each statement outside `BEGIN` and `COMMIT` is its own transaction. Closing it rolls back.
+#[derive(uniffi::Object)]
+pub struct Connection(pub(crate) Mutex<client::Connection>);
+
+#[derive(uniffi::Record)]
+pub struct StatementResult {
+    pub columns: Vec<String>,
+    pub rows: Vec<Vec<Value>>,
+    /// Set for an INSERT, UPDATE or DELETE that has run on the device.
+    pub changed_row_count: Option<u64>,
+    /// Set for an INSERT that has run on the device.
+    pub last_insert_rowid: Option<i64>,
+    /// Set if the statement ended a transaction that had written.
+    pub commit: Option<WriteResult>,
+}
+
+#[uniffi::export]
+impl Connection {
+    /// Runs one statement, which may also be transaction control or a pragma.
+    #[uniffi::method(default(parameters = []))]
+    pub fn execute(&self, sql: &str, parameters: Vec<Value>) -> Result<StatementResult> {
+        let client::StatementResult { rows, changed_row_count, last_insert_rowid, commit, .. } =
+            self.0.lock().execute(sql, Parameters::Positional(parameters))?;
+        Ok(StatementResult {
+            columns: rows.columns,
+            rows: rows.rows,
+            changed_row_count,
+            last_insert_rowid,
+            commit: commit.map(Into::into),
+        })
+    }
+
+    /// Runs each statement of `sql` as `execute` does, until one fails.
+    pub fn execute_batch(&self, sql: &str) -> Result<()> {
+        Ok(self.0.lock().execute_batch(sql)?)
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.0.lock().is_in_transaction()
+    }
+}
