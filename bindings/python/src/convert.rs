@@ -8,12 +8,9 @@ use pyo3::{
     IntoPyObjectExt,
     exceptions::PyValueError,
     prelude::*,
-    types::{
-        PyByteArray, PyBytes, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple,
-    },
+    sync::PyOnceLock,
+    types::{PyBytes, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple},
 };
-
-use crate::results::ReadToken;
 
 /// Runs `call` without the interpreter lock.
 pub fn run_blocking<T: Send>(
@@ -41,25 +38,56 @@ pub fn parse_seconds(seconds: f64) -> PyResult<Duration> {
         .map_err(|cause| PyValueError::new_err(format!("invalid timeout {seconds}: {cause}")))
 }
 
+pub fn convert_value(py: Python<'_>, value: &Value) -> PyResult<Py<PyAny>> {
+    match value {
+        Value::Null => Ok(py.None()),
+        Value::Integer(integer) => integer.into_py_any(py),
+        Value::Real(real) => real.into_py_any(py),
+        Value::Text(text) => text.into_py_any(py),
+        Value::Blob(bytes) => PyBytes::new(py, bytes).into_py_any(py),
+        Value::NonUtf8Text(bytes) => {
+            import_non_utf8_text(py)?.call1((PyBytes::new(py, bytes),))?.into_py_any(py)
+        }
+    }
+}
+
+fn import_non_utf8_text(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    static CLASS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    CLASS.import(py, "lazypage.values", "NonUtf8Text")
+}
+
 pub fn convert_rows(py: Python<'_>, rows: &Rows) -> PyResult<Py<PyList>> {
     let list = PyList::empty(py);
     let mut values = Vec::with_capacity(rows.columns.len());
     for row in &rows.rows {
         for value in row {
-            values.push(match value {
-                Value::Null => py.None(),
-                Value::Integer(integer) => integer.into_py_any(py)?,
-                Value::Real(real) => real.into_py_any(py)?,
-                Value::Text(text) => text.into_py_any(py)?,
-                Value::Blob(bytes) => PyBytes::new(py, bytes).into_py_any(py)?,
-            });
+            values.push(convert_value(py, value)?);
         }
         list.append(PyTuple::new(py, values.drain(..))?)?;
     }
     Ok(list.unbind())
 }
 
-fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+/// Converts `object`, through its registered adapter unless it has one of SQLite's own types.
+pub fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+    static ADAPT_VALUE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    if object.is_none()
+        || object.is_exact_instance_of::<PyInt>()
+        || object.is_exact_instance_of::<PyString>()
+        || object.is_exact_instance_of::<PyFloat>()
+        || object.is_exact_instance_of::<PyBytes>()
+    {
+        return extract_adapted_value(object);
+    }
+    if object.is_instance(import_non_utf8_text(object.py())?)? {
+        let text = String::from_utf8(object.cast::<PyBytes>()?.as_bytes().to_vec());
+        return Ok(text.map_or_else(|error| Value::NonUtf8Text(error.into_bytes()), Value::Text));
+    }
+    let adapt_value = ADAPT_VALUE.import(object.py(), "lazypage.values", "adapt_value")?;
+    extract_adapted_value(&adapt_value.call1((object,))?)
+}
+
+fn extract_adapted_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
     Ok(if object.is_none() {
         Value::Null
     } else if object.is_instance_of::<PyInt>() {
@@ -70,11 +98,8 @@ fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
         Value::Real(object.extract()?)
     } else if let Ok(bytes) = object.cast::<PyBytes>() {
         Value::Blob(bytes.as_bytes().to_vec())
-    } else if object.is_instance_of::<PyByteArray>() || object.is_instance_of::<PyMemoryView>() {
-        return extract_value(&object.py().get_type::<PyBytes>().call1((object,))?);
-    } else if object.hasattr("isoformat")? {
-        // A date, time or datetime, in the form that SQLite's date functions read and write.
-        Value::Text(object.str()?.extract()?)
+    } else if let Ok(buffer) = PyMemoryView::from(object) {
+        return extract_adapted_value(&buffer.call_method0("tobytes")?);
     } else {
         let type_name = object.get_type().name()?;
         return Err(convert_error(error!(
@@ -82,6 +107,12 @@ fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
             "a parameter of type {type_name} is not None, int, float, str, bytes or a date"
         )));
     })
+}
+
+/// Returns `object` if it is a mapping. The usual sequences skip the slow test.
+pub fn find_mapping<'a, 'py>(object: &'a Bound<'py, PyAny>) -> Option<&'a Bound<'py, PyMapping>> {
+    let is_sequence = object.is_instance_of::<PyTuple>() || object.is_instance_of::<PyList>();
+    if is_sequence { None } else { object.cast().ok() }
 }
 
 /// A sequence for `?` placeholders, or a mapping for `:name` placeholders.
@@ -99,9 +130,7 @@ impl Parameters {
             let error = error!(InvalidArgument, "parameters is one value; write (value,)");
             return Err(convert_error(error));
         }
-        if !object.is_instance_of::<PyTuple>()
-            && let Ok(mapping) = object.cast::<PyMapping>()
-        {
+        if let Some(mapping) = find_mapping(object) {
             for item in mapping.items()? {
                 let (name, value): (String, Bound<'_, PyAny>) = item.extract()?;
                 parameters.named.push((name, extract_value(&value)?));
@@ -116,10 +145,7 @@ impl Parameters {
 }
 
 #[pyclass(frozen, module = "lazypage")]
-pub struct Statement {
-    pub statement: lazypage_client::Statement,
-    pub named: Vec<(String, Value)>,
-}
+pub struct Statement(pub lazypage_client::Statement);
 
 #[pymethods]
 impl Statement {
@@ -132,10 +158,13 @@ impl Statement {
         optional: bool,
     ) -> PyResult<Self> {
         let Parameters { positional: parameters, named } = Parameters::extract(parameters)?;
-        let bind = bind.unwrap_or_default();
-        let statement =
-            lazypage_client::Statement { sql, parameters, bind, optional, ..Default::default() };
-        Ok(Self { statement, named })
+        Ok(Self(lazypage_client::Statement {
+            parameters,
+            named_parameters: named,
+            bind: bind.unwrap_or_default(),
+            optional,
+            ..lazypage_client::Statement::new(sql)
+        }))
     }
 }
 
@@ -154,21 +183,7 @@ pub fn build_script(
     }
     let mut script = Script { parameters: named, ..Script::default() };
     for item in sql.try_iter()? {
-        let item = item?;
-        let Statement { statement, named } = item.cast::<Statement>()?.get();
-        script.statements.push(statement.clone());
-        for (name, value) in named {
-            match script.parameters.iter().find(|(other_name, _)| other_name == name) {
-                None => script.parameters.push((name.clone(), value.clone())),
-                Some((_, other_value)) if other_value == value => {}
-                Some(_) => {
-                    return Err(convert_error(error!(
-                        InvalidArgument,
-                        "parameter {name:?} has two values in one script; use ? placeholders"
-                    )));
-                }
-            }
-        }
+        script.statements.push(item?.cast::<Statement>()?.get().0.clone());
     }
     Ok(script)
 }
@@ -178,7 +193,6 @@ pub fn build_script(
 pub enum ReadTokens {
     One(String),
     Several(Vec<String>),
-    Unencoded(Vec<Py<ReadToken>>),
 }
 
 pub fn build_write_options(
@@ -196,9 +210,6 @@ pub fn build_write_options(
             Some(ReadTokens::One(text)) => vec![text.parse()?],
             Some(ReadTokens::Several(texts)) => {
                 texts.iter().map(|text| text.parse()).collect::<Result<_, _>>()?
-            }
-            Some(ReadTokens::Unencoded(tokens)) => {
-                tokens.iter().map(|token| token.get().0.clone()).collect()
             }
             None => Vec::new(),
         };

@@ -2,15 +2,30 @@
 //!
 //! Every call that may block releases the interpreter lock, and takes its own locks only then.
 
+/// Gives a record the `repr` of a dataclass with these fields.
+macro_rules! implement_repr {
+    ($class:ident: $($field:ident),+) => {
+        #[pymethods]
+        impl $class {
+            fn __repr__(this: &Bound<'_, Self>) -> PyResult<String> {
+                let format_field = |name| PyResult::Ok(format!("{name}={}", this.getattr(name)?.repr()?));
+                let fields = [$(format_field(stringify!($field))?),+];
+                Ok(format!("{}({})", stringify!($class), fields.join(", ")))
+            }
+        }
+    };
+}
+
+mod conflicts;
+mod connection;
 mod convert;
 mod replica;
 mod results;
 
 use std::{path::PathBuf, sync::Arc};
 
-use lazypage_client::{ClientConfig, FileStore, ReplicaOptions, parse_script};
+use lazypage_client::{ClientConfig, ConnectionSettings, FileStore, ReplicaOptions};
 use lazypage_core::{PageSize, error};
-use lazypage_script::{Verb, find_verb, may_write};
 use pyo3::prelude::*;
 
 use crate::{
@@ -48,19 +63,22 @@ impl Client {
         }))))
     }
 
-    #[pyo3(signature = (volume, directory, *, cache_bytes=None))]
+    #[pyo3(signature = (volume, directory, *, cache_bytes=None, user_version=None))]
     fn open_replica(
         &self,
         py: Python<'_>,
         volume: &str,
         directory: PathBuf,
         cache_bytes: Option<u64>,
+        user_version: Option<i32>,
     ) -> PyResult<Replica> {
         let mut options = ReplicaOptions::default();
         options.cache_bytes = cache_bytes.unwrap_or(options.cache_bytes);
         let open_replica =
             || self.0.open_replica_in(volume, Arc::new(FileStore::open(directory)?), options);
-        run_blocking(py, open_replica).map(Replica::new)
+        let mut settings = ConnectionSettings::default();
+        settings.set_user_version(user_version);
+        Ok(Replica::new(run_blocking(py, open_replica)?.with_settings(settings)))
     }
 
     fn set_token(&self, token: &str) {
@@ -72,6 +90,10 @@ impl Client {
         run_blocking(py, || {
             self.0.get_admin().create_volume(volume, PageSize::new(page_size)?).map(drop)
         })
+    }
+
+    fn delete_volume(&self, py: Python<'_>, volume: &str) -> PyResult<()> {
+        run_blocking(py, || self.0.get_admin().delete_volume(volume).map(drop))
     }
 
     fn import_file(&self, py: Python<'_>, path: PathBuf, volume: &str) -> PyResult<u64> {
@@ -92,33 +114,23 @@ impl Client {
     }
 }
 
-/// Returns the kind of each statement of `sql`, with its text.
 #[pyfunction]
-fn classify_statements(sql: &str) -> Vec<(&'static str, String)> {
-    let is_savepoint = |sql: &str| {
-        let keyword = sql.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or("");
-        keyword.eq_ignore_ascii_case("SAVEPOINT") || keyword.eq_ignore_ascii_case("RELEASE")
-    };
-    let classify = |sql: &str| match find_verb(sql) {
-        Verb::Begin => "begin",
-        Verb::Commit => "commit",
-        Verb::Rollback => "rollback",
-        Verb::Insert => "insert",
-        Verb::UpdateOrDelete => "change",
-        Verb::RollbackToSavepoint => "other",
-        _ if !may_write(sql) && !is_savepoint(sql) => "read",
-        _ => "other",
-    };
-    parse_script(sql, &[]).statements.into_iter().map(|it| (classify(&it.sql), it.sql)).collect()
+fn get_sqlite_version() -> &'static str {
+    lazypage_script::get_sqlite_version()
 }
 
 #[pymodule]
 mod _native {
     #[pymodule_export]
     use super::{
-        Client, classify_statements,
+        Client,
+        conflicts::{ColumnConflict, RowConflict, WriteConflict},
+        connection::{Connection, StatementResult},
         convert::Statement,
+        get_sqlite_version,
         replica::{Replica, Subscription, Transaction},
-        results::{OutboxWrite, QueryResult, ReadToken, ReplicaStatus, SyncReport, WriteResult},
+        results::{
+            OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,
+        },
     };
 }

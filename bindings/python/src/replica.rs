@@ -1,5 +1,7 @@
 //! A replica, its interactive transactions and its subscriptions.
 
+use std::sync::{Arc, Weak};
+
 use lazypage_client::{Outcome, ReadOptions, Result, WriteOptions, WriteTransaction};
 use lazypage_core::error;
 use parking_lot::Mutex;
@@ -9,19 +11,43 @@ use pyo3::{
 };
 
 use crate::{
+    conflicts::{ConflictReference, WriteConflict, convert_conflict, extract_resolution},
+    connection::ConnectionCell,
     convert::{
         ReadTokens, Statement, build_script, build_write_options, convert_rows, parse_seconds,
         run_blocking,
     },
-    results::{OutboxWrite, QueryResult, ReplicaStatus, SyncReport, WriteResult, convert_writes},
+    results::{
+        OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,
+        convert_writes,
+    },
 };
 
 #[pyclass(frozen, module = "lazypage")]
-pub struct Replica(Mutex<Option<lazypage_client::Replica>>);
+pub struct Replica {
+    /// Absent once it is closed.
+    replica: Mutex<Option<lazypage_client::Replica>>,
+    /// Closed together with the replica, because each keeps its directory locked.
+    connections: Mutex<Vec<Weak<ConnectionCell>>>,
+}
 
 impl Replica {
     pub fn new(replica: lazypage_client::Replica) -> Self {
-        Self(Mutex::new(Some(replica)))
+        Self { replica: Mutex::new(Some(replica)), connections: Mutex::default() }
+    }
+
+    pub fn add_connection(
+        &self,
+        py: Python<'_>,
+        create_connection: impl FnOnce(&lazypage_client::Replica) -> ConnectionCell + Send,
+    ) -> PyResult<Arc<ConnectionCell>> {
+        self.run_call(py, |replica| {
+            let connection = Arc::new(create_connection(replica));
+            let mut connections = self.connections.lock();
+            connections.retain(|other| other.strong_count() > 0);
+            connections.push(Arc::downgrade(&connection));
+            Ok(connection)
+        })
     }
 
     fn run_call<T: Send>(
@@ -30,7 +56,7 @@ impl Replica {
         call: impl FnOnce(&lazypage_client::Replica) -> Result<T> + Send,
     ) -> PyResult<T> {
         run_blocking(py, || {
-            let replica = self.0.lock().clone();
+            let replica = self.replica.lock().clone();
             call(&replica.ok_or_else(|| error!(InvalidArgument, "the replica is closed"))?)
         })
     }
@@ -54,7 +80,8 @@ impl Replica {
         QueryResult::convert(py, self.run_call(py, |it| it.query_script(&script, options))?)
     }
 
-    #[pyo3(signature = (sql, parameters=None, *, mode=None, based_on=None, transaction_id=None, retry=false))]
+    #[pyo3(signature = (sql, parameters=None, *, mode=None, based_on=None, transaction_id=None, retry=false, background=false))]
+    #[allow(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn execute(
         &self,
         sql: &Bound<'_, PyAny>,
@@ -63,11 +90,35 @@ impl Replica {
         based_on: Option<ReadTokens>,
         transaction_id: Option<&str>,
         retry: bool,
+        background: bool,
     ) -> PyResult<WriteResult> {
         let (py, script) = (sql.py(), build_script(sql, parameters)?);
-        let options =
-            WriteOptions { retry, ..build_write_options(mode, based_on, transaction_id)? };
+        let options = WriteOptions {
+            retry,
+            is_background: background,
+            ..build_write_options(mode, based_on, transaction_id)?
+        };
         WriteResult::convert(py, self.run_call(py, |it| it.execute_script(&script, &options))?)
+    }
+
+    #[pyo3(signature = (sql, parameters=None, *, mode=None, based_on=None, transaction_id=None, background=false))]
+    fn queue_script(
+        &self,
+        sql: &Bound<'_, PyAny>,
+        parameters: Option<&Bound<'_, PyAny>>,
+        mode: Option<&str>,
+        based_on: Option<ReadTokens>,
+        transaction_id: Option<&str>,
+        background: bool,
+    ) -> PyResult<WriteResult> {
+        let (py, script) = (sql.py(), build_script(sql, parameters)?);
+        let options = WriteOptions {
+            is_background: background,
+            ..build_write_options(mode, based_on, transaction_id)?
+        };
+        let result =
+            self.run_call(py, |it| Ok(it.queue_script(&script, &options)?.get_local_result()))?;
+        WriteResult::convert(py, result)
     }
 
     #[pyo3(signature = (*, mode=None, based_on=None, transaction_id=None))]
@@ -100,6 +151,24 @@ impl Replica {
 
     fn list_outbox(&self, py: Python<'_>) -> PyResult<Vec<Py<OutboxWrite>>> {
         convert_writes(py, &self.run_call(py, |replica| Ok(replica.list_outbox()))?)
+    }
+
+    fn get_upload_progress(&self, py: Python<'_>) -> PyResult<UploadProgress> {
+        self.run_call(py, |replica| Ok(replica.get_upload_progress().into()))
+    }
+
+    fn list_conflicts(&self, py: Python<'_>) -> PyResult<Vec<WriteConflict>> {
+        let conflicts = self.run_call(py, lazypage_client::Replica::list_conflicts)?;
+        conflicts.into_iter().map(|conflict| convert_conflict(py, conflict)).collect()
+    }
+
+    fn resolve_conflict(
+        &self,
+        conflict: ConflictReference,
+        resolution: &Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let (py, resolution) = (resolution.py(), extract_resolution(resolution)?);
+        self.run_call(py, |it| it.resolve_conflict(&conflict.get_token().parse()?, &resolution))
     }
 
     fn find_outcome(&self, py: Python<'_>, transaction_id: &str) -> PyResult<Option<u64>> {
@@ -138,11 +207,39 @@ impl Replica {
         self.run_call(py, |replica| Ok(replica.get_status().into()))
     }
 
-    fn close(&self, py: Python<'_>) {
-        py.detach(|| {
-            let replica = self.0.lock().take();
+    #[pyo3(signature = (on_progress=None))]
+    fn download_volume(&self, py: Python<'_>, on_progress: Option<Py<PyAny>>) -> PyResult<()> {
+        let mut callback_result = Ok(());
+        let report_progress = |done_count, page_count| {
+            callback_result = Python::attach(|py| {
+                py.check_signals()?;
+                on_progress
+                    .iter()
+                    .try_for_each(|it| it.call1(py, (done_count, page_count)).map(drop))
+            });
+            callback_result.is_ok()
+        };
+        self.run_call(py, |replica| replica.download_volume(report_progress))?;
+        callback_result
+    }
+
+    fn revalidate_cache(&self, py: Python<'_>) -> PyResult<()> {
+        self.run_call(py, lazypage_client::Replica::revalidate_cache)
+    }
+
+    #[getter]
+    fn is_closed(&self) -> bool {
+        self.replica.lock().is_none()
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        run_blocking(py, || {
+            let replica = self.replica.lock().take();
+            let connections = std::mem::take(&mut *self.connections.lock());
+            connections.iter().filter_map(Weak::upgrade).try_for_each(|it| it.close())?;
             replica.inspect(lazypage_client::Replica::wait_for_own_writes);
-        });
+            Ok(())
+        })
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {
@@ -150,8 +247,8 @@ impl Replica {
     }
 
     #[pyo3(signature = (*_exception))]
-    fn __exit__(&self, _exception: &Bound<'_, PyTuple>) {
-        self.close(_exception.py());
+    fn __exit__(&self, _exception: &Bound<'_, PyTuple>) -> PyResult<()> {
+        self.close(_exception.py())
     }
 }
 
@@ -172,7 +269,7 @@ impl Transaction {
         let (rows, changed_row_count) = run_blocking(py, || {
             let mut transaction = self.0.lock();
             let transaction = transaction.as_mut().ok_or_else(describe_ended)?;
-            let rows = transaction.run_statement(&statement.statement, &statement.named)?;
+            let rows = transaction.run_statement(&statement.0, &[])?;
             Ok((rows, transaction.get_changed_row_count()))
         })?;
         let row_list = convert_rows(py, &rows)?;

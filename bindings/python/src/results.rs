@@ -5,20 +5,25 @@ use pyo3::{prelude::*, types::PyList};
 
 use crate::convert::{build_exception, convert_json, convert_rows};
 
-/// A read token that has not been encoded as text, which costs a tenth of a resident query.
 #[pyclass(frozen, module = "lazypage")]
-pub struct ReadToken(pub lazypage_client::ReadToken);
-
-#[pyclass(frozen, get_all, module = "lazypage")]
 pub struct QueryResult {
+    /// Encoded as text only when it is read, because that costs a tenth of a resident query.
+    read_token: lazypage_client::ReadToken,
+    #[pyo3(get)]
     columns: Vec<String>,
+    #[pyo3(get)]
     rows: Py<PyList>,
-    _token: Py<ReadToken>,
+    #[pyo3(get)]
     lsn: u64,
+    #[pyo3(get)]
     included_write_count: usize,
+    #[pyo3(get)]
     missing_write_count: usize,
+    #[pyo3(get)]
     pages_fetched: u64,
+    #[pyo3(get)]
     bytes_down: u64,
+    #[pyo3(get)]
     round_trips: u64,
 }
 
@@ -26,7 +31,7 @@ pub struct QueryResult {
 impl QueryResult {
     #[getter]
     fn read_token(&self) -> String {
-        self._token.get().0.to_string()
+        self.read_token.to_string()
     }
 }
 
@@ -35,7 +40,7 @@ impl QueryResult {
         Ok(Self {
             rows: convert_rows(py, &result.rows)?,
             columns: result.rows.columns,
-            _token: Py::new(py, ReadToken(result.read_token))?,
+            read_token: result.read_token,
             lsn: result.view.snapshot.id.lsn,
             included_write_count: result.view.included_write_count,
             missing_write_count: result.view.missing_write_count,
@@ -52,6 +57,8 @@ pub struct WriteResult {
     lsn: u64,
     columns: Vec<String>,
     rows: Py<PyList>,
+    is_truncated: bool,
+    last_insert_rowid: Option<i64>,
     transaction_id: Option<String>,
     attempt_count: u32,
 }
@@ -63,6 +70,8 @@ impl WriteResult {
             lsn: result.lsn,
             rows: convert_rows(py, &result.rows)?,
             columns: result.rows.columns,
+            is_truncated: result.rows.is_truncated,
+            last_insert_rowid: Some(result.rows.last_insert_rowid).filter(|&rowid| rowid != 0),
             transaction_id: result.transaction_id.map(|id| id.to_string()),
             attempt_count: result.attempt_count,
         })
@@ -76,7 +85,26 @@ pub struct OutboxWrite {
     error: Option<Py<PyAny>>,
     statements: Vec<String>,
     script: Py<PyAny>,
+    progress: Py<UploadProgress>,
 }
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct UploadProgress {
+    sent_bytes: u64,
+    total_bytes: u64,
+}
+
+impl From<lazypage_client::UploadProgress> for UploadProgress {
+    fn from(progress: lazypage_client::UploadProgress) -> Self {
+        Self { sent_bytes: progress.sent_bytes, total_bytes: progress.total_bytes }
+    }
+}
+
+implement_repr!(WriteResult: status, lsn, rows, transaction_id);
+implement_repr!(OutboxWrite: transaction_id, state, error, statements, progress);
+implement_repr!(UploadProgress: sent_bytes, total_bytes);
+implement_repr!(SyncReport: lsn, committed, conflicts, failed_pins, was_reset);
+implement_repr!(ReplicaStatus: lsn, queued_write_count, refused_write_count, is_offline);
 
 pub fn convert_writes(
     py: Python<'_>,
@@ -88,6 +116,7 @@ pub fn convert_writes(
         let write = OutboxWrite {
             transaction_id: write.transaction_id.to_string(),
             state: write.state.as_str(),
+            progress: Py::new(py, UploadProgress::from(write.progress))?,
             error: error.map(Bound::unbind),
             statements: statements.map(|statement| statement.sql.clone()).collect(),
             script: convert_json(py, &write.script.as_ref().map(json::convert_script).into())?
@@ -104,7 +133,6 @@ pub struct SyncReport {
     committed: Vec<(String, u64)>,
     conflicts: Vec<Py<OutboxWrite>>,
     failed_pins: Vec<(String, String)>,
-    reassigned_rowids: Vec<(String, String, i64, i64)>,
     was_reset: bool,
     pages_fetched: u64,
     bytes_down: u64,
@@ -114,15 +142,11 @@ pub struct SyncReport {
 impl SyncReport {
     pub fn convert(py: Python<'_>, report: lazypage_client::SyncReport) -> PyResult<Self> {
         let failed_pins = report.failed_pins.into_iter();
-        let reassigned = report.reassigned_rowids.into_iter();
         Ok(Self {
             lsn: report.snapshot.id.lsn,
             committed: report.committed.iter().map(|(id, it)| (id.to_string(), it.lsn)).collect(),
             conflicts: convert_writes(py, &report.refused)?,
             failed_pins: failed_pins.map(|(name, error)| (name, error.to_string())).collect(),
-            reassigned_rowids: reassigned
-                .map(|(id, it)| (id.to_string(), it.table, it.first, it.last))
-                .collect(),
             was_reset: report.was_reset,
             pages_fetched: report.statistics.pages_fetched,
             bytes_down: report.statistics.bytes_down,

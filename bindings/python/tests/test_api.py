@@ -3,7 +3,8 @@
 import re
 import sqlite3
 import subprocess
-import uuid
+import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -18,16 +19,11 @@ READ_COUNT = "SELECT count FROM item WHERE id = 1"
 
 
 @pytest.fixture
-def volume(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> str:
-    monkeypatch.chdir(tmp_path)
-    with closing(sqlite3.connect("source.db")) as source:
-        source.executescript(
-            "CREATE TABLE item (id INTEGER PRIMARY KEY, count, payload);"
-            "INSERT INTO item VALUES (1, 0, NULL), (2, 0, NULL)"
-        )
-    name = str(uuid.uuid4())
-    assert lazypage.Client().import_file("source.db", name) == 1
-    return name
+def volume(create_volume: Callable[[str], str]) -> str:
+    return create_volume(
+        "CREATE TABLE item (id INTEGER PRIMARY KEY, count, payload);"
+        "INSERT INTO item VALUES (1, 0, NULL), (2, 0, NULL)"
+    )
 
 
 @pytest.mark.parametrize("mode", MODES)
@@ -51,7 +47,8 @@ def test_cursor_attributes_and_rollback(volume: str, mode: Mode) -> None:
     connection = lazypage.connect(volume, "a", mode=mode)
     cursor = connection.cursor()
     assert cursor.execute("UPDATE item SET count = 5").rowcount == 2
-    assert cursor.execute("INSERT INTO item (count) VALUES (6)").lastrowid == 3
+    rowid = cursor.execute("INSERT INTO item (count) VALUES (6)").lastrowid
+    assert cursor.execute("SELECT count FROM item WHERE id = ?", [rowid]).fetchall() == [(6,)]
     cursor.execute("-- comment\nWITH t AS (SELECT count AS n FROM item) SELECT n FROM t")
     assert [column[0] for column in cursor.description or []] == ["n"]
     assert (cursor.fetchone(), cursor.fetchmany(), list(cursor)) == ((5,), [(5,)], [(6,)])
@@ -86,11 +83,11 @@ def test_misuse_raises_a_named_error(volume: str) -> None:
     connection.executemany("DELETE FROM item WHERE id = :id", [{"id": 1}, {"id": 2}])
     with pytest.raises(lazypage.NotSupportedError):
         connection.execute(READ_COUNT)
-    with pytest.raises(lazypage.ProgrammingError, match="two values"):
-        connection.commit()
-    with pytest.raises(lazypage.OperationalError) as raised:
-        lazypage.connect(volume, "a")
-    assert raised.value.kind == "ReplicaLocked"
+    with pytest.raises(lazypage.ProgrammingError, match=r"\(id\) has no value"):
+        connection.execute("DELETE FROM item WHERE id = :id", {})
+    code = f"import lazypage; lazypage.connect({volume!r}, 'a')"
+    other_process = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)
+    assert "is already open" in other_process.stderr
     connection.close()
     with pytest.raises(lazypage.ProgrammingError, match="closed"):
         connection.execute(READ_COUNT)
@@ -127,6 +124,106 @@ def test_an_expired_token_is_refreshed_within_the_call(volume: str) -> None:
         volume, "a", token=create_token("0s"), refresh_token=lambda: create_token("1h")
     )
     assert connection.execute(READ_COUNT).fetchall() == [(0,)]
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_each_read_of_equal_looking_parameters_is_checked(volume: str, mode: Mode) -> None:
+    class Key(int):
+        def __repr__(self) -> str:
+            return "Key"
+
+    connection, other = lazypage.connect(volume, "a", mode=mode), lazypage.connect(volume, "b")
+    for key in (Key(1), Key(2)):
+        connection.execute("SELECT count FROM item WHERE id = ?", [key])
+    with other:
+        other.execute("UPDATE item SET count = 10 WHERE id = 1")
+    connection.sync()
+    with pytest.raises(lazypage.ConflictError), connection:
+        connection.execute("UPDATE item SET count = 1 WHERE id = 2")
+
+
+@pytest.mark.parametrize("is_sequential", [False, True])
+@pytest.mark.parametrize("isolation_level", ["", None])
+@pytest.mark.parametrize("mode", MODES)
+def test_lastrowid_is_the_committed_rowid(
+    volume: str, mode: Mode, isolation_level: str | None, is_sequential: bool
+) -> None:
+    with lazypage.connect(volume, "a") as setup:
+        setup.execute("CREATE TABLE lazypage_sequential_table (name TEXT PRIMARY KEY)")
+        setup.execute(
+            "INSERT INTO lazypage_sequential_table SELECT 'item' WHERE ?", [is_sequential]
+        )
+    connection = lazypage.connect(volume, "a", mode=mode, isolation_level=isolation_level)
+    with connection:
+        cursor = connection.execute("INSERT INTO item (count) VALUES (7)")
+    sql = "SELECT id, last_insert_rowid() FROM item WHERE count = 7"
+    assert connection.execute(sql).fetchall() == [(cursor.lastrowid, cursor.lastrowid)]
+    assert (cursor.lastrowid == 3) == (is_sequential or mode == "strict")
+    if mode == "script":
+        with pytest.raises(lazypage.NotSupportedError):
+            connection.execute("SELECT changes()")
+
+
+def test_reads_after_begin_see_one_snapshot(volume: str) -> None:
+    reader, writer = (lazypage.connect(volume, "a", isolation_level=None) for _ in range(2))
+    reader.executescript(f"BEGIN; {READ_COUNT}")
+    writer.execute("UPDATE item SET count = 10")
+    assert reader.execute(READ_COUNT).fetchall() == [(0,)]
+    with pytest.raises(lazypage.ConflictError):
+        reader.execute("DELETE FROM item WHERE id = 2")
+    reader.rollback()
+    assert reader.execute(READ_COUNT).fetchall() == [(10,)]
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_named_parameters_belong_to_their_statement(volume: str, mode: Mode) -> None:
+    replica, sql = lazypage.connect(volume, "a").replica, "INSERT INTO item (count) VALUES (:n)"
+    with pytest.raises(lazypage.OperationalError, match="no value"):
+        replica.execute([lazypage.Statement(sql, {"n": 5}), lazypage.Statement(sql)], mode=mode)
+    replica.execute([lazypage.Statement(sql, {"n": n}) for n in (5, 6)], mode=mode)
+    assert replica.query("SELECT sum(count) FROM item").rows == [(11,)]
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_text_that_is_not_utf8_keeps_its_bytes(volume: str, mode: Mode) -> None:
+    replica = lazypage.Client().open_replica(volume, "a")
+    ((text,),) = replica.query("SELECT CAST(x'4de46e6e' AS TEXT)").rows
+    assert isinstance(text, lazypage.NonUtf8Text)
+    replica.execute("UPDATE item SET payload = ?", [text], mode=mode)
+    sql = "SELECT DISTINCT typeof(payload), hex(payload) FROM item"
+    assert replica.query(sql).rows == [("text", "4DE46E6E")]
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_an_outdated_application_is_refused(volume: str, mode: Mode) -> None:
+    lazypage.connect(volume, "new", isolation_level=None).execute("PRAGMA user_version = 2")
+    subprocess.run(["lazypage", "volume", "require-user-version", volume, "2"], check=True)
+    old, new = (lazypage.connect(volume, "a", mode=mode, user_version=it) for it in (1, 2))
+    with pytest.raises(lazypage.OperationalError) as raised, old:
+        old.execute("UPDATE item SET count = count + 1")
+    assert raised.value.kind == "SchemaOutdated"
+    with new:
+        new.execute("UPDATE item SET count = count + 10")
+    assert new.execute(READ_COUNT).fetchall() == [(10,)]
+
+
+def test_a_downloaded_volume_is_readable_and_writable_offline(
+    tmp_path: Path,
+) -> None:
+    client, progress = lazypage.Client(), []
+    with client.open_replica("jobs", tmp_path) as replica:
+        with pytest.raises(ZeroDivisionError):
+            replica.download_volume(lambda done_count, _: done_count / 0)
+        replica.download_volume(lambda *counts: progress.append(counts))
+        replica.revalidate_cache()
+        assert progress[-1] == (replica.get_status().page_count,) * 2
+        write = replica.queue_script("DELETE FROM job WHERE id = 19999")
+        assert write.status == "queued"
+        replica.set_offline(True)
+        connection = lazypage.Connection(replica)
+        assert connection.execute("SELECT count(note) FROM job").fetchall() == [(19999,)]
+    with client.open_replica("jobs", tmp_path) as replica:
+        replica.discard_write(write.transaction_id or "")
 
 
 def test_documentation_examples(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

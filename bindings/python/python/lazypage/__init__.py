@@ -1,17 +1,24 @@
 """Lazily replicated SQLite databases that work offline. `connect` is the DB-API 2.0 entry point."""
 
+from sqlite3 import PARSE_COLNAMES, PARSE_DECLTYPES, Row, register_adapter, register_converter
+
 from ._native import (
     Client,
+    ColumnConflict,
     OutboxWrite,
     QueryResult,
     Replica,
     ReplicaStatus,
+    RowConflict,
     Statement,
     Subscription,
     SyncReport,
     Transaction,
+    UploadProgress,
+    WriteConflict,
     WriteResult,
 )
+from .cursor import Cursor
 from .dbapi import (
     BINARY,
     DATETIME,
@@ -20,7 +27,6 @@ from .dbapi import (
     STRING,
     Binary,
     Connection,
-    Cursor,
     Date,
     DateFromTicks,
     Time,
@@ -30,6 +36,8 @@ from .dbapi import (
     apilevel,
     connect,
     paramstyle,
+    sqlite_version,
+    sqlite_version_info,
     threadsafety,
 )
 from .errors import (
@@ -51,15 +59,19 @@ from .errors import (
     UnavailableError,
     Warning,
 )
+from .values import NonUtf8Text
 
 __all__ = [
     "BINARY",
     "DATETIME",
     "NUMBER",
+    "PARSE_COLNAMES",
+    "PARSE_DECLTYPES",
     "ROWID",
     "STRING",
     "Binary",
     "Client",
+    "ColumnConflict",
     "ConflictError",
     "Connection",
     "Cursor",
@@ -71,6 +83,7 @@ __all__ = [
     "IntegrityError",
     "InterfaceError",
     "InternalError",
+    "NonUtf8Text",
     "NotResidentError",
     "NotSupportedError",
     "OperationalError",
@@ -82,6 +95,8 @@ __all__ = [
     "Replica",
     "ReplicaStatus",
     "ResetError",
+    "Row",
+    "RowConflict",
     "StaleSnapshotError",
     "Statement",
     "Subscription",
@@ -92,10 +107,16 @@ __all__ = [
     "TimestampFromTicks",
     "Transaction",
     "UnavailableError",
+    "UploadProgress",
     "Warning",
+    "WriteConflict",
     "WriteResult",
     "apilevel",
     "connect",
     "paramstyle",
+    "register_adapter",
+    "register_converter",
+    "sqlite_version",
+    "sqlite_version_info",
     "threadsafety",
 ]

@@ -6,17 +6,22 @@ from .errors import Error
 
 __all__ = [
     "Client",
+    "ColumnConflict",
+    "Connection",
     "OutboxWrite",
     "QueryResult",
-    "ReadToken",
     "Replica",
     "ReplicaStatus",
+    "RowConflict",
     "Statement",
+    "StatementResult",
     "Subscription",
     "SyncReport",
     "Transaction",
+    "UploadProgress",
+    "WriteConflict",
     "WriteResult",
-    "classify_statements",
+    "get_sqlite_version",
 ]
 
 _Path: TypeAlias = str | PathLike[str]
@@ -24,7 +29,6 @@ _Row: TypeAlias = tuple[Any, ...]
 _Parameters: TypeAlias = Sequence[object] | Mapping[str, object] | None
 _Sql: TypeAlias = str | Sequence[Statement]
 _Mode: TypeAlias = Literal["strict", "checked", "script"]
-_Kind: TypeAlias = Literal["read", "insert", "change", "other", "begin", "commit", "rollback"]
 
 @final
 class Client:
@@ -43,11 +47,20 @@ class Client:
         `refresh_token` is called when the token has expired, and the call then continues.
         """
     def open_replica(
-        self, volume: str, directory: _Path, *, cache_bytes: int | None = None
+        self,
+        volume: str,
+        directory: _Path,
+        *,
+        cache_bytes: int | None = None,
+        user_version: int | None = None,
     ) -> Replica:
-        """Opens or creates a replica, without using the network."""
+        """Opens or creates a replica, without using the network.
+
+        `user_version` is the schema version that the application was written for.
+        """
     def set_token(self, token: str) -> None: ...
     def create_volume(self, volume: str, *, page_size: int = 4096) -> None: ...
+    def delete_volume(self, volume: str) -> None: ...
     def import_file(self, path: _Path, volume: str) -> int:
         """Creates `volume` from a SQLite file that this process does not have open."""
     def export_file(self, volume: str, path: _Path, *, snapshot: int | None = None) -> int:
@@ -82,16 +95,31 @@ class Replica:
         parameters: _Parameters = None,
         *,
         mode: _Mode | None = None,
-        based_on: str | Sequence[str] | Sequence[ReadToken] | None = None,
+        based_on: str | Sequence[str] | None = None,
         transaction_id: str | None = None,
         retry: bool = False,
+        background: bool = False,
     ) -> WriteResult:
-        """Runs one transaction. Returns once it is acknowledged, or queued if offline."""
+        """Runs one transaction. Returns once it is acknowledged, or queued if offline.
+
+        With `background`, later writes that do not depend on it may commit before it.
+        """
+    def queue_script(
+        self,
+        sql: _Sql,
+        parameters: _Parameters = None,
+        *,
+        mode: _Mode | None = None,
+        based_on: str | Sequence[str] | None = None,
+        transaction_id: str | None = None,
+        background: bool = False,
+    ) -> WriteResult:
+        """Stores one transaction in the outbox without using the network. A sync sends it."""
     def begin_write(
         self,
         *,
         mode: _Mode | None = None,
-        based_on: str | Sequence[str] | Sequence[ReadToken] | None = None,
+        based_on: str | Sequence[str] | None = None,
         transaction_id: str | None = None,
     ) -> Transaction:
         """Begins an interactive transaction. Other writes of this replica wait for its end."""
@@ -99,6 +127,19 @@ class Replica:
         """Keeps the pages of a query on the device, and current at every sync."""
     def unpin_query(self, name: str) -> None: ...
     def list_outbox(self) -> list[OutboxWrite]: ...
+    def get_upload_progress(self) -> UploadProgress:
+        """Covers the whole outbox. Another thread may call it during `sync`."""
+    def list_conflicts(self) -> list[WriteConflict]:
+        """Returns one conflict per refused write. Later edits of its values are merged into it."""
+    def resolve_conflict(
+        self,
+        conflict: WriteConflict | str,
+        resolution: Literal["mine", "theirs"] | Mapping[str, object],
+    ) -> None:
+        """Keeps one side, or sets columns by name, and releases the writes that were blocked.
+
+        The next sync sends the result. It is a conflict again if `theirs` has changed meanwhile.
+        """
     def find_outcome(self, transaction_id: str) -> int | None:
         """Returns the LSN of a committed write, None if it is undecided, or raises its refusal."""
     def retry_write(self, transaction_id: str) -> str:
@@ -111,7 +152,17 @@ class Replica:
     def set_offline(self, is_offline: bool) -> None:
         """While offline, writes are queued and a missing page raises NotResidentError."""
     def get_status(self) -> ReplicaStatus: ...
-    def close(self) -> None: ...
+    def download_volume(self, on_progress: Callable[[int, int], object] | None = None) -> None:
+        """Makes every page resident. It resumes where an earlier call stopped.
+
+        `on_progress` receives the pages done and the page count. Its exception stops the download.
+        """
+    def revalidate_cache(self) -> None:
+        """Makes every unchanged resident page readable offline, also outside the working set."""
+    @property
+    def is_closed(self) -> bool: ...
+    def close(self) -> None:
+        """Closes the replica and its connections."""
     def __enter__(self) -> Self: ...
     def __exit__(self, *_exception: object) -> None: ...
 
@@ -128,11 +179,7 @@ class Subscription:
         """Syncs to the next snapshot, or returns None after `timeout` seconds."""
 
 @final
-class ReadToken: ...
-
-@final
 class QueryResult:
-    _token: ReadToken
     columns: list[str]
     rows: list[_Row]
     read_token: str
@@ -152,6 +199,9 @@ class WriteResult:
     lsn: int
     columns: list[str]
     rows: list[_Row]
+    is_truncated: bool
+    """Whether `rows` is missing, because a repetition was answered from the outcome record."""
+    last_insert_rowid: int | None
     transaction_id: str | None
     attempt_count: int
 
@@ -163,6 +213,39 @@ class OutboxWrite:
     statements: list[str]
     script: dict[str, Any] | None
     """The statements with their parameters, in the form of a script file."""
+    progress: UploadProgress
+
+@final
+class UploadProgress:
+    sent_bytes: int
+    total_bytes: int
+
+@final
+class WriteConflict:
+    token: str
+    """Identifies the conflict and the values shown. It survives restarts."""
+    transaction_id: str
+    error: Error
+    rows: list[RowConflict]
+    blocked_ids: list[str]
+    """The writes that wait for the resolution."""
+
+@final
+class RowConflict:
+    table: str
+    key: dict[str, Any]
+    is_deleted_by_me: bool
+    is_deleted_by_them: bool
+    columns: list[ColumnConflict]
+
+@final
+class ColumnConflict:
+    name: str
+    base: Any
+    """The value before the device's edits."""
+    mine: Any
+    theirs: Any
+    """The committed value."""
 
 @final
 class SyncReport:
@@ -173,8 +256,6 @@ class SyncReport:
     """Every write that is refused, blocked or unknown, including earlier ones."""
     failed_pins: list[tuple[str, str]]
     """The name and error message of each pinned query that failed."""
-    reassigned_rowids: list[tuple[str, str, int, int]]
-    """Transaction id, table, first and last rowid of rows that committed under other rowids."""
     was_reset: bool
     pages_fetched: int
     bytes_down: int
@@ -189,4 +270,40 @@ class ReplicaStatus:
     refused_write_count: int
     is_offline: bool
 
-def classify_statements(sql: str) -> list[tuple[_Kind, str]]: ...
+@final
+class Connection:
+    """The transaction state of a `lazypage.Connection`."""
+
+    def __new__(cls, replica: Replica, auto_sync: bool, user_version: int | None) -> Self: ...
+    def execute(self, sql: str, parameters: _Parameters) -> StatementResult: ...
+    def execute_batch(self, sql: str) -> None: ...
+    def commit(self) -> WriteResult | None: ...
+    def rollback(self) -> None: ...
+    def is_in_transaction(self) -> bool: ...
+    def set_mode(self, mode: _Mode | None) -> None: ...
+    def set_begins_implicitly(self, begins_implicitly: bool) -> None: ...
+    def set_function(
+        self,
+        name: str,
+        argument_count: int,
+        is_deterministic: bool,
+        function: Callable[..., Any] | None,
+    ) -> None: ...
+    def set_aggregate(
+        self, name: str, argument_count: int, aggregate_class: Callable[[], Any] | None
+    ) -> None: ...
+    def set_collation(self, name: str, compare: Callable[[str, str], int] | None) -> None: ...
+    def close(self) -> None: ...
+
+@final
+class StatementResult:
+    columns: list[str]
+    declared_types: list[str | None]
+    rows: list[_Row]
+    is_utf8: bool
+    """Whether no value in `rows` is a `NonUtf8Text`."""
+    is_insert: bool
+    changed_row_count: int | None
+    last_insert_rowid: int | None
+
+def get_sqlite_version() -> str: ...

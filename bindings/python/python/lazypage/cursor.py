@@ -1,0 +1,140 @@
+"""The cursor of DB-API 2.0."""
+
+import functools
+import itertools
+import sqlite3
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, Self, TypeAlias
+
+from .errors import ProgrammingError
+from .values import create_decoder, find_converter
+
+if TYPE_CHECKING:
+    from .dbapi import Connection
+
+Parameters: TypeAlias = Sequence[object] | Mapping[str, object]
+RowFactory: TypeAlias = Callable[[Any, tuple[Any, ...]], Any]
+ColumnDescription: TypeAlias = tuple[str, None, None, None, None, None, None]
+
+
+class Cursor:
+    """The result of the last statement. All its rows are read before `execute` returns."""
+
+    def __init__(self, connection: "Connection") -> None:
+        self.connection = connection
+        self.row_factory = connection.row_factory
+        self.arraysize = 1
+        self.rowcount = -1
+        self.lastrowid: int | None = None
+        """The rowid of the last INSERT. If the server assigns it, `commit` updates it."""
+        self._columns: list[str] = []
+        self._rows: Iterator[tuple[Any, ...]] = iter(())
+        self._is_closed = False
+
+    @property
+    def description(self) -> tuple[ColumnDescription, ...] | None:
+        return tuple((name, None, None, None, None, None, None) for name in self._columns) or None
+
+    def execute(self, sql: str, parameters: Parameters = ()) -> Self:
+        self._run_statement(sql, parameters)
+        return self
+
+    def executemany(self, sql: str, parameter_rows: Iterable[Parameters]) -> Self:
+        self._reset_result()
+        total_row_count = 0
+        for parameters in parameter_rows:
+            self._run_statement(sql, parameters)
+            total_row_count = -1 if self.rowcount < 0 else total_row_count + self.rowcount
+        self.rowcount = total_row_count
+        return self
+
+    def executescript(self, sql: str) -> Self:
+        """Runs each statement of `sql` as `execute` does."""
+        self._reset_result()
+        self.connection._inserting_cursor = None
+        self.connection._native.execute_batch(sql)
+        return self
+
+    def fetchone(self) -> Any:
+        return next(self._iterate_rows(), None)
+
+    def fetchmany(self, size: int | None = None) -> list[Any]:
+        size = self.arraysize if size is None else size
+        return list(itertools.islice(self._iterate_rows(), size))
+
+    def fetchall(self) -> list[Any]:
+        return list(self._iterate_rows())
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Any:
+        return next(self._iterate_rows())
+
+    def setinputsizes(self, sizes: object) -> None:
+        """Does nothing, as DB-API 2.0 permits."""
+
+    def setoutputsize(self, size: int, column: int | None = None) -> None:
+        """Does nothing, as DB-API 2.0 permits."""
+
+    def close(self) -> None:
+        self._is_closed, self._rows = True, iter(())
+
+    def _check_open(self) -> None:
+        self.connection._check_open()
+        if self._is_closed:
+            raise ProgrammingError("Cannot operate on a closed cursor.")
+
+    def _reset_result(self) -> None:
+        self._check_open()
+        self._columns, self._rows, self.rowcount = [], iter(()), -1
+
+    def _run_statement(self, sql: str, parameters: Parameters) -> None:
+        self._reset_result()
+        connection = self.connection
+        result = connection._native.execute(sql, parameters)
+        self._columns, self._rows = result.columns, iter(result.rows)
+        if (changed_row_count := result.changed_row_count) is not None:
+            self.rowcount = changed_row_count
+        if result.is_insert:
+            self.lastrowid = result.last_insert_rowid
+            connection._inserting_cursor = weakref.ref(self)
+        if connection.detect_types or connection.text_factory is not str or not result.is_utf8:
+            self._add_decoders(result.declared_types)
+
+    def _add_decoders(self, declared_types: list[str | None]) -> None:
+        detect_types, text_factory = self.connection.detect_types, self.connection.text_factory
+        converters = [
+            find_converter(column or "", declared_type, detect_types)
+            for column, declared_type in itertools.zip_longest(self._columns, declared_types)
+        ]
+        decoders = [
+            create_decoder(column, converter, text_factory)
+            for column, converter in zip(self._columns, converters, strict=True)
+        ]
+        self._rows = (
+            tuple(decode(value) for decode, value in zip(decoders, row, strict=True))
+            for row in self._rows
+        )
+        if detect_types & sqlite3.PARSE_COLNAMES:
+            self._columns = [name.partition("[")[0].removesuffix(" ") for name in self._columns]
+
+    def _iterate_rows(self) -> Iterator[Any]:
+        self._check_open()
+        if (factory := self.row_factory) is None:
+            return self._rows
+        is_row_class = isinstance(factory, type) and issubclass(factory, sqlite3.Row)
+        cursor = _create_sqlite_cursor(tuple(self._columns)) if is_row_class else self
+        return map(functools.partial(factory, cursor), self._rows)
+
+
+@functools.lru_cache(maxsize=64)
+def _create_sqlite_cursor(columns: tuple[str, ...]) -> sqlite3.Cursor:
+    """Returns a cursor that describes `columns`, because `sqlite3.Row` accepts no other class."""
+    terms = ['NULL AS "{}"'.format(name.replace('"', '""')) for name in columns]
+    connection = sqlite3.connect(":memory:")
+    try:
+        return connection.execute(f"SELECT {', '.join(terms) or 'NULL'} WHERE 0")
+    finally:
+        connection.close()

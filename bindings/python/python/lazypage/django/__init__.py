@@ -1,0 +1,1 @@
+"""The Django database backend: set `ENGINE` to "lazypage.django"."""

@@ -1,0 +1,41 @@
+"""Lets the connections of one process share a replica directory, as a connection pool needs."""
+
+import os
+import threading
+import weakref
+from collections.abc import Callable, Hashable
+
+from ._native import Replica
+
+_lock = threading.RLock()
+_shared_replicas: weakref.WeakValueDictionary[Hashable, "SharedReplica"] = (
+    weakref.WeakValueDictionary()
+)
+
+
+class SharedReplica:
+    """A replica that is closed with the last of its connections."""
+
+    def __init__(self, replica: Replica) -> None:
+        self.replica = replica
+        self.users: weakref.WeakSet[ReplicaReference] = weakref.WeakSet()
+
+
+class ReplicaReference:
+    """One connection's use of a replica. References with equal keys share the replica."""
+
+    def __init__(self, key: Hashable, open_replica: Callable[[], Replica]) -> None:
+        key = (os.getpid(), key)
+        with _lock:
+            shared = _shared_replicas.get(key)
+            if shared is None or shared.replica.is_closed:
+                shared = _shared_replicas[key] = SharedReplica(open_replica())
+            shared.users.add(self)
+        self._shared = shared
+        self.replica = shared.replica
+
+    def release_replica(self) -> None:
+        with _lock:
+            self._shared.users.discard(self)
+            if not self._shared.users:
+                self.replica.close()

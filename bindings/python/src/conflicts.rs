@@ -1,0 +1,91 @@
+//! Conflicts as rows and columns, and their resolution.
+
+use lazypage_client::{Resolution, json};
+use pyo3::{prelude::*, types::PyDict};
+
+use crate::convert::{Parameters, build_exception, convert_error, convert_value};
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct WriteConflict {
+    pub token: String,
+    transaction_id: String,
+    error: Py<PyAny>,
+    rows: Vec<Py<RowConflict>>,
+    blocked_ids: Vec<String>,
+}
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct RowConflict {
+    table: String,
+    key: Py<PyDict>,
+    is_deleted_by_me: bool,
+    is_deleted_by_them: bool,
+    columns: Vec<Py<ColumnConflict>>,
+}
+
+#[pyclass(frozen, get_all, module = "lazypage")]
+pub struct ColumnConflict {
+    name: String,
+    base: Py<PyAny>,
+    mine: Py<PyAny>,
+    theirs: Py<PyAny>,
+}
+
+implement_repr!(WriteConflict: transaction_id, error, rows, blocked_ids);
+implement_repr!(RowConflict: table, key, is_deleted_by_me, is_deleted_by_them, columns);
+implement_repr!(ColumnConflict: name, base, mine, theirs);
+
+pub fn convert_conflict(
+    py: Python<'_>,
+    conflict: lazypage_client::WriteConflict,
+) -> PyResult<WriteConflict> {
+    let lazypage_client::WriteConflict { token, transaction_id, error, rows, blocked_ids } =
+        conflict;
+    Ok(WriteConflict {
+        token: token.to_string(),
+        transaction_id: transaction_id.to_string(),
+        error: build_exception(py, &error)?.unbind(),
+        rows: rows.into_iter().map(|row| convert_row(py, row)).collect::<PyResult<_>>()?,
+        blocked_ids: blocked_ids.iter().map(ToString::to_string).collect(),
+    })
+}
+
+fn convert_row(py: Python<'_>, row: lazypage_client::RowConflict) -> PyResult<Py<RowConflict>> {
+    let lazypage_client::RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns } =
+        row;
+    let key_values = PyDict::new(py);
+    for (name, value) in key {
+        key_values.set_item(name, convert_value(py, &value)?)?;
+    }
+    let convert_column = |lazypage_client::ColumnConflict { name, base, mine, theirs }| {
+        let [base, mine, theirs] = [base, mine, theirs].map(|value| convert_value(py, &value));
+        Py::new(py, ColumnConflict { name, base: base?, mine: mine?, theirs: theirs? })
+    };
+    let columns = columns.into_iter().map(convert_column).collect::<PyResult<_>>()?;
+    let key = key_values.unbind();
+    Py::new(py, RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns })
+}
+
+/// A conflict, or its token.
+#[derive(FromPyObject)]
+pub enum ConflictReference {
+    Conflict(Py<WriteConflict>),
+    Token(String),
+}
+
+impl ConflictReference {
+    pub fn get_token(&self) -> &str {
+        match self {
+            Self::Conflict(conflict) => &conflict.get().token,
+            Self::Token(token) => token,
+        }
+    }
+}
+
+/// Converts "mine", "theirs", or a mapping from column names to values.
+pub fn extract_resolution(object: &Bound<'_, PyAny>) -> PyResult<Resolution> {
+    if crate::convert::find_mapping(object).is_some() {
+        return Ok(Resolution::Values(Parameters::extract(Some(object))?.named));
+    }
+    json::parse_resolution(&object.extract::<String>()?.into()).map_err(convert_error)
+}

@@ -1,0 +1,269 @@
+//! The connection under the DB-API, with the application's functions and collations.
+
+use std::{cell::RefCell, sync::Arc};
+
+use lazypage_client::{
+    Aggregate, Collation, ConnectionOptions, ConnectionSettings, Result, UserFunction, Value, json,
+    list_parameter_names,
+};
+use lazypage_core::{bail, error};
+use parking_lot::ReentrantMutex;
+use pyo3::{
+    exceptions::PyKeyError,
+    prelude::*,
+    types::{PyList, PyTuple},
+};
+
+use crate::{
+    convert::{
+        Parameters, convert_error, convert_rows, convert_value, extract_value, find_mapping,
+        run_blocking,
+    },
+    replica::Replica,
+    results::WriteResult,
+};
+
+/// A connection until it is closed. The lock is reentrant, so that a call from a user function
+/// fails instead of waiting forever.
+pub struct ConnectionCell(ReentrantMutex<RefCell<Option<lazypage_client::Connection>>>);
+
+impl ConnectionCell {
+    fn access_slot<T>(
+        &self,
+        call: impl FnOnce(&mut Option<lazypage_client::Connection>) -> Result<T>,
+    ) -> Result<T> {
+        let guard = self.0.lock();
+        let Ok(mut slot) = guard.try_borrow_mut() else {
+            bail!(InvalidArgument, "a function or collation cannot use its own connection");
+        };
+        call(&mut slot)
+    }
+
+    pub fn close(&self) -> Result<()> {
+        self.access_slot(|slot| Ok(slot.take())).map(drop)
+    }
+}
+
+#[pyclass(frozen, module = "lazypage._native")]
+pub struct Connection(Arc<ConnectionCell>);
+
+impl Connection {
+    fn run_call<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut lazypage_client::Connection) -> Result<T> + Send,
+    ) -> PyResult<T> {
+        run_blocking(py, || {
+            self.0.access_slot(|slot| {
+                call(
+                    slot.as_mut()
+                        .ok_or_else(|| error!(InvalidArgument, "the replica is closed"))?,
+                )
+            })
+        })
+    }
+
+    fn update_settings(
+        &self,
+        py: Python<'_>,
+        update: impl FnOnce(&mut ConnectionSettings) -> Result<()> + Send,
+    ) -> PyResult<()> {
+        self.run_call(py, |connection| connection.update_settings(update))
+    }
+
+    fn update_options(
+        &self,
+        py: Python<'_>,
+        update: impl FnOnce(&mut ConnectionOptions) + Send,
+    ) -> PyResult<()> {
+        self.run_call(py, |connection| {
+            update(&mut connection.options);
+            Ok(())
+        })
+    }
+}
+
+#[pyclass(frozen, get_all, module = "lazypage._native")]
+pub struct StatementResult {
+    columns: Vec<String>,
+    declared_types: Vec<Option<String>>,
+    rows: Py<PyList>,
+    is_utf8: bool,
+    is_insert: bool,
+    changed_row_count: Option<u64>,
+    last_insert_rowid: Option<i64>,
+}
+
+/// Reads only the names that `sql` uses from a mapping, as module `sqlite3` does.
+fn extract_parameters(
+    sql: &str,
+    object: &Bound<'_, PyAny>,
+) -> PyResult<lazypage_client::Parameters> {
+    let Some(mapping) = find_mapping(object) else {
+        let values = Parameters::extract(Some(object).filter(|it| !it.is_none()))?.positional;
+        return Ok(lazypage_client::Parameters::Positional(values));
+    };
+    let mut values = Vec::new();
+    for name in list_parameter_names(sql).map_err(convert_error)?.into_iter().flatten() {
+        match mapping.get_item(name) {
+            Ok(value) => values.push((name.to_owned(), extract_value(&value)?)),
+            Err(error) if error.is_instance_of::<PyKeyError>(object.py()) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(lazypage_client::Parameters::Named(values))
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        replica: &Replica,
+        auto_sync: bool,
+        user_version: Option<i32>,
+    ) -> PyResult<Self> {
+        let options =
+            ConnectionOptions { syncs_before_transaction: auto_sync, ..Default::default() };
+        let cell = replica.add_connection(py, |replica| {
+            let mut settings = replica.get_settings().clone();
+            if user_version.is_some() {
+                settings.set_user_version(user_version);
+            }
+            let connection =
+                lazypage_client::Connection::new(replica.with_settings(settings), options);
+            ConnectionCell(ReentrantMutex::new(RefCell::new(Some(connection))))
+        })?;
+        Ok(Self(cell))
+    }
+
+    fn execute(&self, sql: &str, parameters: &Bound<'_, PyAny>) -> PyResult<StatementResult> {
+        let (py, parameters) = (parameters.py(), extract_parameters(sql, parameters)?);
+        let result = self.run_call(py, |connection| connection.execute(sql, parameters))?;
+        let mut values = result.rows.rows.iter().flatten();
+        Ok(StatementResult {
+            rows: convert_rows(py, &result.rows)?,
+            is_utf8: !values.any(|value| matches!(value, Value::NonUtf8Text(_))),
+            is_insert: result.is_insert,
+            columns: result.rows.columns,
+            declared_types: result.rows.declared_types,
+            changed_row_count: result.changed_row_count,
+            last_insert_rowid: result.last_insert_rowid,
+        })
+    }
+
+    fn execute_batch(&self, py: Python<'_>, sql: &str) -> PyResult<()> {
+        self.run_call(py, |connection| connection.execute_batch(sql))
+    }
+
+    fn commit(&self, py: Python<'_>) -> PyResult<Option<WriteResult>> {
+        let result = self.run_call(py, lazypage_client::Connection::commit)?;
+        result.map(|result| WriteResult::convert(py, result)).transpose()
+    }
+
+    fn rollback(&self, py: Python<'_>) -> PyResult<()> {
+        self.run_call(py, |connection| {
+            connection.rollback();
+            Ok(())
+        })
+    }
+
+    fn is_in_transaction(&self, py: Python<'_>) -> PyResult<bool> {
+        self.run_call(py, |connection| Ok(connection.is_in_transaction()))
+    }
+
+    fn set_mode(&self, py: Python<'_>, mode: Option<&str>) -> PyResult<()> {
+        let mode = mode.map(json::parse_write_mode).transpose().map_err(convert_error)?;
+        self.update_options(py, |options| options.write_options.mode = mode)
+    }
+
+    fn set_begins_implicitly(&self, py: Python<'_>, begins_implicitly: bool) -> PyResult<()> {
+        self.update_options(py, |options| options.begins_implicitly = begins_implicitly)
+    }
+
+    fn set_function(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        argument_count: i32,
+        is_deterministic: bool,
+        function: Option<Py<PyAny>>,
+    ) -> PyResult<()> {
+        let function = function.map(|function| {
+            UserFunction::Scalar(Arc::new(move |arguments| {
+                run_callback(|py| extract_value(&call_with_values(function.bind(py), arguments)?))
+            }))
+        });
+        self.update_settings(py, |it| {
+            it.set_function(name, argument_count, is_deterministic, function)
+        })
+    }
+
+    fn set_aggregate(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        argument_count: i32,
+        aggregate_class: Option<Py<PyAny>>,
+    ) -> PyResult<()> {
+        let function = aggregate_class.map(|class| {
+            UserFunction::Aggregate(Arc::new(move || {
+                Ok(Box::new(PythonAggregate(run_callback(|py| class.call0(py))?)))
+            }))
+        });
+        self.update_settings(py, |it| it.set_function(name, argument_count, false, function))
+    }
+
+    fn set_collation(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        compare: Option<Py<PyAny>>,
+    ) -> PyResult<()> {
+        let collation = compare.map(|compare| -> Collation {
+            Arc::new(move |left, right| {
+                Python::attach(|py| {
+                    let compare = compare.bind(py);
+                    let ordering = compare.call1((left, right)).and_then(|sign| sign.compare(0));
+                    // A collation cannot fail in SQLite, so the exception is only reported.
+                    ordering.unwrap_or_else(|error| {
+                        error.write_unraisable(py, Some(compare));
+                        std::cmp::Ordering::Equal
+                    })
+                })
+            })
+        });
+        self.update_settings(py, |settings| settings.set_collation(name, collation))
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        run_blocking(py, || self.0.close())
+    }
+}
+
+struct PythonAggregate(Py<PyAny>);
+
+impl Aggregate for PythonAggregate {
+    fn add_row(&mut self, arguments: &[Value]) -> Result<()> {
+        run_callback(|py| call_with_values(&self.0.bind(py).getattr("step")?, arguments).map(drop))
+    }
+
+    fn finish(self: Box<Self>) -> Result<Value> {
+        run_callback(|py| extract_value(&self.0.bind(py).call_method0("finalize")?))
+    }
+}
+
+fn run_callback<T>(callback: impl FnOnce(Python<'_>) -> PyResult<T>) -> Result<T> {
+    Python::attach(|py| {
+        callback(py).map_err(|cause| error!(SqlError, "user-defined function raised {cause}"))
+    })
+}
+
+fn call_with_values<'py>(
+    function: &Bound<'py, PyAny>,
+    arguments: &[Value],
+) -> PyResult<Bound<'py, PyAny>> {
+    let py = function.py();
+    let arguments = arguments.iter().map(|value| convert_value(py, value));
+    function.call1(PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?)
+}
