@@ -1,5 +1,7 @@
 //! Lazy reads: round trips, the working set, pins, snapshots and subscriptions.
 
+mod own_writes;
+
 use std::time::Duration;
 
 use lazypage_client::{

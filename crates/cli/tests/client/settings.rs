@@ -116,3 +116,33 @@ fn functions_and_collations_serve_reads_and_strict_writes_only() {
         "A<2>CDEF".into()
     );
 }
+
+#[test]
+fn state_that_cannot_travel_is_refused_and_never_stays_on_a_connection() {
+    let volume = Volume::create(FAMILY_SQL);
+    let device = volume.create_device();
+    let sensitive = device.with_settings(create_settings(&["PRAGMA case_sensitive_like = ON"]));
+    let count_sql = "SELECT count(*) FROM parent WHERE name LIKE 'b'";
+    for mode in MODES {
+        let options = create_options(mode);
+        for sql in ["CREATE TEMP TABLE parent (id)", "PRAGMA secure_delete = ON; DELETE FROM child"]
+        {
+            assert_eq!(device.execute(sql, &[], &options).unwrap_err().kind, ErrorKind::SqlError);
+        }
+        let sql = format!("INSERT INTO parent (name) {count_sql}");
+        sensitive.execute(&sql, &[], &options).unwrap();
+        assert_eq!(device.read_value(count_sql), 1.into());
+        if mode != WriteMode::Script {
+            let mut transaction = device.begin_write(&options).unwrap();
+            transaction.execute(&sql, &[]).unwrap();
+            transaction.execute("PRAGMA case_sensitive_like = ON", &[]).unwrap();
+            transaction.execute(&sql, &[]).unwrap();
+            let rows =
+                device.with_settings(transaction.get_settings().clone()).query(count_sql, &[]);
+            assert_eq!(rows.unwrap().rows.rows, [[Value::Integer(0)]]);
+            transaction.commit().unwrap();
+        }
+    }
+    let sql = "SELECT group_concat(name) FROM parent WHERE id > 6";
+    assert_eq!(volume.read_verified(sql), "0,1,0,0,1,0,0".into());
+}

@@ -1,0 +1,211 @@
+//! A device's reads include its own writes, whichever pages it has.
+
+use lazypage_client::{
+    ErrorKind, MemoryStore, ReadOptions, Value, WriteMode, WriteOptions, params, parse_script,
+};
+use lazypage_core::wire::Operation;
+
+use crate::support::*;
+
+/// 20,000 jobs, 8 for each technician, and a freelist.
+const FIELD_SQL: &str = "
+    CREATE TABLE job (id INTEGER PRIMARY KEY, code TEXT UNIQUE, technician INT, status TEXT, hours INT);
+    CREATE INDEX job_by_status ON job (status);
+    CREATE INDEX job_by_technician ON job (technician, status);
+    CREATE TABLE note (id INTEGER PRIMARY KEY AUTOINCREMENT, job_id INT REFERENCES job ON DELETE CASCADE, text);
+    CREATE INDEX note_by_job ON note (job_id);
+    CREATE TABLE total (technician INTEGER PRIMARY KEY, hours INT);
+    CREATE VIRTUAL TABLE search USING fts5(text);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 20000)
+    INSERT INTO job SELECT n, 'code' || n, n % 2500, 'scheduled', 0 FROM series;
+    INSERT INTO note SELECT NULL, id, 'created ' || code FROM job;
+    INSERT INTO total SELECT DISTINCT technician, 0 FROM job;
+    INSERT INTO search (rowid, text) SELECT id, text FROM note;
+    DELETE FROM note WHERE id > 15000;
+    CREATE TRIGGER add_hours AFTER UPDATE OF hours ON job BEGIN
+        UPDATE total SET hours = hours + new.hours - old.hours WHERE technician = new.technician;
+    END;
+    CREATE TRIGGER index_note AFTER INSERT ON note BEGIN
+        INSERT INTO search (rowid, text) VALUES (new.id, new.text);
+    END;";
+
+/// It reads only a covering index.
+const JOBS_QUERY: &str = "SELECT group_concat(id || status) FROM job WHERE technician = 7";
+const NOTES_QUERY: &str = "SELECT group_concat(text) FROM note WHERE job_id = 7";
+const TOTAL_QUERY: &str = "SELECT hours FROM total WHERE technician = 7";
+
+fn create_offline_device(volume: &Volume) -> Device {
+    let device = volume.open_device(MemoryStore::default(), |client| client);
+    device.set_offline(true);
+    for (name, sql) in [("jobs", JOBS_QUERY), ("notes", NOTES_QUERY)] {
+        device.pin_query(name, &parse_script(sql, &[])).unwrap();
+    }
+    device.set_offline(false);
+    device.sync().unwrap();
+    device.set_offline(true);
+    assert!(device.get_status().resident_page_count < 60);
+    device
+}
+
+fn get_error_kind(device: &Device, sql: &str) -> ErrorKind {
+    device.query(sql, &[]).unwrap_err().kind
+}
+
+#[test]
+fn offline_edits_of_pinned_rows_show_at_once_and_commit() {
+    let edits = [
+        "UPDATE job SET status = 'on site', hours = hours + 2 WHERE id = 7",
+        "UPDATE job SET status = 'done', hours = hours + 3 WHERE code = 'code7'",
+        "INSERT INTO note (job_id, text) VALUES (7, 'replaced the pump')",
+        "INSERT INTO job VALUES (30000, 'code1a', 7, 'urgent', 0)",
+        "UPDATE job SET status = 'assigned' WHERE code = 'code1a'",
+        "DELETE FROM job WHERE id = 2507",
+    ];
+    for (mode, is_interactive) in
+        [(WriteMode::Checked, false), (WriteMode::Checked, true), (WriteMode::Script, false)]
+    {
+        let volume = Volume::create(FIELD_SQL);
+        let plain = rusqlite::Connection::open_in_memory().unwrap();
+        plain.execute_batch(FIELD_SQL).unwrap();
+        let read_plain = |sql| Value::Text(plain.query_row(sql, [], |row| row.get(0)).unwrap());
+        let (mut device, options) = (create_offline_device(&volume), create_options(mode));
+        for (index, sql) in edits.into_iter().enumerate() {
+            plain.execute_batch(sql).unwrap();
+            if is_interactive {
+                let mut transaction = device.begin_write(&options).unwrap();
+                transaction.execute(sql, &[]).unwrap();
+                transaction.commit().unwrap();
+            } else {
+                device.execute(sql, &[], &options).unwrap();
+            }
+            if index % 2 == 1 {
+                device = volume.copy_device(&device);
+                device.set_offline(true);
+            }
+            // The deletion cascades to notes that are not on the device.
+            let query_count = if sql.starts_with("DELETE") { 1 } else { 2 };
+            for query in [JOBS_QUERY, NOTES_QUERY].into_iter().take(query_count) {
+                assert_eq!(device.read_value(query), read_plain(query), "{mode:?}: {sql}");
+            }
+        }
+        assert_eq!(get_error_kind(&device, TOTAL_QUERY), ErrorKind::NotResident);
+        assert_eq!(get_error_kind(&device, "PRAGMA integrity_check"), ErrorKind::NotResident);
+
+        device.set_offline(false);
+        assert_eq!(device.read_value(TOTAL_QUERY), 5.into());
+        assert_eq!(device.read_value("SELECT count(*) FROM search('pump')"), 1.into());
+        assert_eq!(device.list_outbox().len(), edits.len());
+        assert_eq!(device.sync().unwrap().refused, []);
+        for query in [JOBS_QUERY, NOTES_QUERY] {
+            assert_eq!(volume.read_verified(query), read_plain(query));
+        }
+        assert_eq!(volume.read_verified(TOTAL_QUERY), 5.into());
+    }
+}
+
+#[test]
+fn write_that_cannot_run_makes_only_its_tables_unreadable() {
+    let volume = Volume::create(FIELD_SQL);
+    let device = create_offline_device(&volume);
+    let jobs = device.read_value(JOBS_QUERY);
+    device.queue_sql("UPDATE note SET job_id = 7 WHERE id = 9000", WriteMode::Checked);
+    assert_eq!(get_error_kind(&device, NOTES_QUERY), ErrorKind::NotResident);
+    let result = device.query(JOBS_QUERY, &[]).unwrap();
+    assert_eq!((&result.rows.rows[0][0], result.view.missing_write_count), (&jobs, 1));
+    let options = ReadOptions { confirmed_only: true };
+    let confirmed = device.query_script(&parse_script(NOTES_QUERY, &[]), options).unwrap();
+    assert_eq!(confirmed.rows.rows, [[Value::from("created code7")]]);
+    assert_eq!(device.begin_pages().err().unwrap().kind, ErrorKind::NotResident);
+
+    device.queue_sql("CREATE INDEX job_by_hours ON job (hours)", WriteMode::Checked);
+    assert_eq!(get_error_kind(&device, JOBS_QUERY), ErrorKind::NotResident);
+
+    device.set_offline(false);
+    assert_eq!(device.read_value(NOTES_QUERY), "created code7,created code9000".into());
+    assert_eq!(device.sync().unwrap().committed.len(), 2);
+}
+
+#[test]
+fn server_decides_a_constraint_that_the_device_cannot_check() {
+    let volume = Volume::create(FIELD_SQL);
+    let device = create_offline_device(&volume);
+    let violations = [
+        "INSERT INTO job VALUES (30000, 'code19999', 7, 'urgent', 0)",
+        "UPDATE note SET job_id = 0 WHERE id = 7",
+    ];
+    device.read_value(JOBS_QUERY);
+    for sql in violations {
+        device.queue_sql(sql, WriteMode::Checked);
+    }
+    device.set_offline(false);
+    assert_eq!(device.sync().unwrap().refused.len(), 2);
+    assert_eq!(device.read_value(JOBS_QUERY), volume.read_verified(JOBS_QUERY));
+    let options = create_options(WriteMode::Checked);
+    let error = device.execute(violations[0], &[], &options).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::SqlError, "{error}");
+}
+
+#[test]
+fn read_after_an_acknowledged_write_uses_no_network() {
+    let volume = Volume::create(FIELD_SQL);
+    let device = create_offline_device(&volume);
+    device.set_offline(false);
+    device.link.take_operations();
+    let sql = "UPDATE job SET status = 'assigned' WHERE id = 5007";
+    device.execute(sql, &[], &create_options(WriteMode::Checked)).unwrap();
+    let jobs = device.read_value(JOBS_QUERY);
+    assert_eq!(device.link.take_operations().len(), 1);
+    assert_eq!(jobs, volume.read_verified(JOBS_QUERY));
+
+    device.sync().unwrap();
+    let Operation::Exchange(exchange) = device.link.take_operations().remove(0) else { panic!() };
+    let scripts = exchange.sync.unwrap().prefetch.scripts;
+    assert!(scripts.iter().all(|script| script.statements[0].sql.starts_with("SELECT")));
+}
+
+#[test]
+fn view_of_a_long_outbox_is_stored_and_survives_damage() {
+    let volume = Volume::create(FIELD_SQL);
+    let device = create_offline_device(&volume);
+    let (sql, options) = ("UPDATE note SET text = ? WHERE id = 7", WriteOptions::default());
+    for index in 0..130 {
+        device.execute(sql, params![format!("edit {index}")], &options).unwrap();
+    }
+    let files = device.store.copy_files();
+    let open_copy = |change: &dyn Fn(&mut Vec<u8>)| {
+        let mut files = files.clone();
+        change(files.get_mut("view").unwrap());
+        let copy = volume.open_device(MemoryStore::from_files(files), |client| client);
+        copy.set_offline(true);
+        assert_eq!(copy.read_value(NOTES_QUERY), "edit 129".into());
+        copy
+    };
+    // A replay of the whole outbox would store its result again.
+    assert_eq!(open_copy(&|_| {}).store.copy_files()["view"], files["view"]);
+    for offset in (0..files["view"].len()).step_by(files["view"].len() / 12) {
+        open_copy(&|bytes| bytes[offset] ^= 1);
+        open_copy(&|bytes| bytes.truncate(offset));
+    }
+    let copy = open_copy(&|_| {});
+    copy.discard_write(copy.list_outbox()[100].transaction_id).unwrap();
+    assert_eq!(volume.copy_device(&copy).read_value(NOTES_QUERY), "edit 99".into());
+
+    device.set_offline(false);
+    assert_eq!(device.sync().unwrap().committed.len(), 130);
+    assert_eq!(device.store.copy_files()["view"].len(), 0);
+}
+
+#[test]
+fn large_strict_parameter_commits_from_an_empty_cache() {
+    let volume = Volume::create(JOBS_SQL);
+    let (sql, photo) = ("INSERT INTO job (owner, detail) VALUES (1, ?)", vec![7; 40_000_000]);
+    let options = create_options(WriteMode::Strict);
+    let device = volume.open_device(MemoryStore::default(), |client| client);
+    device.execute(sql, params![&photo[..]], &options).unwrap();
+    let device = volume.create_device();
+    let mut transaction = device.begin_write(&options).unwrap();
+    transaction.execute(sql, params![photo]).unwrap();
+    transaction.commit().unwrap();
+    let sql = "SELECT sum(length(detail)) FROM job WHERE id > 2000";
+    assert_eq!(volume.read_verified(sql), 80_000_000.into());
+}
