@@ -137,6 +137,8 @@ pub(crate) struct PageReader {
     pub may_fetch: bool,
     /// Whether each page is protected from eviction as it is read.
     pub is_pinning: bool,
+    /// Whether a page was not resident and could not be fetched.
+    pub has_missed_page: bool,
     query: Option<Query>,
     /// The last result of a `describe_query`, so that its prefetch does not start again.
     described_script: Option<Arc<Script>>,
@@ -155,6 +157,7 @@ impl PageReader {
             touched,
             may_fetch,
             is_pinning: false,
+            has_missed_page: false,
             query: None,
             described_script: None,
             fetches,
@@ -225,6 +228,7 @@ impl PageReader {
         while remaining_fetch_count > 0 {
             if !self.may_fetch || engine.lock().is_offline {
                 let lsn = self.view.snapshot.id.lsn;
+                self.has_missed_page = true;
                 bail!(NotResident, "page {index} of snapshot {lsn} is not on the device");
             }
             match self.receive_until_resident(index, page, &mut retry) {

@@ -42,6 +42,8 @@ pub(crate) struct Progress {
     pub entry_digest: u64,
     pub included_count: u32,
     pub missing_count: u32,
+    /// The size of the cache before the first entry was considered.
+    pub resident_page_count: u32,
     /// Some key ranges are unknown, and only the patched SQLite can read the pages.
     pub is_partial: bool,
     /// A missing entry may have changed any page.
@@ -79,7 +81,7 @@ pub(crate) struct View {
     pub base: Option<SnapshotId>,
     pub progress: Progress,
     /// The replica's count of fetched pages when the view was created.
-    pub fetched_page_count: u64,
+    fetched_page_count: u64,
     outbox_version: u64,
     /// The result of `count_inexact_commits` when the view was created.
     inexact_commit_count: usize,
@@ -107,6 +109,7 @@ impl View {
     /// Returns `snapshot` alone, which the replica need not have moved to.
     pub fn create_at(shared: &mut Shared, snapshot: SnapshotInfo) -> Self {
         let spill_file = shared.state.get_spill_file();
+        let resident_page_count = shared.state.get_cache().get_page_count() as u32;
         Self {
             snapshot,
             identity: shared.state.get_identity(),
@@ -114,7 +117,7 @@ impl View {
             replayed: None,
             version: u128::from_le_bytes(snapshot.id.hash.0),
             base: Some(snapshot.id),
-            progress: Progress::default(),
+            progress: Progress { resident_page_count, ..Progress::default() },
             fetched_page_count: shared.fetched_page_count,
             outbox_version: shared.state.get_outbox_version(),
             inexact_commit_count: count_inexact_commits(&shared.state),
@@ -155,6 +158,13 @@ impl View {
             && !self.replayed.as_ref().is_some_and(ReplayedPages::is_damaged)
             && (!self.progress.has_assumed_outcome
                 || count_inexact_commits(state) == self.inexact_commit_count)
+    }
+
+    /// Returns whether pages have arrived since the view was created, in this process or another.
+    pub fn has_new_pages(&self, shared: &mut Shared) -> bool {
+        shared.fetched_page_count != self.fetched_page_count
+            || shared.state.get_cache().get_page_count()
+                > self.progress.resident_page_count as usize
     }
 
     /// Applies the next entries, as long as they are pages that were built on this content.

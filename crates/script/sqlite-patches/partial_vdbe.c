@@ -156,8 +156,9 @@ static int lazypage_complete_lookup(Vdbe *p, Op *pOp, int rc){
 static int lazypage_complete_operation(Vdbe *p, Op *pOp){
   BtShared *pBt = lazypage_get_main_tree(p->db);
   int address = (int)(pOp - p->aOp), index;
-  int isProbe = pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found;
-  if( (isProbe && pOp->p5) || pOp->opcode==OP_IdxDelete ){
+  int isProbe = (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->p5==LAZYPAGE_PROBE_PARENT)
+    && (pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found);
+  if( isProbe || pOp->opcode==OP_IdxDelete ){
     VdbeCursor *pC = p->apCsr[pOp->p1];
     if( isProbe ){
       lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_CHECKS);
@@ -214,6 +215,27 @@ static int lazypage_recover_from_miss(Vdbe *p, Op *pOp, int *pRc){
     p->zErrMsg = 0;
   }
   return address;
+}
+
+/* If rows are observed, reads the last leaf of each b-tree that `p` can read. After an insert, the
+** statement looks for the new rowid there, for example in the index of a child table. */
+static int lazypage_touch_right_edges(Vdbe *p){
+  BtShared *pBt = lazypage_get_main_tree(p->db);
+  const Op *pOp;
+  if( !(pBt->partialMode & LAZYPAGE_MODE_OBSERVE) || pBt->inTransaction==TRANS_NONE ) return SQLITE_OK;
+  for(pOp=p->aOp; pOp<p->aOp+p->nOp; pOp++){
+    int isRead = (pOp->opcode==OP_OpenRead || pOp->opcode==OP_ReopenIdx) && pOp->p3==0;
+    Pgno pgno = isRead ? (Pgno)pOp->p2 : 0;
+    int depth;
+    for(depth=0; pgno>1 && depth<BTCURSOR_MAX_DEPTH; depth++){
+      MemPage *pPage;
+      int rc = getAndInitPage(pBt, pgno, &pPage, 0);
+      if( rc ) return rc;
+      pgno = pPage->leaf ? 0 : get4byte(lazypage_find_child(pPage, pPage->nCell));
+      releasePage(pPage);
+    }
+  }
+  return SQLITE_OK;
 }
 
 /* Makes every b-tree unknown that the statement `zSql` can write. A transaction must be open. */

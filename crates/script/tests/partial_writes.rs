@@ -240,6 +240,8 @@ fn edits_of_pinned_rows_and_inserts_show_in_the_pinned_queries() {
             "DELETE FROM note WHERE key = 'key480'",
             "DELETE FROM job WHERE id = 930",
             "DELETE FROM note WHERE key = 'new1'",
+            "INSERT INTO job VALUES (9000, 'last', 10, 'open', NULL)",
+            "INSERT INTO note VALUES ('new2', 9000, 'of a new job')",
         ];
         let inserts = (0..300).map(|n| {
             format!(
@@ -251,7 +253,7 @@ fn edits_of_pinned_rows_and_inserts_show_in_the_pinned_queries() {
         for (index, sql) in edits.map(String::from).into_iter().chain(inserts).enumerate() {
             complete.run_sql(&sql).unwrap();
             device.run_sql(&sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
-            // The notes of a new job are in any leaf of their index.
+            // The notes of a job with an arbitrary id can be in any leaf of their index.
             for pin in &pins[..if index < edits.len() { 2 } else { 1 }] {
                 assert_eq!(device.run_sql(pin), complete.run_sql(pin), "{pin} after {sql}");
             }

@@ -73,14 +73,13 @@ impl Replica {
             true => View::create_confirmed(&mut self.engine.lock_current())?,
             false => self.engine.open_view()?,
         })?;
-        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotResident) {
+        // Unless a page of the snapshot is missing, a miss was caused by the view.
+        let is_miss = result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotResident);
+        if is_miss && !session.get_reader().has_missed_page {
             let (view, scripts) =
                 (session.get_view().clone(), list_prefetch_scripts(Some(&script)));
             drop(session);
-            let Some(view) = self.engine.complete_view(&view, &scripts, may_fetch)? else {
-                return Err(result.expect_err("the result is a miss"));
-            };
-            (session, result) = run_on_view(view)?;
+            (session, result) = run_on_view(self.engine.complete_view(view, &scripts, may_fetch)?)?;
         }
         let execution = result?;
         session.learn_script(&script, false);

@@ -69,47 +69,49 @@ impl Engine {
     /// Like [`Self::open_view`], for a transaction that cannot be repeated. If the view is partial,
     /// tries to complete it first.
     pub(crate) fn open_complete_view(self: &Arc<Self>) -> Result<View> {
-        let view = self.open_view()?;
         let may_fetch = !self.lock().is_unreachable;
-        match self.complete_view(&view, &[], may_fetch) {
+        match self.complete_view(self.open_view()?, &[], may_fetch) {
             Err(error) if error.kind.is_transient() => {
                 self.lock().is_unreachable = true;
-                Ok(view)
+                self.open_view()
             }
-            result => Ok(result?.unwrap_or(view)),
+            result => result,
         }
     }
 
-    /// Returns a view that may have what `view` lacks, if there can be one. A sync for it also
-    /// fetches the pages of `scripts`.
+    /// Returns a view that has as much as possible of what `view` lacks. A sync for it also fetches
+    /// the pages of `scripts`.
     pub(super) fn complete_view(
         self: &Arc<Self>,
-        view: &View,
+        view: View,
         scripts: &[Script],
         may_fetch: bool,
-    ) -> Result<Option<View>> {
+    ) -> Result<View> {
         let is_damaged = view.replayed.as_ref().is_some_and(ReplayedPages::is_damaged);
         if !view.progress.is_partial && !is_damaged {
-            return Ok(None);
+            return Ok(view);
         }
         let mut shared = self.lock_current();
         if !may_fetch || shared.is_offline {
-            let has_new_pages = shared.fetched_page_count != view.fetched_page_count;
-            if !has_new_pages && view.is_current(&shared.state) {
-                return Ok(None);
+            if !view.has_new_pages(&mut shared) && view.is_current(&shared.state) {
+                return Ok(view);
             }
-            shared.cached_view = None;
-            drop(shared);
+            // Without these references, the file is emptied before the replay.
+            drop((view, shared.cached_view.take(), shared));
             self.connections.discard_stored_view();
-            return self.open_view().map(Some);
+            return self.open_view();
         }
-        // A sync takes one round trip, but a read must not send a write that is only queued.
-        let are_all_committed = shared.state.iterate_undecided_entries().next().is_none();
-        drop(shared);
-        if are_all_committed {
-            self.sync(scripts, None, &mut Retry::new(self))?;
+        let has_queued_write = shared.state.iterate_undecided_entries().next().is_some();
+        drop((view, shared));
+        // A sync takes one round trip, but it would send the queued writes.
+        if has_queued_write {
+            let view = self.build_view(Purpose::Rebuild)?;
+            if !view.progress.is_partial {
+                return Ok(view);
+            }
         }
-        self.build_view(Purpose::Rebuild).map(Some)
+        self.sync(scripts, None, &mut Retry::new(self))?;
+        self.build_view(Purpose::Rebuild)
     }
 
     /// Records each `checked` entry that lacks expectations, or cancels it if it fails.
@@ -174,8 +176,6 @@ impl Engine {
         {
             (view.replayed, view.progress, view.base) = (Some(pages), progress, None);
             view.version = u128::from_le_bytes(self.client.platform.generate_random_bytes());
-            // Pages may have arrived between the view's creation and the replica's opening.
-            view.fetched_page_count = u64::MAX;
         }
     }
 }

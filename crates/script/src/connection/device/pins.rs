@@ -2,6 +2,7 @@
 //!
 //! These are the pages that find and read the row: its table leaf behind a covering index, its
 //! entries in unique indexes, and its overflow pages. A partial write does without all others.
+//! While rows are observed, SQLite also reads the right edge of each b-tree of the query.
 
 use std::collections::{BTreeMap, BTreeSet};
 
