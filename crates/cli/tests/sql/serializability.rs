@@ -2,6 +2,9 @@
 //!
 //! The accepted transactions, run serially in LSN order, must give the volume's content. Each
 //! accepted `strict` or `checked` one must have seen what it sees in that serial run.
+//!
+//! Plain SQLite assigns other rowids. So the serial run gives each new entry the id that the volume
+//! has logged at that position, which must then be the one that the device saw.
 
 use std::collections::BTreeMap;
 
@@ -25,12 +28,26 @@ const SCHEMA: &str = "
     CREATE TABLE counter (name TEXT PRIMARY KEY, value) WITHOUT ROWID;
     CREATE TABLE tag (name UNIQUE);
     CREATE TABLE history (transaction_number);
+    CREATE TABLE entry_log (entry_id);
+    CREATE TRIGGER log_entry AFTER INSERT ON entry BEGIN INSERT INTO entry_log VALUES (NEW.id); END;
+    CREATE TABLE lazypage_sequential_table (name TEXT PRIMARY KEY);
+    INSERT INTO lazypage_sequential_table VALUES ('history'), ('entry_log');
     CREATE VIRTUAL TABLE memo USING fts5(body);
     CREATE TRIGGER book_entry AFTER INSERT ON entry
         BEGIN UPDATE account SET balance = balance + NEW.amount WHERE id = NEW.account_id; END;
     WITH RECURSIVE series(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM series WHERE n < 39)
     INSERT INTO account SELECT n, n % 10, 100 FROM series;";
-const TABLES: [&str; 6] = ["account", "entry", "counter", "tag", "history", "memo"];
+const FINAL_QUERIES: [&str; 7] = [
+    "* FROM account",
+    "* FROM entry",
+    "* FROM counter",
+    "* FROM tag",
+    "* FROM memo",
+    "rowid, * FROM history",
+    "rowid, * FROM entry_log",
+];
+const NEXT_ENTRY_ID: &str =
+    "(SELECT entry_id FROM committed_log WHERE rowid = (SELECT count(*) + 1 FROM entry_log))";
 
 /// `seen` is a number that the application computed from the rows of the earlier statements.
 fn generate_statement(random: &mut StdRng, seen: i64) -> String {
@@ -123,7 +140,7 @@ fn convert_rows(rows: Vec<Vec<PlainValue>>) -> Vec<Vec<Value>> {
 }
 
 fn observe_plainly(plain: &Connection, sql: &str) -> Option<(Vec<Vec<Value>>, u64)> {
-    let mut statement = plain.prepare(sql).unwrap();
+    let mut statement = plain.prepare(&sql.replace("NULL", NEXT_ENTRY_ID)).unwrap();
     let column_count = statement.column_count();
     let rows =
         statement.query_map([], |row| (0..column_count).map(|index| row.get(index)).collect());
@@ -180,6 +197,11 @@ fn run_seed(seed: u64) {
 
     let plain = Connection::open_in_memory().unwrap();
     plain.execute_batch(&format!("PRAGMA foreign_keys = ON; {SCHEMA}")).unwrap();
+    let reader = volume.create_device();
+    plain.execute_batch("CREATE TABLE committed_log (entry_id)").unwrap();
+    for row in reader.query("SELECT * FROM entry_log ORDER BY rowid", &[]).unwrap().rows.rows {
+        plain.execute_batch(&format!("INSERT INTO committed_log VALUES ({})", row[0])).unwrap();
+    }
     for (lsn, transaction) in accepted {
         for (sql, observed) in &transaction.observations {
             let expected = observe_plainly(&plain, sql);
@@ -189,13 +211,7 @@ fn run_seed(seed: u64) {
             }
         }
     }
-    let reader = volume.create_device();
-    for sql in TABLES.map(|table| {
-        format!(
-            "SELECT {}* FROM {table} ORDER BY 1",
-            if table == "counter" { "" } else { "rowid, " }
-        )
-    }) {
+    for sql in FINAL_QUERIES.map(|query| format!("SELECT {query} ORDER BY 1")) {
         assert_eq!(
             reader.query(&sql, &[]).unwrap().rows.rows,
             convert_rows(query_rows(&plain, &sql)),
