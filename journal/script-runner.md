@@ -37,6 +37,8 @@ Job update mix, postcard bytes per transaction before compression (`measure_runn
 The server returns the rows that it found, and the device adds those that it expected.
 
 ## Rowids
+This section describes release 0.1.0. `final-rowids.md` says why it was replaced.
+
 Every workload write appends to `job_event`, so an assigned rowid cannot simply be compared.
 
 | Option | Verdict |

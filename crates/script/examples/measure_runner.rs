@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use lazypage_core::PageSize;
-use lazypage_core::script::{Script, Statement, Value};
+use lazypage_core::script::{RowidAllocator, Script, Statement, Value};
 use lazypage_script::{Connection, ConnectionOptions, MemorySource, RunMode, Sandbox};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rusqlite::types::Value as PlainValue;
@@ -153,8 +153,10 @@ fn main() -> Result<()> {
     let schema = &workload["schemas"]["field_service"];
     let file = build_database(schema)?;
     let mut random = StdRng::seed_from_u64(1);
-    let scripts: Vec<_> =
+    let mut scripts: Vec<_> =
         (0..TRANSACTION_COUNT).map(|_| generate_script(schema, &mut random)).collect();
+    let allocator = RowidAllocator::new(1);
+    scripts.iter_mut().try_for_each(|script| allocator.reserve_rowids(script))?;
     let (_, page_count, recorded) = measure_runner(&file, &scripts, RunMode::RecordChecked, true)?;
     let uploaded: Vec<_> = recorded.iter().map(Script::to_wire).collect();
     println!("database: {} MB", file.len() / 1_000_000);
