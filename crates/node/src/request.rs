@@ -97,8 +97,8 @@ pub fn get_operation_name(request: &Request) -> &'static str {
         Operation::Exchange(_) => "exchange",
         Operation::Fetch { .. } => "fetch",
         Operation::Changes { .. } => "changes",
-        Operation::Record { .. } => "record",
         Operation::Stage(_)
+        | Operation::StageSpliced { .. }
         | Operation::ListStagedChunks { .. }
         | Operation::StageValue(_)
         | Operation::ListStagedValues(_) => "stage",
@@ -121,11 +121,12 @@ fn get_required_access(operation: &Operation) -> Access {
             let reservation = exchange.reserve.iter().map(|_| Access::Submit);
             writes.chain(reservation).max().unwrap_or(Access::Read)
         }
-        Operation::Stage(_) | Operation::ListStagedChunks { .. } => Access::Write,
+        Operation::Stage(_)
+        | Operation::StageSpliced { .. }
+        | Operation::ListStagedChunks { .. } => Access::Write,
         Operation::StageValue(_) | Operation::ListStagedValues(_) => Access::Submit,
         Operation::Fetch { .. }
         | Operation::Changes { .. }
-        | Operation::Record { .. }
         | Operation::FindOutcome(_)
         | Operation::Subscribe
         | Operation::Admin(Info | Log { .. } | ListSnapshots) => Access::Read,
@@ -137,9 +138,6 @@ fn check_operation(operation: &Operation) -> Result<()> {
     match operation {
         Operation::Exchange(exchange) => check_exchange(exchange),
         Operation::Fetch { prefetch, .. } => check_prefetch(prefetch),
-        Operation::Record { scripts, .. } => {
-            check_limit("the number of scripts", scripts.len(), MAX_SCRIPTS_PER_REQUEST)
-        }
         Operation::ListStagedValues(digests) => {
             check_limit("the number of listed values", digests.len(), MAX_LISTED_VALUE_COUNT)
         }

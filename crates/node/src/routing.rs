@@ -124,10 +124,9 @@ fn find_serving_shard(node: &Node, shard_id: u32, request: &Request) -> Option<S
     let shard = node.topology.get_shard(shard_id)?;
     let status = shard.get_status();
     let has_snapshot = || match request {
-        Request::Volume {
-            volume,
-            operation: Operation::Fetch { lsn: Some(lsn), .. } | Operation::Record { lsn, .. },
-        } if volume.id.is_some() => {
+        Request::Volume { volume, operation: Operation::Fetch { lsn: Some(lsn), .. } }
+            if volume.id.is_some() =>
+        {
             shard.resolve_volume(volume).is_ok_and(|head| head.snapshot.id.lsn >= *lsn)
         }
         _ => false,

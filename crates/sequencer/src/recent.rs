@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry};
 
 use lazypage_core::TransactionId;
 
-use crate::{MAX_ADMITTED_WRITES, Notification, Waiter, sequencer::Notifications};
+use crate::{Disposition, MAX_ADMITTED_WRITES, Notification, Waiter, sequencer::Notifications};
 
 /// Must exceed the writes that can be pending, so that a fresh lookup reaches the oldest one kept.
 const CAPACITY: usize = 2 * MAX_ADMITTED_WRITES;
@@ -16,7 +16,7 @@ const CLEANUP_PERIOD: u64 = 64;
 
 /// The hash maps are never iterated, so their random order changes no result.
 pub struct RecentWrites<W> {
-    successes: HashMap<TransactionId, bool>,
+    dispositions: HashMap<TransactionId, Disposition>,
     order: VecDeque<TransactionId>,
     /// For each id, the number of running requests that carry it.
     arrival_counts: HashMap<TransactionId, usize>,
@@ -27,25 +27,25 @@ pub struct RecentWrites<W> {
 
 impl<W: Waiter> RecentWrites<W> {
     pub fn new() -> Self {
-        let (successes, order, arrival_counts, waiters) = Default::default();
-        Self { successes, order, arrival_counts, waiters, watch_count: 0 }
+        let (dispositions, order, arrival_counts, waiters) = Default::default();
+        Self { dispositions, order, arrival_counts, waiters, watch_count: 0 }
     }
 
     pub fn push_decision(
         &mut self,
         id: TransactionId,
-        is_success: bool,
+        disposition: Disposition,
         notifications: &mut Notifications<W>,
     ) {
         if self.order.len() == CAPACITY
             && let Some(oldest) = self.order.pop_front()
         {
-            self.successes.remove(&oldest);
+            self.dispositions.remove(&oldest);
         }
         self.order.push_back(id);
-        assert!(self.successes.insert(id, is_success).is_none(), "{id} was decided twice");
+        assert!(self.dispositions.insert(id, disposition).is_none(), "{id} was decided twice");
         let waiters = self.waiters.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
-        notifications.extend(waiters.map(|(_, it)| (it, Notification::Decided { is_success })));
+        notifications.extend(waiters.map(|(_, it)| (it, Notification::Decided(disposition))));
     }
 
     /// Drops `waiter` if too many others wait.
@@ -59,20 +59,20 @@ impl<W: Waiter> RecentWrites<W> {
         if self.watch_count.is_multiple_of(CLEANUP_PERIOD) {
             self.waiters.retain(|_, waiter| waiter.is_waiting());
         }
-        if let Some(is_success) = self.find_decision(id) {
-            notifications.push_back((waiter, Notification::Decided { is_success }));
+        if let Some(disposition) = self.find_decision(id) {
+            notifications.push_back((waiter, Notification::Decided(disposition)));
         } else if self.waiters.len() < MAX_ADMITTED_WRITES {
             self.waiters.insert((id, self.watch_count), waiter);
         }
     }
 
-    pub fn find_decision(&self, id: TransactionId) -> Option<bool> {
-        self.successes.get(&id).copied()
+    pub fn find_decision(&self, id: TransactionId) -> Option<Disposition> {
+        self.dispositions.get(&id).copied()
     }
 
     /// Returns whether the latest `decision_count` decisions are known not to have `id`.
     pub fn excludes_write(&self, id: TransactionId, decision_count: u64) -> bool {
-        decision_count <= self.order.len() as u64 && !self.successes.contains_key(&id)
+        decision_count <= self.order.len() as u64 && !self.dispositions.contains_key(&id)
     }
 
     pub fn add_arrival(&mut self, id: TransactionId) {

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, Lsn, Outcome, OutcomeRecord, Result, SnapshotHash, SnapshotId, bail,
-    error, script::Rows, wire::WriteRef,
+    Digest, Error, ErrorKind, Lsn, Outcome, OutcomeRecord, Result, SnapshotHash, SnapshotId,
+    TransactionId, bail, error,
+    script::{Conflict, ConflictKind, Rows},
+    wire::WriteRef,
 };
+
+use crate::Disposition;
 
 /// A write with no creation LSN counts as new up to this age by the device's clock. Outcome records
 /// are kept for 45 days or more, which leaves 38 days for that clock's error.
@@ -52,6 +56,43 @@ pub fn check_base(head: SnapshotId, base_lsn: Lsn, base_hash: Option<SnapshotHas
     Ok(())
 }
 
+/// Returns the refusal of a write whose `earlier` write has `disposition`, if that blocks it.
+pub fn check_predecessor(
+    earlier: TransactionId,
+    disposition: Disposition,
+    is_required: bool,
+) -> Result<()> {
+    match disposition {
+        Disposition::Refusal if is_required => {
+            bail!(Blocked, "the required write {earlier} did not succeed")
+        }
+        Disposition::RowidTaken => {
+            let conflict = Conflict { kind: ConflictKind::RowidTaken, ..Conflict::default() };
+            let error = error!(Blocked, "a rowid of the earlier write {earlier} is taken");
+            Err(Error { conflict: Some(conflict.into()), ..error })
+        }
+        Disposition::Success | Disposition::Refusal => Ok(()),
+    }
+}
+
+/// Fails if a write for `user_version` is below the volume's `minimum`. With `must_state`, it also
+/// fails if the volume has a minimum and the write states no version.
+pub fn check_user_version(
+    user_version: Option<i32>,
+    minimum: Option<i32>,
+    must_state: bool,
+) -> Result<()> {
+    let Some(minimum) = minimum.filter(|it| user_version.map_or(must_state, |own| own < *it))
+    else {
+        return Ok(());
+    };
+    let version = user_version.map_or("none".into(), |version| version.to_string());
+    bail!(
+        SchemaOutdated,
+        "the write's user_version is {version}, and the volume requires {minimum}"
+    )
+}
+
 /// Returns whether a failed preparation is the write's own fault, and so is recorded.
 pub fn is_final_refusal(kind: ErrorKind) -> bool {
     use ErrorKind::*;
@@ -69,6 +110,18 @@ pub fn is_final_refusal(kind: ErrorKind) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn taken_rowid_blocks_every_later_write_in_turn() {
+        let earlier = TransactionId([1; 16]);
+        let decide = |disposition, is_required| {
+            let refusal = check_predecessor(earlier, disposition, is_required).err();
+            refusal.map(|error| Disposition::from(&Outcome::Refused(error)))
+        };
+        assert_eq!(decide(Disposition::Refusal, false), None);
+        assert_eq!(decide(Disposition::Refusal, true), Some(Disposition::Refusal));
+        assert_eq!(decide(Disposition::RowidTaken, false), Some(Disposition::RowidTaken));
+    }
 
     #[test]
     fn old_write_without_a_creation_lsn_is_checked_against_the_record_floor() {

@@ -15,11 +15,14 @@ use std::{
     time::Duration,
 };
 
-use lazypage_core::{Error, Outcome, OutcomeRecord, Result, TransactionId};
+use lazypage_core::{
+    Error, Lsn, Outcome, OutcomeRecord, Result, TransactionId,
+    script::{ReusedRowids, RowidHistory},
+};
 
 use crate::{
-    Effect, Entry, Head, Notification, ReservationRequest, Step, Submission, Time, Transition,
-    Waiter, recent::RecentWrites, schedule::Schedule,
+    Disposition, Effect, Entry, Head, Notification, ReservationRequest, Step, Submission, Time,
+    Transition, Waiter, recent::RecentWrites, schedule::Schedule,
 };
 
 /// The limit on the writes of one volume that are queued or pending.
@@ -39,6 +42,8 @@ struct Turn {
 /// Orders the writes of one volume. `J` is the driver's description of a write.
 pub struct Sequencer<J, W> {
     head: Head,
+    /// Covers the commits up to `head`.
+    rowid_history: RowidHistory,
     /// The applied outcome count, or why the sequencer has failed.
     applied_count: Result<u64>,
     schedule: Schedule<J, W>,
@@ -50,10 +55,11 @@ pub struct Sequencer<J, W> {
 }
 
 impl<J, W: Waiter> Sequencer<J, W> {
-    /// Starts from the applied `head`.
-    pub fn new(head: Head) -> Self {
+    /// Starts from the applied `head`, and the rowid history at that head.
+    pub fn new(head: Head, rowid_history: RowidHistory) -> Self {
         Self {
             head,
+            rowid_history,
             applied_count: Ok(head.outcome_count),
             schedule: Schedule::new(),
             turn: None,
@@ -66,6 +72,11 @@ impl<J, W: Waiter> Sequencer<J, W> {
     /// Returns the head after all decided writes, pending ones included.
     pub fn get_head(&self) -> Head {
         self.head
+    }
+
+    /// Returns the rowids that the commits after `base_lsn`, pending ones included, may have reused.
+    pub fn find_reused_rowids(&self, base_lsn: Lsn) -> ReusedRowids {
+        self.rowid_history.find_reused_since(base_lsn)
     }
 
     /// Returns the number of applied writes, or why the sequencer has failed and must be replaced.
@@ -138,9 +149,10 @@ impl<J, W: Waiter> Sequencer<J, W> {
         self.get_applied_count()?;
         let Submission { transaction_id, digest, ref device, time_ms, .. } = turn.submission;
         let (base, mut snapshot) = (self.head.snapshot.id, self.head.snapshot);
-        let is_success = !matches!(effect, Effect::Refusal(_));
+        let mut changes = None;
         let outcome = match effect {
-            Effect::Commit { page_count, content, rows } => {
+            Effect::Commit { page_count, content, rowid_changes, rows } => {
+                changes = Some(rowid_changes);
                 snapshot.id = base.derive_next(transaction_id, page_count, content);
                 snapshot.page_count = page_count;
                 Outcome::Committed { snapshot: snapshot.id, rows }
@@ -150,17 +162,18 @@ impl<J, W: Waiter> Sequencer<J, W> {
         };
         let (device, lsn) = (device.clone(), snapshot.id.lsn);
         let head = Head { snapshot, outcome_count: self.head.outcome_count + 1 };
+        let disposition = Disposition::from(&outcome);
         Ok(Entry {
             base,
             base_outcome_count: self.head.outcome_count,
             record: OutcomeRecord { transaction_id, digest, device, time_ms, lsn, outcome },
-            transition: Transition { head, transaction_id, is_success },
+            transition: Transition { head, transaction_id, disposition, rowid_changes: changes },
         })
     }
 
     /// Advances the head, because the shard has enqueued the entry that was just built.
     pub fn handle_proposed(&mut self, transition: Transition) {
-        let Transition { head, transaction_id, is_success } = transition;
+        let Transition { head, transaction_id, disposition, rowid_changes } = transition;
         let turn = self.turn.as_mut().expect("a write has the turn");
         assert!(!std::mem::replace(&mut turn.has_entry, true), "a turn makes one entry");
         assert_eq!(transaction_id, turn.submission.transaction_id);
@@ -168,7 +181,10 @@ impl<J, W: Waiter> Sequencer<J, W> {
         let applied_count = self.get_applied_count().expect("no entry follows a failure");
         assert!(head.outcome_count - applied_count <= MAX_ADMITTED_WRITES as u64);
         self.head = head;
-        self.recent.push_decision(transaction_id, is_success, &mut self.notifications);
+        if let Some(changes) = rowid_changes {
+            self.rowid_history.apply_commit(head.snapshot.id.lsn, &changes);
+        }
+        self.recent.push_decision(transaction_id, disposition, &mut self.notifications);
     }
 
     /// Ends the turn, and counts its duration towards the device's share. With `will_return`, the
@@ -211,9 +227,9 @@ impl<J, W: Waiter> Sequencer<J, W> {
         self.notifications.push_back((waiter, notification));
     }
 
-    /// Returns whether the write `id` succeeded, if it was decided here recently. The answer may be
+    /// Returns the disposition of the write `id`, if it was decided here recently. The answer may be
     /// used only for a write that is pushed to this sequencer, and so is chained on it.
-    pub fn find_decision(&self, id: TransactionId) -> Option<bool> {
+    pub fn find_decision(&self, id: TransactionId) -> Option<Disposition> {
         self.recent.find_decision(id)
     }
 

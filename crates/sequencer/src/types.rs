@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use lazypage_core::{
-    ContentDigest, Digest, Error, OutcomeRecord, SnapshotId, TransactionId, script::Rows,
+    ContentDigest, Digest, Error, Outcome, OutcomeRecord, SnapshotId, TransactionId,
+    script::{ConflictKind, RowidChanges, Rows},
     wire::SnapshotInfo,
 };
 
@@ -16,16 +17,34 @@ pub trait Waiter {
     fn is_waiting(&self) -> bool;
 }
 
+/// What the outcome of a write means for the later writes of its device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disposition {
+    /// It committed, or changed nothing.
+    Success,
+    /// It was refused, which blocks the writes that require it.
+    Refusal,
+    /// Another row has one of its rowids, or it was blocked for that reason. Every later write may
+    /// name that rowid, so all are blocked.
+    RowidTaken,
+}
+
+impl From<&Outcome> for Disposition {
+    fn from(outcome: &Outcome) -> Self {
+        let Outcome::Refused(error) = outcome else { return Self::Success };
+        let is_taken =
+            error.conflict.as_ref().is_some_and(|it| it.kind == ConflictKind::RowidTaken);
+        if is_taken { Self::RowidTaken } else { Self::Refusal }
+    }
+}
+
 /// The answer to a [`Waiter`]. One that is dropped without an answer has been displaced.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Notification {
     /// The reservation is held for this long.
     Granted(Duration),
     /// The awaited write is decided, but possibly not applied.
-    Decided {
-        /// Whether it was not refused.
-        is_success: bool,
-    },
+    Decided(Disposition),
     /// The awaited number of writes is applied.
     Applied,
     /// An entry was rejected, so the awaited writes are undecided.
@@ -107,6 +126,8 @@ pub enum Effect {
         page_count: u32,
         /// The digest of the changed pages.
         content: ContentDigest,
+        /// The rowids that the commit inserts and deletes.
+        rowid_changes: RowidChanges,
         /// The result of a script.
         rows: Rows,
     },
@@ -130,9 +151,11 @@ pub struct Entry {
 }
 
 /// The change that an [`Entry`] makes to the sequencer.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Transition {
     pub(crate) head: Head,
     pub(crate) transaction_id: TransactionId,
-    pub(crate) is_success: bool,
+    pub(crate) disposition: Disposition,
+    /// Present for a commit.
+    pub(crate) rowid_changes: Option<RowidChanges>,
 }

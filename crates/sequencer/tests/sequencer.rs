@@ -33,7 +33,11 @@ fn create_waiter(name: &'static str) -> (Rc<()>, NamedWaiter) {
 
 impl Driver {
     fn new() -> Self {
-        Self { sequencer: Sequencer::new(Head::default()), now: Time::ZERO, write_count: 0 }
+        Self {
+            sequencer: Sequencer::new(Head::default(), Default::default()),
+            now: Time::ZERO,
+            write_count: 0,
+        }
     }
 
     fn create_submission(&mut self, device: &str) -> Submission {
@@ -66,10 +70,14 @@ impl Driver {
     }
 
     fn propose_commit(&mut self) -> Entry {
-        let effect =
-            Effect::Commit { page_count: 1, content: ContentDigest(1), rows: Default::default() };
+        let effect = Effect::Commit {
+            page_count: 1,
+            content: ContentDigest(1),
+            rowid_changes: Default::default(),
+            rows: Default::default(),
+        };
         let entry = self.sequencer.build_entry(effect).unwrap();
-        self.sequencer.handle_proposed(entry.transition);
+        self.sequencer.handle_proposed(entry.transition.clone());
         entry
     }
 
@@ -161,7 +169,7 @@ fn decision_notifies_only_its_own_waiters() {
     driver.run_step(Duration::ZERO);
     assert_eq!(
         driver.take_notifications(),
-        [("first", Notification::Decided { is_success: true })]
+        [("first", Notification::Decided(Disposition::Success))]
     );
 }
 

@@ -167,7 +167,7 @@ async fn send_sync(
 
 /// Fails if the device's snapshot is not in this volume's history, as after all servers were
 /// restored from an older copy of their disks.
-pub async fn check_ancestor(view: &SnapshotView, from: SnapshotId) -> Result<()> {
+async fn check_ancestor(view: &SnapshotView, from: SnapshotId) -> Result<()> {
     if !view.is_ancestor(from).await? {
         bail!(
             VolumeRecreated,

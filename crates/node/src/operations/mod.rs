@@ -11,7 +11,7 @@ mod staged_script;
 mod write;
 
 use lazypage_core::{
-    ErrorKind, Lsn, Result, SnapshotId, VolumeId, bail, error,
+    Lsn, Result, VolumeId, bail, error,
     wire::{Frame, Operation, VolumeRef},
 };
 use lazypage_shard::SnapshotView;
@@ -88,22 +88,9 @@ pub async fn run_operation(
             let pages = view.summarize_changes(since).await?;
             sink.send_frame(&Frame::Changes { since, until, pages }).await
         }
-        Operation::Record { lsn, hash, scripts } => {
-            let view = match context.open_snapshot(volume, Some(lsn)).await {
-                Err(error) if error.kind == ErrorKind::SnapshotNotFound => {
-                    context.open_snapshot(volume, None).await?
-                }
-                view => view?,
-            };
-            exchange::check_ancestor(&view, SnapshotId { lsn, hash }).await?;
-            if view.get_info().id.lsn != lsn {
-                bail!(Unavailable, "snapshot {lsn} was not applied on this node yet");
-            }
-            let scripts = Vec::from_iter(scripts.into_iter().map(std::sync::Arc::new));
-            for recording in recording::record_scripts(context, view, &scripts).await? {
-                sink.send_frame(&Frame::Recorded(recording)).await?;
-            }
-            Ok(())
+        Operation::StageSpliced { chunk, spliced } => {
+            let volume_id = context.resolve_volume(volume).await?;
+            staged_script::stage_spliced_pages(context, volume_id, chunk, spliced).await
         }
         Operation::Stage(chunk) => {
             shard.stage_chunk(context.resolve_volume(volume).await?, chunk).await

@@ -1,13 +1,13 @@
 //! Decides the writes of one exchange in order, and sends their outcomes.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use futures::{FutureExt, future::ready};
 use lazypage_core::{
-    Digest, Error, ErrorKind, Outcome, Result, TransactionId, error,
+    Digest, Error, ErrorKind, Outcome, Result, TransactionId,
     wire::{Frame, Write, WriteBody, WriteRef},
 };
-use lazypage_sequencer::TicketUse;
+use lazypage_sequencer::{Disposition, TicketUse, rules::check_predecessor};
 
 use super::{
     Context,
@@ -34,17 +34,20 @@ pub struct LoadedWrite {
 pub async fn load_write(writer: &Writer<'_>, write: Write) -> LoadedWrite {
     let Write { reference, digest, after, requires, body } = write;
     let mut value_digests = Vec::new();
+    let base_lsn = reference.created_lsn.unwrap_or(0);
+    let create_intent = |script| Intent::Script { script: Arc::new(script), base_lsn };
     let intent = match body {
         WriteBody::Pages(commit) => Intent::Pages { commit, follows_refusal: false },
-        WriteBody::Script(script) => check_script_size(&script)
-            .map_or_else(Intent::Refused, |()| Intent::Script(script.into())),
+        WriteBody::Script(script) => {
+            check_script_size(&script).map_or_else(Intent::Refused, |()| create_intent(*script))
+        }
         WriteBody::Cancel(kind) => {
             Intent::Refused(Error::new(kind, "a device cancelled this write"))
         }
         WriteBody::StagedScript(staged) => {
             value_digests.extend(staged.values.iter().map(|value| value.digest));
             match Box::pin(assemble_script(writer.context, writer.volume_id, staged)).await {
-                Ok(script) => script.map(Arc::new).map_or_else(Intent::Refused, Intent::Script),
+                Ok(script) => script.map_or_else(Intent::Refused, create_intent),
                 Err(error) => Intent::Undecided(error),
             }
         }
@@ -61,7 +64,7 @@ pub async fn decide_writes(
     ticket: Option<u64>,
 ) -> Decisions {
     let mut decisions: Decisions = Vec::with_capacity(writes.len());
-    let mut successes = HashMap::new();
+    let mut dispositions = Vec::with_capacity(writes.len());
     let write_count = writes.len();
     for (index, write) in writes.into_iter().enumerate() {
         // On a busy volume each write queues anew, and a device that hears nothing sends all again.
@@ -78,14 +81,13 @@ pub async fn decide_writes(
                     if error.kind.is_transient() { error.kind } else { ErrorKind::Unavailable };
                 Err(Error { kind, ..error.clone() })
             }
-            _ => decide_write(writer, write, ticket, &successes).await,
+            _ => decide_write(writer, write, ticket, &dispositions).await,
         };
         if context.sink.is_cancelled() {
             break;
         }
-        let is_success =
-            decision.as_ref().is_ok_and(|found| !matches!(found.outcome, Outcome::Refused(_)));
-        successes.insert(id, is_success);
+        let disposition = decision.as_ref().map_or(Disposition::Refusal, |it| (&it.outcome).into());
+        dispositions.push((id, disposition));
         decisions.push((id, decision));
     }
     decisions
@@ -108,21 +110,32 @@ async fn decide_write(
     writer: &Writer<'_>,
     write: LoadedWrite,
     ticket: Option<TicketUse>,
-    successes: &HashMap<TransactionId, bool>,
+    earlier_dispositions: &[(TransactionId, Disposition)],
 ) -> Result<Decision> {
     let LoadedWrite { reference, digest, after, requires, mut intent, value_digests } = write;
-    let mut has_refusal = successes.values().any(|is_success| !is_success);
+    let mut predecessors = Vec::from_iter(
+        (earlier_dispositions
+            .iter()
+            .filter(|(_, disposition)| *disposition != Disposition::Success))
+        .map(|&(id, disposition)| (id, disposition, requires.iter().any(|it| it.id == id))),
+    );
     let after = after.into_iter().map(|earlier| (earlier, false));
     for (earlier, is_required) in after.chain(requires.into_iter().map(|it| (it, true))) {
-        let is_success = match successes.get(&earlier.id) {
-            Some(is_success) => *is_success,
-            None => writer.wait_for_predecessor(earlier).await?,
-        };
-        has_refusal |= !is_success;
-        if is_required && !is_success {
-            let error = error!(Blocked, "the required write {} did not succeed", earlier.id);
-            intent = Intent::Refused(error);
+        if earlier_dispositions.iter().all(|(id, _)| *id != earlier.id) {
+            predecessors.push((
+                earlier.id,
+                writer.wait_for_predecessor(earlier).await?,
+                is_required,
+            ));
         }
+    }
+    let has_refusal = predecessors.iter().any(|(_, it, _)| *it != Disposition::Success);
+    let refusals = predecessors.into_iter().filter_map(|(id, disposition, is_required)| {
+        check_predecessor(id, disposition, is_required).err()
+    });
+    // A refusal for a taken rowid must reach the later writes.
+    if let Some(error) = refusals.max_by_key(|error| error.conflict.is_some()) {
+        intent = Intent::Refused(error);
     }
     if let Intent::Pages { follows_refusal, .. } = &mut intent {
         *follows_refusal = has_refusal;

@@ -2,11 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use lazypage_core::{
-    ErrorKind, Lsn, Result, TransactionId,
-    script::{RowidUsage, Script},
-    wire::WriteRef,
-};
+use lazypage_core::{ErrorKind, Lsn, Result, TransactionId, script::Script, wire::WriteRef};
 use lazypage_script::{RunMode, RunOptions};
 use lazypage_shard::SnapshotView;
 
@@ -53,7 +49,7 @@ pub async fn record_writes(
             (_, Some(error)) if write_index.is_some() => {
                 write.intent = Intent::Undecided(error.clone())
             }
-            (Intent::Script(script), None) => {
+            (Intent::Script { script, .. }, None) => {
                 steps.push((Some(write.reference), write_index));
                 scripts.push(script.clone());
             }
@@ -76,9 +72,12 @@ pub async fn record_writes(
         if let Some(write) = write_index.map(|index| &mut writes[index]) {
             write.intent = match recording {
                 Ok(recorded) => {
-                    let required = undecided.iter().filter(|(_, it)| recorded.depends_on(it));
+                    let required = undecided
+                        .iter()
+                        .filter(|(_, it)| recorded.write_set.depends_on(&it.write_set));
                     write.requires.extend(required.map(|(reference, _)| *reference));
-                    Intent::Script(Arc::new(recorded.to_wire()))
+                    let base_lsn = write.reference.created_lsn.unwrap_or(0).min(base.lsn);
+                    Intent::Script { script: Arc::new(recorded.to_wire()), base_lsn }
                 }
                 Err(error) => Intent::Refused(error.clone()),
             };
@@ -92,20 +91,17 @@ pub async fn record_writes(
 }
 
 /// Records the expectations of `scripts`, each on top of the earlier ones.
-pub async fn record_scripts(
+async fn record_scripts(
     context: &Context<'_>,
     view: SnapshotView,
     scripts: &[Arc<Script>],
 ) -> Result<Vec<Recording>> {
     let mut session = SqlSession::new(context, view);
-    let (mut recordings, mut recorded) = (Vec::new(), Vec::new());
+    let (options, mut recordings) = (RunOptions::from(RunMode::RecordChecked), Vec::new());
     for (index, script) in scripts.iter().enumerate() {
-        let provisional_rowids = RowidUsage::collect(&recorded);
-        let options = RunOptions { provisional_rowids, ..RunMode::RecordChecked.into() };
         let result = session.run_script(script, &options, index + 1 < scripts.len()).await?;
         let recording = result
             .map(|output| output.recorded_script.unwrap_or_else(|| Script::clone(script).into()));
-        recorded.extend(recording.as_deref().ok().cloned());
         recordings.push(recording);
     }
     Ok(recordings)

@@ -11,12 +11,12 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::{
-    Access, CompressedPage, Error, ErrorKind, Result, TransactionId, bail, error, script::Script,
-    wire::Chunk,
+    Access, CompressedPage, Error, ErrorKind, Lsn, Result, TransactionId, bail, error,
+    script::Script, wire::Chunk,
 };
 use lazypage_script::{RunMode, RunOptions, Sandbox};
 use lazypage_sequencer::Submission;
-use lazypage_shard::{PageChange, SnapshotView, VolumeHead};
+use lazypage_shard::{PageChange, SnapshotView};
 
 use super::write::Writer;
 use crate::{
@@ -41,35 +41,22 @@ const MIGRATION_SANDBOX: Sandbox = Sandbox {
 };
 
 impl Writer<'_> {
-    /// Fails with a final refusal if `script` may not run on `head`.
-    pub(super) fn check_script(&self, head: VolumeHead, script: &Script) -> Result<()> {
-        let is_admin = self.context.claims.access == Access::Admin;
-        if let Some(minimum) = head.minimum_user_version
-            && script.user_version.map_or(!is_admin, |version| version < minimum)
-        {
-            let version = script.user_version.map_or("none".into(), |version| version.to_string());
-            bail!(
-                SchemaOutdated,
-                "the script's user_version is {version}, and the volume requires {minimum}"
-            );
-        }
-        Ok(())
-    }
-
     /// Returns `Decided` or `Superseded`. After an error the write is undecided.
     pub(super) async fn submit_script(
         &self,
         submission: Submission,
         script: Arc<Script>,
+        base_lsn: Lsn,
     ) -> Result<Verdict> {
         let access = self.context.claims.access;
         let is_migration = access == Access::Admin && submission.ticket.is_some();
         let options = RunOptions {
             deny_ddl: access < Access::Write,
+            table_permissions: self.context.claims.tables.as_deref().cloned(),
             sandbox: is_migration.then_some(MIGRATION_SANDBOX),
             ..RunMode::Verify.into()
         };
-        let run = Arc::new(ScriptRun { script, options });
+        let run = Arc::new(ScriptRun { script, options, base_lsn });
         if let Some(verdict) = self.submit_inline(&submission, &run).await? {
             return Ok(verdict);
         }
@@ -136,7 +123,7 @@ impl Writer<'_> {
     async fn submit_long_script(
         &self,
         submission: Submission,
-        ScriptRun { script, options }: &ScriptRun,
+        run: &ScriptRun,
         is_migration: bool,
     ) -> Result<Verdict> {
         let view = self.context.shard.open_head(self.volume_id)?;
@@ -147,7 +134,9 @@ impl Writer<'_> {
         } else {
             session.lease_worker().await?;
             session.replace_view(self.open_decided_head().await?);
-            result = Some(session.run_in_worker(script, options).await?);
+            result = Some(
+                session.run_in_worker(&run.script, &self.sequencer.complete_options(run)).await?,
+            );
         }
         let mut turn = match self.submit_action(submission, Action::TakeTurn).await? {
             Verdict::Turn(turn) => turn,
@@ -162,7 +151,7 @@ impl Writer<'_> {
                 if session.get_info().id != turn.head.snapshot.id {
                     bail!(Unavailable, "the leader of volume {} changed", self.volume_id);
                 }
-                session.run_in_worker(script, options).await?
+                session.run_in_worker(&run.script, &self.sequencer.complete_options(run)).await?
             }
         };
         let decision = match result {
@@ -180,7 +169,7 @@ impl Writer<'_> {
         &self,
         turn: &Turn,
         session: &mut SqlSession<'_>,
-        Changes { page_count, pages, .. }: Changes,
+        Changes { page_count, pages, rowid_changes, .. }: Changes,
     ) -> Result<PageChange> {
         let (shard, volume_id) = (self.context.shard, self.volume_id);
         // Two executions of one script may differ, so each uploads under its own id.
@@ -207,6 +196,12 @@ impl Writer<'_> {
             |cause: Error| error!(Unavailable, "cannot stage the script's pages: {cause}");
         let staged = upload.await.map_err(describe)?;
         let content = staged.get_content_digest();
-        Ok(PageChange { page_count, content, staged: Some(staged), ..PageChange::default() })
+        Ok(PageChange {
+            page_count,
+            content,
+            rowid_changes,
+            staged: Some(staged),
+            ..PageChange::default()
+        })
     }
 }

@@ -1,10 +1,10 @@
-//! Assembles a script whose large parameters were uploaded before its write.
+//! Uses the large parameters that a device has uploaded before their write.
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lazypage_core::{
     Digest, Outcome, Result, VolumeId,
     script::Script,
-    wire::{StagedScript, StagedValue},
+    wire::{Chunk, SplicedPages, StagedScript, StagedValue},
 };
 
 use super::Context;
@@ -34,6 +34,22 @@ pub async fn assemble_script(
         run_blocking(move || Ok(staged.assemble_script(contents))).await
     };
     context.wait_with_progress(assemble.boxed(), || true).await
+}
+
+/// Stages `chunk` with the pages that `spliced` builds from a staged value.
+pub async fn stage_spliced_pages(
+    context: &Context<'_>,
+    volume_id: VolumeId,
+    chunk: Chunk,
+    spliced: SplicedPages,
+) -> Result<()> {
+    let Context { shard, claims, memory, .. } = *context;
+    let StagedValue { digest, value_bytes } = spliced.value;
+    let page_size = shard.get_head(volume_id)?.snapshot.page_size;
+    memory.add_bytes(2 * (value_bytes as usize + spliced.pages.len() * page_size.as_usize()))?;
+    let content = shard.read_staged_value(volume_id, &claims.device, digest, value_bytes).await?;
+    let pages = run_blocking(move || spliced.build_pages(&content, page_size)).await?;
+    shard.stage_chunk(volume_id, Chunk { pages, ..chunk }).await
 }
 
 /// Makes the values `digests` expire early once `decision` is an applied success.

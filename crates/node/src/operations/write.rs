@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, error,
+    Access, Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, error,
     script::Script,
     wire::{PageCommit, WriteRef},
 };
 use lazypage_sequencer::{
-    Submission, TicketUse,
-    rules::{answer_duplicate, bound_creation, check_base, is_final_refusal},
+    Disposition, Submission, TicketUse,
+    rules::{answer_duplicate, bound_creation, check_base, check_user_version, is_final_refusal},
 };
 use lazypage_shard::VolumeHead;
 
@@ -26,7 +26,11 @@ pub enum Intent {
         commit: PageCommit,
         follows_refusal: bool,
     },
-    Script(Arc<Script>),
+    /// `base_lsn` is at or below the snapshot on which the expectations were recorded.
+    Script {
+        script: Arc<Script>,
+        base_lsn: Lsn,
+    },
     Restore {
         to_lsn: Lsn,
         base_lsn: Lsn,
@@ -51,15 +55,17 @@ impl<'a> Writer<'a> {
         Ok(Self { context, volume_id, sequencer })
     }
 
-    /// Waits until an earlier write is decided, and returns whether it succeeded.
-    pub async fn wait_for_predecessor(&self, reference: WriteRef) -> Result<bool> {
-        if let Some(is_success) = self.sequencer.find_decision(reference.id) {
-            return Ok(is_success);
+    /// Waits until an earlier write is decided, and returns its disposition.
+    pub async fn wait_for_predecessor(&self, reference: WriteRef) -> Result<Disposition> {
+        if let Some(disposition) = self.sequencer.find_decision(reference.id) {
+            return Ok(disposition);
         }
         let lookup = self.context.shard.find_outcome(self.volume_id, reference).await;
         match lookup.map(|lookup| lookup.record) {
-            Ok(Some(record)) => return Ok(!matches!(record.outcome, Outcome::Refused(_))),
-            Err(error) if error.kind == ErrorKind::OutcomeUnknown => return Ok(false),
+            Ok(Some(record)) => return Ok(Disposition::from(&record.outcome)),
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
+                return Ok(Disposition::Refusal);
+            }
             result => result?,
         };
         let decision = self.sequencer.wait_for_decision(reference.id);
@@ -79,7 +85,7 @@ impl<'a> Writer<'a> {
     ) -> Result<Decision> {
         let Context { node, shard, claims, .. } = self.context;
         let reference = match intent {
-            Intent::Script(script) => {
+            Intent::Script { script, .. } => {
                 bound_creation(reference, script.time_ms, node.clock.read_time_ms())
             }
             _ => reference,
@@ -101,10 +107,12 @@ impl<'a> Writer<'a> {
                 ticket,
             };
             let verdict = match intent {
-                Intent::Script(script) => match self.check_script(head, script) {
-                    Ok(()) => self.submit_script(submission, script.clone()).await,
-                    Err(error) => self.submit_action(submission, Action::Refuse(error)).await,
-                },
+                _ if let Err(error) = self.check_version(head, intent) => {
+                    self.submit_action(submission, Action::Refuse(error)).await
+                }
+                Intent::Script { script, base_lsn } => {
+                    self.submit_script(submission, script.clone(), *base_lsn).await
+                }
                 Intent::Refused(error) => {
                     self.submit_action(submission, Action::Refuse(error.clone())).await
                 }
@@ -132,6 +140,17 @@ impl<'a> Writer<'a> {
                 Verdict::Interrupted(..) | Verdict::Turn(_) => unreachable!("scripts handle these"),
             }
         }
+    }
+
+    fn check_version(&self, head: VolumeHead, intent: &Intent) -> Result<()> {
+        let (user_version, must_state) = match intent {
+            Intent::Script { script, .. } => {
+                (script.user_version, self.context.claims.access < Access::Admin)
+            }
+            Intent::Pages { commit, .. } => (commit.user_version, false),
+            _ => return Ok(()),
+        };
+        check_user_version(user_version, head.minimum_user_version, must_state)
     }
 
     pub(super) async fn submit_action(

@@ -11,7 +11,7 @@ use lazypage_core::{
     script::Script,
     wire::{Frame, HeldPages, Prefetch},
 };
-use lazypage_script::{RunOptions, Sandbox};
+use lazypage_script::{RunMode, RunOptions, Sandbox};
 use lazypage_shard::SnapshotView;
 
 use self::sender::PageSender;
@@ -42,7 +42,7 @@ pub async fn send_prefetch(
     view: &SnapshotView,
     prefetch: Prefetch,
 ) -> Result<()> {
-    let Prefetch { held, mut pages, prelude, scripts, byte_limit, .. } = prefetch;
+    let Prefetch { held, mut pages, prelude, scripts, pinned_script_count, byte_limit } = prefetch;
     let (sink, info) = (context.sink, view.get_info());
     let bases = futures::future::try_join_all(held.iter().map(|held| find_changed(view, held)));
     let bases = bases.await?;
@@ -64,9 +64,21 @@ pub async fn send_prefetch(
         session.predicted_indexes = all_held.iter().take(MAX_PREDICTED_PAGES).collect();
         let min_page_bytes = info.page_size.as_usize() / MAX_COUNTED_COMPRESSION_RATIO;
         let max_page_count = sender.get_remaining_bytes().div_ceil(min_page_bytes);
-        session.replace_trace(Some(Trace { indexes: Vec::new(), known_pages, max_page_count }));
+        session.replace_trace(Some(Trace {
+            indexes: Vec::new(),
+            known_pages,
+            max_page_count,
+            is_pinned: false,
+        }));
         let mut failures = Vec::new();
-        is_complete = trace_scripts(&mut session, &prelude, &scripts, &mut failures).await?;
+        is_complete = trace_scripts(
+            &mut session,
+            &prelude,
+            &scripts,
+            pinned_script_count.into(),
+            &mut failures,
+        )
+        .await?;
         let indexes = session.replace_trace(None).map_or(Vec::new(), |trace| trace.indexes);
         drop(session);
         is_complete &= send_listed_pages(context, view, &indexes, &mut sender).await?;
@@ -86,6 +98,7 @@ async fn trace_scripts(
     session: &mut SqlSession<'_>,
     prelude: &[Script],
     scripts: &[Script],
+    pinned_count: usize,
     failures: &mut Vec<(u32, Error)>,
 ) -> Result<bool> {
     let sandbox = Some(Sandbox { max_cpu_time: MAX_CPU_TIME, ..Sandbox::default() });
@@ -97,6 +110,8 @@ async fn trace_scripts(
         }
         let index = position.checked_sub(prelude.len());
         options.discard_changes = index.is_some();
+        options.mode = if index.is_some() { RunMode::Plain } else { RunMode::Replay };
+        session.set_pinned(index.is_some_and(|index| index < pinned_count));
         match session.run_script(script, &options, index.is_none()).await {
             Ok(result) => failures.extend(index.map(|index| index as u32).zip(result.err())),
             Err(Interruption::TraceFull) => return Ok(false),

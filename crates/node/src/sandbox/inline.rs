@@ -11,7 +11,7 @@ use lazypage_shard::SnapshotView;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{
-    Changes, ScriptOutput, ScriptResult,
+    Changes, ScriptOutput, ScriptResult, run_on_connection,
     source::{Pages, SharedPages},
 };
 
@@ -62,11 +62,11 @@ pub struct InlineRunner {
 
 fn tighten_limits(limits: Sandbox) -> Sandbox {
     Sandbox {
-        max_cpu_time: limits.max_cpu_time.min(MAX_CPU_TIME),
         max_memory_bytes: limits.max_memory_bytes.min(MAX_MEMORY_BYTES),
         max_output_bytes: limits.max_output_bytes.min(MAX_VALUE_BYTES),
         max_dirty_bytes: limits.max_dirty_bytes.min(MAX_WRITTEN_BYTES),
         max_temporary_bytes: limits.max_temporary_bytes.min(MAX_WRITTEN_BYTES),
+        ..limits
     }
 }
 
@@ -102,14 +102,15 @@ impl InlineRunner {
         let page_size = self.prepare_pages()?;
         let sandbox = Some(tighten_limits(options.sandbox.unwrap_or_default()));
         let options = RunOptions { sandbox, ..options.clone() };
-        let result =
-            attempt_short_run(MAX_VALUE_BYTES.max(MAX_PAGES_PER_BLOCK * page_size), || {
-                let connection = match &mut self.connection {
-                    Some(connection) => connection,
-                    empty => empty.insert(CONNECTIONS.acquire_connection(self.pages.clone())?),
-                };
-                connection.run_script(script, &options)
-            });
+        let max_block_bytes = MAX_VALUE_BYTES.max(MAX_PAGES_PER_BLOCK * page_size);
+        let is_pinned = self.lock_pages().is_tracing_pin();
+        let result = attempt_short_run(MAX_CPU_TIME, max_block_bytes, || {
+            let connection = match &mut self.connection {
+                Some(connection) => connection,
+                empty => empty.insert(CONNECTIONS.acquire_connection(self.pages.clone())?),
+            };
+            run_on_connection(connection, script, &options, is_pinned)
+        });
         let interruption = self.lock_pages().interruption.take();
         let is_over_limit = |error: &Error| error.kind == ErrorKind::LimitExceeded;
         let Some(result) = result.filter(|result| !result.as_ref().is_err_and(is_over_limit))
@@ -125,7 +126,12 @@ impl InlineRunner {
         };
         let changes = execution.changes.map(|dirty| {
             let pages = dirty.iter().collect::<Result<_>>()?;
-            Result::<_>::Ok(Changes { page_count: dirty.get_page_count(), pages, has_more: false })
+            Result::<_>::Ok(Changes {
+                page_count: dirty.get_page_count(),
+                pages,
+                has_more: false,
+                rowid_changes: execution.rowid_changes,
+            })
         });
         let (rows, recorded_script) = (execution.rows, execution.script.map(Box::new));
         Ok(Ok(ScriptOutput { rows, recorded_script, changes: changes.transpose()? }))

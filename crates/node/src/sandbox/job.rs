@@ -2,8 +2,11 @@
 
 use std::{borrow::Cow, time::Duration};
 
-use lazypage_core::{CompressedPage, PageIndex, Result, error, script::Script};
-use lazypage_script::{RunOptions, Sandbox};
+use lazypage_core::{
+    CompressedPage, PageIndex, Result, count_message_bytes, error, script::Script,
+};
+use lazypage_script::RunOptions;
+use tokio::task::block_in_place;
 
 use super::{
     Interruption, ScriptResult,
@@ -12,6 +15,8 @@ use super::{
     worker_pool::WorkerLease,
 };
 
+/// A larger script takes milliseconds to encode, and leaves its worker with a large heap.
+const LARGE_SCRIPT_BYTES: usize = 8 << 20;
 /// The uncompressed size of the pages that a worker gets at once during a scan.
 const MAX_READ_AHEAD_BYTES: usize = 1 << 20;
 /// The CPU time that a traced script earns by reading, so that a scan of any size can finish.
@@ -24,10 +29,13 @@ pub async fn run_job(
     script: &Script,
     options: &RunOptions,
 ) -> Result<ScriptResult, Interruption> {
-    let job = create_job(shared, script, options);
+    let script_bytes = count_message_bytes(script);
+    let limits = options.sandbox.unwrap_or_default().extend_for_parameters(script_bytes);
+    let job = create_job(shared, script, options, limits.max_cpu_time);
     let max_window = MAX_READ_AHEAD_BYTES / job.page_size.as_usize();
-    let limits = options.sandbox.unwrap_or_default();
-    let mut message = encode_message(&NodeMessage::Run(Box::new(job)))?;
+    let encode_job = || encode_message(&NodeMessage::Run(Box::new(job)));
+    let is_large = script_bytes > LARGE_SCRIPT_BYTES;
+    let mut message = if is_large { block_in_place(encode_job) } else { encode_job() }?;
     lease.is_reusable = false;
     let worker = lease.get_worker()?;
     let (mut interruption, mut next_index) = (None, None);
@@ -35,7 +43,8 @@ pub async fn run_job(
         let Some(WorkerMessage { read_indexes, event }) = worker.exchange_message(message).await?
         else {
             let limit = limits.max_cpu_time;
-            let error = error!(LimitExceeded, "the transaction exceeds max_cpu_time of {limit:?}");
+            let error =
+                error!(LimitExceeded, "the transaction exceeds max_cpu_time of {limit:.1?}");
             return interruption.map_or(Ok(Err(error)), Err);
         };
         let traced = {
@@ -64,12 +73,16 @@ pub async fn run_job(
         message = encode_message(&NodeMessage::Pages(pages))?;
     };
     let changes = result.iter().flatten().filter_map(|output| output.changes.as_ref());
-    lease.is_reusable = limits.max_memory_bytes <= Sandbox::default().max_memory_bytes
-        && !changes.into_iter().any(|changes| changes.has_more);
+    lease.is_reusable = !is_large && !changes.into_iter().any(|changes| changes.has_more);
     interruption.map_or_else(|| Ok(result?), Err)
 }
 
-fn create_job<'a>(shared: &SharedPages, script: &'a Script, options: &'a RunOptions) -> Job<'a> {
+fn create_job<'a>(
+    shared: &SharedPages,
+    script: &'a Script,
+    options: &'a RunOptions,
+    max_cpu_time: Duration,
+) -> Job<'a> {
     let pages = shared.0.lock();
     let page_size = pages.view.get_info().page_size;
     let earned_time = TRACE_CPU_TIME_PER_KIB * u32::from(page_size) / 1024;
@@ -79,6 +92,8 @@ fn create_job<'a>(shared: &SharedPages, script: &'a Script, options: &'a RunOpti
         version: pages.snapshot.version,
         script: Cow::Borrowed(script),
         options: Cow::Borrowed(options),
+        is_pinned: pages.is_tracing_pin(),
+        max_cpu_time,
         cpu_time_per_page: pages.trace.as_ref().map_or(Duration::ZERO, |_| earned_time),
     }
 }

@@ -17,9 +17,10 @@ mod worker_process;
 
 use bytes::Bytes;
 use lazypage_core::{
-    PageIndex,
-    script::{Rows, Script},
+    PageIndex, Result,
+    script::{RowidChanges, Rows, Script},
 };
+use lazypage_script::{Connection, Execution, PageSource, RunOptions};
 
 pub use self::{
     inline::{InlineRunner, Interruption},
@@ -51,7 +52,22 @@ pub struct Changes {
     pub pages: PageList,
     /// Whether [`SqlSession::read_more_pages`] has further pages.
     pub has_more: bool,
+    pub rowid_changes: RowidChanges,
 }
 
 /// The result of a script that has run. The error is its own, and so is final on that snapshot.
-pub type ScriptResult = lazypage_core::Result<ScriptOutput>;
+pub type ScriptResult = Result<ScriptOutput>;
+
+/// Runs `script`. For a pinned one, it also reads the pages that an edit of its rows needs.
+fn run_on_connection<S: PageSource + 'static>(
+    connection: &mut Connection<S>,
+    script: &Script,
+    options: &RunOptions,
+    is_pinned: bool,
+) -> Result<Execution> {
+    if is_pinned {
+        connection.trace_pinned_script(script, options)
+    } else {
+        connection.run_script(script, options)
+    }
+}

@@ -20,6 +20,9 @@ pub struct Job<'a> {
     pub version: ContentVersion,
     pub script: Cow<'a, Script>,
     pub options: Cow<'a, RunOptions>,
+    pub is_pinned: bool,
+    /// Replaces the limit in `options`.
+    pub max_cpu_time: Duration,
     /// Each distinct page that the script reads adds this to `max_cpu_time`.
     pub cpu_time_per_page: Duration,
 }

@@ -69,6 +69,11 @@ impl<'a> SqlSession<'a> {
         std::mem::replace(&mut self.runner.lock_pages().trace, trace)
     }
 
+    /// Sets whether the following traced scripts are pinned.
+    pub fn set_pinned(&mut self, is_pinned: bool) {
+        self.runner.lock_pages().trace.iter_mut().for_each(|trace| trace.is_pinned = is_pinned);
+    }
+
     /// Runs `script`. With `keeps_changes`, later scripts see its changes. The result has none.
     pub async fn run_script(
         &mut self,
@@ -178,7 +183,7 @@ impl<'a> SqlSession<'a> {
     }
 
     async fn keep_changes(&mut self, changes: Changes) -> Result<()> {
-        let Changes { page_count, pages: mut batch, has_more } = changes;
+        let Changes { page_count, pages: mut batch, has_more, .. } = changes;
         let mut kept_bytes = self.runner.lock_pages().overlay.count_bytes();
         let mut changed = PageList::new();
         while !batch.is_empty() {

@@ -24,6 +24,8 @@ pub struct Trace {
     pub known_pages: PageSet,
     /// A script is interrupted when it needs more pages than this.
     pub max_page_count: usize,
+    /// Whether the running script is pinned.
+    pub is_pinned: bool,
 }
 
 /// The state behind a [`SharedPages`].
@@ -51,6 +53,10 @@ impl Pages {
     /// Returns whether the page at `index` comes from `view`.
     pub fn is_applied(&self, index: PageIndex) -> bool {
         index < self.applied_page_count && self.overlay.find_page(index).is_none()
+    }
+
+    pub fn is_tracing_pin(&self) -> bool {
+        self.trace.as_ref().is_some_and(|trace| trace.is_pinned)
     }
 
     /// Adds the applied page at `index` to the trace, if there is one.

@@ -24,6 +24,7 @@ use super::{
     protocol::{
         Job, LENGTH_BYTES, NodeMessage, WorkerEvent, WorkerMessage, decode_message, encode_message,
     },
+    run_on_connection,
 };
 
 /// The argument with which the node's executable must call [`run_sql_worker`].
@@ -144,7 +145,16 @@ struct WorkerProcess {
 
 impl WorkerProcess {
     fn run_job(&mut self, job: Job<'_>) -> Result<ScriptResult> {
-        let Job { page_size, page_count, version, script, options, cpu_time_per_page } = job;
+        let Job {
+            page_size,
+            page_count,
+            version,
+            script,
+            options,
+            is_pinned,
+            max_cpu_time,
+            cpu_time_per_page,
+        } = job;
         let source = RemoteSource {
             channel: self.channel.clone(),
             page_size,
@@ -157,9 +167,10 @@ impl WorkerProcess {
         let sandbox = Some(Sandbox { max_cpu_time: Duration::MAX, ..limits });
         let options = RunOptions { sandbox, ..options.into_owned() };
         self.unsent = None;
-        replace_cpu_timer(limits.max_cpu_time);
-        let result = (self.connections.acquire_connection(source))
-            .and_then(|mut connection| connection.run_script(&script, &options));
+        replace_cpu_timer(max_cpu_time);
+        let result = (self.connections.acquire_connection(source)).and_then(|mut connection| {
+            run_on_connection(&mut connection, &script, &options, is_pinned)
+        });
         replace_cpu_timer(Duration::ZERO);
         let execution = match result {
             Err(error) if is_terminal_error(&error) => return Ok(Err(error)),
@@ -171,7 +182,12 @@ impl WorkerProcess {
             let indexes = Vec::from_iter(pages.get_indexes().iter()).into_iter();
             let mut unsent = UnsentPages { pages, indexes };
             let (pages, has_more) = (unsent.take_batch()?, unsent.indexes.len() > 0);
-            changes = Some(Changes { page_count, pages, has_more });
+            changes = Some(Changes {
+                page_count,
+                pages,
+                has_more,
+                rowid_changes: execution.rowid_changes,
+            });
             self.unsent = has_more.then_some(unsent);
         }
         let (rows, recorded_script) = (execution.rows, execution.script.map(Box::new));

@@ -13,7 +13,10 @@ use std::{
 };
 
 use lazypage_core::{Result, TransactionId, error};
-use lazypage_sequencer::{Head, Notification, ReservationRequest, Step, Submission, Time};
+use lazypage_script::RunOptions;
+use lazypage_sequencer::{
+    Disposition, Head, Notification, ReservationRequest, Step, Submission, Time,
+};
 use lazypage_shard::{Pending, Shard, SnapshotView};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -75,13 +78,13 @@ impl Drop for ArrivalGuard<'_> {
 
 impl Sequencer {
     /// `view` is any applied snapshot of the volume.
-    fn start(shard: &Shard, term: u64, head: Head, view: SnapshotView) -> Arc<Self> {
+    fn start(shard: &Shard, term: u64, machine: Machine, view: SnapshotView) -> Arc<Self> {
         let (proposals, results) = mpsc::unbounded_channel();
         let sequencer = Arc::new(Self {
             shard: shard.clone(),
             term,
             started_at: Instant::now(),
-            machine: Mutex::new(Machine::new(head)),
+            machine: Mutex::new(machine),
             runner: Mutex::new(InlineRunner::new(view)),
             proposals,
             timer: Mutex::new(None),
@@ -135,20 +138,20 @@ impl Sequencer {
         ArrivalGuard { sequencer: self, ids }
     }
 
-    /// Returns whether the write succeeded, if this sequencer decided it recently. The answer may
+    /// Returns the disposition of the write, if this sequencer decided it recently. The answer may
     /// be used only for a write that is submitted to this sequencer, and so chained on it.
-    pub fn find_decision(&self, id: TransactionId) -> Option<bool> {
+    pub fn find_decision(&self, id: TransactionId) -> Option<Disposition> {
         self.machine.lock().find_decision(id)
     }
 
     /// Waits until [`Self::find_decision`] has an answer, or returns `None` after a timeout, or
     /// at once if too many writes wait.
-    pub async fn wait_for_decision(&self, id: TransactionId) -> Option<bool> {
+    pub async fn wait_for_decision(&self, id: TransactionId) -> Option<Disposition> {
         let (sender, mut decision) = oneshot::channel();
         self.update_machine(|machine, _| machine.watch_decision(id, Waiter(sender)));
         for _ in 0..MAX_DECISION_PERIOD_COUNT {
             match tokio::time::timeout(DECISION_TIMEOUT, &mut decision).await {
-                Ok(Ok(Notification::Decided { is_success })) => return Some(is_success),
+                Ok(Ok(Notification::Decided(disposition))) => return Some(disposition),
                 Err(_) if self.machine.lock().has_arrived(id) => {}
                 _ => break,
             }
@@ -159,6 +162,12 @@ impl Sequencer {
     /// Returns whether a running request carries the write `id`.
     pub fn has_arrived(&self, id: TransactionId) -> bool {
         self.machine.lock().has_arrived(id)
+    }
+
+    /// Returns the options of `run` on the head. They are also safe on any earlier snapshot.
+    pub fn complete_options(&self, run: &ScriptRun) -> RunOptions {
+        let reused_rowids = self.machine.lock().find_reused_rowids(run.base_lsn);
+        RunOptions { reused_rowids, ..run.options.clone() }
     }
 
     /// Returns the head after all decided writes, pending ones included.

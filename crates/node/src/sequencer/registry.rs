@@ -43,9 +43,10 @@ impl Sequencers {
             entry.used_at = used_at;
             return Ok(entry.sequencer.clone());
         }
-        let VolumeHead { snapshot, outcome_count, .. } = shard.get_head(volume_id)?;
-        let (head, view) = (Head { snapshot, outcome_count }, shard.open_head(volume_id)?);
-        let sequencer = Sequencer::start(shard, status.term, head, view);
+        let (VolumeHead { snapshot, outcome_count, .. }, rowid_history) =
+            shard.get_rowid_history(volume_id)?;
+        let machine = Machine::new(Head { snapshot, outcome_count }, rowid_history);
+        let sequencer = Sequencer::start(shard, status.term, machine, shard.open_head(volume_id)?);
         let entry = Entry {
             sequencer: sequencer.clone(),
             used_at,

@@ -46,6 +46,8 @@ impl PreparedPages {
 pub struct ScriptRun {
     pub script: Arc<Script>,
     pub options: RunOptions,
+    /// At or below the snapshot on which the script's expectations were recorded.
+    pub base_lsn: Lsn,
 }
 
 /// What a write does once it has the turn.
@@ -141,8 +143,8 @@ impl Turn {
 
     fn run_inline(&mut self, run: &ScriptRun) -> Result<Verdict> {
         self.load_head()?;
-        let started_at = Instant::now();
-        let result = self.get_sequencer().runner.lock().run_script(&run.script, &run.options);
+        let (options, started_at) = (self.get_sequencer().complete_options(run), Instant::now());
+        let result = self.get_sequencer().runner.lock().run_script(&run.script, &options);
         let result = match result {
             Ok(result) => result,
             Err(interruption) => {
@@ -168,11 +170,12 @@ impl Turn {
             Ok(output) => output,
             Err(error) => return self.propose_entry(Effect::Refusal(error), None),
         };
-        let Some(Changes { page_count, pages, has_more }) = output.changes else {
+        let Some(Changes { page_count, pages, has_more, rowid_changes }) = output.changes else {
             return self.propose_entry(Effect::Unchanged(output.rows), None);
         };
         assert!(!has_more, "a large change is staged");
-        self.propose_commit(self.encode_pages(page_count, &pages), pages, output.rows)
+        let change = PageChange { rowid_changes, ..self.encode_pages(page_count, &pages) };
+        self.propose_commit(change, pages, output.rows)
     }
 
     /// Encodes each of `pages` as a delta against the head if that is small, or whole.
@@ -209,8 +212,11 @@ impl Turn {
         // Pending pages represent neither staged pages nor truncations.
         let is_representable =
             change.staged.is_none() && page_count >= self.head.snapshot.page_count;
-        let decision =
-            self.propose_entry(Effect::Commit { page_count, content, rows }, Some(change))?;
+        let rowid_changes = change.rowid_changes.clone();
+        let decision = self.propose_entry(
+            Effect::Commit { page_count, content, rowid_changes, rows },
+            Some(change),
+        )?;
         let sequencer = self.get_sequencer();
         let applied_count = sequencer.get_applied_count().unwrap_or(0);
         let pending_bytes = {
