@@ -149,7 +149,7 @@ pub fn convert_to_sqlite(value: &Value) -> SqliteValue {
         Value::Integer(integer) => SqliteValue::Integer(integer),
         Value::Real(real) => SqliteValue::Real(real),
         Value::Text(text) => SqliteValue::Text(text),
-        Value::Blob(blob) => SqliteValue::Blob(blob),
+        Value::Blob(bytes) | Value::NonUtf8Text(bytes) => SqliteValue::Blob(bytes),
     }
 }
 

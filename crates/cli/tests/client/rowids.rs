@@ -138,7 +138,7 @@ fn sequential_table_numbers_rows_at_commit_and_refuses_their_placeholders() {
     for mode in QUEUED_MODES {
         let volume = Volume::create(&format!("{JOBS_SQL} {declaration}"));
         let device = volume.create_device();
-        device.pin_query("jobs", ROWID_SQL, &[]).unwrap();
+        device.pin_query("jobs", &lazypage_client::parse_script(ROWID_SQL, &[])).unwrap();
         device.sync().unwrap();
         device.set_offline(true);
         device.queue_sql(INSERT_SQL, mode);
