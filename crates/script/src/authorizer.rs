@@ -96,6 +96,8 @@ pub struct Accesses {
 #[derive(Default)]
 pub struct Authorizer {
     pub is_sandboxed: bool,
+    /// Whether a server must be able to run the current transaction.
+    pub requires_portability: bool,
     /// Set while the runner's own statements, or those inside VACUUM, are compiled.
     pub is_suspended: bool,
     /// Set while a caller's statement is compiled.
@@ -111,7 +113,7 @@ impl Authorizer {
         if matches!(action.code, SQLITE_ATTACH | SQLITE_DETACH) {
             bail!(SqlError, "ATTACH and DETACH are not allowed: a transaction covers one volume");
         }
-        if self.is_sandboxed {
+        if self.is_sandboxed || self.requires_portability {
             check_sandbox_policy(action)?;
         }
         if let Some(accesses) = &mut self.accesses {
@@ -179,13 +181,13 @@ fn creates_temporary_object(&Action { code, database, .. }: &Action<'_>) -> bool
 fn check_sandbox_policy(action: &Action<'_>) -> Result<()> {
     let Action { code, first: name, second, .. } = *action;
     if creates_temporary_object(action) {
-        bail!(SqlError, "temporary objects are not allowed in a script on the server");
+        bail!(SqlError, "a temporary object is allowed only in strict mode");
     }
     if code == SQLITE_PRAGMA && !is_portable_pragma(name, second.is_some()) {
-        bail!(SqlError, "PRAGMA {name} is not allowed in a script on the server; use strict mode");
+        bail!(SqlError, "PRAGMA {name} is allowed only in reads and in strict mode");
     }
     if code == SQLITE_FUNCTION && second == Some("fts3_tokenizer") {
-        bail!(SqlError, "fts3_tokenizer() is not allowed in a script on the server");
+        bail!(SqlError, "fts3_tokenizer() is allowed only in reads and in strict mode");
     }
     Ok(())
 }

@@ -7,8 +7,8 @@
 use std::collections::{HashMap, HashSet};
 
 use lazypage_core::script::{
-    Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource, Rows, Script, Value,
-    convert_to_placeholder,
+    ColumnTag, Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource, Rows, Script,
+    Value, convert_to_placeholder,
 };
 use lazypage_core::{Error, Result};
 
@@ -34,6 +34,8 @@ pub struct RowidAssigner {
     allocator: Option<RowidAllocator>,
     /// Whether this run is the one that commits.
     is_commit: bool,
+    /// Whether it lists the tables that get final ids, since no expectation will cover them.
+    lists_final_tables: bool,
     /// The lowercase names in [`SEQUENTIAL_TABLE`], once they are loaded.
     pub sequential_names: Option<HashSet<String>>,
     /// By root page: the numbers or placeholders that sequential tables have received.
@@ -49,13 +51,23 @@ pub struct RowidAssigner {
 
 impl RowidAssigner {
     pub fn new(script: &Script, options: &RunOptions) -> Self {
-        let sequence =
+        let lists_final_tables = options.mode == RunMode::RecordScript;
+        let mut sequence =
             RowidSequence::from_script(script).filter(|_| options.mode != RunMode::Plain);
+        if let Some(sequence) = sequence.as_mut().filter(|_| options.mode.is_recording()) {
+            sequence.reservation.final_tables.clear();
+        }
         let allocator = options.rowid_allocator.clone().filter(|allocator| {
             let Some(RowidSequence { reservation, .. }) = &sequence else { return false };
             reservation.blocks.is_empty() || reservation.slot == allocator.get_slot()
         });
-        Self { sequence, allocator, is_commit: options.mode == RunMode::Verify, ..Self::default() }
+        Self {
+            sequence,
+            allocator,
+            lists_final_tables,
+            is_commit: options.mode == RunMode::Verify,
+            ..Self::default()
+        }
     }
 
     /// Returns whether SQLite's own rule applies to every table.
@@ -113,6 +125,16 @@ impl RowidAssigner {
         if !is_previous_taken {
             let (row_index, position) = (cursor.row_count, self.first_position + cursor.row_count);
             cursor.row_count += 1;
+            if row_index == 0 && (is_sequential || self.lists_final_tables) {
+                let tag = ColumnTag::from_name(&table.owner);
+                match (is_sequential, sequence.reservation.final_tables.contains(&tag)) {
+                    (true, true) => {
+                        return Err(create_conflict(ConflictKind::RowsChanged, table, None));
+                    }
+                    (false, false) => sequence.reservation.final_tables.push(tag),
+                    _ => {}
+                }
+            }
             if is_sequential && self.is_commit {
                 return Ok(None);
             }
@@ -130,7 +152,7 @@ impl RowidAssigner {
                 && self.is_commit
                 && self.recorded_count.is_none();
             if !is_unclaimed && !is_sequential {
-                return Err(describe_taken_rowid(table, rowid));
+                return Err(create_conflict(ConflictKind::RowidTaken, table, Some(rowid)));
             }
         }
         let mut rowid = match reserved_rowid {
@@ -177,12 +199,16 @@ impl RowidAssigner {
 }
 
 /// The caller of the statement fills in its location.
-fn describe_taken_rowid(table: &Table, rowid: i64) -> Error {
-    let rows = vec![vec![Value::Integer(rowid)]];
+fn create_conflict(kind: ConflictKind, table: &Table, found_rowid: Option<i64>) -> Error {
+    let found = found_rowid.map(|rowid| Rows {
+        columns: vec![table.get_rowid_label().to_owned()],
+        rows: vec![vec![Value::Integer(rowid)]],
+        ..Rows::default()
+    });
     Error::from(Conflict {
-        kind: ConflictKind::RowidTaken,
+        kind,
         table: Some(table.owner.clone()),
-        found: Rows { columns: vec![table.get_rowid_label().to_owned()], rows, ..Rows::default() },
+        found: found.unwrap_or_default(),
         ..Conflict::default()
     })
 }

@@ -98,6 +98,8 @@ impl Transaction {
         };
         transaction.check_settings(script.settings)?;
         session.handle.callbacks.tracker.replace(tracker);
+        session.handle.callbacks.authorizer.borrow_mut().requires_portability =
+            !transaction.is_local;
         session.run_command("BEGIN")?;
         if let Some(token) = &script.based_on {
             verify_read_token(session, token)?;

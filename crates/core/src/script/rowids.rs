@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 
-use super::Script;
+use super::{ColumnTag, Script};
 use crate::{Result, error};
 
 /// The number of distinct slots of a volume.
@@ -81,6 +81,9 @@ pub struct RowidReservation {
     /// Ascending.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub blocks: Vec<Range<u64>>,
+    /// In `script` mode: the name of each table in which the device has shown final ids. The write
+    /// conflicts if one of them has become sequential.
+    pub final_tables: Vec<ColumnTag>,
 }
 
 impl RowidReservation {
@@ -146,7 +149,7 @@ impl RowidSequence {
             Some(last) if last.end == blocks.start => last.end = blocks.end,
             Some(_) => self.reservation.blocks.push(blocks),
             None => {
-                self.reservation = RowidReservation { slot: allocator.slot, blocks: vec![blocks] }
+                (self.reservation.slot, self.reservation.blocks) = (allocator.slot, vec![blocks])
             }
         }
         Ok(())

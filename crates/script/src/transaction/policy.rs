@@ -67,9 +67,6 @@ impl Transaction {
         if verb == Verb::Vacuum && (self.is_sandboxed || self.mode != RunMode::Plain) {
             bail!(SqlError, "VACUUM is allowed only in strict mode");
         }
-        if verb == Verb::Pragma && accesses.is_local_pragma && !self.is_local {
-            bail!(SqlError, "this PRAGMA is allowed only in reads and in strict mode");
-        }
         if accesses.creates_temporary_object && (!self.is_local || self.is_interactive) {
             bail!(
                 SqlError,

@@ -117,14 +117,16 @@ pub fn run_step<'a>(
     let result = run_tracked_statement(session, step, arguments, sink);
     let mut tracker = callbacks.tracker.borrow_mut();
     let digests = tracker.statement.take().map(|statement| statement.digests).unwrap_or_default();
-    let mut effects = result?;
     if let Some(recorder) = &mut tracker.recorder {
-        match (&effects.sql_failure, &step.prepared.accesses.savepoint) {
-            (Some(_), _) if effects.changed_row_count == 0 => recorder.roll_back_statement(),
-            (None, Some((operation, name))) => recorder.handle_savepoint(operation, name),
+        match (&result, &step.prepared.accesses.savepoint) {
+            (Err(_) | Ok(Effects { sql_failure: Some(_), changed_row_count: 0, .. }), _) => {
+                recorder.roll_back_statement()
+            }
+            (_, Some((operation, name))) => recorder.handle_savepoint(operation, name),
             _ => {}
         }
     }
+    let mut effects = result?;
     drop(tracker);
     effects.sample_bytes = digests.iter().map(|digest| digest.sample.get_byte_count()).sum();
     effects.tables = digests.into_iter().map(TableDigest::into_expectation).collect();

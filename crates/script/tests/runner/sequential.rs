@@ -130,3 +130,15 @@ fn declaration_takes_effect_within_its_transaction() {
     device.commit_outbox(&mut server);
     assert_eq!(server.query("SELECT rowid FROM line"), "1");
 }
+
+#[test]
+fn write_that_showed_a_final_id_conflicts_if_its_table_has_become_sequential() {
+    for mode in [RunMode::RecordChecked, RunMode::RecordScript] {
+        let mut server = Volume::create_server(SCHEMA);
+        let mut device = server.create_device();
+        device.queue_write("INSERT INTO line VALUES (1, 'a')", mode);
+        server.query("INSERT INTO lazypage_sequential_table VALUES ('line')");
+        let conflict = expect_conflict(device.upload_outbox(&mut server).remove(0));
+        assert_eq!(conflict.table.as_deref(), Some("line"));
+    }
+}

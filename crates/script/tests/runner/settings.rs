@@ -122,7 +122,11 @@ fn state_that_cannot_travel_is_refused_and_leaves_nothing() {
         "CREATE TRIGGER temp.guard BEFORE UPDATE ON parent BEGIN SELECT RAISE(ABORT, 'no'); END",
     ];
     for mode in [RunMode::Plain, MODES[0], MODES[1]] {
-        let local_cases = ["PRAGMA writable_schema = ON", "PRAGMA auto_vacuum = FULL"];
+        let local_cases = [
+            "PRAGMA writable_schema = ON",
+            "PRAGMA auto_vacuum = FULL",
+            "SELECT * FROM pragma_database_list",
+        ];
         for sql in cases.iter().chain(local_cases.iter().filter(|_| mode != RunMode::Plain)) {
             let error = device.run_script(&create_script(sql), mode).unwrap_err();
             assert_eq!(error.kind, ErrorKind::SqlError, "{sql}: {error}");
