@@ -336,7 +336,6 @@ fn remove_checks(script: Arc<Script>) -> Arc<Script> {
 
 impl Engine {
     /// Records the `strict` write `script` on exactly `view`, without using the network.
-    #[allow(dead_code, reason = "the extension's COMMIT is not built on it yet")]
     pub(crate) fn record_strict_script(
         self: &Arc<Self>,
         view: View,
