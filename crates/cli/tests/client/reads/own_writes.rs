@@ -18,10 +18,11 @@ const FIELD_SQL: &str = "
     CREATE VIRTUAL TABLE search USING fts5(text);
     WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 20000)
     INSERT INTO job SELECT n, 'code' || n, n % 2500, 'scheduled', 0 FROM series;
-    INSERT INTO note SELECT NULL, id, 'created ' || code FROM job;
+    INSERT INTO note SELECT NULL, id, 'created ' || code FROM job ORDER BY id;
     INSERT INTO total SELECT DISTINCT technician, 0 FROM job;
     INSERT INTO search (rowid, text) SELECT id, text FROM note;
-    DELETE FROM note WHERE id > 15000;
+    DELETE FROM note WHERE id > 15000 OR job_id = 11111;
+    DELETE FROM job WHERE id = 11111;
     CREATE TRIGGER add_hours AFTER UPDATE OF hours ON job BEGIN
         UPDATE total SET hours = hours + new.hours - old.hours WHERE technician = new.technician;
     END;
@@ -131,7 +132,7 @@ fn server_decides_a_constraint_that_the_device_cannot_check() {
     let device = create_offline_device(&volume);
     let violations = [
         "INSERT INTO job VALUES (30000, 'code19999', 7, 'urgent', 0)",
-        "UPDATE note SET job_id = 0 WHERE id = 7",
+        "UPDATE note SET job_id = 11111 WHERE id = 7",
     ];
     device.read_value(JOBS_QUERY);
     for sql in violations {
