@@ -1,7 +1,7 @@
 //! A rowid that a device has shown is the one that commits, or its write is reported.
 
 use lazypage_client::{
-    ConflictKind, ErrorKind, MemoryStore, Script, Value, WriteMode, WriteState, parse_script,
+    ConflictKind, ErrorKind, Script, Value, WriteMode, WriteState, parse_script,
 };
 
 use crate::{link::Fault, support::*};
@@ -89,10 +89,10 @@ fn forced_insert_keeps_the_rowid_that_its_blocked_child_names() {
 }
 
 #[test]
-fn ids_increase_on_a_replica_across_its_first_sync_and_restarts() {
+fn ids_increase_on_a_replica_across_syncs_and_restarts() {
     for mode in QUEUED_MODES {
         let volume = Volume::create(JOBS_SQL);
-        let mut device = volume.open_device(MemoryStore::default(), |client| client);
+        let mut device = volume.create_device();
         for number in 0..12 {
             device.queue_sql(&format!("INSERT INTO note (job_id) VALUES ({number})"), mode);
             if number % 3 == 2 {
