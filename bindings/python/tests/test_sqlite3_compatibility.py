@@ -183,6 +183,7 @@ def test_a_function_cannot_reach_the_server_or_its_own_connection(
     connection.create_function("upper", 1, str.lower)
     with pytest.raises(lazypage.OperationalError, match="strict"):
         connection.execute("UPDATE parent SET name = upper(name)")
+    connection.rollback()
     connection.create_function("reenter", 0, connection.commit)
     with pytest.raises(lazypage.OperationalError, match="its own connection"):
         connection.execute("SELECT reenter()")
