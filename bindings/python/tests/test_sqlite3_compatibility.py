@@ -189,6 +189,13 @@ def test_a_function_cannot_reach_the_server_or_its_own_connection(
         connection.execute("SELECT reenter()")
 
 
+def test_explain_does_not_write(create_volume: CreateVolume) -> None:
+    connection = lazypage.connect(create_volume(SCHEMA), "a")
+    for prefix in ("EXPLAIN", "EXPLAIN QUERY PLAN"):
+        assert connection.execute(f"{prefix} DELETE FROM parent WHERE id = 1").fetchall()
+    assert connection.commit() is None
+
+
 def test_vacuum_runs_outside_a_transaction(create_volume: CreateVolume) -> None:
     connection = lazypage.connect(create_volume(SCHEMA), "a")
     connection.execute("CREATE TABLE large AS SELECT zeroblob(100000)")

@@ -183,10 +183,11 @@ fn a_write_based_on_a_changed_read_conflicts_in_every_mode() {
         cli.run_sql("v", "b", "", "UPDATE job SET counter = counter + 1 WHERE id = 2")
             .expect_success();
         cli.run_sql("v", "a", &flags, INCREMENT).expect_success();
+        cli.run_sql("v", "b", "", INCREMENT).expect_success();
         let error = cli.run_sql("v", "a", &flags, INCREMENT).expect_error(5, "Conflict");
         assert_eq!(error["conflict"]["sql"], READ_COUNTER);
     }
-    assert_eq!(read_counter(cli, "b", ""), 3);
+    assert_eq!(read_counter(cli, "b", ""), 6);
 }
 
 #[test]
@@ -364,10 +365,10 @@ fn a_resolution_applies_only_to_the_values_that_were_shown() {
         let sql = format!("UPDATE job SET counter = {value} WHERE id = 1");
         cli.run_sql("v", replica, flags, &sql).expect_success();
     };
-    let show_conflict = |theirs: i64| {
+    let show_conflict = |base: i64, theirs: i64| {
         let conflicts = cli.run_ok("outbox conflicts v --replica a")["conflicts"].take();
         let [conflict] = &conflicts.as_array().unwrap()[..] else { panic!("{conflicts}") };
-        let expected = json!([{ "name": "counter", "base": 0, "mine": 2, "theirs": theirs }]);
+        let expected = json!([{ "name": "counter", "base": base, "mine": 2, "theirs": theirs }]);
         assert_eq!(conflict["rows"][0]["columns"], expected);
         format!("outbox resolve v {} --replica a", conflict["token"])
     };
@@ -375,14 +376,14 @@ fn a_resolution_applies_only_to_the_values_that_were_shown() {
     set_counter("a", "--offline", 2);
     set_counter("b", "", 10);
     cli.run("sync v --replica a").expect_error(5, "Conflict");
-    let command = show_conflict(10);
+    let command = show_conflict(0, 10);
     let text = run_shell(cli, b".conflicts").1;
     assert!(text.contains("job (id = 1)") && text.contains("base 0, mine 2, theirs 10"), "{text}");
 
     set_counter("b", "", 20);
     cli.run(&format!("{command} --keep mine")).expect_error(5, "Conflict");
     assert_eq!(read_counter(cli, "b", ""), 20);
-    cli.run_ok(&format!("{} --keep mine", show_conflict(20)));
+    cli.run_ok(&format!("{} --keep mine", show_conflict(10, 20)));
     assert_eq!(read_counter(cli, "b", ""), 2);
     assert_eq!(list_outbox(cli, "a"), [] as [Value; 0]);
 }
