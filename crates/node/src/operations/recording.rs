@@ -61,7 +61,7 @@ pub async fn record_writes(
         if !base.is_known {
             context.check_may_read(volume_id, base.lsn).await?;
         }
-        record_scripts(context, view, &scripts).await
+        record_scripts(context, view, &scripts, |index| steps[index].1.is_some()).await
     };
     let results = match record.await {
         Err(error) if error.kind == ErrorKind::SnapshotExpired => vec![Err(error); scripts.len()],
@@ -90,15 +90,22 @@ pub async fn record_writes(
     Ok(recordings)
 }
 
-/// Records the expectations of `scripts`, each on top of the earlier ones.
+/// Runs each of `scripts` on top of the earlier ones, and records its write set. It also records the
+/// expectations of those whose index `needs_expectations`.
 async fn record_scripts(
     context: &Context<'_>,
     view: SnapshotView,
     scripts: &[Arc<Script>],
+    needs_expectations: impl Fn(usize) -> bool,
 ) -> Result<Vec<Recording>> {
     let mut session = SqlSession::new(context, view);
-    let (options, mut recordings) = (RunOptions::from(RunMode::RecordChecked), Vec::new());
+    let mut recordings = Vec::new();
     for (index, script) in scripts.iter().enumerate() {
+        let options = if needs_expectations(index) {
+            RunMode::RecordChecked.into()
+        } else {
+            RunOptions { skip_row_guards: true, ..RunMode::RecordScript.into() }
+        };
         let result = session.run_script(script, &options, index + 1 < scripts.len()).await?;
         let recording = result
             .map(|output| output.recorded_script.unwrap_or_else(|| Script::clone(script).into()));

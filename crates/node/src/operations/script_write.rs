@@ -27,7 +27,7 @@ use crate::{
 
 /// After this many warm-ups a script goes to a worker, so that it finishes even if its pages do not
 /// fit the cache together.
-const MAX_WARM_UP_COUNT: u32 = 3;
+const MAX_WARM_UP_COUNT: u32 = 8;
 const CHUNKS_IN_FLIGHT: usize = 8;
 
 /// The limits of an administrator's script under a reservation, which may build an index on the
@@ -109,8 +109,7 @@ impl Writer<'_> {
         if missed_index < session.get_info().page_count {
             session.fetch_page(missed_index).await?;
         }
-        let options =
-            RunOptions { mode: RunMode::Plain, discard_changes: true, ..run.options.clone() };
+        let options = RunOptions { discard_changes: true, ..self.sequencer.complete_options(run) };
         session.run_inline(&run.script, &options).await.map(drop)
     }
 
