@@ -298,7 +298,7 @@ fn the_shell_runs_transactions_and_continues_after_an_error() {
 }
 
 /// The output of `.dump` in SQLite 3.40 for a database with FTS5, with a forward reference.
-const DUMP: &str = include_str!("../fixtures/dump.sql");
+const DUMP: &str = include_str!("../dumps/dump.sql");
 
 #[test]
 fn a_dump_is_restored_with_any_line_ends_and_size() {
