@@ -63,6 +63,25 @@ static void lazypageReportVirtualUpdate(Vdbe *statement, VTable *instance, int a
   }
 }
 
+/* Returns whether a full-text table has the option `name`, whatever its value. */
+static int lazypageHasOption(Table *table, const char *name) {
+  int index, length = sqlite3Strlen30(name);
+  /* The first three arguments are the names of the module, the database and the table. */
+  for (index = 3; index < table->u.vtab.nArg; index++) {
+    const char *argument = table->u.vtab.azArg[index];
+    if (argument == 0 || sqlite3StrNICmp(argument, name, length) != 0) continue;
+    for (argument += length; sqlite3Isspace(*argument);) argument++;
+    if (*argument == '=') return 1;
+  }
+  return 0;
+}
+
+/* Returns whether `table` has no shadow table with `suffix`, although its module can have one. */
+static int lazypageIsExternal(Table *table, const char *suffix) {
+  return sqlite3StrICmp(suffix, "content") == 0 && lazypageHasOption(table, "content") &&
+         !lazypageHasOption(table, "contentless_unindexed");
+}
+
 #define LAZYPAGE_UNIX_EPOCH_MS ((i64)21086676 * 10000000)
 
 /* Returns whether it has set offset_s to this machine's offset from UTC at unix_time_s. */

@@ -37,7 +37,10 @@ pub struct PreparedStatement {
 impl PreparedStatement {
     /// Returns whether a server can run the statement as part of a read token.
     pub fn is_verifiable_query(&self) -> bool {
-        self.compiled.is_read_only && !self.column_tags.is_empty() && !self.accesses.is_local_pragma
+        self.compiled.is_read_only
+            && !self.compiled.is_explain
+            && !self.column_tags.is_empty()
+            && !self.accesses.is_local_pragma
     }
 }
 
@@ -204,12 +207,17 @@ impl Session {
         let authorizer = &self.handle.callbacks.authorizer;
         authorizer.borrow_mut().accesses = Some(Accesses::default());
         let compiled = CompiledStatement::compile(&self.handle, sql);
-        let accesses = authorizer.borrow_mut().accesses.take().unwrap_or_default();
+        let mut accesses = authorizer.borrow_mut().accesses.take().unwrap_or_default();
         let compiled = compiled?;
+        self.has_deferred_foreign_keys |= accesses.defers_foreign_keys.is_some();
+        if compiled.is_explain {
+            // It does none of what it describes, except that a pragma acts when it is compiled.
+            let Accesses { setting, defers_foreign_keys, .. } = accesses;
+            accesses = Accesses { setting, defers_foreign_keys, ..Accesses::default() };
+        }
         let has_order_by = has_order_by(sql)
             || (!compiled.columns.is_empty() && self.reads_ordered_view(&accesses)?);
         let verb = find_verb(sql);
-        self.has_deferred_foreign_keys |= accesses.defers_foreign_keys.is_some();
         // SQLite does not count `PRAGMA journal_mode` as read-only, although it changes no page here.
         let is_write = !compiled.is_read_only
             && !verb.is_transaction_control()
@@ -225,6 +233,7 @@ impl Session {
         });
         // A pragma can take effect while it is compiled.
         if statement.verb != Verb::Pragma
+            && !statement.compiled.is_explain
             && sql.len() + statement.compiled.get_memory_bytes() <= MAX_CACHED_STATEMENT_BYTES
         {
             if self.statements.len() >= MAX_CACHED_STATEMENT_COUNT {

@@ -120,6 +120,7 @@ declare_functions! {
     fn reset(statement: *mut sqlite3_stmt) -> c_int;
     fn step(statement: *mut sqlite3_stmt) -> c_int;
     fn stmt_readonly(statement: *mut sqlite3_stmt) -> c_int;
+    fn stmt_isexplain(statement: *mut sqlite3_stmt) -> c_int;
     fn stmt_status(statement: *mut sqlite3_stmt, counter: c_int, reset: c_int) -> c_int;
     fn clear_bindings(statement: *mut sqlite3_stmt) -> c_int;
     fn bind_parameter_count(statement: *mut sqlite3_stmt) -> c_int;

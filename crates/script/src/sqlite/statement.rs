@@ -21,6 +21,7 @@ pub struct CompiledStatement {
     /// Empty in the sandbox.
     pub declared_types: Vec<Option<String>>,
     pub is_read_only: bool,
+    pub is_explain: bool,
 }
 
 impl CompiledStatement {
@@ -41,6 +42,7 @@ impl CompiledStatement {
                 &mut raw,
                 &mut tail,
             ))?;
+            let is_explain = ffi::stmt_isexplain(raw) != 0;
             let columns = 0..ffi::column_count(raw);
             let get_parameter_name = |position| {
                 read_c_string(ffi::bind_parameter_name(raw, position))
@@ -57,7 +59,8 @@ impl CompiledStatement {
                 declared_types: (columns.filter(|_| !is_sandboxed))
                     .map(|i| read_c_string(ffi::column_decltype(raw, i)).map(Into::into))
                     .collect(),
-                is_read_only: ffi::stmt_readonly(raw) != 0,
+                is_read_only: ffi::stmt_readonly(raw) != 0 || is_explain,
+                is_explain,
             };
             (statement, tail.offset_from_unsigned(sql.as_ptr()))
         };

@@ -227,3 +227,25 @@ fn delete_conflicts_only_with_a_value_other_than_the_default_of_an_added_column(
         );
     }
 }
+
+#[test]
+fn external_content_table_may_have_the_name_of_a_shadow_table() {
+    let create_table = "CREATE TABLE search_content (body)";
+    for module in ["fts5", "fts4"] {
+        let create_index =
+            format!("CREATE VIRTUAL TABLE search USING {module}(body, content=search_content)");
+        for schema in
+            [format!("{create_table}; {create_index}"), format!("{create_index}; {create_table}")]
+        {
+            let mut server = Volume::create_server(&schema);
+            let mut device = server.create_device();
+            device
+                .queue_write("INSERT INTO search_content VALUES ('mine')", RunMode::RecordChecked);
+            device.queue_write("DELETE FROM search_content", RunMode::RecordChecked);
+            server.query("INSERT INTO search_content VALUES ('theirs')");
+            let results = device.upload_outbox(&mut server);
+            assert!(results[0].is_ok() && results[1].is_err(), "{schema}");
+            assert!(server.run_sql("DELETE FROM search_docsize").is_err());
+        }
+    }
+}

@@ -233,3 +233,13 @@ fn connection_settings_are_neither_writes_nor_part_of_a_read_token() {
         device.read_rows("PRAGMA cache_size; PRAGMA user_version; PRAGMA journal_mode");
     assert_eq!((rows.as_str(), token.queries.len()), ("'delete'", 1));
 }
+
+#[test]
+fn explain_of_a_write_is_a_read() {
+    let mut volume = Volume::create(ITEMS);
+    let options = RunOptions { deny_writes: true, deny_ddl: true, ..RunOptions::default() };
+    for sql in ["EXPLAIN QUERY PLAN DELETE FROM item WHERE id = 1", "EXPLAIN DROP TABLE item"] {
+        let execution = volume.run_script(&create_script(sql), &options).unwrap();
+        assert!(!execution.is_write && !execution.rows.rows.is_empty(), "{sql}");
+    }
+}
