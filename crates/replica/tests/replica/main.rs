@@ -1,6 +1,8 @@
 //! Tests of the replica's logic, with frames built by hand.
 
 mod outbox;
+mod server;
+mod simulation;
 mod staging;
 mod storage;
 mod support;
