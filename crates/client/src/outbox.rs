@@ -2,7 +2,7 @@
 
 use lazypage_core::{
     Error, ErrorKind, Outcome, Result, TransactionId,
-    script::Script,
+    script::{Script, Value},
     wire::{Frame, Operation, WriteRef},
 };
 use lazypage_replica::{
@@ -50,6 +50,8 @@ pub struct OutboxWrite {
     /// Its SQL and parameters. A write of raw pages has none. A parameter of 16 KiB or more is
     /// NULL here: [`Replica::read_write_script`] returns it.
     pub script: Option<Script>,
+    /// The table and key of each row that its statements changed on the device, up to 1,000.
+    pub changed_rows: Vec<(String, Vec<(String, Value)>)>,
     /// How much of it the servers have stored.
     pub progress: UploadProgress,
 }
@@ -68,12 +70,15 @@ fn get_write_state(entry: &OutboxEntry) -> Option<WriteState> {
 }
 
 fn describe_entry(state: &ReplicaState, entry: &OutboxEntry) -> Option<OutboxWrite> {
+    let script = state.load_script_skeleton(entry).ok().flatten();
+    let changes = script.iter().flat_map(|script| &script.write_set.row_changes);
     Some(OutboxWrite {
         transaction_id: entry.get_id(),
         state: get_write_state(entry)?,
         error: entry.get_error().cloned(),
         mode: entry.mode,
-        script: state.load_script_skeleton(entry).ok().flatten().map(|script| script.to_wire()),
+        script: script.as_ref().map(Script::to_wire),
+        changed_rows: changes.map(|change| (change.table.clone(), change.key.clone())).collect(),
         progress: entry.get_progress(),
     })
 }

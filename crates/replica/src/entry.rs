@@ -92,6 +92,8 @@ pub struct OutboxEntry {
     pub is_opaque: bool,
     /// Whether it may name a provisional rowid of release 0.1.0, so that only force applies it.
     pub(crate) names_void_rowid: bool,
+    /// Whether it was queued again while its cancellation may have been on its way.
+    pub(crate) may_be_cancelled: bool,
     /// The bytes that the servers have staged, as last acknowledged.
     pub(crate) staged_bytes: u64,
     pub(crate) footprint: Footprint,
@@ -134,6 +136,7 @@ impl OutboxEntry {
             byte_count: 0,
             is_opaque: false,
             names_void_rowid: false,
+            may_be_cancelled: false,
             staged_bytes: 0,
             footprint: Footprint::default(),
             stored_script: None,

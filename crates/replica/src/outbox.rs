@@ -327,6 +327,8 @@ impl ReplicaState {
         };
         let Some(entry) = self.find_entry(id) else { return };
         let (error, is_discarded) = (error.clone(), entry.state == EntryState::Discarding);
+        let is_late_cancellation =
+            entry.may_be_cancelled && entry.is_queued() && error.kind == ErrorKind::Blocked;
         if is_rowid_collision(&error) {
             self.block_entries_after(id);
             self.ledger.append_change(Change::SlotOwnerChosen(None));
@@ -337,6 +339,10 @@ impl ReplicaState {
         });
         self.cancel_dependents(id);
         self.outcomes.push((id, Outcome::Refused(error)));
+        if is_late_cancellation {
+            // The application has released it. After a failure it stays blocked, and is reported.
+            let _ = self.retry_entry(id, false);
+        }
     }
 
     /// Makes every later undecided entry require `id`, since any of them may name its rowids.

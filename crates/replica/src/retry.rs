@@ -135,10 +135,12 @@ impl ReplicaState {
         id: TransactionId,
         mut replacement: OutboxEntry,
     ) -> Result<()> {
-        if self.get_entry(id)?.is_live() {
+        let (previous, new_id) = (self.get_entry(id)?, replacement.get_id());
+        if previous.is_live() {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
-        let new_id = replacement.get_id();
+        replacement.may_be_cancelled = new_id == id
+            && (previous.may_be_cancelled || previous.is_sent && previous.is_undecided());
         // An earlier retry of a write with the same supplied id may still be in the outbox.
         replacement.is_sent |= self.find_entry(new_id).is_some_and(|entry| entry.is_sent);
         let mut changes = vec![Change::EntryRemoved(id)];

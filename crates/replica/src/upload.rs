@@ -125,8 +125,9 @@ impl ReplicaState {
             return obstacle.unwrap_or(UploadStep::Done);
         }
         let in_flight_bytes: usize = earlier.iter().map(|it| it.count_exchange_bytes()).sum();
-        // `StaleSnapshot` leaves no record that a later request could wait for.
-        if earlier.iter().any(|entry| entry.pages.is_some())
+        // `StaleSnapshot` leaves no record that a later request could wait for, and the record of an
+        // old cancellation does not say that the writes before it are decided.
+        if earlier.iter().any(|entry| entry.pages.is_some() || entry.may_be_cancelled)
             || in_flight_bytes > MAX_IN_FLIGHT_BYTES
             || earlier.len() + batch.len() > MAX_IN_FLIGHT_WRITE_COUNT
         {

@@ -50,6 +50,9 @@ pub fn convert_outbox_write(write: &OutboxWrite) -> Json {
     json["state"] = write.state.as_str().into();
     json["mode"] = format!("{:?}", write.mode).to_lowercase().into();
     json["statements"] = statements.map(|statement| statement.sql.as_str()).collect();
+    let convert_row =
+        |(table, key): &(String, Vec<_>)| json!({ "table": table, "key": convert_key(key) });
+    json["changed_rows"] = write.changed_rows.iter().map(convert_row).collect();
     json["progress"] = convert_upload_progress(write.progress);
     json["script"] = write.script.as_ref().map(convert_script).into();
     json
@@ -61,6 +64,10 @@ pub fn convert_upload_progress(progress: UploadProgress) -> Json {
     json!({ "sent_bytes": sent_bytes, "total_bytes": total_bytes })
 }
 
+fn convert_key(key: &[(String, crate::Value)]) -> Json {
+    key.iter().map(|(name, value)| (name, convert_value(value))).collect()
+}
+
 fn convert_row_conflict(row: &RowConflict) -> Json {
     let RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns } = row;
     let columns = columns.iter().map(|ColumnConflict { name, base, mine, theirs }| {
@@ -69,7 +76,7 @@ fn convert_row_conflict(row: &RowConflict) -> Json {
     });
     json!({
         "table": table,
-        "key": key.iter().map(|(name, value)| (name, convert_value(value))).collect::<Json>(),
+        "key": convert_key(key),
         "is_deleted_by_me": is_deleted_by_me,
         "is_deleted_by_them": is_deleted_by_them,
         "columns": columns.collect::<Json>(),
@@ -176,6 +183,7 @@ pub fn describe_status(replica: &Replica) -> Json {
         "queued_write_count": queued_write_count,
         "refused_write_count": refused_write_count,
         "is_offline": is_offline,
+        "upload_progress": convert_upload_progress(replica.get_upload_progress()),
     });
     add_statistics(json, replica.get_statistics())
 }
