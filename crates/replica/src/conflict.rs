@@ -9,7 +9,7 @@ use std::{fmt, str::FromStr};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Result, TransactionId, bail, error,
-    script::{RowChange, RowChangeKind, Statement, Value},
+    script::{RowChange, RowChangeKind, Script, Statement, Value, tokens::tokenize},
 };
 pub use resolution::Resolution;
 use serde::Serialize;
@@ -198,6 +198,21 @@ impl ConflictAnalysis {
     }
 }
 
+/// Removes from each update the unchanged columns that its statement does not name. A recording
+/// also lists those that a trigger assigns.
+fn remove_unassigned_columns(script: &mut Script) {
+    let changes = script.write_set.row_changes.iter_mut();
+    for change in changes.filter(|change| change.kind == RowChangeKind::Update) {
+        let statement = script.statements.get(change.statement_index as usize);
+        let sql = statement.map_or("", |statement| &statement.sql);
+        let is_named = |name: &str| {
+            let mut words = tokenize(sql).map(|it| it.text.trim_matches(['"', '`', '[', ']']));
+            words.any(|word| word.eq_ignore_ascii_case(name))
+        };
+        change.columns.retain(|(name, old, new)| old != new || is_named(name));
+    }
+}
+
 /// Returns the error of `entry`, if another device's commit has caused its refusal.
 fn find_conflict_error(entry: &OutboxEntry) -> Option<&Error> {
     let EntryState::Refused { error, .. } = &entry.state else { return None };
@@ -227,7 +242,8 @@ impl ReplicaState {
         // The row that has taken a rowid is not another version of this device's row.
         for write_id in [id].into_iter().chain(blocked_ids).filter(|_| !is_rowid_collision(error)) {
             let script = self.load_script_skeleton(self.get_entry(write_id)?)?;
-            let script = script.unwrap_or_default();
+            let mut script = script.unwrap_or_default();
+            remove_unassigned_columns(&mut script);
             let changes = script.write_set.row_changes.iter();
             for change in changes.filter(|change| find_native_rowid(&script, change).is_none()) {
                 analysis.add_change(change.clone(), write_id == id);

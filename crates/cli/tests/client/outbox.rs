@@ -135,7 +135,7 @@ fn write_without_resident_pages_is_checked_against_the_snapshot_it_was_queued_on
     for job_id in [1000, 2000, 2000] {
         device.execute(&format_increment(job_id), &[], &WriteOptions::default()).unwrap();
     }
-    assert_eq!(device.query(STATUS_SQL, &[]).unwrap().view.missing_write_count, 3);
+    assert_eq!(device.query(STATUS_SQL, &[]).unwrap_err().kind, ErrorKind::NotResident);
     volume.commit_sql(&format_increment(1000));
 
     let device = volume.copy_device(&device);

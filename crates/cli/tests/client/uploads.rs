@@ -16,8 +16,8 @@ use lazypage_core::{Access, Digest, wire::Operation};
 
 use crate::{link::Fault, support::*};
 
-const PHOTO_SQL: &str = "UPDATE job SET status = 'seen' WHERE id = 1; \
-                         INSERT INTO note (job_id, text) VALUES (1, ?1)";
+const PHOTO_SQL: &str = "UPDATE job SET status = 'seen', detail = ?1 WHERE id = 1";
+const READ_PHOTO_SQL: &str = "SELECT detail FROM job WHERE id = 1";
 
 /// Returns incompressible bytes.
 fn create_photo(byte_count: usize) -> Vec<u8> {
@@ -55,7 +55,7 @@ fn photo_is_uploaded_once_across_cut_wakes_and_a_conflict() {
     let script = parse_script(PHOTO_SQL, params![&photo[..]]);
     let id = device.queue_script(&script, &WriteOptions::default()).unwrap().get_transaction_id();
     let stored = device.read_write_script(id.unwrap()).unwrap().unwrap();
-    assert_eq!(stored.statements[1].parameters, [Value::from(&photo[..])]);
+    assert_eq!(stored.statements[0].parameters, [Value::from(&photo[..])]);
     volume.commit_sql("UPDATE job SET status = 'moved' WHERE id = 1");
 
     let (mut staged_bytes, mut progress) = (0, Vec::new());
@@ -81,7 +81,7 @@ fn photo_is_uploaded_once_across_cut_wakes_and_a_conflict() {
     device.resolve_conflict(&conflict.token, &lazypage_client::Resolution::KeepMine).unwrap();
     assert_eq!(device.sync().unwrap().committed.len(), 1);
     assert_eq!(count_staged_bytes(&device), 0);
-    assert_eq!(volume.create_device().read_value("SELECT text FROM note"), photo.into());
+    assert_eq!(volume.create_device().read_value(READ_PHOTO_SQL), photo.into());
 }
 
 #[test]
@@ -93,8 +93,11 @@ fn strict_photo_is_not_uploaded_again_after_a_stale_base() {
     let result = device.execute(PHOTO_SQL, params![&photo[..]], &options).unwrap();
     assert_eq!(result.attempt_count, 2);
     assert!(result.statistics.bytes_up < 1_200_000, "{:?}", result.statistics);
-    assert_eq!(volume.read_verified("SELECT length(text) FROM note"), 1_000_000.into());
-    assert_eq!(volume.create_device().read_value("SELECT text FROM note"), photo.into());
+    assert_eq!(
+        volume.read_verified("SELECT length(detail) FROM job WHERE id = 1"),
+        1_000_000.into()
+    );
+    assert_eq!(volume.create_device().read_value(READ_PHOTO_SQL), photo.into());
 }
 
 #[test]
@@ -130,7 +133,7 @@ fn later_write_commits_before_a_background_photo() {
     let photo = device.submit_script(&script, &options).unwrap();
     let edit = device.execute(&format_increment(2), &[], &create_options(WriteMode::Checked));
     assert_eq!(edit.unwrap().lsn, 2);
-    assert_eq!(device.read_value("SELECT length(text) FROM note"), 100_000.into());
+    assert_eq!(device.read_value("SELECT length(detail) FROM job WHERE id = 1"), 100_000.into());
 
     device.set_offline(true);
     device.link.set_fault(Fault::None);

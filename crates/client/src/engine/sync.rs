@@ -63,6 +63,7 @@ impl Engine {
         if shared.state.has_commit_without_local_run() && !shared.is_offline {
             drop(shared);
             self.try_sync_briefly();
+            self.lock().record_read();
         }
     }
 

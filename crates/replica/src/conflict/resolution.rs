@@ -10,7 +10,9 @@ use lazypage_core::{
     script::{ConflictKind, RowChange, RowChangeKind, Script, Statement, Value, tokens::tokenize},
 };
 
-use super::{RowConflict, WriteConflict, format_condition, quote_identifier};
+use super::{
+    RowConflict, WriteConflict, format_condition, quote_identifier, remove_unassigned_columns,
+};
 use crate::{OutboxEntry, ReplicaState, WriteMode, dependencies::find_native_rowid};
 
 /// Which values a conflict ends with. The other changes of the same writes are kept.
@@ -112,6 +114,7 @@ impl Rewriter<'_> {
     /// Returns `script` without its read token and the expectations of its reads. The statement
     /// `failed_index`, and those that change a conflicting row, are rewritten.
     fn rewrite_script(&mut self, mut script: Script, failed_index: Option<u32>) -> Result<Script> {
+        remove_unassigned_columns(&mut script);
         let all_changes = std::mem::take(&mut script.write_set.row_changes);
         script.based_on = None;
         for (index, mut statement) in (0..).zip(std::mem::take(&mut script.statements)) {
@@ -206,9 +209,11 @@ impl ReplicaState {
         {
             return Ok(Replacement::Nothing);
         }
-        let Some(skeleton) = self.load_script_skeleton(entry)?.filter(|_| entry.is_recorded) else {
+        let Some(mut skeleton) = self.load_script_skeleton(entry)?.filter(|_| entry.is_recorded)
+        else {
             return Ok(Replacement::Retry);
         };
+        remove_unassigned_columns(&mut skeleton);
         let cause = conflict.error.conflict.as_deref().filter(|_| is_refused_write);
         let mut changes = skeleton.write_set.row_changes.iter();
         if cause.is_none() && !changes.any(|change| rewriter.changes_conflicting_row(change)) {

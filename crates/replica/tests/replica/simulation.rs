@@ -67,7 +67,9 @@ struct Simulation {
     replies: Vec<(CallId, VecDeque<Frame>)>,
     /// For each write by its number, its key and whether it is a background write.
     writes: Vec<(u64, bool)>,
-    /// The numbers of the writes that have failed, and so commit after later ones.
+    /// For each write, its first sequence.
+    sequences: Vec<u64>,
+    /// The numbers of the writes that were queued again, and so commit after later ones.
     reordered_numbers: Vec<u8>,
 }
 
@@ -78,6 +80,8 @@ impl Simulation {
         let mut entry = create_script_entry(number, script);
         entry.is_background = is_background;
         self.driver.device.state.enqueue_entry(entry).unwrap();
+        self.sequences
+            .push(self.driver.device.state.find_entry(create_id(number)).unwrap().sequence);
         self.writes.push((key, is_background));
     }
 
@@ -139,8 +143,10 @@ impl Simulation {
     /// write that has not failed.
     fn check_view(&mut self) {
         let state = &self.driver.device.state;
-        let failed = state.iterate_entries().filter(|entry| !entry.is_live());
-        self.reordered_numbers.extend(failed.map(|entry| entry.digest.0[0]));
+        let is_requeued =
+            |entry: &&OutboxEntry| entry.sequence != self.sequences[usize::from(entry.digest.0[0])];
+        self.reordered_numbers
+            .extend(state.iterate_entries().filter(is_requeued).map(|entry| entry.digest.0[0]));
         let included_count = state.get_lsn().unwrap().saturating_sub(2) as usize;
         let included = &self.server.list_commit_numbers()[..included_count];
         for number in 0..self.writes.len() as u8 {
@@ -175,6 +181,7 @@ impl Simulation {
             }
             for (id, frames) in std::mem::take(&mut self.replies) {
                 self.driver.send_reply(id, frames);
+                self.check_view();
             }
         }
         panic!(
@@ -197,6 +204,7 @@ proptest! {
             requests: Vec::new(),
             replies: Vec::new(),
             writes: Vec::new(),
+            sequences: Vec::new(),
             reordered_numbers: Vec::new(),
         };
         steps.into_iter().for_each(|step| simulation.run_step(step));
