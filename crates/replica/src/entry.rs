@@ -87,8 +87,8 @@ pub struct OutboxEntry {
     pub is_reported: bool,
     /// The bytes to upload for it.
     pub byte_count: usize,
-    /// Whether release 0.1.0 has sent it, so that a run on the device may insert other rowids than
-    /// its commit. Reads must treat it as a write that cannot run on the device.
+    /// Whether reads must treat it as a write that cannot run on the device. Either the snapshot may
+    /// already include it, or release 0.1.0 has sent it and its commit may have other rowids.
     pub is_opaque: bool,
     /// Whether it may name a provisional rowid of release 0.1.0, so that only force applies it.
     pub(crate) names_void_rowid: bool,

@@ -98,6 +98,7 @@ impl ReplicaState {
             ..entry.clone()
         };
         retry.is_sent &= retry.get_id() == id;
+        retry.is_opaque |= matches!(entry.state, EntryState::Unknown(_));
         retry.is_opaque &= retry.get_id() == id;
         if is_forced {
             let Some(script) = &mut retry.new_script else {

@@ -154,7 +154,7 @@ impl Simulation {
             let is_included = included.contains(&number);
             assert!(is_included || entry.is_some(), "write {number} was dropped");
             assert!(
-                !(is_included && entry.is_some_and(OutboxEntry::is_live)),
+                !(is_included && entry.is_some_and(|it| it.is_live() && !it.is_opaque)),
                 "write {number} is shown twice"
             );
         }
