@@ -22,7 +22,9 @@ fn build_journal(version: u8, payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
     journal
 }
 
-libfuzzer_sys::fuzz_target!(|input: (bool, Vec<&[u8]>, Vec<&[u8]>, &[u8])| {
+type Payloads<'a> = Vec<&'a [u8]>;
+
+libfuzzer_sys::fuzz_target!(|input: (bool, Payloads, Payloads, &[u8])| {
     let (is_version_1, state_prefixes, index_payloads, raw_bytes) = input;
     let version = if is_version_1 { 1 } else { 2 };
     // Zeros complete the remaining fields of a record, and the decoder ignores trailing bytes.

@@ -5,6 +5,12 @@
 #[path = "../../crates/client/src/admin/resume_file.rs"]
 mod resume_file;
 
+#[allow(dead_code)]
+#[path = "../../crates/client/src/file_store"]
+mod file_store {
+    pub mod system;
+}
+
 use lazypage_core::PageSize;
 use resume_file::ResumeFile;
 

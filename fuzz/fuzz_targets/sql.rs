@@ -1,7 +1,7 @@
 //! SQL lexing and splitting: tokens are ordered substrings, and splitting is idempotent.
 #![no_main]
 
-use lazypage_core::script::tokens::{find_integer_literals, tokenize};
+use lazypage_core::script::tokens::tokenize;
 use lazypage_script::{find_verb, is_complete_sql, may_write, split_statements};
 
 libfuzzer_sys::fuzz_target!(|sql: &str| {
@@ -15,6 +15,6 @@ libfuzzer_sys::fuzz_target!(|sql: &str| {
         assert_eq!(split_statements(statement), [statement]);
         _ = (find_verb(statement), may_write(statement));
     }
-    _ = (is_complete_sql(sql), find_integer_literals(sql).count());
+    _ = is_complete_sql(sql);
     _ = lazypage_client::parse_script(sql, &[]);
 });

@@ -7,6 +7,12 @@ mod admin {
     pub mod sqlite_file;
 }
 
+#[allow(dead_code)]
+#[path = "../../crates/client/src/file_store"]
+mod file_store {
+    pub mod system;
+}
+
 use std::{fs, path::Path, time::Duration};
 
 use admin::sqlite_file::SqliteFile;
