@@ -2,8 +2,8 @@
 //!
 //! The file bounds the memory of a view, and saves a replay after reopening. It can always be
 //! rebuilt from the outbox, so any damage only discards it. Its layout is a header, then batches.
-//! A batch is some pages followed by their index, which links to the index of the previous batch.
-//! Batches are immutable. The header names the last one, and is written after an fsync.
+//! A batch is an index, which links to that of the previous batch, and then its pages in ascending
+//! order, each followed by a checksum. Batches are immutable. The header names the last one, and is written after an fsync.
 
 use std::{
     collections::BTreeMap,
@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes};
-use lazypage_core::{PageIndex, Result, SnapshotId, bail, page::compute_checksum};
+use lazypage_core::{PageIndex, PageSet, Result, SnapshotId, bail, page::compute_checksum};
 use lazypage_replica::DeviceFile;
 
 use super::Progress;
@@ -22,12 +22,13 @@ use super::Progress;
 /// Changes with the layout, and with the meaning of a partial write's pages.
 const FORMAT: &[u8; 16] = b"lazypage view 1\0";
 const HEADER_BYTES: usize = 128;
+const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// The page bytes that a view keeps in memory.
-const MAX_RECENT_BYTES: usize = 4 << 20;
+const MAX_RECENT_BYTES: usize = 2 << 20;
 /// The writes that are replayed after reopening.
 const MAX_UNSAVED_ENTRY_COUNT: usize = 64;
 
-/// A range of the file, and the checksum of its content.
+/// The position of a batch's index, and the checksum of its content.
 #[derive(Clone, Copy, Default)]
 struct Extent {
     offset: u64,
@@ -47,9 +48,14 @@ impl Extent {
         Some(Self { offset, length, checksum: bytes.try_get_u64().ok()? })
     }
 
-    fn describe(offset: u64, content: &[u8]) -> Self {
-        Self { offset, length: content.len() as u32, checksum: compute_checksum(content) }
+    fn get_end(&self) -> u64 {
+        self.offset.saturating_add(self.length.into())
     }
+}
+
+struct Batch {
+    index: Extent,
+    pages: PageSet,
 }
 
 /// The file that all views of a replica share.
@@ -68,14 +74,10 @@ impl ViewFile {
     /// Empties the file, unless a view refers to it.
     pub fn reclaim_space(file: &mut Arc<Self>) {
         let Some(Self { file, length, is_damaged }) = Arc::get_mut(file) else { return };
-        if *length.get_mut() > HEADER_BYTES as u64 && file.truncate(0).is_ok() {
+        // Without the fsync, the old header could come back and name pages of a later view.
+        if *length.get_mut() > HEADER_BYTES as u64 && file.truncate(0).and(file.sync()).is_ok() {
             (*length, *is_damaged) = ((HEADER_BYTES as u64).into(), false.into());
         }
-    }
-
-    fn read_extent(&self, extent: Extent, content: &mut [u8]) -> bool {
-        self.file.read_at(extent.offset, content).is_ok()
-            && compute_checksum(content) == extent.checksum
     }
 }
 
@@ -91,16 +93,16 @@ pub(crate) struct ReplayedPages {
     /// Pages past it may remain here. SQLite writes such a page before it reads it again.
     page_count: u32,
     recent: BTreeMap<PageIndex, Bytes>,
-    stored: Arc<BTreeMap<PageIndex, Extent>>,
-    last_index: Extent,
+    /// Oldest first.
+    batches: Arc<Vec<Arc<Batch>>>,
     /// The progress that the header was last written for, unless a batch has followed.
     saved_entry_count: Option<usize>,
 }
 
 impl ReplayedPages {
     pub fn new(file: Arc<ViewFile>, page_count: u32) -> Self {
-        let (recent, stored, last_index) = Default::default();
-        Self { file, page_count, recent, stored, last_index, saved_entry_count: Some(0) }
+        let (recent, batches) = Default::default();
+        Self { file, page_count, recent, batches, saved_entry_count: Some(0) }
     }
 
     /// Returns what was last saved, if it is intact, belongs to `snapshot` and `is_usable`.
@@ -130,21 +132,21 @@ impl ReplayedPages {
         };
         let progress = Some(progress).filter(is_usable)?;
         let mut pages = Self::new(file.clone(), fields.get_u32());
-        pages.last_index = Extent::decode(&mut fields)?;
         pages.saved_entry_count = Some(progress.get_entry_count());
-        let (mut extent, mut end, mut stored) = (pages.last_index, file_length, Vec::new());
+        let (mut extent, mut end, mut batches) =
+            (Extent::decode(&mut fields)?, file_length, Vec::new());
         while extent.length > 0 {
-            extent.offset.checked_add(extent.length.into()).filter(|&it| it <= end)?;
-            let mut index = vec![0; extent.length as usize];
-            file.read_extent(extent, &mut index).then_some(())?;
-            let mut fields = &index[..];
-            (end, extent) = (extent.offset, Extent::decode(&mut fields)?);
-            while let Ok(page_index) = fields.try_get_u32() {
-                stored.push((page_index, Extent::decode(&mut fields)?));
-            }
+            let mut index = (extent.get_end() <= end).then(|| vec![0; extent.length as usize])?;
+            file.file.read_at(extent.offset, &mut index).ok()?;
+            let mut fields =
+                Some(&index[..]).filter(|it| compute_checksum(it) == extent.checksum)?;
+            let previous = Extent::decode(&mut fields)?;
+            let pages = std::iter::from_fn(|| fields.try_get_u32().ok()).collect();
+            batches.push(Arc::new(Batch { index: extent, pages }));
+            (end, extent) = (extent.offset, previous);
         }
-        // Of equal keys, the map keeps the last one, which is the newest.
-        pages.stored = Arc::new(stored.into_iter().rev().collect());
+        batches.reverse();
+        pages.batches = Arc::new(batches);
         Some((pages, progress))
     }
 
@@ -158,7 +160,7 @@ impl ReplayedPages {
 
     /// Returns whether it has pages in a file that has failed a read.
     pub fn is_damaged(&self) -> bool {
-        !self.stored.is_empty() && self.file.is_damaged.load(Ordering::Relaxed)
+        !self.batches.is_empty() && self.file.is_damaged.load(Ordering::Relaxed)
     }
 
     /// Reads the page into `page`. Returns `false` if no replayed write has written it.
@@ -167,8 +169,15 @@ impl ReplayedPages {
             page.copy_from_slice(content);
             return Ok(true);
         }
-        let Some(&extent) = self.stored.get(&index) else { return Ok(false) };
-        if !self.file.read_extent(extent, page) {
+        let Some(batch) = self.batches.iter().rfind(|batch| batch.pages.contains(index)) else {
+            return Ok(false);
+        };
+        let mut stored = vec![0; page.len() + CHECKSUM_BYTES];
+        let offset = batch.index.get_end() + (batch.pages.rank(index) - 1) * stored.len() as u64;
+        let is_read = self.file.file.read_at(offset, &mut stored).is_ok();
+        let (content, checksum) = stored.split_at(page.len());
+        page.copy_from_slice(content);
+        if !is_read || compute_checksum(page).to_be_bytes() != checksum {
             self.file.is_damaged.store(true, Ordering::Relaxed);
             bail!(NotResident, "page {index} in the file view is damaged, and will be rebuilt");
         }
@@ -183,25 +192,25 @@ impl ReplayedPages {
         Ok(())
     }
 
+    fn get_last_index(&self) -> Extent {
+        self.batches.last().map(|batch| batch.index).unwrap_or_default()
+    }
+
     fn write_batch(&mut self) -> Result<()> {
-        const EXTENT_BYTES: usize = 20;
-        let page_bytes: usize = self.recent.values().map(Bytes::len).sum();
-        let length = page_bytes + EXTENT_BYTES + self.recent.len() * (4 + EXTENT_BYTES);
-        let start = self.file.length.fetch_add(length as u64, Ordering::Relaxed);
-        let (mut batch, mut extents) = (Vec::with_capacity(length), Vec::new());
-        for (&index, page) in &self.recent {
-            extents.push((index, Extent::describe(start + batch.len() as u64, page)));
-            batch.put_slice(page);
+        let mut bytes = Vec::new();
+        self.get_last_index().encode(&mut bytes);
+        self.recent.keys().for_each(|&index| bytes.put_u32(index));
+        let (length, checksum) = (bytes.len() as u32, compute_checksum(&bytes));
+        bytes.reserve_exact(self.recent.values().map(|page| page.len() + CHECKSUM_BYTES).sum());
+        for page in self.recent.values() {
+            bytes.put_slice(page);
+            bytes.put_u64(compute_checksum(page));
         }
-        self.last_index.encode(&mut batch);
-        for (index, extent) in &extents {
-            batch.put_u32(*index);
-            extent.encode(&mut batch);
-        }
-        assert_eq!(batch.len(), length);
-        self.file.file.write_at(start, &batch)?;
-        self.last_index = Extent::describe(start + page_bytes as u64, &batch[page_bytes..]);
-        Arc::make_mut(&mut self.stored).extend(extents);
+        let offset = self.file.length.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.file.file.write_at(offset, &bytes)?;
+        let pages = self.recent.keys().copied().collect();
+        let batch = Batch { index: Extent { offset, length, checksum }, pages };
+        Arc::make_mut(&mut self.batches).push(Arc::new(batch));
         self.recent.clear();
         self.saved_entry_count = None;
         Ok(())
@@ -226,8 +235,8 @@ impl ReplayedPages {
         let flags = [progress.is_partial, progress.is_unreadable, progress.has_assumed_outcome];
         header.extend(flags.map(u8::from));
         header.put_u32(self.page_count);
-        self.last_index.encode(&mut header);
-        header.resize(HEADER_BYTES - size_of::<u64>(), 0);
+        self.get_last_index().encode(&mut header);
+        header.resize(HEADER_BYTES - CHECKSUM_BYTES, 0);
         header.put_u64(compute_checksum(&header));
         self.file.file.write_at(0, &header)
     }
