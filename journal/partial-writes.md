@@ -65,6 +65,9 @@ as many as the query reads. It also keeps the right edge of each b-tree that the
   transaction has already shown its rowids by then. The skip is therefore inside the statement.
 - With a leaf for each new row, right edges seemed unnecessary. The write does not need them, but
   the pinned query does: a join looks for the notes of a new job at the end of `note_by_job`.
+- A replay first dropped the write's expectations, so that it would show until it was refused. The
+  stress test then read a counter of 16 beside an increment numbered 19: a state that can never
+  commit. A replay now verifies them, and a write that fails makes its tables unknown.
 - The first test schema declared `job_id` without a type. The join could not use its index, the pin
   held the whole table, and only 289 pages were missing. The test now asserts how many are.
 

@@ -167,7 +167,16 @@ impl Replica {
         attempt: &Attempt,
     ) -> Result<Option<(Session, Execution)>> {
         if attempt.mode == WriteMode::Script && attempt.is_online {
-            return Ok(None);
+            // Only a run gives the token that a correction on the same screen is based on. The
+            // server decides whether the write fails.
+            let run_script = |view| {
+                let mut session = self.open_write_session(view, attempt, false)?;
+                let execution =
+                    session.run_script(script, attempt.get_run_options(self, script))?;
+                Ok((session, execution))
+            };
+            let token = script.based_on.as_ref();
+            return Ok(token.and_then(|_| self.engine.open_view().and_then(run_script).ok()));
         }
         self.prepare_snapshot(Some(script), attempt)?;
         // The server can record a checked write in the exchange that commits it, which saves the

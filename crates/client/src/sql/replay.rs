@@ -1,8 +1,8 @@
 //! Builds the view with the device's unconfirmed writes, by running them on the snapshot.
 //!
 //! A replay uses only resident pages, and leaves out what it can do without
-//! (`journal/partial-writes.md`). If a write cannot run, the tables that it may change become
-//! unreadable. A transaction that needs such a part fails with `NotResident`, and asks for a
+//! (`journal/partial-writes.md`). If a write cannot run, or its expectations do not hold, the tables
+//! that it may change become unreadable. A transaction that needs such a part fails with `NotResident`, and asks for a
 //! complete view. Only [`Engine::record_outbox`] changes the outbox.
 
 use std::sync::Arc;
@@ -225,7 +225,6 @@ impl Session {
         if self.get_view().progress.is_unreadable {
             return Ok(false);
         }
-        let script = remove_checks(script);
         if !entry.is_opaque {
             self.allow_partial_writes();
             match self.run_script(&script, create_replay_options(entry)) {
@@ -252,7 +251,7 @@ impl Session {
         }
         let result = match entry.needs_recording() {
             true => self.run_script(&script, RunMode::RecordChecked.into()),
-            false => self.run_script(&remove_checks(script), create_replay_options(entry)),
+            false => self.run_script(&script, create_replay_options(entry)),
         };
         match result {
             Ok(execution) => {
@@ -319,19 +318,8 @@ fn is_queued_script(entry: &OutboxEntry) -> bool {
 }
 
 fn create_replay_options(entry: &OutboxEntry) -> RunOptions {
-    let skip_row_guards = !is_queued_script(entry);
+    let skip_row_guards = entry.mode != WriteMode::Script;
     RunOptions { skip_row_guards, discard_rows: true, ..RunMode::Replay.into() }
-}
-
-/// Returns `script` without the checks that the server makes. A write is shown until it is refused.
-fn remove_checks(script: Arc<Script>) -> Arc<Script> {
-    let mut script = Arc::unwrap_or_clone(script);
-    script.based_on = None;
-    for statement in &mut script.statements {
-        // A statement that the application saw fail must not end the transaction.
-        statement.expect.take_if(|expectation| expectation.error_code.is_none());
-    }
-    Arc::new(script)
 }
 
 impl Engine {

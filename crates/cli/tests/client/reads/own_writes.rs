@@ -210,3 +210,19 @@ fn large_strict_parameter_commits_from_an_empty_cache() {
     let sql = "SELECT sum(length(detail)) FROM job WHERE id > 2000";
     assert_eq!(volume.read_verified(sql), 80_000_000.into());
 }
+
+#[test]
+fn write_that_no_longer_fits_is_neither_shown_nor_omitted() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device().download_all();
+    let id = device.queue_sql("UPDATE job SET visits = 1 WHERE id = 1", WriteMode::Checked);
+    volume.commit_sql("UPDATE job SET visits = 5 WHERE id = 1");
+    assert_eq!(device.sync().unwrap().refused.len(), 1);
+    assert_eq!(device.read_value(&format_visits_query(1)), 5.into());
+    device.set_offline(true);
+    device.retry_write(id).unwrap();
+    assert_eq!(get_error_kind(&device, &format_visits_query(1)), ErrorKind::NotResident);
+    device.set_offline(false);
+    assert_eq!(device.read_value(&format_visits_query(1)), 5.into());
+    assert_eq!(device.get_status().refused_write_count, 1);
+}
