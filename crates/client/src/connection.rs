@@ -82,6 +82,8 @@ pub struct Connection {
     pub options: ConnectionOptions,
     transaction: Transaction,
     unknown_counters: UnknownCounters,
+    /// The last `PRAGMA auto_vacuum`, which each VACUUM repeats.
+    auto_vacuum_pragma: Option<Statement>,
 }
 
 #[derive(Default)]
@@ -125,6 +127,7 @@ impl Connection {
             options,
             transaction: Default::default(),
             unknown_counters: Default::default(),
+            auto_vacuum_pragma: None,
         }
     }
 
@@ -286,8 +289,13 @@ impl Connection {
                 self.forward_statement(statement)?;
                 self.transaction.savepoints.truncate(index + 1);
             }
-            Vacuum if self.is_in_transaction() => {
-                bail!(SqlError, "cannot VACUUM from within a transaction")
+            Vacuum | SetAutoVacuum if self.is_in_transaction() => {
+                bail!(SqlError, "cannot run {} from within a transaction", statement.sql)
+            }
+            SetAutoVacuum => {
+                let result = self.run_single_write(&kind, statement.clone())?;
+                self.auto_vacuum_pragma = Some(statement);
+                return Ok(result);
             }
             Vacuum => return self.run_single_write(&kind, statement),
             Pragma { name, has_argument } => {

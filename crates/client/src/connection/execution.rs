@@ -144,8 +144,11 @@ impl Connection {
         kind: &StatementKind,
         statement: Statement,
     ) -> Result<StatementResult> {
-        let script =
-            build_script(self.transaction.deferral_pragma.take().into_iter().chain([statement]));
+        let pragma = match kind {
+            StatementKind::Vacuum => self.auto_vacuum_pragma.clone(),
+            _ => self.transaction.deferral_pragma.take(),
+        };
+        let script = build_script(pragma.into_iter().chain([statement]));
         self.sync_once(Some(&script).filter(|_| !self.is_buffered()))?;
         self.transaction.phase = Phase::Buffering(Box::new(script));
         let is_insert = *kind == StatementKind::Insert;

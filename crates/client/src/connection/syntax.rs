@@ -27,6 +27,8 @@ pub(super) enum StatementKind {
     Release(String),
     RollbackTo(String),
     Vacuum,
+    /// `PRAGMA auto_vacuum` with an argument, which may take effect only at the next VACUUM.
+    SetAutoVacuum,
     /// A pragma that does not change the database.
     Pragma {
         name: String,
@@ -62,12 +64,16 @@ pub(super) fn classify_statement(sql: &str) -> Result<StatementKind> {
     } else if parser.accept_keyword("RELEASE") {
         parser.accept_keyword("SAVEPOINT");
         StatementKind::Release(parser.parse_name()?)
-    } else if parser.accept_keyword("PRAGMA") && !may_write(sql) {
+    } else if parser.accept_keyword("PRAGMA") {
         let mut name = parser.parse_name()?;
         if parser.accept_keyword(".") {
             name = parser.parse_name()?;
         }
-        return Ok(StatementKind::Pragma { name, has_argument: parser.peek_token().is_some() });
+        return Ok(match may_write(sql) {
+            true if name == "auto_vacuum" => StatementKind::SetAutoVacuum,
+            true => StatementKind::OtherWrite,
+            false => StatementKind::Pragma { name, has_argument: parser.peek_token().is_some() },
+        });
     } else {
         return Ok(match find_verb(sql) {
             Verb::Insert => StatementKind::Insert,
