@@ -79,38 +79,69 @@ impl MemoryBudget {
 }
 
 impl Reservation {
-    /// Adds `byte_count`, or fails with `Overloaded`. A request counts as at most three quarters of
-    /// the budget, so that any request within the stated limits can run on an idle node.
+    /// Adds `byte_count`, or fails with `Overloaded`.
     pub fn add_bytes(&self, byte_count: usize) -> Result<()> {
+        self.grow(byte_count).map(drop)
+    }
+
+    /// Returns an empty part of this reservation, for memory that one step of the request holds.
+    pub fn create_portion(&self) -> Portion<'_> {
+        Portion { reservation: self, byte_count: 0 }
+    }
+
+    /// Returns the added bytes. A request counts as at most three quarters of the budget, so that
+    /// any request within the stated limits can run on an idle node.
+    fn grow(&self, byte_count: usize) -> Result<usize> {
         let mut held_bytes = self.byte_count.lock();
-        let new_bytes =
-            held_bytes.saturating_add(byte_count).min(self.budget.capacity_bytes / 4 * 3);
-        if !self.budget.try_resize(self.volume, *held_bytes, new_bytes) {
+        let added_bytes = byte_count.min(self.budget.capacity_bytes / 4 * 3 - *held_bytes);
+        if !self.budget.try_resize(self.volume, *held_bytes, *held_bytes + added_bytes) {
             metrics::counter!("lazypage_memory_refusals_total").increment(1);
             let reason = format!("request_memory_bytes has no room for {byte_count} more bytes");
             return Err(create_overload_error(reason));
         }
-        *held_bytes = new_bytes;
-        Ok(())
+        *held_bytes += added_bytes;
+        Ok(added_bytes)
     }
 
-    /// Returns another, empty reservation for the same volume.
-    pub fn create_sibling(&self) -> Self {
-        self.budget.create_reservation(self.volume)
+    fn shrink(&self, byte_count: usize) {
+        let mut held_bytes = self.byte_count.lock();
+        let removed_bytes =
+            get_large_bytes(*held_bytes) - get_large_bytes(*held_bytes - byte_count);
+        *held_bytes -= byte_count;
+        self.budget.used_bytes.fetch_sub(byte_count, Relaxed);
+        if removed_bytes > 0 {
+            let mut large_bytes = self.budget.large_bytes.lock();
+            let total_bytes = large_bytes.remove(&self.volume).expect("the reservation is counted");
+            let remaining_bytes = Some(total_bytes - removed_bytes).filter(|count| *count > 0);
+            large_bytes.extend(remaining_bytes.map(|count| (self.volume, count)));
+        }
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
         let byte_count = *self.byte_count.get_mut();
-        self.budget.used_bytes.fetch_sub(byte_count, Relaxed);
-        if byte_count > SMALL_BYTES {
-            let mut large_bytes = self.budget.large_bytes.lock();
-            let total_bytes = large_bytes.remove(&self.volume).expect("the reservation is counted");
-            large_bytes.extend(
-                (total_bytes > byte_count).then(|| (self.volume, total_bytes - byte_count)),
-            );
-        }
+        self.shrink(byte_count);
+    }
+}
+
+/// Part of a [`Reservation`], which is returned to the budget when this is dropped.
+pub struct Portion<'a> {
+    reservation: &'a Reservation,
+    byte_count: usize,
+}
+
+impl Portion<'_> {
+    /// Adds `byte_count`, or fails with `Overloaded`.
+    pub fn add_bytes(&mut self, byte_count: usize) -> Result<()> {
+        self.byte_count += self.reservation.grow(byte_count)?;
+        Ok(())
+    }
+}
+
+impl Drop for Portion<'_> {
+    fn drop(&mut self) {
+        self.reservation.shrink(self.byte_count);
     }
 }
 
@@ -137,11 +168,21 @@ mod tests {
     }
 
     #[test]
+    fn portion_returns_its_bytes_before_its_request_ends() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let reservation = budget.create_reservation(1);
+        reservation.add_bytes(7).unwrap();
+        reservation.create_portion().add_bytes(MIB).unwrap();
+        assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (7, 0));
+    }
+
+    #[test]
     fn request_above_the_budget_runs_alone() {
         let budget = MemoryBudget::new(64 * MIB);
         let reservation = budget.create_reservation(1);
         [1, 100 * MIB, usize::MAX].into_iter().for_each(|it| reservation.add_bytes(it).unwrap());
         assert!(fill_budget(&budget, 1, MIB).is_empty());
+        reservation.create_portion().add_bytes(MIB).unwrap();
         drop(reservation);
         assert_eq!((budget.get_used_bytes(), budget.large_bytes.lock().len()), (0, 0));
     }

@@ -1,6 +1,7 @@
 //! Slow, huge and disallowed scripts on a node.
 
 mod requests;
+mod tokens;
 #[cfg(target_os = "linux")]
 mod workers;
 

@@ -151,7 +151,7 @@ async fn send_listed_pages(
     sender: &mut PageSender<'_>,
 ) -> Result<bool> {
     let page_bytes = view.get_info().page_size.as_usize();
-    let memory = context.memory.create_sibling();
+    let mut memory = context.memory.create_portion();
     memory.add_bytes((indexes.len() * page_bytes).min(READ_BATCH_BYTES * READS_IN_FLIGHT))?;
     let batch_length = READ_BATCH_BYTES / page_bytes;
     let batches: Vec<_> = (indexes.chunks(batch_length))

@@ -14,7 +14,7 @@ use super::{
     protocol::{NodeMessage, WorkerEvent, WorkerMessage, encode_message},
     worker_pool::WorkerLease,
 };
-use crate::{context::Context, memory::Reservation};
+use crate::{context::Context, memory::Portion};
 
 /// Each miss repeats an inline run, so a script with more misses goes to a worker.
 const MAX_MISS_COUNT: usize = 128;
@@ -37,7 +37,7 @@ pub struct SqlSession<'a> {
     pub predicted_indexes: Vec<PageIndex>,
     inline_time: Duration,
     kept_count: u64,
-    memory: Reservation,
+    memory: Portion<'a>,
 }
 
 impl<'a> SqlSession<'a> {
@@ -50,7 +50,7 @@ impl<'a> SqlSession<'a> {
             predicted_indexes: Vec::new(),
             inline_time: Duration::ZERO,
             kept_count: 0,
-            memory: context.memory.create_sibling(),
+            memory: context.memory.create_portion(),
         }
     }
 
