@@ -129,11 +129,13 @@ impl Client {
         let envelope = Envelope { token: token.to_string(), request };
         let stream =
             self.transport.start_call(envelope, CallOptions { timeout: self.timeout, is_bulk });
-        // A call that was in flight during a refresh needs only to be sent again.
         let convert_error = move |error: Error| match error.kind {
+            // A call that was in flight during a refresh needs only to be sent again.
             ErrorKind::TokenExpired if current_token.lock().text != token => {
                 Error { kind: ErrorKind::Unavailable, ..error }
             }
+            // A replica names only snapshots that it has seen, so the servers have lost this one.
+            ErrorKind::SnapshotNotFound => Error { kind: ErrorKind::VolumeRecreated, ..error },
             _ => error,
         };
         stream.map_err(convert_error).boxed()

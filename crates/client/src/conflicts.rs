@@ -6,8 +6,8 @@ use lazypage_replica::{ConflictToken, Resolution, WriteConflict};
 use crate::{ReadOptions, Replica};
 
 impl Replica {
-    /// Returns each write that was refused because of another device's commit, with the current
-    /// values of its rows. Later edits of the same values are merged into it.
+    /// Returns each refused write that no other one blocks, with the current values of its rows.
+    /// Later edits of the same values are merged into it.
     ///
     /// It reads those rows like a query, so offline their pages must be resident.
     pub fn list_conflicts(&self) -> Result<Vec<WriteConflict>> {

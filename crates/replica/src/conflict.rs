@@ -8,7 +8,7 @@ mod resolution;
 use std::{fmt, str::FromStr};
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, Result, TransactionId, bail, error,
+    Digest, Error, Result, TransactionId, bail, error,
     script::{RowChange, RowChangeKind, Script, Statement, Value, tokens::tokenize},
 };
 pub use resolution::Resolution;
@@ -80,7 +80,7 @@ impl FromStr for ConflictToken {
     }
 }
 
-/// A write that was refused because of another device's commit.
+/// A refused write, and what it conflicts with.
 #[derive(Clone, Debug, PartialEq)]
 pub struct WriteConflict {
     /// Pass it to `resolve_conflict`.
@@ -89,7 +89,8 @@ pub struct WriteConflict {
     pub transaction_id: TransactionId,
     /// Why the server refused it.
     pub error: Error,
-    /// It is empty if the cause is not a value that the write assigns, but for example a read.
+    /// It is empty if the cause is not a value that the write assigns, but for example a read or
+    /// a constraint.
     pub rows: Vec<RowConflict>,
     /// The writes that wait for its resolution, in order.
     pub blocked_ids: Vec<TransactionId>,
@@ -213,23 +214,27 @@ fn remove_unassigned_columns(script: &mut Script) {
     }
 }
 
-/// Returns the error of `entry`, if another device's commit has caused its refusal.
-fn find_conflict_error(entry: &OutboxEntry) -> Option<&Error> {
-    let EntryState::Refused { error, .. } = &entry.state else { return None };
-    matches!(error.kind, ErrorKind::Conflict | ErrorKind::StaleSnapshot).then_some(error)
-}
-
 impl ReplicaState {
-    /// Returns the writes that were refused because of another device's commit, in order.
+    /// Returns the error of `entry` if it is refused, and does not wait for another failed entry.
+    fn find_conflict_error<'a>(&self, entry: &'a OutboxEntry) -> Option<&'a Error> {
+        let EntryState::Refused { error, .. } = &entry.state else { return None };
+        let mut requirements = entry.requires.iter().filter_map(|&id| self.find_entry(id));
+        let is_waiting = entry.is_blocked() && requirements.any(|it| it.get_error().is_some());
+        (!is_waiting).then_some(error)
+    }
+
+    /// Returns the refused writes that the application can resolve now, in order.
     pub fn list_conflict_ids(&self) -> Vec<TransactionId> {
-        let conflicts =
-            self.iterate_failed_entries().filter(|it| find_conflict_error(it).is_some());
-        conflicts.map(OutboxEntry::get_id).collect()
+        let failed = self.iterate_failed_entries();
+        failed
+            .filter(|it| self.find_conflict_error(it).is_some())
+            .map(OutboxEntry::get_id)
+            .collect()
     }
 
     /// Collects the edits of the refused write `id`.
     pub fn analyze_conflict(&self, id: TransactionId) -> Result<ConflictAnalysis> {
-        let Some(error) = find_conflict_error(self.get_entry(id)?) else {
+        let Some(error) = self.find_conflict_error(self.get_entry(id)?) else {
             bail!(InvalidArgument, "write {id} has no conflict");
         };
         let blocked_ids = self.list_blocked_ids(id);

@@ -169,6 +169,32 @@ fn conflict_in_a_trigger_is_resolved_and_the_trigger_runs_once() {
 }
 
 #[test]
+fn edits_that_read_the_same_changed_row_are_one_conflict() {
+    let edits = [2, 5].map(|hours| {
+        format!("SELECT * FROM job WHERE id = 1; UPDATE job SET hours = {hours} WHERE id = 1")
+    });
+    for (resolution, expected) in [(Resolution::KeepMine, "x,5,"), (Resolution::KeepTheirs, "x,0,")]
+    {
+        let rival_sql = "UPDATE job SET status = 'x' WHERE id = 1";
+        let (volume, device) =
+            run_race(SCHEMA_SQL, WriteMode::Checked, &[&edits[0], &edits[1]], rival_sql);
+        resolve_and_sync(&device, &resolution);
+        assert_eq!(volume.read_verified(JOB_SQL), expected.into());
+    }
+}
+
+#[test]
+fn write_that_violates_a_constraint_stays_listed_until_it_is_given_up() {
+    let schema_sql = format!("{SCHEMA_SQL} CREATE UNIQUE INDEX event_by_text ON event (text);");
+    let sql = "INSERT INTO event (text) VALUES ('once')";
+    let (_volume, device) = run_race(&schema_sql, WriteMode::Checked, &[sql], sql);
+    device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
+    device.sync().unwrap();
+    assert_eq!(get_only_conflict(&device).error.kind, ErrorKind::SqlError);
+    resolve_and_sync(&device, &Resolution::KeepTheirs);
+}
+
+#[test]
 fn strict_insert_whose_rowid_is_taken_never_gives_its_child_to_another_row() {
     let edits = [
         "INSERT INTO job (status) VALUES ('mine')",

@@ -60,7 +60,10 @@ fn write_older_than_the_outcome_records_is_unknown_and_not_applied() {
     volume.commit_sql(&format_increment(3));
 
     let deadline = Instant::now() + TIMEOUT;
-    while volume.admin.list_commits(&volume.name, None, 10).unwrap().len() > 1 {
+    // The log omits a commit before its record is deleted, and a record still answers a retry.
+    while volume.admin.list_commits(&volume.name, None, 10).unwrap().len() > 1
+        || device.find_outcome(committed_id).unwrap().is_some()
+    {
         assert!(Instant::now() < deadline, "the record of LSN 2 did not expire");
         std::thread::sleep(Duration::from_millis(200));
         volume.admin.collect_garbage(&volume.name).unwrap();

@@ -20,7 +20,8 @@ use crate::{OutboxEntry, ReplicaState, WriteMode, dependencies::find_native_rowi
 pub enum Resolution {
     /// This device's values replace the current ones.
     KeepMine,
-    /// The current values stay. A write whose conflict shows no row is discarded.
+    /// The current values stay. If the conflict shows no row, the write is discarded, with the
+    /// later edits of the same values.
     KeepTheirs,
     /// These values, by column name, replace the current ones. Other columns keep this device's.
     Values(Vec<(String, Value)>),
@@ -31,6 +32,24 @@ struct Rewriter<'a> {
     resolution: &'a Resolution,
     /// `theirs` follows the statements that have been rewritten so far.
     rows: Vec<RowConflict>,
+    /// The query whose changed result has caused the refusal, if one has.
+    failed_query: Option<Statement>,
+    /// The changes of the writes that the resolution discards.
+    discarded_changes: Vec<RowChange>,
+}
+
+/// Returns whether `left` and `right` change the same value.
+fn is_overlapping(left: &RowChange, right: &RowChange) -> bool {
+    let is_shared = |name: &String| right.columns.iter().any(|column| column.0 == *name);
+    (&left.table, &left.key) == (&right.table, &right.key)
+        && ([left.kind, right.kind] != [RowChangeKind::Update; 2]
+            || left.columns.iter().any(|column| is_shared(&column.0)))
+}
+
+/// Iterates over the queries of the read token of `script`, and then over its statements.
+fn iterate_queries(script: &Script) -> impl Iterator<Item = &Statement> {
+    let queries = script.based_on.iter().flat_map(|token| &token.queries);
+    queries.map(|query| &query.statement).chain(&script.statements)
 }
 
 /// Returns the statement that makes `change`, if the row has its old values.
@@ -109,6 +128,14 @@ impl Rewriter<'_> {
                 || change.kind != RowChangeKind::Update
                 || change.columns.iter().any(|(name, _, _)| row.find_column(name).is_some())
         })
+    }
+
+    /// Returns whether `script` repeats the query whose new result the application has accepted.
+    fn has_failed_query(&self, script: &Script) -> bool {
+        let identify =
+            |it: &Statement| (it.sql.clone(), it.parameters.clone(), it.named_parameters.clone());
+        let failed = self.failed_query.as_ref().map(identify);
+        failed.is_some_and(|failed| iterate_queries(script).any(|query| identify(query) == failed))
     }
 
     /// Returns `script` without its read token and the expectations of its reads. The statement
@@ -203,20 +230,31 @@ impl ReplicaState {
         rewriter: &mut Rewriter,
     ) -> Result<Replacement> {
         let (entry, is_refused_write) = (self.get_entry(id)?, id == conflict.transaction_id);
-        if is_refused_write
-            && conflict.rows.is_empty()
-            && *rewriter.resolution == Resolution::KeepTheirs
-        {
+        let mut skeleton = self.load_script_skeleton(entry)?.unwrap_or_default();
+        remove_unassigned_columns(&mut skeleton);
+        let changes = &skeleton.write_set.row_changes;
+        if conflict.rows.is_empty() && *rewriter.resolution == Resolution::KeepTheirs {
+            let discarded = &mut rewriter.discarded_changes;
+            let is_later_edit = |it| discarded.iter().any(|earlier| is_overlapping(earlier, it));
+            if !is_refused_write && !changes.iter().any(is_later_edit) {
+                return Ok(Replacement::Retry);
+            }
+            discarded.extend_from_slice(changes);
             return Ok(Replacement::Nothing);
         }
-        let Some(mut skeleton) = self.load_script_skeleton(entry)?.filter(|_| entry.is_recorded)
-        else {
-            return Ok(Replacement::Retry);
-        };
-        remove_unassigned_columns(&mut skeleton);
         let cause = conflict.error.conflict.as_deref().filter(|_| is_refused_write);
-        let mut changes = skeleton.write_set.row_changes.iter();
-        if cause.is_none() && !changes.any(|change| rewriter.changes_conflicting_row(change)) {
+        if let Some(cause) = cause {
+            let index = cause.statement_index as usize;
+            rewriter.failed_query = match cause.kind {
+                ConflictKind::ReadTokenChanged => iterate_queries(&skeleton).nth(index).cloned(),
+                ConflictKind::ResultChanged => skeleton.statements.get(index).cloned(),
+                _ => None,
+            };
+        }
+        let is_affected = cause.is_some()
+            || rewriter.has_failed_query(&skeleton)
+            || changes.iter().any(|change| rewriter.changes_conflicting_row(change));
+        if !is_affected || !entry.is_recorded {
             return Ok(Replacement::Retry);
         }
         let is_statement =
@@ -247,7 +285,12 @@ impl ReplicaState {
         let ids = || [&root_id].into_iter().chain(&conflict.blocked_ids).copied();
         // The first pass changes nothing, so that a write that cannot be rewritten has no effect.
         for is_applied in [false, true] {
-            let mut rewriter = Rewriter { resolution, rows: conflict.rows.clone() };
+            let mut rewriter = Rewriter {
+                resolution,
+                rows: conflict.rows.clone(),
+                failed_query: None,
+                discarded_changes: Vec::new(),
+            };
             for id in ids() {
                 match self.build_replacement(id, conflict, &mut rewriter)? {
                     _ if !is_applied => {}
