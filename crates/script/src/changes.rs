@@ -124,7 +124,11 @@ impl ChangeTracker {
 
     pub fn record_native_rowid(&mut self, root_page: u32, rowid: i64) {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
-        table.inspect(|table| self.rowids.record_native_rowid(table, rowid));
+        let Some(table) = table else { return };
+        self.rowids.record_native_rowid(table, rowid);
+        if let Some(recorder) = self.recorder.as_mut().filter(|_| table.key_column_count == 0) {
+            recorder.add_native_rowid();
+        }
     }
 
     /// Returns the table whose rows are stored in `storage_name`, if the hook can report them.

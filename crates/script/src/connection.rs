@@ -172,6 +172,14 @@ impl<S: PageSource + 'static> Connection<S> {
         })
     }
 
+    /// Continues the open transaction in `Plain` mode, and drops its recording. Does nothing unless it
+    /// is a `strict` write, since another mode's rowids come from the recording.
+    pub fn stop_recording(&mut self) {
+        self.transaction
+            .iter_mut()
+            .for_each(|transaction| transaction.stop_recording(&self.session));
+    }
+
     /// Ends the interactive transaction, and returns its changes. `rows` has no row.
     pub fn commit_transaction(&mut self) -> Result<Execution> {
         let transaction = self.take_transaction()?;

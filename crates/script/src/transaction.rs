@@ -154,6 +154,13 @@ impl Transaction {
         })
     }
 
+    pub fn stop_recording(&mut self, session: &Session) {
+        if self.is_local {
+            (self.mode, self.recorded_script) = (RunMode::Plain, None);
+            session.handle.callbacks.tracker.borrow_mut().recorder = None;
+        }
+    }
+
     /// A deferred foreign key that fails only in the re-execution is a conflict.
     fn commit_sqlite_transaction(&self, session: &mut Session) -> Result<()> {
         // A full-text table's own statements would change the counters.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use lazypage_core::script::write_set::{
-    add_named_keys, compute_bytes_key, compute_rowid_key, find_text_keys, sort_keys,
+    VOLUME_KEY, add_named_keys, compute_bytes_key, compute_rowid_key, find_text_keys, sort_keys,
 };
 use lazypage_core::script::{RowChange, RowChangeKind, Value, WriteSet};
 use xxhash_rust::xxh3::xxh3_64;
@@ -89,9 +89,16 @@ impl WriteSetRecorder {
 
     /// Notes that the definition of `table`, or of an index or trigger on it, has changed.
     pub fn add_definition_change(&mut self, table: &str) {
-        self.written_keys.push(compute_table_key(table));
-        self.used_keys.push(compute_table_key(table));
+        let key = if table == CATALOG_NAME { VOLUME_KEY } else { compute_table_key(table) };
+        self.written_keys.push(key);
+        self.used_keys.push(key);
         self.mark_incomplete();
+    }
+
+    /// Notes that SQLite's own rule has chosen a row's key. If the write is refused, another row will
+    /// get that key. No value shows whether a later write refers to it, so all depend on this one.
+    pub fn add_native_rowid(&mut self) {
+        self.written_keys.push(VOLUME_KEY);
     }
 
     pub fn roll_back_statement(&mut self) {
@@ -150,6 +157,8 @@ impl WriteSetRecorder {
         let is_same_row = old_key == new_key;
         if !is_same_row {
             self.written_keys.extend(old_key.into_iter().chain(new_key));
+            self.written_keys
+                .extend(event.new.as_ref().and_then(|new| compute_rowid_key(new.rowid)));
         }
         for (index, column) in table.columns.iter().enumerate() {
             if is_same_row && !event.is_assigned(index) {
@@ -223,7 +232,7 @@ impl WriteSetRecorder {
 
     /// `reserved_keys` are those of the script's own rowids.
     pub fn into_write_set(mut self, reserved_keys: Vec<u64>) -> WriteSet {
-        self.used_keys.push(compute_table_key(CATALOG_NAME));
+        self.used_keys.push(VOLUME_KEY);
         self.written_keys.extend(reserved_keys);
         WriteSet {
             written_keys: sort_keys(self.written_keys),

@@ -12,6 +12,9 @@ use super::tokens::tokenize;
 use super::{RowidSequence, Script, Value, is_placeholder};
 use crate::{Result, bail};
 
+/// The key that every write uses.
+pub const VOLUME_KEY: u64 = 0;
+
 /// The lengths at which a text or blob can be the key by which one row names another.
 const KEY_VALUE_BYTES: std::ops::RangeInclusive<usize> = 8..=64;
 /// The lengths of an allocated rowid or a placeholder in decimal.
@@ -149,7 +152,7 @@ impl Script {
 
     /// Returns the used keys that are known without running the script, ascending.
     pub fn list_named_keys(&self) -> Vec<u64> {
-        let mut keys = Vec::new();
+        let mut keys = vec![VOLUME_KEY];
         for statement in &self.statements {
             add_named_keys(&mut keys, &statement.sql, [].iter());
         }

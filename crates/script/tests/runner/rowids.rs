@@ -1,6 +1,6 @@
 //! Rowids are the same on the device and on the server, whatever other devices insert.
 
-use lazypage_core::script::{ConflictKind, RowidAllocator, RowidSource, Script, Value};
+use lazypage_core::script::{ConflictKind, RowidAllocator, RowidSource, Script, Statement, Value};
 use lazypage_script::{RunMode, RunOptions};
 
 use crate::support::{Volume, create_script, expect_conflict};
@@ -225,4 +225,24 @@ fn replay_on_a_newer_snapshot_shows_the_same_ids() {
     let mut view = server.create_device().volume;
     view.run_script(&device.outbox[0], &RunOptions::from(RunMode::Replay)).unwrap();
     assert_eq!(view.query("SELECT id FROM job WHERE name = 'mine'"), seen_rowid);
+}
+
+#[test]
+fn strict_write_that_stops_recording_still_reports_its_reused_rowids() {
+    let mut volume = Volume::create_server(SCHEMA).create_device().volume;
+    let script = Script { rowids: RowidSource::Native, ..create_script("DELETE FROM job") };
+    volume.connection.begin_transaction(&script, &RunMode::RecordChecked.into()).unwrap();
+    volume.connection.stop_recording();
+    volume
+        .connection
+        .execute_statement(&Statement::new("INSERT INTO job DEFAULT VALUES"), &[])
+        .unwrap();
+    let execution = volume.connection.commit_transaction().unwrap();
+    volume.publish_changes(&execution);
+    let reused_rowids = volume.history.find_reused_since(0);
+    assert!(
+        execution.script.is_none()
+            && reused_rowids.contains("job", 1)
+            && !reused_rowids.contains("job", 2)
+    );
 }

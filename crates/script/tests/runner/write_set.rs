@@ -1,6 +1,7 @@
 //! Which queued writes depend on which, and the row changes that describe a conflict.
 
-use lazypage_core::script::{RowChange, Script, Statement};
+use lazypage_core::script::write_set::VOLUME_KEY;
+use lazypage_core::script::{RowChange, RowidSource, Script, Statement};
 use lazypage_script::RunMode;
 
 use crate::support::{Volume, create_script};
@@ -62,8 +63,24 @@ fn write_that_never_ran_names_the_rowids_in_its_parameters() {
     let rowid = device.run_script(&script, RunMode::RecordChecked).unwrap().rows.last_insert_rowid;
     let parameters = vec![("parent".into(), rowid.into())];
     let script = Script { parameters, ..create_script("INSERT INTO line VALUES (:parent, 1)") };
-    assert_eq!(script.list_named_keys(), device.outbox[0].list_reserved_keys());
-    assert_eq!(script.list_named_keys().len(), 1);
+    let [reserved_key] = device.outbox[0].list_reserved_keys()[..] else { panic!("not one block") };
+    assert_eq!(script.list_named_keys(), [VOLUME_KEY, reserved_key]);
+}
+
+#[test]
+fn every_write_depends_on_a_strict_one_in_which_sqlite_chose_a_key() {
+    for (sql, expected) in [
+        ("INSERT INTO job DEFAULT VALUES", true),
+        ("INSERT INTO search VALUES ('a')", true),
+        ("INSERT INTO job (id) VALUES (7)", false),
+        ("INSERT INTO site VALUES ('second', 'b')", false),
+    ] {
+        let mut device = Volume::create(SCHEMA).create_device();
+        let script = Script { rowids: RowidSource::Native, ..create_script(sql) };
+        device.run_script(&script, RunMode::RecordChecked).unwrap();
+        device.queue_write("INSERT INTO line VALUES (3, 0)", RunMode::RecordScript);
+        assert_eq!(device.has_dependency(1, 0), expected, "{sql}");
+    }
 }
 
 fn format_change(change: &RowChange) -> String {
