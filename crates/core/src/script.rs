@@ -101,9 +101,15 @@ impl Script {
     }
 
     /// Removes the expectations and `based_on`, for a forced retry. The script keeps its rowids.
+    ///
+    /// Without expectations, SQLite's own rule would give another rowid in each run. A `strict` write
+    /// therefore moves to the surplus lane, where every copy of its replica computes the same ones.
     pub fn clear_expectations(&mut self) {
         self.statements.iter_mut().for_each(|statement| statement.expect = None);
         self.based_on = None;
+        if self.rowids == RowidSource::Native {
+            self.rowids = RowidSource::Unreserved;
+        }
     }
 
     /// Returns whether every statement has an expectation.

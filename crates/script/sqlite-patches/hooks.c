@@ -142,6 +142,12 @@ void lazypage_sqlite3_apply_settings(sqlite3 *db, const u8 *values, int changes_
   sqlite3ExpirePreparedStatements(db, 0);
 }
 
+/* Forgets the values that PRAGMA auto_vacuum and page_size have left for the next VACUUM. */
+void lazypage_sqlite3_reset_vacuum_options(sqlite3 *db) {
+  db->nextAutovac = -1;
+  db->nextPagesize = 0;
+}
+
 void lazypage_sqlite3_set_change_counts(sqlite3 *db, i64 changes, i64 total_changes) {
   db->nChange = changes;
   db->nTotalChange = total_changes;

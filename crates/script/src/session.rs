@@ -154,6 +154,7 @@ impl Session {
     /// Removes what the last transaction has left on the connection. SQLite's transaction has ended.
     pub fn reset_state(&mut self) -> Result<()> {
         self.handle.callbacks.tracker.take();
+        self.handle.reset_vacuum_options();
         self.handle.callbacks.authorizer.borrow_mut().requires_portability = false;
         if std::mem::take(&mut self.has_deferred_foreign_keys) {
             self.statements.clear();

@@ -38,6 +38,7 @@ unsafe extern "C" {
         values: *const u8,
         changes_like: c_int,
     );
+    fn lazypage_sqlite3_reset_vacuum_options(db: *mut ffi::sqlite3);
     fn lazypage_sqlite3_set_change_counts(db: *mut ffi::sqlite3, changes: i64, total_changes: i64);
 }
 
@@ -65,6 +66,12 @@ impl Handle {
             current.get(Setting::CaseSensitiveLike) != new.get(Setting::CaseSensitiveLike);
         // SAFETY: the connection is open, and `values` has one byte for each setting.
         unsafe { lazypage_sqlite3_apply_settings(self.raw, values.as_ptr(), changes_like.into()) }
+    }
+
+    /// Forgets the `auto_vacuum` and `page_size` that pragmas have requested for the next VACUUM.
+    pub fn reset_vacuum_options(&self) {
+        // SAFETY: the connection is open.
+        unsafe { lazypage_sqlite3_reset_vacuum_options(self.raw) }
     }
 
     pub fn get_counters(&self) -> Counters {

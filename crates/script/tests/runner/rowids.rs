@@ -246,3 +246,17 @@ fn strict_write_that_stops_recording_still_reports_its_reused_rowids() {
             && !reused_rowids.contains("job", 2)
     );
 }
+
+#[test]
+fn forced_strict_insert_shows_the_id_that_it_commits_with() {
+    let mut server = Volume::create_server(SCHEMA);
+    let (mut device, mut view) = (server.create_device(), server.create_device().volume);
+    let script = create_script("INSERT INTO job (name) VALUES ('mine') RETURNING id");
+    device
+        .run_script(&Script { rowids: RowidSource::Native, ..script }, RunMode::RecordChecked)
+        .unwrap();
+    device.outbox[0].clear_expectations();
+    let seen_rows = view.run_script(&device.outbox[0], &RunMode::Replay.into()).unwrap().rows.rows;
+    server.query(INSERT_THEIRS);
+    assert_eq!(device.upload_outbox(&mut server).remove(0).unwrap().rows.rows, seen_rows);
+}

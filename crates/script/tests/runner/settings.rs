@@ -244,3 +244,11 @@ fn untrusted_schema_can_use_full_text_search() {
     );
     assert_eq!(server.query("SELECT * FROM hit, item"), "'a <b>'|1");
 }
+
+#[test]
+fn auto_vacuum_pragma_applies_to_a_vacuum_of_the_same_call_only() {
+    let mut volume = Volume::create(SCHEMA);
+    volume.query("PRAGMA auto_vacuum = INCREMENTAL");
+    assert_eq!(volume.query("VACUUM; PRAGMA auto_vacuum"), "0");
+    assert_eq!(volume.query("PRAGMA auto_vacuum = INCREMENTAL; VACUUM; PRAGMA auto_vacuum"), "2");
+}
