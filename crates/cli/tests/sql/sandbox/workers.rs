@@ -1,10 +1,12 @@
 //! Scripts that need a worker process, and faults of the server.
 
+use std::time::Duration;
+
 use futures::{TryStreamExt, executor::block_on};
-use lazypage_client::{ErrorKind, Value, WriteOptions, parse_script};
+use lazypage_client::{ErrorKind, MemoryStore, Value, WriteMode, WriteOptions, parse_script};
 use lazypage_cluster::{ClusterOptions, Role};
 use lazypage_core::{
-    Outcome, PageSet,
+    Access, Outcome, PageSet,
     wire::{Frame, Operation, Prefetch},
 };
 
@@ -14,7 +16,7 @@ use super::{
 };
 use crate::{
     command_line::wait_until,
-    support::{JOBS_SQL, Volume, format_increment, start_cluster},
+    support::{JOBS_SQL, Volume, create_options, format_increment, start_cluster},
 };
 
 /// Returns the process ids of the workers of all nodes.
@@ -168,4 +170,21 @@ fn corrupt_page_leaves_a_write_undecided_until_it_is_repaired() {
     replace_root_page(&intact_page);
     writes.into_iter().for_each(|write| drop(wait_for_outcome(connection.start_call(write))));
     assert_eq!(volume.read_verified(SUM_VISITS), 2.into());
+}
+
+#[test]
+fn transaction_with_100_mb_of_parameters_commits_with_a_submit_token() {
+    let volume = Volume::create("CREATE TABLE photo (id INTEGER PRIMARY KEY, image BLOB)");
+    let lifetime = Duration::from_secs(3600);
+    let token = volume.cluster.issue_token("tablet", &[&volume.name], Access::Submit, lifetime);
+    let device = volume.open_device(MemoryStore::default(), |client| {
+        client.set_token(token.as_ref().unwrap());
+        client
+    });
+    device.sync().unwrap();
+    let photos = Vec::from_iter((0..20).map(|byte| Value::Blob(vec![byte; 5_000_000])));
+    let sql = format!("INSERT INTO photo (image) VALUES {}", ["(?)"; 20].join(", "));
+    device.execute(&sql, &photos, &create_options(WriteMode::Checked)).unwrap();
+    let sql = "SELECT sum(length(image)) + count(DISTINCT substr(image, -1)) FROM photo";
+    assert_eq!(volume.read_verified(sql), 100_000_020.into());
 }
