@@ -32,6 +32,8 @@ static int lazypage_forget_virtual_table(sqlite3 *db, sqlite3_vtab *pVtab){
     Table *pTable = sqliteHashData(pElement);
     Index *pIndex;
     if( !IsOrdinaryTable(pTable) || !sqlite3IsShadowTableOf(db, pOwner, pTable->zName) ) continue;
+    /* A new connection reads the settings of FTS5 to compile any trigger that names the table. */
+    if( sqlite3StrICmp(pTable->zName+strlen(pOwner->zName), "_config")==0 ) continue;
     rc = lazypage_forget_tree(pBt, pTable->tnum, HasRowid(pTable));
     for(pIndex=pTable->pIndex; pIndex && !rc; pIndex=pIndex->pNext){
       rc = lazypage_forget_tree(pBt, pIndex->tnum, 0);

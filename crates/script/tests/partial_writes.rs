@@ -103,6 +103,12 @@ impl Database {
         Self::open(volume, indexes.filter(|&it| !pinned.contains(it) && !is_cached()).collect())
     }
 
+    fn reopen_connection(&mut self) {
+        let SparseSource { volume, missing } = self.0.get_source();
+        *self = Self::open(volume.clone(), missing.clone());
+        self.0.get_partial_state().allows_partial_writes = true;
+    }
+
     fn publish_changes(&mut self, changes: Option<DirtyPages>) {
         let Some(changes) = changes else { return };
         let source = self.0.get_source_mut();
@@ -187,6 +193,9 @@ fn partial_writes_never_change_a_result() {
         let skips_misses = random.random_bool(0.8);
         for serial in 0..200 {
             let sql = generate_write(random, serial, &mut ids);
+            if random.random_bool(0.05) {
+                device.reopen_connection();
+            }
             let previous = complete.0.get_source().volume.fork_volume();
             if complete.run_sql(&sql).is_err() {
                 continue;
