@@ -10,6 +10,13 @@ static BtShared *lazypage_get_main_tree(sqlite3 *db){
   return db->aDb[0].pBt->pBt;
 }
 
+/* Unlike BtShared.partialMode, the result is also valid before the transaction's first read. */
+static int lazypage_allows_partial_writes(sqlite3 *db){
+  int mode = 0;
+  lazypage_control_file(lazypage_get_main_tree(db), LAZYPAGE_FCNTL_GET_MODE, &mode);
+  return mode & LAZYPAGE_MODE_WRITE;
+}
+
 static int lazypage_ignore_foreign_keys(Vdbe *p){
   return lazypage_get_main_tree(p->db)->hasSkippedForeignKey;
 }

@@ -24,6 +24,7 @@ const SCHEMA_SQL: &str = "
     CREATE TABLE part (id INTEGER PRIMARY KEY, name, job_id REFERENCES job ON DELETE SET NULL);
     CREATE TABLE total (owner INTEGER PRIMARY KEY, change_count, padding);
     CREATE VIRTUAL TABLE search USING fts5(text);
+    CREATE VIRTUAL TABLE area USING rtree(id, low, high);
     WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 1500)
     INSERT INTO job SELECT 3 * n, 'code' || n, n % 150, 'status' || (n % 7),
         zeroblob(iif(n % 10 = 0, 1500, n % 60)) FROM series;
@@ -31,7 +32,11 @@ const SCHEMA_SQL: &str = "
     INSERT INTO part SELECT id, code, id FROM job WHERE id % 4 = 0;
     INSERT INTO total SELECT DISTINCT owner, 0, zeroblob(100) FROM job;
     INSERT INTO search (rowid, text) SELECT job_id, text FROM note;
+    INSERT INTO area SELECT id, owner, owner + 1 FROM job WHERE id % 5 = 0;
     DELETE FROM job WHERE id BETWEEN 3000 AND 3200;
+    CREATE TRIGGER move_area AFTER UPDATE OF owner ON job BEGIN
+        REPLACE INTO area VALUES (new.id, new.owner, new.owner + 1);
+    END;
     CREATE TRIGGER count_change AFTER UPDATE OF status ON job BEGIN
         UPDATE total SET change_count = change_count + 1 WHERE owner = new.owner;
     END;
@@ -156,7 +161,7 @@ fn generate_write(random: &mut StdRng, serial: u32, ids: &mut Vec<u32>) -> Strin
 fn generate_query(random: &mut StdRng, serial: u32, ids: &[u32]) -> String {
     let (id, owner) = (*ids.choose(random).unwrap(), random.random_range(5..9));
     let direction = ["ASC", "DESC"].choose(random).unwrap();
-    match random.random_range(0..11) {
+    match random.random_range(0..12) {
         0 => format!("SELECT * FROM job WHERE id = {id}"),
         1 => format!("SELECT * FROM job WHERE owner = {owner}"),
         2 => format!("SELECT id FROM job WHERE code = 'new{id}'"),
@@ -172,6 +177,7 @@ fn generate_query(random: &mut StdRng, serial: u32, ids: &[u32]) -> String {
         7 => format!("SELECT * FROM note WHERE key = 'new{}'", random.random_range(0..=serial)),
         8 => format!("SELECT change_count FROM total WHERE owner = {owner}"),
         9 => format!("SELECT rowid FROM search('word{owner}')"),
+        10 => format!("SELECT id FROM area WHERE low <= {owner} AND high > {owner} ORDER BY id"),
         _ => format!("SELECT * FROM part WHERE id = {id}"),
     }
 }

@@ -146,3 +146,20 @@ fn state_that_cannot_travel_is_refused_and_never_stays_on_a_connection() {
     let sql = "SELECT group_concat(name) FROM parent WHERE id > 6";
     assert_eq!(volume.read_verified(sql), "0,1,0,0,1,0,0".into());
 }
+
+#[test]
+fn application_states_its_own_user_version_in_every_mode() {
+    let volume = Volume::create(&format!("{FAMILY_SQL} PRAGMA user_version = 2;"));
+    volume.admin.set_minimum_user_version(&volume.name, Some(2)).unwrap();
+    let device = volume.create_device();
+    for mode in MODES {
+        for (user_version, is_accepted) in [(1, false), (2, true)] {
+            let mut settings = ConnectionSettings::default();
+            settings.set_user_version(Some(user_version));
+            let sql = format!("INSERT INTO parent (name) VALUES ({user_version})");
+            let result = device.with_settings(settings).execute(&sql, &[], &create_options(mode));
+            assert_eq!(result.is_ok(), is_accepted, "{mode:?}: {result:?}");
+        }
+    }
+    assert_eq!(volume.read_verified("SELECT sum(name) FROM parent WHERE id > 6"), 6.into());
+}

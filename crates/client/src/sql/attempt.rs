@@ -51,9 +51,10 @@ impl<'a> Attempt<'a> {
     }
 
     pub fn get_run_options(&self, replica: &Replica, script: &Script) -> RunOptions {
-        let has_vacuum = || script.statements.iter().any(|it| find_verb(&it.sql) == Verb::Vacuum);
         let mode = match self.mode {
-            WriteMode::Strict if self.is_online && has_vacuum() => RunMode::Plain,
+            WriteMode::Strict if self.is_online && script.statements.iter().any(is_vacuum) => {
+                RunMode::Plain
+            }
             // The recording of a strict write lets `retry_write` send it as a checked one.
             WriteMode::Strict | WriteMode::Checked => RunMode::RecordChecked,
             WriteMode::Script => RunMode::RecordScript,
@@ -333,13 +334,17 @@ impl Replica {
         let is_exact = session.get_omission() < Omission::Writes;
         recorded.iter_mut().filter(|_| !is_exact).for_each(remove_write_expectations);
         entry.is_recorded = recorded.is_some() && (is_exact || attempt.mode == WriteMode::Script);
+        // A strict transaction that has outgrown its recording is kept as pages alone.
+        let keeps_script = recorded.is_some() || script.statements.iter().any(is_vacuum);
         let script = recorded.map_or(script, Arc::new);
         // A failure to extend the view must not fail the write. The next read replays it.
         let is_applied = (!is_strict || script.based_on.is_some())
             && session.apply_changes(execution.changes.as_ref()).is_ok();
         let token = script.based_on.as_ref().filter(|_| is_applied);
         let successor_token = token.and_then(|token| session.repeat_queries(token));
-        entry.set_script(script);
+        if keeps_script {
+            entry.set_script(script);
+        }
         let submission = Submission {
             base_lsn: Some(lsn),
             successor_token,
@@ -358,6 +363,10 @@ impl Replica {
         }
         Ok(pending)
     }
+}
+
+fn is_vacuum(statement: &Statement) -> bool {
+    find_verb(&statement.sql) == Verb::Vacuum
 }
 
 /// Leaves the changes of a run that skipped some of them to a later recording with all pages.

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Result, bail,
+    Digest, Result, bail, count_message_bytes,
+    limits::MAX_SCRIPT_BYTES,
     script::{ReadToken, Rows, Script, Setting, Statement, Value},
+    wire::MAX_STAGED_SCRIPT_BYTES,
 };
 use lazypage_replica::WriteMode;
 use lazypage_script::{RunOptions, StatementOutput, may_write};
@@ -21,6 +23,12 @@ use crate::{
 
 /// A miss sends at most this many earlier statements, so that the server's run matches.
 const MAX_PREFETCHED_STATEMENT_COUNT: usize = 32;
+
+/// Returns the digest of `script`, after the statements that have `earlier_digest`.
+fn chain_digest(earlier_digest: Option<Digest>, script: &Script) -> Digest {
+    let digest = script.compute_digest();
+    earlier_digest.map_or(digest, |earlier| Digest::hash_bytes(&[earlier.0, digest.0].concat()))
+}
 
 /// The part that read and write transactions share.
 struct OpenTransaction {
@@ -80,6 +88,10 @@ pub struct WriteTransaction {
     options: WriteOptions,
     is_online: bool,
     changed_row_count: u64,
+    /// The size of the statements in `open`, without and with their large parameters.
+    byte_counts: (usize, usize),
+    /// The digest of the statements that were dropped from `open`.
+    earlier_digest: Option<Digest>,
     _writer: WriterGuard,
 }
 
@@ -112,6 +124,8 @@ impl Replica {
             options: options.clone().with_mode(attempt.mode),
             is_online: attempt.is_online,
             changed_row_count: 0,
+            byte_counts: (0, 0),
+            earlier_digest: None,
             _writer,
         })
     }
@@ -177,7 +191,24 @@ impl WriteTransaction {
         let output = self.open.run_statement(statement, named)?;
         (settings.script_settings, self.changed_row_count) =
             (output.settings, output.changed_row_count);
+        if self.options.mode == Some(WriteMode::Strict) {
+            self.limit_kept_statements();
+        }
         Ok(output.rows)
+    }
+
+    /// Drops the SQL of a `Strict` transaction once it is too large to be retried as `Checked`.
+    fn limit_kept_statements(&mut self) {
+        let script = &mut self.open.script;
+        let last = script.statements.last().expect("a statement has just run");
+        self.byte_counts.0 +=
+            count_message_bytes(&shorten_statement(last, MAX_QUERY_PARAMETER_BYTES));
+        self.byte_counts.1 += count_message_bytes(last);
+        if self.byte_counts.0 > MAX_SCRIPT_BYTES || self.byte_counts.1 > MAX_STAGED_SCRIPT_BYTES {
+            self.earlier_digest = Some(chain_digest(self.earlier_digest, script));
+            (script.statements, self.byte_counts) = Default::default();
+            self.open.session.get_connection().stop_recording();
+        }
     }
 
     /// Replaces the settings for the following statements. The counters stay as they are, and a
@@ -237,7 +268,7 @@ impl WriteTransaction {
         let OpenTransaction { mut session, script } = self.open;
         let execution = session.get_connection().commit_transaction()?;
         let attempt = Attempt::new(&self.replica, &self.options, self.is_online);
-        let (replica, digest) = (&self.replica, script.compute_digest());
+        let (replica, digest) = (&self.replica, chain_digest(self.earlier_digest, &script));
         match replica.engine.find_repeated_write(attempt.reference.id, digest)? {
             Some(pending) => Ok(pending),
             None => {

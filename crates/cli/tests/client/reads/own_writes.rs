@@ -226,3 +226,21 @@ fn write_that_no_longer_fits_is_neither_shown_nor_omitted() {
     assert_eq!(device.read_value(&format_visits_query(1)), 5.into());
     assert_eq!(device.get_status().refused_write_count, 1);
 }
+
+#[test]
+fn strict_transaction_that_outgrows_a_script_is_kept_as_pages() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device().download_all();
+    device.set_offline(true);
+    let mut transaction = device.begin_write(&create_options(WriteMode::Strict)).unwrap();
+    let sql = format!("INSERT INTO note (text) VALUES ('{}')", "x".repeat(10_000));
+    for _ in 0..2000 {
+        transaction.execute(&sql, &[]).unwrap();
+    }
+    transaction.commit().unwrap();
+    assert_eq!(device.list_outbox()[0].script, None);
+    assert_eq!(device.read_value("SELECT count(*) FROM note"), 2000.into());
+    device.set_offline(false);
+    assert_eq!(device.sync().unwrap().committed.len(), 1);
+    assert_eq!(volume.read_verified("SELECT max(id) FROM note"), 2000.into());
+}
