@@ -3,21 +3,23 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
-use lazypage_client::{Script, WriteOptions, json, parse_script};
-use lazypage_core::{Result, bail, error};
+use lazypage_client::{Replica, Script, WriteOptions, json, parse_script};
+use lazypage_core::{Result, error};
 use lazypage_vfs::with_environment;
 use serde_json::{Value as Json, json};
 
 use crate::HOST;
 use crate::host::Host;
-use crate::registry::{find_replica, parse_boolean, set_connection};
+use crate::registry::{SharedReplica, find_open_file, parse_boolean, set_connection};
 
 const SQLITE_UTF8: c_int = 1;
 /// Keeps a volume's triggers and views from calling the functions.
 const SQLITE_DIRECTONLY: c_int = 0x80000;
 const SQLITE_TRANSIENT: isize = -1;
 
+/// One call of a SQL function. It exists only while SQLite is inside that call.
 struct Call {
     /// The address of the main database's file name.
     name_address: usize,
@@ -30,13 +32,50 @@ impl Call {
         self.arguments.get(index)?.as_deref()
     }
 
+    fn require_argument(&self, index: usize, name: &str) -> Result<&str> {
+        self.get_argument(index).ok_or_else(|| error!(InvalidArgument, "`{name}` is NULL"))
+    }
+
+    fn parse_flag(&self, index: usize) -> Result<bool> {
+        self.get_argument(index).map_or(Ok(false), parse_boolean)
+    }
+
     /// Parses the first argument: a JSON script, or SQL.
     fn parse_script_argument(&self) -> Result<Script> {
-        match self.get_argument(0) {
-            Some(text) if text.trim_start().starts_with(['{', '[']) => json::parse_script(text),
-            Some(sql) => Ok(parse_script(sql, &[])),
-            None => bail!(InvalidArgument, "the script is NULL"),
+        match self.require_argument(0, "script")? {
+            text if text.trim_start().starts_with(['{', '[']) => json::parse_script(text),
+            sql => Ok(parse_script(sql, &[])),
         }
+    }
+
+    fn parse_write_options(&self) -> Result<WriteOptions> {
+        Ok(WriteOptions {
+            mode: Some(json::parse_write_mode(self.get_argument(1).unwrap_or("checked"))?),
+            based_on: self.get_argument(2).map(str::parse).transpose()?,
+            is_background: self.parse_flag(3)?,
+            ..WriteOptions::default()
+        })
+    }
+
+    fn find_shared(&self) -> Result<Arc<SharedReplica>> {
+        Ok(find_open_file(self.name_address)?.0)
+    }
+
+    /// Returns the replica, with the settings of the calling connection.
+    fn configure_replica(&self) -> Result<Replica> {
+        let (shared, connection) = find_open_file(self.name_address)?;
+        // SAFETY: SQLite is inside a function of this connection.
+        Ok(shared.replica.with_settings(unsafe { connection.read_settings() }?))
+    }
+
+    /// Runs `write` once no other connection has a write transaction open.
+    fn run_locked(&self, write: impl FnOnce(&Replica) -> Result<Json>) -> Result<Json> {
+        let (shared, connection) = find_open_file(self.name_address)?;
+        // SAFETY: SQLite is inside a function of this connection.
+        let timeout = unsafe { connection.read_busy_timeout() }?;
+        let replica = self.configure_replica()?;
+        let _guard = shared.write_lock.acquire(self.name_address, timeout)?;
+        write(&replica)
     }
 }
 
@@ -47,56 +86,84 @@ struct Function {
     run: fn(&Call) -> Result<Json>,
 }
 
-static FUNCTIONS: [Function; 7] = [
+static FUNCTIONS: [Function; 13] = [
     Function { name: c"lazypage_sync", argument_counts: 0..=0, run: sync_replica },
     Function { name: c"lazypage_status", argument_counts: 0..=0, run: describe_status },
-    Function { name: c"lazypage_submit", argument_counts: 1..=3, run: submit_script },
+    Function { name: c"lazypage_submit", argument_counts: 1..=4, run: submit_script },
+    Function { name: c"lazypage_queue", argument_counts: 1..=4, run: queue_script },
     Function { name: c"lazypage_query", argument_counts: 1..=1, run: query_script },
     Function { name: c"lazypage_prefetch", argument_counts: 1..=1, run: prefetch_script },
+    Function { name: c"lazypage_outbox", argument_counts: 0..=0, run: list_outbox },
+    Function { name: c"lazypage_conflicts", argument_counts: 0..=0, run: list_conflicts },
+    Function { name: c"lazypage_resolve", argument_counts: 2..=2, run: resolve_conflict },
+    Function { name: c"lazypage_retry", argument_counts: 1..=2, run: retry_write },
+    Function { name: c"lazypage_discard", argument_counts: 1..=1, run: discard_write },
     Function { name: c"lazypage_set_offline", argument_counts: 1..=1, run: set_offline },
     Function { name: c"lazypage_last_error", argument_counts: 0..=0, run: describe_last_error },
 ];
 
 fn sync_replica(call: &Call) -> Result<Json> {
-    let report = find_replica(call.name_address)?.sync()?;
-    let conflicts = report.refused.iter().map(json::convert_outbox_write);
-    Ok(json!({ "lsn": report.snapshot.id.lsn, "conflicts": conflicts.collect::<Json>() }))
+    Ok(json::convert_sync_report(&call.find_shared()?.sync()?))
 }
 
 fn describe_status(call: &Call) -> Result<Json> {
-    Ok(json::describe_status(&find_replica(call.name_address)?.replica))
+    Ok(json::describe_status(&call.find_shared()?.replica))
 }
 
 fn submit_script(call: &Call) -> Result<Json> {
-    let mode = json::parse_write_mode(call.get_argument(1).unwrap_or("checked"))?;
-    let based_on = call.get_argument(2).map(str::parse).transpose()?;
-    let options = WriteOptions { based_on, ..WriteOptions::default() }.with_mode(mode);
-    let shared = find_replica(call.name_address)?;
-    let _commit_guard = shared.commit_lock.lock();
-    let result = shared.replica.execute_script(&call.parse_script_argument()?, &options)?;
-    let mut json = json::convert_rows(&result.rows);
-    json["lsn"] = result.lsn.into();
-    json["transaction_id"] = result.transaction_id.map(|id| id.to_string()).into();
-    json["status"] = json::format_write_status(result.status).into();
-    Ok(json)
+    let (script, options) = (call.parse_script_argument()?, call.parse_write_options()?);
+    call.run_locked(|it| Ok(json::convert_write_result(&it.execute_script(&script, &options)?)))
+}
+
+fn queue_script(call: &Call) -> Result<Json> {
+    let (script, options) = (call.parse_script_argument()?, call.parse_write_options()?);
+    call.run_locked(|replica| {
+        Ok(json::convert_write_result(&replica.queue_script(&script, &options)?.get_local_result()))
+    })
 }
 
 fn query_script(call: &Call) -> Result<Json> {
-    let replica = &find_replica(call.name_address)?.replica;
-    let result = replica.query_script(&call.parse_script_argument()?, Default::default())?;
-    let mut json = json::convert_rows(&result.rows);
-    json["read_token"] = result.read_token.to_string().into();
-    Ok(json)
+    let (replica, script) = (call.configure_replica()?, call.parse_script_argument()?);
+    Ok(json::convert_query_result(&replica.query_script(&script, Default::default())?))
 }
 
 fn prefetch_script(call: &Call) -> Result<Json> {
-    find_replica(call.name_address)?.replica.dry_run_script(&call.parse_script_argument()?)?;
+    call.configure_replica()?.dry_run_script(&call.parse_script_argument()?)?;
+    describe_status(call)
+}
+
+fn list_outbox(call: &Call) -> Result<Json> {
+    Ok(json::convert_outbox(&call.find_shared()?.replica.list_outbox()))
+}
+
+fn list_conflicts(call: &Call) -> Result<Json> {
+    let conflicts = call.find_shared()?.replica.list_conflicts()?;
+    Ok(conflicts.iter().map(json::convert_write_conflict).collect())
+}
+
+fn resolve_conflict(call: &Call) -> Result<Json> {
+    let token = call.require_argument(0, "token")?.parse()?;
+    let text = call.require_argument(1, "resolution")?;
+    let resolution = json::parse_resolution(&serde_json::from_str(text).unwrap_or(text.into()))?;
+    call.run_locked(|replica| replica.resolve_conflict(&token, &resolution).map(Json::from))?;
+    describe_status(call)
+}
+
+fn retry_write(call: &Call) -> Result<Json> {
+    let id = call.require_argument(0, "transaction_id")?.parse()?;
+    let retry = if call.parse_flag(1)? { Replica::force_write } else { Replica::retry_write };
+    call.run_locked(|replica| Ok(json!({ "transaction_id": retry(replica, id)?.to_string() })))
+}
+
+fn discard_write(call: &Call) -> Result<Json> {
+    let id = call.require_argument(0, "transaction_id")?.parse()?;
+    call.run_locked(|replica| replica.discard_write(id).map(Json::from))?;
     describe_status(call)
 }
 
 fn set_offline(call: &Call) -> Result<Json> {
-    let is_offline = parse_boolean(call.get_argument(0).unwrap_or("NULL"))?;
-    find_replica(call.name_address)?.replica.set_offline(is_offline);
+    let is_offline = parse_boolean(call.require_argument(0, "flag")?)?;
+    call.find_shared()?.replica.set_offline(is_offline);
     describe_status(call)
 }
 
@@ -140,16 +207,21 @@ unsafe extern "C" fn call_function(
         let read_argument = |index: usize| {
             let text = (host.value_text)(*arguments.add(index));
             let length = (host.value_bytes)(*arguments.add(index)) as usize;
-            (!text.is_null())
-                .then(|| String::from_utf8_lossy(std::slice::from_raw_parts(text, length)).into())
+            let bytes = (!text.is_null()).then(|| std::slice::from_raw_parts(text, length));
+            bytes.map(|bytes| str::from_utf8(bytes).map(String::from)).transpose().map_err(
+                |cause| {
+                    error!(InvalidArgument, "argument {} is not UTF-8 text: {cause}", index + 1)
+                },
+            )
         };
-        let call = Call {
-            name_address: (host.db_filename)((host.context_db_handle)(context), c"main".as_ptr())
-                .addr(),
-            arguments: (0..argument_count as usize).map(read_argument).collect(),
-        };
+        let db = (host.context_db_handle)(context);
+        let name_address = (host.db_filename)(db, c"main".as_ptr()).addr();
         let function: &Function = &*(host.user_data)(context).cast();
-        let result = catch_unwind(AssertUnwindSafe(|| (function.run)(&call)))
+        let run_function = || {
+            let arguments = (0..argument_count as usize).map(read_argument);
+            (function.run)(&Call { name_address, arguments: arguments.collect::<Result<_>>()? })
+        };
+        let result = catch_unwind(AssertUnwindSafe(run_function))
             .unwrap_or_else(|_| Err(error!(Internal, "{:?} panicked", function.name)));
         let get_length = |text: &str| c_int::try_from(text.len()).unwrap_or(c_int::MAX);
         match result {

@@ -31,20 +31,28 @@ macro_rules! declare_host {
 
 declare_host! {
     auto_extension @ 192: unsafe extern "C" fn(EntryPoint) -> c_int;
+    column_int @ 28: unsafe extern "C" fn(*mut c_void, c_int) -> c_int;
     context_db_handle @ 149: unsafe extern "C" fn(*mut c_void) -> *mut c_void;
     create_function @ 45: unsafe extern "C" fn(
         *mut c_void, *const c_char, c_int, c_int, *const c_void, ScalarFunction,
         *const c_void, *const c_void
     ) -> c_int;
+    db_config @ 163: unsafe extern "C" fn(*mut c_void, c_int, ...) -> c_int;
     db_filename @ 180: unsafe extern "C" fn(*mut c_void, *const c_char) -> *const c_char;
+    errmsg @ 53: unsafe extern "C" fn(*mut c_void) -> *const c_char;
     expanded_sql @ 215: unsafe extern "C" fn(*mut c_void) -> *mut c_char;
+    finalize @ 57: unsafe extern "C" fn(*mut c_void) -> c_int;
     free @ 58: unsafe extern "C" fn(*mut c_void);
     libversion_number @ 67: unsafe extern "C" fn() -> c_int;
     malloc @ 68: unsafe extern "C" fn(c_int) -> *mut c_void;
     mprintf @ 69: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char;
     next_stmt @ 152: unsafe extern "C" fn(*mut c_void, *mut c_void) -> *mut c_void;
+    prepare_v2 @ 116: unsafe extern "C" fn(
+        *mut c_void, *const c_char, c_int, *mut *mut c_void, *mut *const c_char
+    ) -> c_int;
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
+    step @ 94: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_busy @ 184: unsafe extern "C" fn(*mut c_void) -> c_int;
     uri_parameter @ 189: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char;
     user_data @ 101: unsafe extern "C" fn(*mut c_void) -> *const c_void;

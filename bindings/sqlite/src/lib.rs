@@ -2,11 +2,14 @@
 //!
 //! It opens `file:VOLUME?vfs=lazypage&replica=DIRECTORY`. `docs/sqlite-extension.md` is the manual.
 
+mod connection;
 mod functions;
 mod host;
 mod registry;
+mod row_changes;
 mod running_query;
 mod source;
+mod write_lock;
 
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::sync::OnceLock;

@@ -14,18 +14,19 @@ use lazypage_core::{Result, bail, error};
 use lazypage_vfs::OpenRequest;
 use parking_lot::Mutex;
 
-use crate::running_query::ConnectionSlot;
+use crate::connection::ConnectionState;
+use crate::write_lock::WriteLock;
 
 /// By the address of SQLite's file name, which identifies an open database.
-static OPEN_FILES: Mutex<BTreeMap<usize, (Arc<SharedReplica>, ConnectionSlot)>> =
-    Mutex::new(BTreeMap::new());
+static OPEN_FILES: Mutex<BTreeMap<usize, OpenFile>> = Mutex::new(BTreeMap::new());
+
+pub type OpenFile = (Arc<SharedReplica>, Arc<ConnectionState>);
 
 pub struct SharedReplica {
     pub replica: Replica,
     volume: String,
     directory: PathBuf,
-    /// Held from the base check of a commit until its result is in the replica.
-    pub commit_lock: Mutex<()>,
+    pub write_lock: Arc<WriteLock>,
     /// Set when the snapshot has proved stale or expired, so that the next transaction syncs.
     pub needs_sync: AtomicBool,
 }
@@ -39,8 +40,8 @@ impl SharedReplica {
 
 /// One open database's share of a replica.
 pub struct Registration {
-    name_address: usize,
-    pub connection: ConnectionSlot,
+    pub name_address: usize,
+    pub connection: Arc<ConnectionState>,
     /// Present until the registration is dropped.
     shared: Option<Arc<SharedReplica>>,
 }
@@ -53,6 +54,11 @@ impl Registration {
         else {
             bail!(InvalidArgument, "the URI of {volume:?} needs the parameter `replica=DIRECTORY`");
         };
+        let parse_version = |text: String| {
+            text.parse()
+                .map_err(|_| error!(InvalidArgument, "user_version {text:?} is not an integer"))
+        };
+        let user_version = request.get_parameter(c"user_version").map(parse_version).transpose()?;
         let mut open_files = OPEN_FILES.lock();
         let existing_directory = std::fs::canonicalize(&directory).ok();
         let shared = match open_files
@@ -70,12 +76,12 @@ impl Registration {
                 let replica = connect_client(request)?
                     .open_replica(&volume, std::path::absolute(&directory)?)?;
                 let directory = std::fs::canonicalize(directory)?;
-                let (commit_lock, needs_sync) = Default::default();
-                Arc::new(SharedReplica { replica, volume, directory, commit_lock, needs_sync })
+                let (write_lock, needs_sync) = Default::default();
+                Arc::new(SharedReplica { replica, volume, directory, write_lock, needs_sync })
             }
         };
         let name_address = request.get_name_address();
-        let connection = ConnectionSlot::default();
+        let connection = Arc::new(ConnectionState { user_version, ..ConnectionState::default() });
         open_files.insert(name_address, (shared.clone(), connection.clone()));
         Ok(Self { name_address, connection, shared: Some(shared) })
     }
@@ -94,17 +100,16 @@ impl Drop for Registration {
     }
 }
 
-/// Returns the replica behind the file name that `sqlite3_db_filename` returned.
-pub fn find_replica(name_address: usize) -> Result<Arc<SharedReplica>> {
-    let shared = OPEN_FILES.lock().get(&name_address).map(|(shared, _)| shared.clone());
-    shared
+/// Returns the volume behind the file name that `sqlite3_db_filename` returned.
+pub fn find_open_file(name_address: usize) -> Result<OpenFile> {
+    (OPEN_FILES.lock().get(&name_address).cloned())
         .ok_or_else(|| error!(InvalidArgument, "the main database is not opened with vfs=lazypage"))
 }
 
 /// Records that the file at `name_address`, if it is a volume, is the main database of `db`.
 pub fn set_connection(name_address: usize, db: *mut c_void) {
     if let Some((_, connection)) = OPEN_FILES.lock().get(&name_address) {
-        connection.store(db, Ordering::Relaxed);
+        connection.db.store(db, Ordering::Relaxed);
     }
 }
 
@@ -120,7 +125,7 @@ fn connect_client(request: &OpenRequest<'_>) -> Result<Client> {
     Ok(client.with_timeout(timeout))
 }
 
-/// Parses the value of `offline`.
+/// Parses the value of a flag such as `offline`.
 pub fn parse_boolean(text: &str) -> Result<bool> {
     match text.to_ascii_lowercase().as_str() {
         "1" | "true" | "yes" | "on" => Ok(true),

@@ -4,27 +4,25 @@
 //! The text is only a hint. If the server runs something else, or fails on a function that only
 //! the application has, the pages are fetched by index.
 
-use std::ffi::{CStr, c_void};
+use std::ffi::CStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicPtr, Ordering};
+use std::sync::atomic::Ordering;
 
 use crate::HOST;
+use crate::connection::ConnectionState;
 
 /// A longer statement, such as one with a blob parameter, costs more to upload than it saves.
 const MAX_SQL_BYTES: usize = 8 << 10;
 const MAX_REMEMBERED_QUERY_COUNT: usize = 16;
 
-/// The `sqlite3` whose main database a file is. Null for an attached database.
-pub type ConnectionSlot = Arc<AtomicPtr<c_void>>;
-
 /// Reports each running statement of one connection once.
 pub struct QueryFinder {
-    connection: ConnectionSlot,
+    connection: Arc<ConnectionState>,
     reported_queries: Vec<String>,
 }
 
 impl QueryFinder {
-    pub fn new(connection: ConnectionSlot) -> Self {
+    pub fn new(connection: Arc<ConnectionState>) -> Self {
         Self { connection, reported_queries: Vec::new() }
     }
 
@@ -37,7 +35,7 @@ impl QueryFinder {
     /// # Safety
     /// Called from a file method of the connection's main database.
     pub unsafe fn find_new_query(&mut self) -> Option<&str> {
-        let (host, db) = (HOST.wait(), self.connection.load(Ordering::Relaxed));
+        let (host, db) = (HOST.wait(), self.connection.db.load(Ordering::Relaxed));
         if db.is_null() {
             return None;
         }
@@ -53,8 +51,8 @@ impl QueryFinder {
                     continue;
                 }
                 let text = (host.expanded_sql)(statement);
-                let sql =
-                    (!text.is_null()).then(|| CStr::from_ptr(text).to_string_lossy().into_owned());
+                let sql = (!text.is_null()).then(|| CStr::from_ptr(text).to_str().ok());
+                let sql = sql.flatten().map(String::from);
                 (host.free)(text.cast());
                 sql
             };

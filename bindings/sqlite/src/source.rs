@@ -5,22 +5,36 @@
 //! pages, and any further commit before it ends is stale.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use lazypage_client::{PageTransaction, WriteOptions, WriteStatus, parse_script};
-use lazypage_core::{Error, ErrorKind, PageIndex, PageSize, Result, bail, error};
+use lazypage_client::{PageTransaction, Replica, WriteOptions, WriteStatus, parse_script};
+use lazypage_core::limits::check_limit;
+use lazypage_core::{Error, ErrorKind, PageIndex, PageSet, PageSize, Result, bail, error};
 use lazypage_vfs::{
     ContentVersion, Database, DatabaseHandle, DirtyPages, OpenRequest, PageSource, SourceSnapshot,
     with_environment,
 };
 
 use crate::registry::{Registration, parse_boolean};
+use crate::row_changes::{TransactionPages, derive_script};
 use crate::running_query::QueryFinder;
+use crate::write_lock::WriteGuard;
+
+const MAX_OFFLINE_COMMIT_BYTES: usize = 64 << 20;
+/// A larger online commit is not worth running twice.
+const MAX_ONLINE_DERIVED_BYTES: usize = 1 << 20;
 
 struct ReplicaSource {
     /// Set while SQLite holds a lock.
     reader: Option<PageTransaction>,
+    /// Set during a write transaction.
+    write_guard: Option<WriteGuard>,
     /// A commit that `reader` does not include.
     committed_pages: Option<DirtyPages>,
+    /// The version that `read_pages` belongs to.
+    cached_version: ContentVersion,
+    /// Includes every page that SQLite may have in its cache.
+    read_pages: PageSet,
     page_size: PageSize,
     query_finder: QueryFinder,
     registration: Registration,
@@ -43,7 +57,10 @@ pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
     let query_finder = QueryFinder::new(registration.connection.clone());
     let source = ReplicaSource {
         reader: None,
+        write_guard: None,
         committed_pages: None,
+        cached_version: 0,
+        read_pages: PageSet::default(),
         page_size,
         query_finder,
         registration,
@@ -55,6 +72,37 @@ pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
 /// The VFS keeps only the first error, for `lazypage_last_error()`.
 fn clear_last_error() {
     with_environment(|environment| environment.error = None);
+}
+
+/// Stores the row changes of `pages` with them, so that a refusal strands no work. Online, COMMIT
+/// itself reports a refusal, so there a commit without them is accepted.
+fn attach_row_changes(
+    replica: &Replica,
+    writer: &mut PageTransaction,
+    read_pages: &PageSet,
+    dirty_pages: &DirtyPages,
+    enforces_foreign_keys: bool,
+) -> Result<()> {
+    let is_offline = replica.get_status().is_offline;
+    let byte_count = dirty_pages.len().saturating_mul(writer.get_page_size());
+    let limit = if is_offline { MAX_OFFLINE_COMMIT_BYTES } else { MAX_ONLINE_DERIVED_BYTES };
+    let result = check_limit("the size of its pages in bytes", byte_count, limit).and_then(|()| {
+        let base_page_count = writer.get_page_count();
+        let read_base_page = &mut |index| writer.read_page(index);
+        let pages = TransactionPages { read_base_page, base_page_count, read_pages, dirty_pages };
+        let script = derive_script(replica, pages, enforces_foreign_keys)?;
+        if script.statements.is_empty() { Ok(()) } else { writer.set_row_changes(script) }
+    });
+    match result {
+        Err(mut error) if is_offline => {
+            error.message = format!(
+                "the COMMIT cannot be queued as row changes: {}; go online, or use lazypage_submit",
+                error.message
+            );
+            Err(error)
+        }
+        _ => Ok(()),
+    }
 }
 
 impl ReplicaSource {
@@ -84,25 +132,37 @@ impl ReplicaSource {
         Ok(reader)
     }
 
+    /// Begins a transaction on the replica, which must still have the content `base_version`.
+    fn open_writer(&self, base_version: ContentVersion) -> Result<PageTransaction> {
+        let writer = self.registration.get_shared().replica.begin_pages()?;
+        if self.committed_pages.is_some() || writer.get_content_version() != base_version {
+            bail!(StaleSnapshot, "the replica has changed since the transaction's first read");
+        }
+        Ok(writer)
+    }
+
+    fn lock_for_writing(&mut self) -> Result<()> {
+        let base_version = self.get_reader()?.get_content_version();
+        let write_lock = &self.registration.get_shared().write_lock;
+        // SQLite's busy handler does the waiting.
+        let write_guard = write_lock.acquire(self.registration.name_address, Duration::ZERO)?;
+        self.open_writer(base_version)?;
+        self.write_guard = write_guard;
+        Ok(())
+    }
+
     fn commit_pages(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
         let reader = self.get_reader()?;
         let (base_version, base_view) = (reader.get_content_version(), reader.get_view());
         let shared = self.registration.get_shared();
-        let commit_guard = shared.commit_lock.lock();
-        let mut writer = shared.replica.begin_pages()?;
-        if self.committed_pages.is_some() || writer.get_content_version() != base_version {
-            bail!(
-                StaleSnapshot,
-                "the replica has moved past LSN {}; roll back and retry",
-                base_view.snapshot.id.lsn
-            );
-        }
+        let mut writer = self.open_writer(base_version)?;
         if pages.is_empty() {
             return Ok(base_version);
         }
-        if shared.replica.get_status().is_offline {
-            bail!(Unavailable, "a COMMIT needs the network; use lazypage_submit while offline");
-        }
+        writer.set_user_version(self.registration.connection.user_version);
+        // SAFETY: only the VFS commits.
+        let enforces_keys = unsafe { self.registration.connection.enforces_foreign_keys() };
+        attach_row_changes(&shared.replica, &mut writer, &self.read_pages, &pages, enforces_keys)?;
         writer.set_page_count(pages.get_page_count());
         for entry in pages.iter() {
             let (index, page) = entry?;
@@ -110,7 +170,6 @@ impl ReplicaSource {
         }
         let result = writer.commit(&WriteOptions::default())?;
         let next_reader = shared.replica.begin_pages();
-        drop(commit_guard);
 
         let is_result = |reader: &PageTransaction| match (result.status, reader.get_view()) {
             (WriteStatus::Committed(id), _) => {
@@ -122,7 +181,12 @@ impl ReplicaSource {
             }
         };
         match next_reader.ok().filter(is_result) {
-            Some(reader) => Ok(self.reader.insert(reader).get_content_version()),
+            Some(reader) => {
+                self.read_pages.extend(pages.get_indexes().iter());
+                self.cached_version = reader.get_content_version();
+                self.reader = Some(reader);
+                Ok(self.cached_version)
+            }
             None => {
                 self.committed_pages = Some(pages);
                 // Any version that no snapshot has.
@@ -140,10 +204,11 @@ impl PageSource for ReplicaSource {
     fn begin_read(&mut self) -> Result<SourceSnapshot> {
         let reader = self.open_reader().inspect_err(|error| self.handle_error(error))?;
         let reader = self.reader.insert(reader);
-        Ok(SourceSnapshot {
-            page_count: reader.get_page_count(),
-            version: reader.get_content_version(),
-        })
+        let version = reader.get_content_version();
+        if std::mem::replace(&mut self.cached_version, version) != version {
+            self.read_pages.clear();
+        }
+        Ok(SourceSnapshot { page_count: reader.get_page_count(), version })
     }
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
@@ -157,6 +222,7 @@ impl PageSource for ReplicaSource {
             }
         }
         let Some(reader) = &mut self.reader else { return self.get_reader().map(drop) };
+        self.read_pages.insert(index);
         // SAFETY: only the VFS calls this method.
         let describe_query =
             || unsafe { self.query_finder.find_new_query() }.map(|sql| parse_script(sql, &[]));
@@ -168,6 +234,20 @@ impl PageSource for ReplicaSource {
     fn end_read(&mut self) {
         (self.reader, self.committed_pages) = (None, None);
         self.query_finder.forget_queries();
+    }
+
+    fn begin_write(&mut self) -> Result<()> {
+        self.lock_for_writing().inspect_err(|_| clear_last_error())
+    }
+
+    fn end_write(&mut self) {
+        self.write_guard = None;
+    }
+
+    fn observe_pragma(&mut self, name: &str) {
+        if name.eq_ignore_ascii_case("foreign_keys") {
+            self.registration.connection.has_set_foreign_keys.store(true, Ordering::Relaxed);
+        }
     }
 
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {

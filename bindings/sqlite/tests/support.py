@@ -12,6 +12,11 @@ from typing import Any
 
 BUILD_DIRECTORY = Path(os.environ["LAZYPAGE_BUILD_DIRECTORY"])
 EXTENSION = BUILD_DIRECTORY / "liblazypage_sqlite.so"
+JOBS_SQL = """
+    CREATE TABLE job (id INTEGER PRIMARY KEY, counter INTEGER, note TEXT);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 20000)
+    INSERT INTO job SELECT n, 0, hex(randomblob(140)) FROM series;
+"""
 
 
 def run_lazypage(*arguments: object) -> Any:
@@ -43,19 +48,14 @@ def load_extension() -> sqlite3.Connection:
 
 
 class Volume:
-    """An imported volume of `row_count` jobs. `plain` is the file that it came from."""
+    """An imported volume, by default of 20,000 jobs. `plain` is the file that it came from."""
 
-    def __init__(self, name: str, row_count: int = 20_000) -> None:
+    def __init__(self, name: str, sql: str = JOBS_SQL) -> None:
         self.name = name
         self.directory = start_cluster() / name
         self.directory.mkdir()
         self.plain = sqlite3.connect(self.directory / "plain.db", isolation_level=None)
-        self.plain.executescript(f"""
-            CREATE TABLE job (id INTEGER PRIMARY KEY, counter INTEGER, note TEXT);
-            WITH RECURSIVE series(n) AS
-                (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT {row_count})
-            INSERT INTO job SELECT n, 0, hex(randomblob(140)) FROM series;
-        """)
+        self.plain.executescript(sql)
         assert run_lazypage("import", self.directory / "plain.db", name)["lsn"] == 1
 
     def build_uri(self, replica: str, parameters: str = "") -> str:

@@ -74,7 +74,8 @@ class PythonTest(VolumeTest):
         self.assertEqual(error.sqlite_errorcode, SQLITE_BUSY_SNAPSHOT)
         second.execute(INCREMENT)
         self.assertEqual(query_value(first, READ_COUNTER), 1)
-        self.assertEqual(call_function(first, "sync"), {"lsn": 3, "conflicts": []})
+        report = call_function(first, "sync")
+        self.assertEqual((report["lsn"], report["conflicts"]), (3, []))
         self.assertEqual(query_value(first, READ_COUNTER), 2)
         self.assert_content(INCREMENT, INCREMENT)
 
@@ -95,13 +96,26 @@ class PythonTest(VolumeTest):
             connection.execute("UPDATE job SET counter = 1 WHERE id = ?", [job_id])
         self.assert_content("UPDATE job SET counter = 1 WHERE id % 4000 = 0")
 
-    def test_offline_commit_fails_and_queues_nothing(self) -> None:
+    def test_offline_write_survives_reopening(self) -> None:
         connection = self.volume.connect("tablet")
         query_value(connection, READ_COUNTER)
         call_function(connection, "set_offline", 1)
-        self.assert_fails("Unavailable", connection, INCREMENT)
-        self.assertEqual(query_value(connection, READ_COUNTER), 0)
-        self.assertEqual(call_function(connection, "status")["queued_write_count"], 0)
+        connection.execute(INCREMENT)
+        connection.execute(INCREMENT)
+        connection.close()
+        connection = self.volume.connect("tablet", "&offline=1")
+        self.assertEqual(query_value(connection, READ_COUNTER), 2)
+        self.assertEqual(call_function(connection, "status")["queued_write_count"], 2)
+        connection.close()
+        self.volume.connect("tablet")
+        self.assert_content(INCREMENT, INCREMENT)
+
+    def test_plain_sql_sees_queued_scripts(self) -> None:
+        connection = self.volume.connect("tablet")
+        query_value(connection, READ_COUNTER)
+        call_function(connection, "set_offline", 1)
+        self.assertEqual(call_function(connection, "submit", INCREMENT)["status"], "queued")
+        self.assertEqual(query_value(connection, READ_COUNTER), 1)
 
     def test_submits_scripts_with_a_read_token(self) -> None:
         connection = self.volume.connect("tablet")
@@ -154,20 +168,36 @@ class PythonTest(VolumeTest):
 
 
 class SecondOpenerTest(VolumeTest):
-    def test_connections_of_one_process_share_a_replica(self) -> None:
-        def increment_counter(commit_count: int) -> None:
+    def test_connections_of_one_process_wait_for_each_other(self) -> None:
+        def increment_counter(statements: str) -> None:
             connection = self.volume.connect("tablet")
-            while commit_count > 0:
-                try:
-                    connection.execute(INCREMENT)
-                    commit_count -= 1
-                except sqlite3.OperationalError as error:
-                    self.assertEqual(error.sqlite_errorcode, SQLITE_BUSY_SNAPSHOT)
+            connection.execute("PRAGMA busy_timeout = 600000")
+            for _ in range(10):
+                connection.executescript(statements)
 
         load_extension()
+        transaction = f"BEGIN IMMEDIATE; {READ_COUNTER}; {INCREMENT}; COMMIT"
+        submission = f"SELECT lazypage_submit('{INCREMENT}')"
         with ThreadPoolExecutor(4) as pool:
-            list(pool.map(increment_counter, [10] * 4))
+            list(pool.map(increment_counter, [transaction, transaction, INCREMENT, submission]))
         self.assert_content(*[INCREMENT] * 40)
+
+    def test_begin_immediate_holds_the_lock_until_the_transaction_ends(self) -> None:
+        first, second = self.volume.connect("tablet"), self.volume.connect("tablet")
+        second.execute("PRAGMA busy_timeout = 0")
+        for ending in ["COMMIT", "ROLLBACK"]:
+            first.execute("BEGIN IMMEDIATE")
+            error = self.assert_fails("ReplicaLocked", second, "BEGIN IMMEDIATE")
+            self.assertEqual(error.sqlite_errorcode, sqlite3.SQLITE_BUSY)
+            self.assert_fails("ReplicaLocked", second, f"SELECT lazypage_submit('{INCREMENT}')")
+            query_value(second, READ_COUNTER)
+            first.execute(INCREMENT)
+            # An open cursor keeps SQLite's read lock after the transaction.
+            cursor = first.execute("SELECT id FROM job")
+            first.execute(ending)
+            second.execute(INCREMENT)
+            cursor.close()
+        self.assert_content(*[INCREMENT] * 3)
 
     def test_other_processes_get_a_lock_error_until_the_writer_is_killed(self) -> None:
         program = f"""

@@ -10,13 +10,16 @@ use crate::{
     pending_write::Submission, reader::PageReader,
 };
 
-/// Reads and writes pages of one snapshot, plus the device's queued `strict` writes.
+/// Reads and writes pages of one snapshot, plus the device's queued writes.
 ///
 /// The snapshot stays the same, whatever syncs happen meanwhile. Dropping the transaction discards
 /// its changes. Page indexes start at 0, which is SQLite's page 1.
 pub struct PageTransaction {
     /// The last argument of [`Self::set_page_count`].
     requested_page_count: Option<u32>,
+    user_version: Option<i32>,
+    /// See [`Self::set_row_changes`].
+    recorded_script: Option<Script>,
     reader: PageReader,
     changes: Overlay,
     start_statistics: Statistics,
@@ -32,7 +35,14 @@ impl Replica {
         let view = self.engine.open_page_view()?;
         let changes = view.create_changes();
         let reader = PageReader::new(self.engine.clone(), view, true);
-        Ok(PageTransaction { requested_page_count: None, reader, changes, start_statistics })
+        Ok(PageTransaction {
+            requested_page_count: None,
+            user_version: None,
+            recorded_script: None,
+            reader,
+            changes,
+            start_statistics,
+        })
     }
 }
 
@@ -109,6 +119,24 @@ impl PageTransaction {
         self.changes.set_page_count(page_count);
     }
 
+    /// States the `user_version` that the application was written for. A volume that requires a
+    /// higher one refuses the commit.
+    pub fn set_user_version(&mut self, user_version: Option<i32>) {
+        self.user_version = user_version;
+    }
+
+    /// Stores `script`, which has the same effect as the written pages, with the commit. If the
+    /// commit is refused, it can then be listed, retried and forced like a SQL write.
+    ///
+    /// It runs `script` on the transaction's snapshot, without using the network.
+    #[cfg(feature = "sql")]
+    pub fn set_row_changes(&mut self, script: Script) -> Result<()> {
+        let script = Script { user_version: self.user_version, ..script };
+        let PageReader { engine, view, .. } = &self.reader;
+        self.recorded_script = Some(engine.record_strict_script(view.clone(), &script)?);
+        Ok(())
+    }
+
     /// Commits in `strict` mode, or queues the commit if the replica is offline. Of `options`,
     /// only `transaction_id` applies.
     pub fn commit(self, options: &WriteOptions) -> Result<WriteResult> {
@@ -117,14 +145,15 @@ impl PageTransaction {
     }
 
     /// Like [`Self::commit`], but returns once the write is durable on the device.
-    pub fn submit(self, options: &WriteOptions) -> Result<PendingWrite> {
+    pub fn submit(mut self, options: &WriteOptions) -> Result<PendingWrite> {
         if options.based_on.is_some() || options.mode.is_some_and(|mode| mode != WriteMode::Strict)
         {
             bail!(InvalidArgument, "raw pages are committed in strict mode, without `based_on`");
         }
         let engine = &self.reader.engine;
         let _writer = engine.acquire_writer()?;
-        let pages = self.reader.build_page_write(&self.changes)?;
+        let mut pages = self.reader.build_page_write(&self.changes)?;
+        pages.user_version = self.user_version;
         let reference = engine.create_reference(options);
         let digest = pages.compute_digest(self.requested_page_count);
         if let Some(pending) = engine.find_repeated_write(reference.id, digest)? {
@@ -132,7 +161,12 @@ impl PageTransaction {
         }
         let mut entry = OutboxEntry::new(reference, digest, WriteMode::Strict);
         entry.pages = Some(Arc::new(pages));
+        if let Some(script) = self.recorded_script.take() {
+            entry.set_script(Arc::new(script));
+            entry.is_recorded = true;
+        }
         let submission = Submission {
+            base_lsn: Some(self.reader.view.snapshot.id.lsn),
             is_online: !engine.lock().is_offline,
             start_statistics: self.start_statistics,
             ..Submission::default()

@@ -1,0 +1,100 @@
+//! Guards that keep a retry from leaving a row without its parent.
+//!
+//! The derived script runs with foreign keys off, since its rows include their actions. So it ends
+//! with one check for each key value that a child has gained or a parent has lost.
+
+use std::collections::BTreeMap;
+
+use lazypage_client::{Replica, Statement, Value};
+use lazypage_core::{Result, bail, error};
+
+use super::diff::{Record, TreeChanges};
+use super::table::{Table, quote_name};
+
+/// One row for each column of each foreign key. Without a named column, the parent's primary key applies.
+const FOREIGN_KEYS_SQL: &str = r#"
+    SELECT child.name, list.id, list."table", list."from", coalesce(list."to",
+        (SELECT name FROM pragma_table_info(list."table") WHERE pk = list.seq + 1), '')
+    FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS list
+    WHERE child.type = 'table' ORDER BY child.name, list.id, list.seq"#;
+
+/// One side of a foreign key.
+struct KeyColumns {
+    table: String,
+    columns: Vec<String>,
+}
+
+pub struct ForeignKey {
+    child: KeyColumns,
+    parent: KeyColumns,
+}
+
+pub fn read_foreign_keys(replica: &Replica) -> Result<Vec<ForeignKey>> {
+    let rows = replica.query(FOREIGN_KEYS_SQL, &[])?.rows.rows;
+    let parse_key = |rows: &[Vec<Value>]| {
+        let list_texts = |index: usize| {
+            let get_text = |row: &Vec<Value>| match &row[index] {
+                Value::Text(text) => Ok(text.clone()),
+                value => bail!(Corrupt, "a foreign key has the name {value}"),
+            };
+            rows.iter().map(get_text).collect::<Result<Vec<_>>>()
+        };
+        Ok(ForeignKey {
+            child: KeyColumns { table: list_texts(0)?.remove(0), columns: list_texts(3)? },
+            parent: KeyColumns { table: list_texts(2)?.remove(0), columns: list_texts(4)? },
+        })
+    };
+    rows.chunk_by(|a, b| a[..2] == b[..2]).map(parse_key).collect()
+}
+
+impl KeyColumns {
+    fn format_search(&self) -> String {
+        let terms =
+            (1..).zip(&self.columns).map(|(n, name)| format!("{} = ?{n}", quote_name(name)));
+        let condition = terms.collect::<Vec<_>>().join(" AND ");
+        format!("EXISTS (SELECT 1 FROM {} WHERE {condition})", quote_name(&self.table))
+    }
+
+    /// Returns the values of these columns that occur more often in `records` than in `others`.
+    fn list_surplus_values(
+        &self,
+        table: &Table,
+        records: &[Record],
+        others: &[Record],
+    ) -> Result<Vec<Vec<Value>>> {
+        if !table.name.eq_ignore_ascii_case(&self.table) {
+            return Ok(Vec::new());
+        }
+        let find_column = |name: &String| {
+            let column = table.columns.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+            column.ok_or_else(|| error!(SqlError, "the foreign key column {name:?} is generated"))
+        };
+        let columns = self.columns.iter().map(find_column).collect::<Result<Vec<_>>>()?;
+        let mut counts = BTreeMap::new();
+        for (records, increment) in [(records, 1), (others, -1)] {
+            for record in records {
+                let values = columns.iter().map(|it| it.get_value(record).unwrap_or(Value::Null));
+                let values: Vec<_> = values.collect();
+                counts.entry(format!("{values:?}")).or_insert((values, 0)).1 += increment;
+            }
+        }
+        let is_surplus =
+            |(values, count): &(Vec<_>, i64)| *count > 0 && !values.contains(&Value::Null);
+        Ok(counts.into_values().filter(is_surplus).map(|(values, _)| values).collect())
+    }
+}
+
+impl ForeignKey {
+    /// Returns the guards for the changes of `table`. Each is a `Conflict` if it returns no row.
+    pub fn build_guards(&self, table: &Table, changes: &TreeChanges) -> Result<Vec<Statement>> {
+        let TreeChanges { old_records, new_records } = changes;
+        let gained_values = self.child.list_surplus_values(table, new_records, old_records)?;
+        let lost_values = self.parent.list_surplus_values(table, old_records, new_records)?;
+        let (parent, child) = (self.parent.format_search(), self.child.format_search());
+        let sql = format!("SELECT 1 WHERE {parent} OR NOT {child}");
+        let bind = vec!["has_no_orphan".to_owned()];
+        let build_guard =
+            |parameters| Statement { parameters, bind: bind.clone(), ..Statement::new(&sql) };
+        Ok(gained_values.into_iter().chain(lost_values).map(build_guard).collect())
+    }
+}

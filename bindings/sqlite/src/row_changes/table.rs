@@ -1,0 +1,207 @@
+//! Writes the changes of one table as INSERT, UPDATE and DELETE statements.
+
+use std::collections::BTreeMap;
+
+use lazypage_client::{Statement, Value};
+use lazypage_core::{Result, bail, error};
+
+use super::diff::{Record, TreeChanges};
+
+pub struct Column {
+    pub name: String,
+    /// The position in the record. Absent for the INTEGER PRIMARY KEY, which is the rowid.
+    pub field_index: Option<usize>,
+    pub is_in_primary_key: bool,
+}
+
+/// A table, without its generated columns.
+pub struct Table {
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// Present if the table has a rowid that is not one of `columns`.
+    pub rowid_name: Option<&'static str>,
+}
+
+/// The statements of a transaction. They run in the order of these fields, so that a unique value
+/// is released before it is taken.
+#[derive(Default)]
+pub struct RowStatements {
+    pub deletes: Vec<Statement>,
+    pub updates: Vec<Statement>,
+    pub inserts: Vec<Statement>,
+}
+
+pub fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+impl Column {
+    /// Returns `None` if the row was written before ALTER TABLE added the column.
+    pub fn get_value(&self, record: &Record) -> Option<Value> {
+        match self.field_index {
+            Some(index) => record.values.get(index).cloned(),
+            None => record.rowid.map(Value::Integer),
+        }
+    }
+}
+
+/// Collects the parameters of one statement.
+#[derive(Default)]
+struct Parameters(Vec<Value>);
+
+impl Parameters {
+    fn bind_value(&mut self, value: Value) -> String {
+        self.0.push(value);
+        format!("?{}", self.0.len())
+    }
+
+    fn into_statement(self, sql: String) -> Statement {
+        Statement { parameters: self.0, ..Statement::new(sql) }
+    }
+}
+
+impl Table {
+    pub fn add_statements(&self, changes: TreeChanges, output: &mut RowStatements) {
+        let mut old_by_key: BTreeMap<_, _> =
+            changes.old_records.into_iter().map(|old| (self.format_key(&old), old)).collect();
+        for new in changes.new_records {
+            match old_by_key.remove(&self.format_key(&new)) {
+                Some(old) => output.updates.extend(self.build_update(&old, &new)),
+                None => output.inserts.push(self.build_insert(&new)),
+            }
+        }
+        output.deletes.extend(old_by_key.values().map(|old| self.build_delete(old)));
+    }
+
+    fn get_primary_key(&self, record: &Record) -> Vec<(&Column, Value)> {
+        let columns = self.columns.iter().filter(|column| column.is_in_primary_key);
+        columns.map(|column| (column, column.get_value(record).unwrap_or(Value::Null))).collect()
+    }
+
+    /// Returns a key that two versions of one row share.
+    fn format_key(&self, record: &Record) -> (Option<i64>, Vec<String>) {
+        let primary_key = self.get_primary_key(record).into_iter();
+        (record.rowid, primary_key.map(|(_, value)| format!("{value:?}")).collect())
+    }
+
+    /// Selects the row `old`. A hidden rowid may belong to another row by the time of a retry, so a
+    /// row without a primary key is selected by all its values too.
+    fn build_condition(&self, old: &Record, parameters: &mut Parameters) -> String {
+        let mut values = self.get_primary_key(old);
+        let mut terms = Vec::new();
+        if let Some(rowid_name) = self.rowid_name
+            && (values.is_empty() || values.iter().any(|(_, value)| *value == Value::Null))
+        {
+            terms.push(format!("{rowid_name} = {}", parameters.bind_value(old.rowid.into())));
+            values = self.columns.iter().filter_map(|it| Some((it, it.get_value(old)?))).collect();
+        }
+        for (column, value) in values {
+            terms.push(format!("{} IS {}", quote_name(&column.name), parameters.bind_value(value)));
+        }
+        terms.join(" AND ")
+    }
+
+    fn build_delete(&self, old: &Record) -> Statement {
+        let mut parameters = Parameters::default();
+        let condition = self.build_condition(old, &mut parameters);
+        let table = quote_name(&self.name);
+        parameters.into_statement(format!("DELETE FROM {table} WHERE {condition}"))
+    }
+
+    /// Returns `None` if no column has changed.
+    fn build_update(&self, old: &Record, new: &Record) -> Option<Statement> {
+        let mut parameters = Parameters::default();
+        let mut assignments = Vec::new();
+        for column in &self.columns {
+            let old_value = column.get_value(old);
+            if let Some(value) = column.get_value(new).filter(|it| Some(it) != old_value.as_ref()) {
+                let parameter = parameters.bind_value(value);
+                assignments.push(format!("{} = {parameter}", quote_name(&column.name)));
+            }
+        }
+        if assignments.is_empty() {
+            return None;
+        }
+        let condition = self.build_condition(old, &mut parameters);
+        let (table, assignments) = (quote_name(&self.name), assignments.join(", "));
+        // OR ABORT overrides an ON CONFLICT clause of the table, which could drop a row silently.
+        let sql = format!("UPDATE OR ABORT {table} SET {assignments} WHERE {condition}");
+        Some(parameters.into_statement(sql))
+    }
+
+    fn build_insert(&self, new: &Record) -> Statement {
+        let table = quote_name(&self.name);
+        let mut parameters = Parameters::default();
+        let (mut names, mut values) = (Vec::new(), Vec::new());
+        for column in &self.columns {
+            if let Some(value) = column.get_value(new) {
+                names.push(quote_name(&column.name));
+                values.push(parameters.bind_value(value));
+            }
+        }
+        // If the hidden rowid is taken, a retry gets `Conflict`, and a forced one a new rowid.
+        if let Some(name) = self.rowid_name {
+            let rowid = parameters.bind_value(new.rowid.into());
+            names.push(name.into());
+            values.push(format!(
+                "(SELECT {rowid} WHERE NOT EXISTS (SELECT 1 FROM {table} WHERE {name} = {rowid}))"
+            ));
+        }
+        let (names, values) = (names.join(", "), values.join(", "));
+        parameters
+            .into_statement(format!("INSERT OR ABORT INTO {table} ({names}) VALUES ({values})"))
+    }
+
+    /// Creates the table from the rows of [`COLUMNS_SQL`].
+    pub fn parse(name: &str, rows: &[Vec<Value>]) -> Result<Self> {
+        use Value::{Integer, Null, Text};
+        let (mut columns, mut all_names) = (Vec::new(), Vec::new());
+        let (mut stored_count, mut has_hidden_rowid) = (0, true);
+        for row in rows {
+            let [Text(column_name), Integer(hidden), Integer(key_rank), Integer(key_kind), index] =
+                &row[..]
+            else {
+                bail!(Internal, "unexpected description of a column of {name:?}: {row:?}");
+            };
+            let is_rowid = *key_rank > 0 && *key_kind == KEY_WITHOUT_INDEX;
+            let field_index = match index {
+                _ if is_rowid => None,
+                Integer(index) if *key_kind == KEY_WITHOUT_ROWID => Some(*index as usize),
+                Null | Integer(_) => Some(stored_count),
+                _ => bail!(Internal, "unexpected position of the column {column_name:?}"),
+            };
+            has_hidden_rowid &= !is_rowid && *key_kind != KEY_WITHOUT_ROWID;
+            stored_count += usize::from(*hidden != VIRTUAL_COLUMN);
+            all_names.push(column_name.to_ascii_lowercase());
+            if *hidden == 0 {
+                let is_in_primary_key = *key_rank > 0;
+                columns.push(Column { name: column_name.clone(), field_index, is_in_primary_key });
+            }
+        }
+        let find_rowid_name = || {
+            let mut names = ["rowid", "_rowid_", "oid"].into_iter();
+            let unused_name = names.find(|name| !all_names.iter().any(|other| other == name));
+            unused_name.ok_or_else(|| error!(SqlError, "columns of {name:?} hide its rowid"))
+        };
+        let rowid_name = has_hidden_rowid.then(find_rowid_name).transpose()?;
+        Ok(Self { name: name.into(), columns, rowid_name })
+    }
+}
+
+/// The value of `hidden` for a generated column that is not stored.
+const VIRTUAL_COLUMN: i64 = 2;
+const KEY_WITHOUT_INDEX: i64 = 0;
+const KEY_WITHOUT_ROWID: i64 = 2;
+
+/// Describes each column of the table `?1`: its name, whether it is generated, its rank in the
+/// primary key, the kind of that key, and its position in the key's index. Only the index of a
+/// table with a rowid has the column -1.
+pub const COLUMNS_SQL: &str = "
+    WITH key_column AS (
+        SELECT cid, seqno FROM pragma_index_list(?1) AS list, pragma_index_xinfo(list.name)
+        WHERE origin = 'pk'
+    )
+    SELECT name, hidden, pk,
+        (SELECT CASE WHEN count(*) = 0 THEN 0 WHEN min(cid) = -1 THEN 1 ELSE 2 END FROM key_column),
+        (SELECT min(seqno) FROM key_column WHERE key_column.cid = info.cid)
+    FROM pragma_table_xinfo(?1) AS info ORDER BY cid";
