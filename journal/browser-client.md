@@ -1,6 +1,6 @@
 # The browser client
 
-## Waiting for the network
+## Waiting for the network in release 0.1.0
 SQLite needs a page inside a synchronous call. In a spike, aborting and rerunning on each miss took 9.1 s
 for a scan of 1,005 pages, against 4.0 s for one synchronous request per page. `Atomics.wait` on a second
 worker needs cross-origin isolation. So requests are synchronous, and prefetch by query makes them few.
@@ -9,6 +9,42 @@ The costs: a reply is usable only when complete, and the worker serves nothing e
 client's backoff would block all tabs' offline reads for 30 s, so when no endpoint answers, sleeping
 advances the client's clock instead. Advancing it right at the failure was tried first, and the
 application then saw "no progress within 30s" in place of the network error.
+
+## Coroutines
+Synchronous requests had two faults. Local reads waited behind a stalled call. A write behind one existed
+only as a message, and was lost with its tab.
+
+| Option | Verdict |
+| --- | --- |
+| Abort a call at a miss, fetch, and rerun | Every blocking path of the client (retries, reservations, pins) would need a second form. Not built. |
+| JSPI alone | Leaves out browsers that lack it. |
+| Asyncify alone | 1,390,753 bytes after gzip, against 938,237, and the target is 1 MB. |
+| JSPI, with an Asyncify build as the fallback | Chosen. One Rust source, and about 30 lines of JavaScript differ. |
+
+The client holds no lock while it waits, and waits in one place. So it runs unchanged, with a coroutine for
+each call. The stack in memory is copied out at a suspension, which keeps the overflow trap of the one real stack.
+
+A `strict` write may need pages before it can enter the outbox. Turning it into a `checked` one at once would
+change what a healthy call does: DDL would meet the sandbox's limits. So a call that has to wait is appended to
+a log, which the next owner replays as queued writes. A write that enters the outbox at once skips the log.
+
+What went wrong:
+- Asyncify refused the module, because wasm-bindgen's shims hold references. Turning reference types off broke
+  wasm-bindgen, since the C objects still declared them. The shims never wait, so they are excluded by name.
+- With writes in flight together, the three-tab test got a `Conflict` on its own counter. The likely cause was
+  then reproduced by dropping a reply: a resent call whose write had left the outbox ran locally a second time.
+  A resent write now looks its outcome up first.
+
+## Size
+Bytes after `gzip -9`. The new client's features took the module from 976,125 to 1,155,636.
+
+| Change, cumulative | Bytes |
+| --- | --- |
+| Rust at `opt-level = "z"`, and zstd without its slow strategies | 1,029,660 |
+| SQLite and zstd at `z` too, zstd without inlining, and `optimize_for_size` in the standard library | 938,237 |
+
+The changes within each row were not measured apart, and neither was their cost in speed. `wasm-opt -Oz` alone
+gained 13,000 bytes.
 
 ## Tabs
 One OPFS handle per file means one owner.
@@ -24,8 +60,8 @@ the handles.
 
 Found by the tests:
 - A reloading owner's requests are aborted before its worker ends, and it answered other tabs with
-  `Unavailable`. It now pings its page before it reports that error; a closing page never answers, and
-  the next owner gets the call.
+  `Unavailable`. Release 0.1.0 pinged its page before it reported that error. Requests are now retried
+  until the timeout, so the worker ends first, and the ping is gone.
 - The freeze test at first froze nothing, because Playwright keeps pages visible. Only its assertion that
   the lock had moved showed this.
 

@@ -116,7 +116,10 @@ export class OwnerChannel {
 
   #postCall(callId) {
     const address = { type: "call", epoch: this.#epoch, tabId: this.#tabId, callId };
-    if (this.#epoch) this.#broadcasts.postMessage({ ...address, ...this.#calls.get(callId).message });
+    if (!this.#epoch) return;
+    const call = this.#calls.get(callId);
+    this.#broadcasts.postMessage({ ...address, ...call.message, isResent: call.isSent });
+    call.isSent = true;
   }
 
   #settleCall({ callId, result = undefined, error }) {

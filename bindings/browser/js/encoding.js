@@ -10,6 +10,13 @@ export class LazypageError extends Error {
   }
 }
 
+/** A TEXT value whose bytes are not UTF-8. */
+export class NonUtf8Text {
+  constructor(bytes) {
+    this.bytes = bytes;
+  }
+}
+
 /** Returns the JSON text of an error. */
 export const formatError = (error, message) => JSON.stringify({ error, message });
 
@@ -28,6 +35,7 @@ export function encodeJson(root) {
   return JSON.stringify(root, function encodeValue(key, value) {
     const original = this[key];
     if (original instanceof Uint8Array) return { hex: encodeHex(original) };
+    if (original instanceof NonUtf8Text) return { text_hex: encodeHex(original.bytes) };
     if (typeof value === "bigint") return { $bigint: String(value) };
     if (value === Infinity || value === -Infinity) return { real: value > 0 ? "inf" : "-inf" };
     // JSON would silently turn these into NULL or a string.
@@ -42,21 +50,28 @@ function decodeHex(digits) {
   return Uint8Array.from({ length: digits.length / 2 }, (_, index) => parseInt(digits.slice(2 * index, 2 * index + 2), 16));
 }
 
-function decodeValue(value, key) {
+/** The keys of these objects are names of the application's parameters and columns. */
+const NAME_MAPS = ["parameters", "named_parameters", "key"];
+const convertToCamelCase = (name) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+
+/** `key` is the name of the field that holds `value`. */
+function decodeValue(value, key, isInScript) {
   if (value === null || typeof value !== "object") return value;
-  if (Array.isArray(value)) return value.map(decodeValue);
-  // The keys of `parameters` are the application's.
-  const isParameterMap = key === "parameters";
-  if (!isParameterMap && "hex" in value) return decodeHex(value.hex);
-  if (!isParameterMap && "real" in value) return value.real === "inf" ? Infinity : -Infinity;
-  if (!isParameterMap && "$bigint" in value) return BigInt(value.$bigint);
-  const convertKey = (name) =>
-    isParameterMap || key === "script" ? name : name.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  if (Array.isArray(value)) return value.map((item) => decodeValue(item, null, isInScript));
   const entries = Object.entries(value);
-  return Object.fromEntries(entries.map(([name, field]) => [convertKey(name), decodeValue(field, isParameterMap ? null : name)]));
+  if (NAME_MAPS.includes(key)) return Object.fromEntries(entries.map(([name, field]) => [name, decodeValue(field)]));
+  if ("hex" in value) return decodeHex(value.hex);
+  if ("text_hex" in value) return new NonUtf8Text(decodeHex(value.text_hex));
+  if ("real" in value) return value.real === "inf" ? Infinity : -Infinity;
+  if ("$bigint" in value) return BigInt(value.$bigint);
+  const decodeField = ([name, field]) => [isInScript ? name : convertToCamelCase(name), decodeValue(field, name, isInScript || name === "script")];
+  return Object.fromEntries(entries.map(decodeField));
 }
 
 /** Parses `text`, and converts field names to camel case. A script keeps the form that `execute` takes. */
 export function decodeJson(text) {
   return decodeValue(JSON.parse(text));
 }
+
+/** Adds the fields `fields` to the JSON object `request`, without parsing it. */
+export const extendRequest = (request, fields) => `${JSON.stringify(fields).slice(0, -1)},${request.slice(1)}`;

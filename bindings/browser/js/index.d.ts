@@ -1,5 +1,11 @@
+/** A TEXT value whose bytes are not UTF-8. It can be passed back as a parameter. */
+export class NonUtf8Text {
+  constructor(bytes: Uint8Array);
+  bytes: Uint8Array;
+}
+
 /** An SQLite value. An integer beyond 2^53 is a `bigint`. A whole `number` is bound as an integer. */
-export type Value = null | number | bigint | string | Uint8Array;
+export type Value = null | number | bigint | string | Uint8Array | NonUtf8Text;
 /** By position, or by name without the prefix. */
 export type Parameters = readonly (Value | boolean)[] | Readonly<Record<string, Value | boolean>>;
 export type WriteMode = "strict" | "checked" | "script";
@@ -7,6 +13,8 @@ export type WriteMode = "strict" | "checked" | "script";
 export interface Statement {
   sql: string;
   parameters?: readonly Value[];
+  /** For this statement only. */
+  named_parameters?: Readonly<Record<string, Value>>;
   /** Names for the leading columns of the first row, which later statements use as parameters. */
   bind?: readonly string[];
   /** Allows an empty `bind`, or an UPDATE or DELETE of no row. */
@@ -18,12 +26,22 @@ export interface Script {
   statements: readonly (string | Statement)[];
   parameters?: Readonly<Record<string, Value>>;
   foreign_keys?: boolean;
+  triggers?: boolean;
+  recursive_triggers?: boolean;
+  case_sensitive_like?: boolean;
+  legacy_alter_table?: boolean;
+  ignore_check_constraints?: boolean;
+  reverse_unordered_selects?: boolean;
   user_version?: number | null;
 }
 
 export interface Rows {
   columns: string[];
   rows: Value[][];
+  /** Set if the statements inserted a row. */
+  lastInsertRowid?: number | bigint;
+  /** Set if the server has left out rows of a write's result. */
+  isTruncated?: boolean;
 }
 
 export interface Statistics {
@@ -50,6 +68,8 @@ export interface QueueOptions {
   basedOn?: string | readonly string[];
   /** A UUID. A repetition returns the first outcome. */
   transactionId?: string;
+  /** Later writes that do not depend on this one, such as a photo, may commit before it. */
+  background?: boolean;
 }
 
 export interface WriteOptions extends QueueOptions {
@@ -85,12 +105,45 @@ export class LazypageError extends Error {
   conflict?: Conflict;
 }
 
+export interface RowKey {
+  table: string;
+  /** The primary key, or the rowid, by column name. */
+  key: Record<string, Value>;
+}
+
+export interface RowConflict extends RowKey {
+  isDeletedByMe: boolean;
+  isDeletedByThem: boolean;
+  /** `base` is what this device saw, `mine` its latest edit, and `theirs` the current value. */
+  columns: { name: string; base: Value; mine: Value; theirs: Value }[];
+}
+
+/** A queued write that another device's commit has overtaken. */
+export interface WriteConflict {
+  /** Identifies the conflict, with the values that it shows. */
+  token: string;
+  transactionId: string;
+  message: string;
+  /** Empty if the cause is a read of the write, and not a value that it assigns. */
+  rows: RowConflict[];
+  /** The later writes that wait for the resolution. */
+  blockedIds: string[];
+}
+
+export interface UploadProgress {
+  sentBytes: number;
+  totalBytes: number;
+}
+
 export interface OutboxWrite {
   transactionId: string;
   state: "queued" | "refused" | "blocked" | "unknown";
   mode: WriteMode;
   statements: string[];
+  /** A parameter of 16 KiB or more is null here. */
   script: Script | null;
+  changedRows: RowKey[];
+  progress: UploadProgress;
   error: ErrorKind | null;
   message?: string;
   conflict?: Conflict;
@@ -102,8 +155,6 @@ export interface SyncResult extends Statistics {
   /** Every write in the outbox that is not `queued`. */
   conflicts: OutboxWrite[];
   failedPins: { name: string; message: string }[];
-  /** Rowids that a read showed while their write was in flight, and that the server then changed. */
-  reassignedRowids: { transactionId: string; table: string; first: number | bigint; last: number | bigint }[];
   wasReset: boolean;
 }
 
@@ -114,6 +165,8 @@ export interface Status extends Statistics {
   residentPageCount: number;
   queuedWriteCount: number;
   refusedWriteCount: number;
+  /** Of the whole outbox. */
+  uploadProgress: UploadProgress;
   isOffline: boolean;
   /** Why the last request failed, until a server answers again. */
   connectionError: string | null;
@@ -167,6 +220,12 @@ export interface Replica extends EventTarget {
   pinQuery(name: string, sql: string | Script, parameters?: Parameters): Promise<void>;
   unpinQuery(name: string): Promise<void>;
   listOutbox(): Promise<OutboxWrite[]>;
+  listConflicts(): Promise<WriteConflict[]>;
+  /**
+   * Queues the write again, with the writes that it blocked. An object gives values by column name.
+   * It fails with `Conflict` if `theirs` is no longer what the conflict showed.
+   */
+  resolveConflict(token: string, resolution: "mine" | "theirs" | Readonly<Record<string, Value>>): Promise<void>;
   /** Queues a refused write again, and returns its new id. `force` drops its checks, and so overwrites. */
   retryWrite(transactionId: string, options?: { force?: boolean }): Promise<string>;
   discardWrite(transactionId: string): Promise<void>;

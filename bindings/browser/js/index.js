@@ -1,15 +1,16 @@
 // The public API. `index.d.ts` documents it.
 
 import { OwnerChannel } from "./channel.js";
-import { LazypageError, encodeJson } from "./encoding.js";
+import { LazypageError, NonUtf8Text, encodeJson } from "./encoding.js";
 
-export { LazypageError };
+export { LazypageError, NonUtf8Text };
 
 const OPEN_OPTIONS = [
   "volume", "endpoints", "token", "name", "refreshToken", "allowEvictableOutbox", "offline",
   "cacheBytes", "timeoutMs", "callTimeoutMs", "userVersion", "pragmas",
 ];
-const WRITE_OPTIONS = ["mode", "basedOn", "transactionId"];
+const WRITE_OPTIONS = ["mode", "basedOn", "transactionId", "background"];
+const CHECK_SETTINGS = Symbol();
 const TRANSIENT_ERROR_KINDS = ["Unavailable", "Overloaded"];
 const [MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS] = [200, 30_000];
 
@@ -29,7 +30,7 @@ export async function openReplica(options) {
   }
   const replica = new Replica(options, await navigator.storage.persisted());
   try {
-    await replica.getStatus();
+    await replica[CHECK_SETTINGS]();
   } catch (error) {
     await replica.close();
     throw error;
@@ -75,6 +76,11 @@ class Replica extends EventTarget {
       this.setToken(await this.#refreshToken());
       return await this.#channel.sendCall(message);
     }
+  }
+
+  /** Waits for an owner, and fails if this handle's settings are invalid. */
+  [CHECK_SETTINGS]() {
+    return this.#call({ method: "checkSettings" });
   }
 
   async sync(options = {}) {
@@ -126,8 +132,8 @@ class Replica extends EventTarget {
 
   async #write(kind, source, options) {
     // The id makes it safe to send the call again, to the next owner.
-    const { mode, basedOn = [], retry = false, transactionId = crypto.randomUUID() } = options;
-    const call = { method: "write", source, mode, basedOn: [basedOn].flat(), retry, transactionId };
+    const { mode, basedOn = [], retry = false, background = false, transactionId = crypto.randomUUID() } = options;
+    const call = { method: "write", source, mode, basedOn: [basedOn].flat(), retry, background, transactionId };
     try {
       return await this.#call({ ...call, isQueued: kind === "queue" }, kind);
     } catch (error) {
@@ -148,6 +154,14 @@ class Replica extends EventTarget {
     return this.#call({ method: "listOutbox" });
   }
 
+  listConflicts() {
+    return this.#call({ method: "listConflicts" }, "read");
+  }
+
+  async resolveConflict(token, resolution) {
+    await this.#call({ method: "resolveConflict", token, resolution }, "edit");
+  }
+
   async retryWrite(transactionId, options = {}) {
     checkOptions(options, ["force"]);
     return this.#call({ method: "retryWrite", transactionId, force: options.force ?? false }, "edit");
@@ -158,7 +172,7 @@ class Replica extends EventTarget {
   }
 
   getStatus() {
-    return this.#call({}, "status");
+    return this.#call({ method: "getStatus" }, "status");
   }
 
   async setOffline(isOffline) {

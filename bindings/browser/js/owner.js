@@ -1,7 +1,7 @@
 // The worker that holds the replica: it answers the calls of all tabs, and reports changes.
 
 import { configureEngine, getEngineStatus } from "../wasm/lazypage.js";
-import { formatError } from "./encoding.js";
+import { extendRequest, formatError } from "./encoding.js";
 import { waitForCalls } from "./engine.js";
 import { Scheduler } from "./scheduler.js";
 
@@ -61,14 +61,14 @@ export class Owner {
     this.scheduleStatusReport();
   }
 
-  async handleCall({ epoch, tabId, callId, kind, request, mayQueue }) {
+  async handleCall({ epoch, tabId, callId, kind, request, mayQueue, isResent }) {
     if (epoch !== this.#epoch || !this.#isOpen) return;
     if (this.#runningCallCount++ === 0) {
       this.#heartbeatTimer = setInterval(() => this.channel.postMessage({ type: "heartbeat" }), HEARTBEAT_INTERVAL_MS);
     }
     try {
       this.applyState();
-      const reply = await this.#runCall(kind, request, mayQueue);
+      const reply = await this.#runCall(kind, isResent ? extendRequest(request, { isResent }) : request, mayQueue);
       if (!this.#isOpen) return;
       this.#sendReply(tabId, { callId, ...reply });
       if (kind === "edit") this.#reportEdit();

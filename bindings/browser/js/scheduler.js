@@ -1,7 +1,7 @@
 // Decides when each call of the owner runs. A call that waits for the network delays no other,
 // except that writes enter the outbox in the order of their arrival.
 
-import { formatError } from "./encoding.js";
+import { extendRequest, formatError } from "./encoding.js";
 import { startCall } from "./engine.js";
 import { WriteLog } from "./write-log.js";
 
@@ -9,9 +9,6 @@ import { WriteLog } from "./write-log.js";
 const MAX_FETCHING_READ_COUNT = 16;
 /** A subscription ends once no tab has asked for the next snapshot for this long. */
 const SUBSCRIPTION_IDLE_MS = 2000;
-
-/** Adds the fields `fields` to the JSON object `request`, without parsing it. */
-const extendRequest = (request, fields) => `${JSON.stringify(fields).slice(0, -1)},${request.slice(1)}`;
 
 /** Each `run` method resolves to `{ result }` or `{ error }`, and rejects after a trap. */
 export class Scheduler {

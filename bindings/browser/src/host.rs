@@ -6,6 +6,8 @@ use lazypage_client::{DeviceFile, DeviceStore, Platform};
 use lazypage_core::{Error, Result, error};
 use wasm_bindgen::prelude::*;
 
+use crate::coroutine;
+
 /// Each fallible function throws a string.
 #[wasm_bindgen(raw_module = "../js/host.js")]
 extern "C" {
@@ -50,6 +52,14 @@ impl Platform for BrowserPlatform {
         let mut bytes = [0; 16];
         fill_random(&mut bytes);
         bytes
+    }
+
+    fn wait_for_wakeup(&self, timeout: Duration) {
+        coroutine::wait_for_wakeup(timeout);
+    }
+
+    fn wake_waiters(&self) {
+        coroutine::wake_coroutines();
     }
 }
 

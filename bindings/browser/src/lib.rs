@@ -4,7 +4,9 @@ mod big_integers;
 mod calls;
 mod coroutine;
 mod host;
+mod source;
 mod transport;
+mod write;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -166,3 +166,51 @@ test("a cold scan of 200 MB grows the module's memory", async (context) => {
   await tab.call("setOffline", true);
   assert.deepEqual(await tab.readRows("PRAGMA integrity_check"), [["ok"]]);
 });
+
+test("text that is not UTF-8 and ids near 2^53 are never altered", async (context) => {
+  createVolume("exact", "CREATE TABLE item (id INTEGER PRIMARY KEY, value); INSERT INTO item VALUES (9007199254740991, CAST(x'ff41' AS TEXT))");
+  const tab = await (await Browser.start(context)).openTab("exact");
+  const copied = await tab.page.evaluate(async () => {
+    const [[id, text]] = (await replica.query("SELECT * FROM item")).rows;
+    const { lastInsertRowid } = await replica.execute("INSERT INTO item VALUES (? + 2, ?)", [id, text], { mode: "checked" });
+    return [id, text.constructor.name, [...text.bytes], lastInsertRowid];
+  });
+  assert.deepEqual(copied, [2 ** 53 - 1, "NonUtf8Text", [255, 65], 2n ** 53n + 1n]);
+  assert.deepEqual(await tab.readRows("SELECT typeof(value), hex(value) FROM item WHERE id = ?", copied[3]), [["text", "FF41"]]);
+  assert.equal(await tab.page.evaluate(() => replica.query("SELECT ?", ["\ud800"]).catch((error) => error.kind)), "InvalidArgument");
+});
+
+test("settings apply in every mode, or are refused", async (context) => {
+  createVolume("settings", `CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE);
+    INSERT INTO parent VALUES (0), (1), (2), (3); INSERT INTO child SELECT id FROM parent`);
+  const browser = await Browser.start(context);
+  const [tab, otherTab] = [await browser.openTab("settings", { pragmas: { foreign_keys: false } }), await browser.openTab("settings")];
+  for (const [id, mode] of ["strict", "checked", "script"].entries()) await tab.call("execute", "DELETE FROM parent WHERE id = ?", [id], { mode });
+  await otherTab.call("execute", "DELETE FROM parent");
+  assert.deepEqual(runSql("settings", "SELECT id FROM child"), [[0], [1], [2]]);
+  for (const sql of ["PRAGMA foreign_keys = OFF", "CREATE TEMP TABLE draft (value)"]) {
+    await assert.rejects(otherTab.call("execute", sql), { kind: "SqlError" });
+  }
+  await assert.rejects(browser.openTab("settings", { pragmas: { foreign_key: false } }), /not a connection setting/);
+});
+
+test("the server evaluates 'localtime' in the browser's time zone", async (context) => {
+  createVolume("zone", "CREATE TABLE visit (time)");
+  const tab = await (await Browser.start(context, "zone", { timezoneId: "America/New_York" })).openTab("zone");
+  for (const mode of ["strict", "checked", "script"]) {
+    await tab.call("execute", "INSERT INTO visit VALUES (time('2026-01-15 12:00', 'localtime')), (time('2026-07-15 12:00', 'localtime'))", [], { mode });
+  }
+  assert.deepEqual(runSql("zone", "SELECT time, count(*) FROM visit GROUP BY time"), [["07:00:00", 3], ["08:00:00", 3]]);
+});
+
+test("a volume's required user_version stops an old application", async (context) => {
+  createVolume("version", `${COUNTER}; PRAGMA user_version = 5`);
+  runLazypage("volume", "require-user-version", "version", 5);
+  const browser = await Browser.start(context);
+  const [oldTab, newTab] = [await browser.openTab("version", { userVersion: 4 }), await browser.openTab("version", { userVersion: 5 })];
+  for (const mode of ["strict", "checked", "script"]) {
+    await assert.rejects(oldTab.call("execute", INCREMENT, [], { mode }), { kind: "SchemaOutdated" });
+    await newTab.call("execute", INCREMENT, [], { mode });
+  }
+  assert.deepEqual(runSql("version", "SELECT value FROM counter"), [[3]]);
+});

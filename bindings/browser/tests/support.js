@@ -52,12 +52,13 @@ export class Browser {
   #network = "working";
   #affectedPaths;
   #stalledRequests = [];
+  #remainingUploadBytes = Infinity;
   /** Code that the server puts before a script of the package, by path. */
   scriptPrefixes = {};
 
   /** `test`, if given, stops the browser when it ends. `volume` is that of the example. */
-  static async start(test, volume = "jobs") {
-    const browser = new Browser();
+  static async start(test, volume = "jobs", contextOptions = {}) {
+    const browser = Object.assign(new Browser(), { contextOptions });
     browser.server = await startServer(0, PACKAGE_DIRECTORY, volume);
     browser.#interceptRequests();
     browser.origin = `http://127.0.0.1:${browser.server.address().port}`;
@@ -70,7 +71,8 @@ export class Browser {
     const [serveRequest] = this.server.listeners("request");
     this.server.removeAllListeners("request").on("request", (request, response) => {
       const network = this.#affectedPaths?.test(request.url) ? this.#network : "working";
-      if (network === "stalled") return this.#stalledRequests.push(request);
+      this.#remainingUploadBytes -= Number(request.headers["content-length"] ?? 0);
+      if (network === "stalled" || (this.#remainingUploadBytes < 0 && request.method === "POST")) return this.#stalledRequests.push(request);
       if (network === "failing") return response.writeHead(502).end("Bad Gateway");
       const prefix = this.scriptPrefixes[request.url];
       if (!prefix) return serveRequest(request, response);
@@ -83,7 +85,12 @@ export class Browser {
     this.#network = network;
     this.#affectedPaths = paths;
     this.#stalledRequests = [];
+    this.#remainingUploadBytes = Infinity;
     this.server.closeAllConnections();
+  }
+
+  stallAfterUpload(byteCount) {
+    this.#remainingUploadBytes = byteCount;
   }
 
   waitForStalledRequest() {
@@ -99,7 +106,7 @@ export class Browser {
   async restart() {
     await this.context?.close();
     const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
-    this.context = await chromium.launchPersistentContext(this.#profile, { executablePath, args: CHROMIUM_ARGUMENTS });
+    this.context = await chromium.launchPersistentContext(this.#profile, { executablePath, args: CHROMIUM_ARGUMENTS, ...this.contextOptions });
     this.context.setDefaultTimeout(WAIT_TIMEOUT_MS);
     this.context.on("weberror", (error) => console.error(error.error()));
   }

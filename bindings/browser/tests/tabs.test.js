@@ -1,9 +1,9 @@
-// Several tabs on one replica, and the example page.
+// Several tabs on one replica, and the manual's example.
 
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import test from "node:test";
-import { Browser, createVolume, runSql } from "./support.js";
+import { Browser, createVolume, runSql, waitUntil } from "./support.js";
 
 const LOG = "CREATE TABLE log (entry); CREATE TABLE counter (value); INSERT INTO counter VALUES (0)";
 const APPEND = "INSERT INTO log VALUES (:entry); UPDATE counter SET value = value + 1";
@@ -73,40 +73,30 @@ test("another tab continues when the owner closes or freezes in mid-transaction,
   assertLog("takeover", entries);
 });
 
-test("the example works offline, and shows queued writes and conflicts", async (context) => {
+test("a committed write whose reply was lost with its owner is never seen twice", async (context) => {
+  createVolume("resent", LOG);
   const browser = await Browser.start(context);
-  const page = await browser.context.newPage();
-  const waitForText = (selector, text) => page.locator(selector).filter({ hasText: text }).waitFor();
-  const saveScreenshot = async (name) => {
-    const directory = process.env.LAZYPAGE_SCREENSHOT_DIRECTORY;
-    if (directory) await page.screenshot({ path: `${directory}/${name}.png`, fullPage: true });
-  };
-  await page.setViewportSize({ width: 820, height: 600 });
-  await page.goto(browser.origin);
-  await waitForText("#pages", /^\d\d of 15\d\d$/);
-  await page.evaluate(() => navigator.serviceWorker.ready);
-  await page.locator("#offline").check();
-  await page.locator("#status-7").selectOption("on site");
-  await waitForText("#queued", "1");
-  await page.locator("#status-2507").selectOption("done");
-  await waitForText("#queued", "2");
+  browser.scriptPrefixes["/js/owner.js"] = `{
+    const { postMessage } = BroadcastChannel.prototype;
+    BroadcastChannel.prototype.postMessage = function (message) {
+      if (!message.result?.includes('"status":"committed"')) postMessage.call(this, message);
+    };
+  }`;
+  const owner = await browser.openRelayedTab("resent");
+  browser.scriptPrefixes = {};
+  const tab = await browser.openRelayedTab("resent");
+  const readCounter = (options) => tab.call("query", "SELECT value FROM counter, pragma_integrity_check", [], options);
+  await readCounter();
+  const write = tab.call("execute", APPEND, { entry: "once" }, { mode: "checked" });
+  await waitUntil(() => tab.call("sync").then(async () => (await readCounter({ confirmedOnly: true })).rows[0][0] === 1));
 
-  const { port } = browser.server.address();
-  browser.server.close().closeAllConnections();
-  await page.reload();
-  await waitForText("#message", "Unavailable: no answer");
-  assert.equal(await page.locator("#status-2507").inputValue(), "done");
-  await saveScreenshot("offline");
-
-  runSql("jobs", "UPDATE job SET status = 'cancelled' WHERE id = 2507");
-  browser.server.listen(port, "127.0.0.1");
-  await page.locator("#sync").click();
-  await waitForText("#outbox", 'Someone else set it to "cancelled"');
-  await waitForText("#conflicts", "1");
-  await saveScreenshot("conflict");
-  await page.getByText("Overwrite").click();
-  await waitForText("#lsn", "4");
-  assert.deepEqual(runSql("jobs", "SELECT status FROM job WHERE id IN (7, 2507)"), [["on site"], ["done"]]);
+  browser.setNetwork("stalled");
+  await owner.page.close();
+  await browser.waitForStalledRequest();
+  assert.deepEqual((await readCounter()).rows, [[1]]);
+  browser.setNetwork("working");
+  assert.equal((await write).status, "committed");
+  assertLog("resent", ["once"]);
 });
 
 test("the manual's example runs", async (context) => {

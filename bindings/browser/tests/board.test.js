@@ -1,0 +1,193 @@
+// The job board example. LAZYPAGE_SCREENSHOT_DIRECTORY, if set, receives screenshots.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import test from "node:test";
+import { Browser, createVolume, runSql, waitUntil } from "./support.js";
+
+const JOBS = readFileSync(new URL("../../conformance/jobs.sql", import.meta.url), "utf8");
+const ALL_PATHS = /^/;
+const OPTIONS = { timeout: 240_000 };
+
+class Board {
+  /** Opens the board on a new volume, and waits until it can load offline. */
+  static async open(context, volume) {
+    createVolume(volume, `\n${JOBS}`);
+    const browser = await Browser.start(context, volume);
+    const page = await browser.context.newPage();
+    const board = Object.assign(new Board(), { browser, page, volume });
+    await page.goto(browser.origin);
+    await board.waitForValue("status", 7, "scheduled");
+    await page.evaluate(() => navigator.serviceWorker.ready);
+    return board;
+  }
+
+  findControl(name, id) {
+    return this.page.getByLabel(`${name} of job ${id}`, { exact: true });
+  }
+
+  waitForValue(name, id, value) {
+    return waitUntil(async () => (await this.findControl(name, id).inputValue()) === value);
+  }
+
+  waitForMark(id, mark) {
+    return this.page.locator(`#jobs [data-key="${id}"] .mark[data-state="${mark}"]`).waitFor({ state: "attached" });
+  }
+
+  waitForText(selector, text) {
+    return this.page.locator(selector).filter({ hasText: text }).waitFor();
+  }
+
+  async setOffline(isOffline) {
+    await this.page.getByLabel("Work offline").setChecked(isOffline);
+    await this.page.locator("#connection").waitFor({ state: isOffline ? "visible" : "hidden" });
+  }
+
+  async queueStatus(id, status) {
+    await this.findControl("status", id).selectOption(status);
+    await this.waitForMark(id, "queued");
+  }
+
+  dispatch(assignment, ...ids) {
+    runSql(this.volume, `UPDATE job SET ${assignment} WHERE id IN (${ids})`);
+  }
+
+  readCommitted(column, ...ids) {
+    return runSql(this.volume, `SELECT ${column} FROM job WHERE id IN (${ids}) ORDER BY id`).flat();
+  }
+
+  async saveScreenshot(name) {
+    const directory = process.env.LAZYPAGE_SCREENSHOT_DIRECTORY;
+    if (directory) await this.page.screenshot({ path: `${directory}/${name}.png`, fullPage: true });
+  }
+}
+
+for (const network of ["stalled", "failing"]) {
+  test(`stored jobs show on a ${network} connection, whose message comes and goes`, OPTIONS, async (context) => {
+    const board = await Board.open(context, `board-${network}`);
+    const message = board.page.locator("#connection");
+    assert.equal(await message.isVisible(), false);
+    board.browser.setNetwork(network, ALL_PATHS);
+    await board.waitForText("#connection", "cannot be reached");
+    await board.queueStatus(7, "done");
+
+    // The server answers nothing until the jobs are on the screen.
+    await board.page.goto(board.browser.origin);
+    await board.waitForValue("status", 7, "done");
+    await board.waitForMark(7, "queued");
+    await board.waitForText("#connection", "cannot be reached");
+
+    board.browser.setNetwork("working");
+    await message.waitFor({ state: "hidden" });
+    await board.waitForMark(7, "");
+    assert.deepEqual(board.readCommitted("status", 7), ["done"]);
+    assert.equal(await board.page.locator("#error").isVisible(), false);
+  });
+}
+
+test("a reload keeps the technician and the offline switch", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-reload");
+  const technician = board.page.getByLabel("Technician");
+  await technician.fill("9");
+  await technician.press("Enter");
+  await board.waitForValue("status", 9, "scheduled");
+  await board.setOffline(true);
+  await board.queueStatus(9, "done");
+  await board.page.reload();
+  await board.waitForValue("status", 9, "done");
+  await board.waitForText("#connection", "You are offline");
+  assert.deepEqual([await technician.inputValue(), await board.page.getByLabel("Work offline").isChecked()], ["9", true]);
+  assert.deepEqual(board.readCommitted("status", 9), ["scheduled"]);
+
+  await technician.fill("1200");
+  await technician.press("Enter");
+  await board.waitForText("#placeholder", "not on this device");
+  await board.setOffline(false);
+  await board.waitForValue("status", 1200, "scheduled");
+});
+
+test("another device's change arrives by itself, and keeps the focus and the typed text", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-focus");
+  // With the page's timers stopped, only the subscription can deliver the change.
+  await board.page.clock.install();
+  await board.page.reload();
+  await board.waitForValue("status", 7, "scheduled");
+  await board.page.clock.pauseAt(Date.now() + 10_000);
+  const note = board.findControl("note", 7);
+  await note.fill("half a sen");
+  board.dispatch("status = 'urgent'", 7, 2507);
+  await board.waitForValue("status", 2507, "urgent");
+  await board.page.keyboard.type("tence");
+  await board.page.keyboard.press("Enter");
+  await waitUntil(() => board.readCommitted("note", 7)[0] === "half a sentence");
+  await board.waitForMark(7, "");
+  assert.ok(await note.evaluate((element) => element === document.activeElement));
+  assert.deepEqual(board.readCommitted("status", 7), ["urgent"]);
+});
+
+test("conflicts are marked and described, fit a phone, and a double click resolves one", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-conflicts");
+  await board.setOffline(true);
+  await board.queueStatus(7, "on site");
+  for (const id of [7, 2507, 7507]) await board.queueStatus(id, "done");
+  await board.findControl("note", 5007).fill("<b>valve</b> replaced");
+  await board.page.keyboard.press("Enter");
+  await board.waitForText("#summary", "Queued edits: 5");
+  board.dispatch("status = 'cancelled'", 7, 2507);
+  board.dispatch("note = 'call first'", 5007, 7507);
+  await board.setOffline(false);
+
+  const cards = board.page.locator("#conflicts li");
+  await waitUntil(async () => (await cards.count()) === 3);
+  assert.deepEqual(await cards.locator("p").allTextContents(), [
+    "Job #7: you set the status to “done”, but someone else set it to “cancelled”.",
+    "Job #2507: you set the status to “done”, but someone else set it to “cancelled”.",
+    "Job #5007: you set the note to “<b>valve</b> replaced”, but someone else set it to “call first”.",
+  ]);
+  for (const id of [7, 2507, 5007]) await board.waitForMark(id, "conflict");
+  await board.waitForMark(7507, "");
+
+  await board.setOffline(true);
+  await board.queueStatus(10007, "en route");
+  for (const width of [1100, 390]) {
+    await board.page.setViewportSize({ width, height: 800 });
+    await board.saveScreenshot(`board-${width}`);
+    const listRightEdges = () => [...document.querySelectorAll("body *")].map((element) => element.getBoundingClientRect().right);
+    assert.ok(Math.max(...(await board.page.evaluate(listRightEdges))) <= width);
+  }
+  await board.setOffline(false);
+
+  // The second click comes after the next card has moved under the pointer.
+  const { x, y } = await cards.first().getByText("Keep mine").boundingBox();
+  await board.page.mouse.click(x + 5, y + 5);
+  await board.waitForMark(7, "");
+  await waitUntil(async () => (await cards.count()) === 2);
+  assert.equal(await board.page.evaluate(([x, y]) => document.elementFromPoint(x, y).name, [x + 5, y + 5]), "mine");
+  await board.page.mouse.down({ clickCount: 2 });
+  await board.page.mouse.up({ clickCount: 2 });
+
+  await cards.last().getByText("Keep mine").click();
+  await board.waitForMark(5007, "");
+  await cards.getByText("Keep theirs").click();
+  await board.waitForMark(2507, "");
+  assert.deepEqual(board.readCommitted("status", 7, 2507, 7507), ["done", "cancelled", "done"]);
+  assert.deepEqual(board.readCommitted("note", 5007), ["<b>valve</b> replaced"]);
+});
+
+test("an online conflict keeps the user's value", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-online");
+  for (const [id, choice, expected] of [[7, "Keep mine", "mine"], [2507, "Keep theirs", "theirs"]]) {
+    await board.findControl("note", id).fill("mine");
+    board.dispatch("note = 'theirs', status = 'on site'", id);
+    await board.waitForValue("status", id, "on site");
+    await board.page.keyboard.press("Enter");
+    await board.waitForText("#conflicts", `Job #${id}: you set the note to “mine”, but someone else set it to “theirs”.`);
+    await board.waitForMark(id, "conflict");
+    assert.equal(await board.findControl("note", id).inputValue(), "mine");
+    assert.doesNotMatch(await board.page.locator("body").innerText(), /UPDATE|SELECT/);
+    await board.page.getByText(choice).click();
+    await board.waitForMark(id, "");
+    await board.waitForValue("note", id, expected);
+    assert.deepEqual(board.readCommitted("note", id), [expected]);
+  }
+});
