@@ -90,7 +90,8 @@ pub struct OutboxEntry {
     /// Whether reads must treat it as a write that cannot run on the device. Either the snapshot may
     /// already include it, or release 0.1.0 has sent it and its commit may have other rowids.
     pub is_opaque: bool,
-    /// Whether it may name a provisional rowid of release 0.1.0, so that only force applies it.
+    /// Whether it names a row that a discarded write inserted, or a provisional rowid of release
+    /// 0.1.0. Only force applies it.
     pub(crate) names_void_rowid: bool,
     /// Whether it was queued again while its cancellation may have been on its way.
     pub(crate) may_be_cancelled: bool,

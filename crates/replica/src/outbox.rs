@@ -327,8 +327,6 @@ impl ReplicaState {
         };
         let Some(entry) = self.find_entry(id) else { return };
         let (error, is_discarded) = (error.clone(), entry.state == EntryState::Discarding);
-        let is_late_cancellation =
-            entry.may_be_cancelled && entry.is_queued() && error.kind == ErrorKind::Blocked;
         if is_rowid_collision(&error) {
             self.block_entries_after(id);
             self.ledger.append_change(Change::SlotOwnerChosen(None));
@@ -339,10 +337,6 @@ impl ReplicaState {
         });
         self.cancel_dependents(id);
         self.outcomes.push((id, Outcome::Refused(error)));
-        if is_late_cancellation {
-            // The application has released it. After a failure it stays blocked, and is reported.
-            let _ = self.retry_entry(id, false);
-        }
     }
 
     /// Makes every later undecided entry require `id`, since any of them may name its rowids.
@@ -396,7 +390,10 @@ impl ReplicaState {
 
     /// Removes a refused entry whose caller has been told. After a crash it may be there again.
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
-        self.ledger.append_change(Change::EntryRemoved(id));
+        // If a script cannot be read, the entry stays, and so do the writes that it blocks.
+        let Ok(mut changes) = self.void_rowids_of(id) else { return };
+        changes.push(Change::EntryRemoved(id));
+        changes.into_iter().for_each(|change| self.ledger.append_change(change));
         self.reclaim_outbox_space();
     }
 
@@ -415,7 +412,9 @@ impl ReplicaState {
                 ..OutboxEntry::new(entry.reference, entry.digest, WriteMode::Script)
             })),
         };
-        self.ledger.commit_changes(vec![change])?;
+        let mut changes = self.void_rowids_of(id)?;
+        changes.push(change);
+        self.ledger.commit_changes(changes)?;
         self.cancel_dependents(id);
         Ok(())
     }

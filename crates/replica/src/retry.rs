@@ -9,8 +9,8 @@ use std::{
 };
 
 use lazypage_core::{
-    ErrorKind, Result, TransactionId, bail,
-    script::{Script, Value, tokens::tokenize},
+    ErrorKind, Result, TransactionId, bail, error,
+    script::{Script, Value, tokens::tokenize, write_set::VOLUME_KEY},
     wire::WriteRef,
 };
 
@@ -72,20 +72,46 @@ impl ReplicaState {
             .filter_map(|it| Some((it.statement_index as usize, find_native_rowid(script, it)?)))
             .collect();
         let mut named_integers = BTreeSet::new();
-        for blocked_id in self.list_blocked_ids(id).into_iter().filter(|_| !inserts.is_empty()) {
-            let blocked =
-                self.load_script_skeleton(self.get_entry(blocked_id)?)?.unwrap_or_default();
+        for dependent in
+            self.collect_dependents(id, |_| true).into_iter().filter(|_| !inserts.is_empty())
+        {
+            let blocked = self.load_script_skeleton(dependent)?.unwrap_or_default();
             named_integers.extend(iterate_integers(&blocked, 0));
         }
         let first_index = inserts.first().map_or(0, |(index, _)| index + 1);
         named_integers.extend(iterate_integers(script, first_index));
-        let named = inserts.into_iter().filter(|(_, rowid)| named_integers.contains(rowid));
-        let kept: BTreeSet<_> = named.map(|(index, _)| index).collect();
-        script.based_on = None;
-        for (index, statement) in script.statements.iter_mut().enumerate() {
-            statement.expect.take_if(|_| !kept.contains(&index));
+        match inserts.iter().any(|(_, rowid)| named_integers.contains(rowid)) {
+            true => script.based_on = None,
+            false => script.clear_expectations(),
         }
         Ok(())
+    }
+
+    /// Returns the changes that must accompany the removal of the unapplied entry `id`. They keep a
+    /// retry from applying a dependent that names a row which `id` inserts.
+    pub(crate) fn void_rowids_of(&self, id: TransactionId) -> Result<Vec<Change>> {
+        let dependents = self.collect_dependents(id, |entry| entry.get_commit().is_none());
+        let Some(entry) = self.find_entry(id).filter(|_| !dependents.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        let script = self.load_script_skeleton(entry)?.unwrap_or_default();
+        let changes = script.write_set.row_changes.iter();
+        let native_rowids: BTreeSet<_> =
+            changes.filter_map(|it| find_native_rowid(&script, it)).collect();
+        let written_keys = script.write_set.written_keys.iter().copied();
+        let mut keys: BTreeSet<_> = written_keys.chain(script.list_reserved_keys()).collect();
+        keys.remove(&VOLUME_KEY);
+        let mut changes = Vec::new();
+        for dependent in dependents {
+            let named = self.load_script_skeleton(dependent)?.unwrap_or_default();
+            if named.list_named_keys().iter().any(|key| keys.contains(key))
+                || iterate_integers(&named, 0).any(|integer| native_rowids.contains(&integer))
+            {
+                let voided = OutboxEntry { names_void_rowid: true, ..dependent.clone() };
+                changes.push(Change::EntryStored(Box::new(voided)));
+            }
+        }
+        Ok(changes)
     }
 
     fn build_retry(&self, id: TransactionId, is_forced: bool) -> Result<OutboxEntry> {
@@ -111,7 +137,11 @@ impl ReplicaState {
             return Ok(retry);
         }
         if entry.names_void_rowid {
-            bail!(InvalidArgument, "write {id} has a provisional rowid: force it or discard it");
+            let error = error!(
+                Conflict,
+                "this write names a row that was never inserted: force it or discard it"
+            );
+            retry.state = EntryState::Cancelling(error);
         } else if entry.mode == WriteMode::Strict && entry.is_recorded {
             (retry.mode, retry.pages) = (WriteMode::Checked, None);
         } else if entry.lacks_expectations() {
@@ -153,19 +183,29 @@ impl ReplicaState {
         self.append_entry(replacement, changes)
     }
 
-    /// Returns the entries that are blocked by `id`, transitively, in order.
-    pub fn list_blocked_ids(&self, id: TransactionId) -> Vec<TransactionId> {
-        let (mut blocked_ids, mut causes) = (BTreeMap::new(), vec![id]);
+    /// Returns the entries that require `id` through entries for which `is_included`, in order.
+    fn collect_dependents(
+        &self,
+        id: TransactionId,
+        is_included: fn(&OutboxEntry) -> bool,
+    ) -> Vec<&OutboxEntry> {
+        let (mut dependents, mut causes) = (BTreeMap::new(), vec![id]);
         while let Some(cause) = causes.pop() {
             for entry in self.ledger.entries.iterate_dependents(cause) {
-                if entry.is_blocked()
-                    && blocked_ids.insert(entry.sequence, entry.get_id()).is_none()
-                {
+                if is_included(entry) && dependents.insert(entry.sequence, entry).is_none() {
                     causes.push(entry.get_id());
                 }
             }
         }
-        blocked_ids.into_values().collect()
+        dependents.into_values().collect()
+    }
+
+    /// Returns the entries that are blocked by `id`, transitively, in order.
+    pub fn list_blocked_ids(&self, id: TransactionId) -> Vec<TransactionId> {
+        self.collect_dependents(id, OutboxEntry::is_blocked)
+            .into_iter()
+            .map(OutboxEntry::get_id)
+            .collect()
     }
 
     /// Queues one failed or blocked entry again, last, and returns its id.

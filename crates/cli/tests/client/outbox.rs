@@ -206,6 +206,29 @@ fn rowid_that_the_application_saw_never_means_another_row() {
 }
 
 #[test]
+fn write_that_names_the_rowid_of_a_discarded_insert_is_applied_only_by_force() {
+    for (insert_mode, note_mode) in MODES.into_iter().flat_map(|it| MODES.map(|other| (it, other)))
+    {
+        if note_mode == WriteMode::Strict && insert_mode != WriteMode::Strict {
+            continue;
+        }
+        let volume = Volume::create(JOBS_SQL);
+        let device = volume.create_device().download_all();
+        device.set_offline(true);
+        let insert_id = device.queue_sql("INSERT INTO job (owner) VALUES (999)", insert_mode);
+        let job_id = device.read_value("SELECT id FROM job WHERE owner = 999");
+        device.queue_sql(&format!("INSERT INTO note (job_id) VALUES ({job_id})"), note_mode);
+        device.discard_write(insert_id).unwrap();
+        device.set_offline(false);
+        let note_id = device.sync().unwrap().refused[0].transaction_id;
+        let note_id = device.retry_write(note_id).unwrap();
+        assert_eq!(device.sync().unwrap().committed, [], "{insert_mode:?}, {note_mode:?}");
+        device.force_write(note_id).unwrap();
+        assert_eq!(device.sync().unwrap().committed.len(), 1);
+    }
+}
+
+#[test]
 fn queued_write_survives_a_schema_change() {
     let volume = Volume::create(JOBS_SQL);
     let device = volume.create_device().download_all();

@@ -47,12 +47,14 @@ fn each_write_commits_once_or_is_refused_with_its_sql() {
             "outbox retry v {} --replica {replica}",
             outbox[2]["transaction_id"].as_str().unwrap()
         );
-        cli.run(&retry).expect_error(1, "InvalidArgument");
+        cli.run(&retry);
+        cli.run(&format!("sync v --replica {replica}")).expect_error(5, "Conflict");
 
         let read_rows =
             |flags, sql| cli.run_sql("v", replica, flags, sql).expect_success()["rows"].take();
         let counters = read_rows("--offline", "SELECT counter FROM job WHERE id IN (1, 5, 6, 7)");
         assert_eq!(counters, json!([[10], [2], [60], [7]]));
+        assert_eq!(read_rows("", "SELECT technician FROM job WHERE id = 8"), json!([[1]]));
         let notes = read_rows("", "SELECT note FROM job WHERE id > 40 ORDER BY id");
         assert_eq!(notes, json!([["other"], ["sent"], ["unseen"]]));
         assert_eq!(read_rows("", "SELECT length(note) FROM job WHERE id = 9"), json!([[20_000]]));
