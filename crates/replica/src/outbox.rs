@@ -140,25 +140,11 @@ impl ReplicaState {
             let earlier = entries.get_entry(sequence);
             earlier.is_queued() || seen_ids.contains(&earlier.get_id())
         };
-        let mut required = index.dependencies.find_requirements(
+        let required = index.dependencies.find_requirements(
             entry.sequence,
             (&entry.footprint, &used_keys),
             is_visible,
         );
-        // Until the application is told that an insert has failed, it takes the rowid to be valid.
-        if let Some(script) = script.as_ref().filter(|_| index.live.len() < entries.get_count()) {
-            let is_unreported = |sequence| {
-                let earlier = entries.get_entry(sequence);
-                !earlier.is_live() && !earlier.is_reported
-            };
-            let named_keys = script.list_named_keys();
-            required.extend(index.dependencies.find_writers(
-                entry.sequence,
-                &named_keys,
-                is_unreported,
-            ));
-        }
-        required.extend(index.unreported_collisions.range(..entry.sequence));
         entry.requires.extend(entries.select_entries(required.iter()).map(OutboxEntry::get_id));
         entry.requires.sort_unstable();
         entry.requires.dedup();
@@ -195,6 +181,23 @@ impl ReplicaState {
         pages.splice_values(values, &self.get_spill_file())
     }
 
+    /// Returns the failed entries whose rowids the new `entry` may name. Until the application is
+    /// told that an insert has failed, it takes the rowid to be valid.
+    fn list_unreported_requirements(&self, entry: &OutboxEntry) -> Vec<TransactionId> {
+        let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
+        let mut required = index.unreported_collisions.clone();
+        if index.live.len() < entries.get_count() {
+            let is_unreported = |sequence| {
+                let earlier = entries.get_entry(sequence);
+                !earlier.is_live() && !earlier.is_reported
+            };
+            let named_keys =
+                entry.new_script.as_deref().map(Script::list_named_keys).unwrap_or_default();
+            required.extend(index.dependencies.find_writers(u64::MAX, &named_keys, is_unreported));
+        }
+        entries.select_entries(required.iter()).map(OutboxEntry::get_id).collect()
+    }
+
     /// Stores `entry` durably, last. It depends on the queued entries whose changes it uses.
     pub fn enqueue_entry(&mut self, mut entry: OutboxEntry) -> Result<()> {
         if self.find_entry(entry.get_id()).is_some() {
@@ -207,6 +210,7 @@ impl ReplicaState {
         if let Some(script) = entry.new_script.as_ref().filter(|_| !entry.is_recorded) {
             script.check_placeholders()?;
         }
+        entry.requires = self.list_unreported_requirements(&entry);
         self.reserve_rowids(&mut entry)?;
         self.append_entry(entry, Vec::new())
     }
