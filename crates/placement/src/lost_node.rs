@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_consensus::{GroupId, GroupStatus, NodeId};
+use lazypage_consensus::{GroupId, GroupStatus, NodeId, RecoveryBlocker};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, METADATA_GROUP_ID, Topology};
@@ -69,7 +69,15 @@ pub(crate) fn check_completion(
             shard_id => format!("shard {shard_id}"),
         };
         let blocker = all_replicas().find_map(|status| status.recovery_blocker.as_ref());
-        let reason = blocker.map(|blocker| format!(": {blocker}")).unwrap_or_default();
+        let reason = match blocker {
+            None => String::new(),
+            // The blocker's own text recommends the command that has just failed.
+            Some(RecoveryBlocker::MissingVoters(_)) => {
+                ": another replica may have lost its log too; if so, use `lazypage cluster force`"
+                    .to_owned()
+            }
+            Some(blocker) => format!(": {blocker}"),
+        };
         return Err(Error::Unavailable(format!(
             "{name} has not recovered without node {lost_node}{reason}"
         )));

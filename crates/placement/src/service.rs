@@ -156,9 +156,10 @@ impl Placement {
         let answers = service.query_nodes(all_nodes, Operation::ListReplicas).await;
         lost_node::check_answers(&survivors, node_id, &answers)?;
         loop {
-            let operation = Operation::DeclareNodeLost(node_id);
-            let answers = service.query_nodes(survivors.iter().copied(), operation).await;
+            // A group may get new replicas meanwhile, and one of those may lead it.
             let topology = service.agent.directory.get_topology();
+            let survivors = lost_node::list_survivors(&topology, node_id)?.into_iter();
+            let answers = service.query_nodes(survivors, Operation::DeclareNodeLost(node_id)).await;
             match lost_node::check_completion(&topology, node_id, &answers) {
                 Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY * 4).await,
                 result => return result,

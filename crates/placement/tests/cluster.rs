@@ -318,6 +318,20 @@ async fn wiped_node_learns_its_shards_from_peers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recovery_without_a_node_fails_if_another_disk_is_lost() {
+    let fixture = Fixture::start(3).await;
+    fixture.crash_node(1).await;
+    fixture.crash_node(2).await;
+    let placement = fixture.get_node(3).placement;
+    let error = placement.recover_without_node(1).await.unwrap_err();
+    assert!(error.to_string().contains("node 2 shares a group"), "{error}");
+    fixture.cluster.get_disk(2).set_image(DiskImage::new());
+    fixture.start_node(2).await;
+    let error = placement.recover_without_node(1).await.unwrap_err();
+    assert!(error.to_string().contains("cluster force"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn rolling_restart_leaves_no_outcome_unknown() {
     let fixture = Fixture::start(3).await;
     for node_id in 1..=3 {
