@@ -189,6 +189,18 @@ def test_a_function_cannot_reach_the_server_or_its_own_connection(
         connection.execute("SELECT reenter()")
 
 
+def test_auto_vacuum_applies_to_the_vacuum_of_its_connection(create_volume: CreateVolume) -> None:
+    volume = create_volume(SCHEMA)
+    connection, other = lazypage.connect(volume, "a"), lazypage.connect(volume, "a")
+    connection.execute("PRAGMA auto_vacuum = INCREMENTAL")
+    other.execute("VACUUM")
+    assert other.execute("PRAGMA auto_vacuum").fetchone() == (0,)
+    connection.execute("VACUUM")
+    assert connection.execute("PRAGMA auto_vacuum").fetchone() == (2,)
+    with pytest.raises(sqlite3.OperationalError, match="page.size"):
+        connection.execute("PRAGMA page_size = 1024")
+
+
 def test_explain_does_not_write(create_volume: CreateVolume) -> None:
     connection = lazypage.connect(create_volume(SCHEMA), "a")
     for prefix in ("EXPLAIN", "EXPLAIN QUERY PLAN"):
