@@ -96,8 +96,6 @@ fn initialize_library() -> Result<()> {
     let initialize = || unsafe {
         allocator::install_allocator();
         ffi::initialize();
-        #[cfg(not(target_family = "wasm"))]
-        ffi::bound_quadratic_functions();
         register_vfs(functions, VFS_NAME, take_opening_database)
     };
     RESULT.get_or_init(initialize).clone()

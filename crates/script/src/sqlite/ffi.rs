@@ -38,8 +38,6 @@ declare_functions! {
     #[cfg(not(target_family = "wasm"))]
     fn config(option: c_int, ...) -> c_int;
     fn initialize() -> c_int;
-    #[cfg(not(target_family = "wasm"))]
-    fn bound_quadratic_functions();
     fn malloc(size: c_int) -> *mut c_void;
     fn vfs_register(vfs: *mut c_void, is_default: c_int) -> c_int;
     fn vfs_find(name: *const c_char) -> *mut c_void;

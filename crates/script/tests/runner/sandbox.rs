@@ -110,21 +110,6 @@ fn each_limit_names_itself() {
             Sandbox { max_memory_bytes: 16 << 20, ..generous },
             "max_memory_bytes",
         ),
-        (
-            format!("SELECT instr({long_text}, substr({long_text}, 4000000) || 'b')"),
-            generous,
-            "max_cpu_time",
-        ),
-        (
-            format!("SELECT {long_text} LIKE '%' || substr({long_text}, 1, 4000) || 'b'"),
-            generous,
-            "max_cpu_time",
-        ),
-        (
-            format!("SELECT trim({long_text}, printf('%.*c', 100000, 'b') || 'a')"),
-            generous,
-            "max_cpu_time",
-        ),
         ("SELECT length(randomblob(1000000000))".to_owned(), generous, "too big"),
     ];
     for (sql, sandbox, text) in cases {
