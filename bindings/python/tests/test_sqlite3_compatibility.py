@@ -197,7 +197,7 @@ def test_auto_vacuum_applies_to_the_vacuum_of_its_connection(create_volume: Crea
     assert other.execute("PRAGMA auto_vacuum").fetchone() == (0,)
     connection.execute("VACUUM")
     assert connection.execute("PRAGMA auto_vacuum").fetchone() == (2,)
-    with pytest.raises(sqlite3.OperationalError, match="page.size"):
+    with pytest.raises(sqlite3.OperationalError, match=r"page.size"):
         connection.execute("PRAGMA page_size = 1024")
 
 
