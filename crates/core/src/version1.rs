@@ -120,7 +120,7 @@ impl From<Conflict> for script::Conflict {
     fn from(conflict: Conflict) -> Self {
         let Conflict { kind, statement_index, sql, table, expected, found } = conflict;
         let (kind, expected, found) = (kind.into(), expected.into(), found.into());
-        Self { kind, statement_index, sql, table, expected, found }
+        Self { kind, statement_index, sql, table, expected, found, ..Self::default() }
     }
 }
 

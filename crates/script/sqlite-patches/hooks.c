@@ -82,6 +82,30 @@ static int lazypageIsExternal(Table *table, const char *suffix) {
          !lazypageHasOption(table, "contentless_unindexed");
 }
 
+/*
+** Passes visit_row the bytes of a row that are on its leaf page, and the size of the whole row.
+** Does not call it if the row is missing, or if a partial write lacks its page.
+*/
+int lazypage_sqlite3_visit_row(sqlite3 *db, Pgno root_page, i64 rowid, void *context,
+                               void (*visit_row)(void *, const u8 *, u32 local_size, u32 size)) {
+  BtCursor cursor;
+  int comparison = -1, code;
+  u32 local_size;
+  sqlite3BtreeCursorZero(&cursor);
+  code = sqlite3BtreeCursor(db->aDb[0].pBt, root_page, 0, 0, &cursor);
+  if (code == SQLITE_OK) {
+    code = sqlite3BtreeTableMoveto(&cursor, rowid, 0, &comparison);
+    code = lazypage_assume_rowid_unused(&cursor, code, &comparison);
+  }
+  if (code == SQLITE_OK && comparison == 0) {
+    u32 size = sqlite3BtreePayloadSize(&cursor);
+    const u8 *bytes = sqlite3BtreePayloadFetch(&cursor, &local_size);
+    visit_row(context, bytes, local_size, size);
+  }
+  sqlite3BtreeCloseCursor(&cursor);
+  return code;
+}
+
 #define LAZYPAGE_UNIX_EPOCH_MS ((i64)21086676 * 10000000)
 
 /* Returns whether it has set offset_s to this machine's offset from UTC at unix_time_s. */

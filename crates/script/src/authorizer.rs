@@ -207,6 +207,11 @@ impl Accesses {
         names.iter().any(|name| self.called_functions.contains(*name))
     }
 
+    /// Returns whether the statement can update one row several times.
+    pub fn may_revisit_rows(&self) -> bool {
+        !self.contexts.is_empty() || (self.has_insert && !self.assigned_columns.is_empty())
+    }
+
     fn record_action(&mut self, action: &Action<'_>) {
         let Action { code, first, second, database, context } = *action;
         context.inspect(|context| add_name(&mut self.contexts, context));

@@ -21,6 +21,13 @@ pub struct RowImage<'a> {
     pub values: Vec<ValueRef<'a>>,
 }
 
+impl<'a> RowImage<'a> {
+    /// Returns the value at the index `column`, or else the rowid.
+    pub fn get_value(&self, column: Option<usize>) -> ValueRef<'a> {
+        column.map_or(ValueRef::Integer(self.rowid), |index| self.values[index])
+    }
+}
+
 /// One insert, update or delete.
 pub struct RowEvent<'a> {
     pub table: &'a Rc<Table>,
@@ -62,6 +69,8 @@ pub struct TrackedStatement {
     pub spatial_ids: Option<BTreeSet<(String, i64)>>,
     /// The tables whose documents the statement names by values that cannot be verified.
     pub unverified_tables: BTreeSet<String>,
+    /// The root page and rowid of each row that a changed row has been made to reference.
+    pub parent_rows: BTreeSet<(u32, i64)>,
     is_direct_virtual_update: bool,
 }
 
@@ -71,7 +80,7 @@ impl TrackedStatement {
         accesses: Rc<Accesses>,
         expected_tables: Option<Vec<TableExpectation>>,
     ) -> Self {
-        let (digests, spatial_ids, unverified_tables) = Default::default();
+        let (digests, spatial_ids, unverified_tables, parent_rows) = Default::default();
         let is_direct_virtual_update = false;
         Self {
             schema,
@@ -80,6 +89,7 @@ impl TrackedStatement {
             digests,
             spatial_ids,
             unverified_tables,
+            parent_rows,
             is_direct_virtual_update,
         }
     }
@@ -95,7 +105,7 @@ pub struct ChangeTracker {
     /// Set in the recording modes.
     pub recorder: Option<WriteSetRecorder>,
     pub permissions: Option<TablePermissions>,
-    reused_rowids: ReusedRowids,
+    pub reused_rowids: ReusedRowids,
     refuses_placeholders: bool,
 }
 
@@ -179,7 +189,23 @@ impl ChangeTracker {
         if let Some(recorder) = &mut self.recorder {
             recorder.add_change(&event, candidate.is_some());
         }
+        self.collect_parent_rows(&event);
         self.compare_change(&event)
+    }
+
+    fn collect_parent_rows(&mut self, event: &RowEvent<'_>) {
+        let is_needed = self.recorder.is_some() || self.reused_rowids.has_listed_rowids();
+        let statement =
+            self.statement.as_mut().filter(|it| is_needed && it.expected_tables.is_some());
+        let (Some(statement), Some(new)) = (statement, &event.new) else { return };
+        for reference in &event.table.references {
+            let value = new.get_value(reference.column);
+            if event.old.as_ref().is_none_or(|old| old.get_value(reference.column) != value) {
+                statement
+                    .parent_rows
+                    .extend(reference.parent_root_page.zip(value.convert_to_rowid()));
+            }
+        }
     }
 
     /// Covers the values that a full-text table without content indexes, and does not store.
@@ -219,17 +245,21 @@ impl ChangeTracker {
 
     /// Adds `event` to the digest of its table, if the statement has digests.
     fn compare_change(&mut self, event: &RowEvent<'_>) -> Result<()> {
-        let Some(TrackedStatement { expected_tables: Some(expected), digests, schema, .. }) =
-            &mut self.statement
+        let Some(TrackedStatement {
+            expected_tables: Some(expected),
+            digests,
+            schema,
+            accesses,
+            ..
+        }) = &mut self.statement
         else {
             return Ok(());
         };
         let table = event.table;
         let [old, new] = [&event.old, &event.new].map(|image| match image {
-            Some(RowImage { rowid, .. })
-                if table.has_rowid && !self.rowids.is_sequential_rowid(table, *rowid) =>
-            {
-                ValueRef::Integer(*rowid)
+            Some(RowImage { rowid, .. }) if table.has_rowid => {
+                let ordinal = self.rowids.find_sequential_ordinal(table, *rowid);
+                ordinal.map_or(ValueRef::Integer(*rowid), |ordinal| ValueRef::Real(ordinal as f64))
             }
             _ => ValueRef::Null,
         });
@@ -249,7 +279,7 @@ impl ChangeTracker {
         let index = digests.iter().position(|digest| Rc::ptr_eq(&digest.table, table));
         let index = index.unwrap_or_else(|| {
             let recorded = expected.iter().find(|recorded| recorded.table == table.name);
-            digests.push(TableDigest::new(table.clone(), recorded));
+            digests.push(TableDigest::new(table.clone(), recorded, accesses.may_revisit_rows()));
             digests.len() - 1
         });
         digests[index].add_change(event, ComparedRowids { old, new, is_reused });

@@ -1,11 +1,13 @@
 //! Digests of the rows that one statement inserts, updates and deletes.
 //!
-//! A table's digest is a sum over its changes, so their order does not matter. Each change covers
+//! A table's digest is a sum over its changes, so the order of rows does not matter. Each change covers
+//! its position among the changes of its row,
 //! its rowids and primary key, and the whole row, except that an update covers the old and new values
-//! of its assigned columns. The only value left out is the number of a new row in a sequential table.
+//! of its assigned columns. The key of a new row in a sequential table is replaced by its ordinal.
 //!
 //! Queued scripts depend on these digests: they must never change.
 
+use std::collections::HashMap;
 use std::rc::Rc;
 
 use lazypage_core::script::TableExpectation;
@@ -19,7 +21,7 @@ const INSERT_SEED: u64 = 1;
 const UPDATE_SEED: u64 = 2;
 const DELETE_SEED: u64 = 3;
 
-/// The rowids of a change as they are compared. NULL stands for none, or for one that is left out.
+/// The rowids of a change as they are compared. NULL stands for none, and a real for an ordinal.
 #[derive(Clone, Copy)]
 pub struct ComparedRowids {
     pub old: ValueRef<'static>,
@@ -36,12 +38,18 @@ pub struct TableDigest {
     is_verified: bool,
     row_digest: Option<u64>,
     has_reused_rowid: bool,
+    /// By a hash of the row's key. Absent if no row can change twice.
+    change_counts: Option<HashMap<u64, u64>>,
     pub sample: Sample,
 }
 
 impl TableDigest {
     /// Covers the columns of `recorded`, or else all.
-    pub fn new(table: Rc<Table>, recorded: Option<&TableExpectation>) -> Self {
+    pub fn new(
+        table: Rc<Table>,
+        recorded: Option<&TableExpectation>,
+        may_revisit_rows: bool,
+    ) -> Self {
         let tags = table.columns.iter().map(|column| column.tag);
         let columns = recorded.map_or_else(|| tags.clone().collect(), |it| it.columns.clone());
         Self {
@@ -54,13 +62,16 @@ impl TableDigest {
             is_verified: recorded.is_some(),
             row_digest: None,
             has_reused_rowid: false,
+            change_counts: may_revisit_rows.then(HashMap::new),
             sample: Sample::default(),
             table,
         }
     }
 
     pub fn add_change(&mut self, event: &RowEvent<'_>, rowids: ComparedRowids) {
-        let hash_rowids = |seed| rowids.new.compute_hash(rowids.old.compute_hash(seed));
+        let position = self.count_change(event, rowids);
+        let hash_rowids =
+            |seed| rowids.new.compute_hash(rowids.old.compute_hash(seed + 4 * position));
         let hash = match (&event.old, &event.new) {
             (Some(old), Some(new)) => {
                 self.add_to_sample("before update", rowids.old, &old.values);
@@ -97,6 +108,26 @@ impl TableDigest {
             (None, None) => 0,
         };
         self.expectation.digest = self.expectation.digest.wrapping_add(hash);
+    }
+
+    /// Returns how often the statement has changed the row before. Without that, changes that form a
+    /// cycle would have the same sum from each of their starting values.
+    fn count_change(&mut self, event: &RowEvent<'_>, rowids: ComparedRowids) -> u64 {
+        let (Some(counts), Some(image)) =
+            (&mut self.change_counts, event.old.as_ref().or(event.new.as_ref()))
+        else {
+            return 0;
+        };
+        let rowid = if event.old.is_some() { rowids.old } else { rowids.new };
+        let key = match self.table.key_column_count {
+            0 if !self.table.has_rowid => return 0,
+            _ => self
+                .table
+                .iterate_key(&image.values)
+                .fold(rowid.compute_hash(0), |key, (_, it)| it.compute_hash(key)),
+        };
+        let count = counts.entry(key).or_default();
+        std::mem::replace(count, *count + 1)
     }
 
     /// Returns a column that was added since the recording, and whose value is not its default.

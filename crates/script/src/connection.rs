@@ -17,7 +17,7 @@ use crate::session::Session;
 use crate::sqlite::{Handle, ValueRef, allocator};
 use crate::transaction::{RowUse, Transaction};
 use crate::{
-    ConnectionOptions, Execution, RunOptions, Sandbox, StatementOutput, is_terminal_error,
+    ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };
 
 mod device;
@@ -118,6 +118,14 @@ impl<S: PageSource + 'static> Connection<S> {
             let last_insert_rowid = execution.rows.last_insert_rowid;
             execution.rows = Rows { last_insert_rowid, ..results.pop().unwrap_or_default() };
             Ok(Execution { earlier_rows: results, ..execution })
+        })
+        .map_err(|mut error| {
+            if let Some(conflict) =
+                error.conflict.as_mut().filter(|_| options.mode == RunMode::Verify)
+            {
+                conflict.reused_rowids = options.reused_rowids.abbreviate();
+            }
+            error
         })
     }
 

@@ -38,8 +38,10 @@ pub struct RowidAssigner {
     lists_final_tables: bool,
     /// The lowercase names in [`SEQUENTIAL_TABLE`], once they are loaded.
     pub sequential_names: Option<HashSet<String>>,
-    /// By root page: the numbers or placeholders that sequential tables have received.
-    sequential_rowids: HashMap<u32, HashSet<i64>>,
+    /// By root page: the numbers or placeholders that sequential tables have received, each with
+    /// its ordinal among them.
+    sequential_rowids: HashMap<u32, HashMap<i64, u64>>,
+    sequential_count: u64,
     /// By root page: the next position in the surplus lane.
     surplus_positions: HashMap<u32, u64>,
     /// The position in `sequence` of the running statement's first id.
@@ -165,7 +167,11 @@ impl RowidAssigner {
         };
         if is_sequential {
             rowid = convert_to_placeholder(rowid);
-            self.sequential_rowids.entry(root_page).or_default().insert(rowid);
+            self.sequential_count += u64::from(!is_previous_taken);
+            self.sequential_rowids
+                .entry(root_page)
+                .or_default()
+                .insert(rowid, self.sequential_count);
         }
         cursor.candidate = Some((rowid, reserved_rowid.is_some()));
         Ok(Some(rowid))
@@ -174,7 +180,11 @@ impl RowidAssigner {
     /// Receives the rowid that SQLite chose by its own rule.
     pub fn record_native_rowid(&mut self, table: &Table, rowid: i64) {
         if self.is_sequential(table) {
-            self.sequential_rowids.entry(table.root_page).or_default().insert(rowid);
+            self.sequential_count += 1;
+            self.sequential_rowids
+                .entry(table.root_page)
+                .or_default()
+                .insert(rowid, self.sequential_count);
         }
     }
 
@@ -187,14 +197,14 @@ impl RowidAssigner {
             .map(|(_, is_reserved)| is_reserved)
     }
 
-    /// Returns whether this transaction gave `rowid` to a row of `table`, which is sequential.
-    pub fn is_sequential_rowid(&self, table: &Table, rowid: i64) -> bool {
-        self.sequential_rowids.get(&table.root_page).is_some_and(|rowids| rowids.contains(&rowid))
+    /// Returns the ordinal of `rowid`, if this transaction gave it to a row of a sequential `table`.
+    pub fn find_sequential_ordinal(&self, table: &Table, rowid: i64) -> Option<u64> {
+        self.sequential_rowids.get(&table.root_page)?.get(&rowid).copied()
     }
 
     /// Returns whether this transaction gave the placeholder `rowid` to a row of any table.
     pub fn is_own_placeholder(&self, rowid: i64) -> bool {
-        self.sequential_rowids.values().any(|rowids| rowids.contains(&rowid))
+        self.sequential_rowids.values().any(|rowids| rowids.contains_key(&rowid))
     }
 }
 

@@ -24,6 +24,8 @@ pub struct Column {
     /// The position among all declared columns.
     pub position: c_int,
     pub is_primary_key: bool,
+    /// Whether a foreign key references it.
+    pub is_referenced: bool,
     /// The text of the DEFAULT clause, or `NULL`.
     default_sql: String,
 }
@@ -31,7 +33,14 @@ pub struct Column {
 impl Column {
     fn new(name: &str, position: c_int) -> Self {
         let (tag, default_sql) = (ColumnTag::from_name(name), "NULL".to_owned());
-        Self { name: name.to_owned(), tag, position, is_primary_key: false, default_sql }
+        Self {
+            name: name.to_owned(),
+            tag,
+            position,
+            is_primary_key: false,
+            is_referenced: false,
+            default_sql,
+        }
     }
 
     /// Returns whether `value` is the column's default, after any conversion by its affinity.
@@ -60,6 +69,17 @@ impl Column {
     }
 }
 
+/// One column of a foreign key.
+#[derive(Debug)]
+pub struct Reference {
+    /// The index in [`Table::columns`], or `None` for the rowid's alias.
+    pub column: Option<usize>,
+    /// As the foreign key spells it.
+    pub parent_name: String,
+    /// If it references the parent's rowid: the parent's root page.
+    pub parent_root_page: Option<u32>,
+}
+
 /// A table whose changes are compared.
 #[derive(Debug, Default)]
 pub struct Table {
@@ -76,6 +96,8 @@ pub struct Table {
     pub has_rowid: bool,
     /// The column that is another name for the rowid.
     pub rowid_alias: Option<String>,
+    pub is_rowid_referenced: bool,
+    pub references: Vec<Reference>,
     /// The index of a column that changes with each write of the row, by a rule of SQLite's.
     pub version_column: Option<usize>,
 }
@@ -83,6 +105,23 @@ pub struct Table {
 impl Table {
     pub fn is_ordinary(&self) -> bool {
         !self.is_virtual
+    }
+
+    fn is_rowid_alias(&self, name: &str) -> bool {
+        self.rowid_alias.as_ref().is_some_and(|alias| alias.eq_ignore_ascii_case(name))
+    }
+
+    /// Marks the column named `target`, or the primary key if that is NULL. Returns the table's root
+    /// page if that is the rowid.
+    fn mark_referenced(&mut self, target: &Value) -> Option<u32> {
+        let name = if let Value::Text(name) = target { Some(name) } else { None };
+        for column in &mut self.columns {
+            column.is_referenced |=
+                name.map_or(column.is_primary_key, |it| it.eq_ignore_ascii_case(&column.name));
+        }
+        let is_rowid = name.map_or(self.rowid_alias.is_some(), |name| self.is_rowid_alias(name));
+        self.is_rowid_referenced |= is_rowid;
+        is_rowid.then_some(self.root_page)
     }
 
     /// Returns the name of the rowid in a conflict's rows.
@@ -190,6 +229,7 @@ impl Schema {
             }
         }
         let (mut schema, loader) = (Self::default(), Loader { handle, entries });
+        let mut ordinary_tables = HashMap::new();
         for (name, entry) in &loader.entries {
             match entry.kind.as_str() {
                 "view" => _ = schema.views.insert(name.clone()),
@@ -204,7 +244,7 @@ impl Schema {
                 }
                 "table" if !name.starts_with("sqlite_") => {
                     schema.has_sequential_table |= name.eq_ignore_ascii_case(SEQUENTIAL_TABLE);
-                    schema.add_table(name, loader.load_table(name)?);
+                    ordinary_tables.insert(name.to_ascii_lowercase(), loader.load_table(name)?);
                 }
                 "virtual" if let Some(shadow) = loader.find_shadow(name, "rowid") => {
                     let mut table = loader.load_table(name)?;
@@ -225,6 +265,10 @@ impl Schema {
                 _ => {}
             }
         }
+        loader.load_references(&mut ordinary_tables)?;
+        ordinary_tables
+            .into_values()
+            .for_each(|table| schema.add_table(&table.name.clone(), table));
         Ok(schema)
     }
 
@@ -339,8 +383,40 @@ impl Loader<'_> {
             columns,
             has_rowid,
             rowid_alias,
-            version_column: None,
+            ..Table::default()
         })
+    }
+
+    /// Fills in both sides of the foreign keys among `tables`, which are by lowercase name.
+    fn load_references(&self, tables: &mut HashMap<String, Table>) -> Result<()> {
+        let has_keys = |table: &&Table| {
+            tokenize(&self.entries[&table.name].sql).any(|it| it.is_keyword("REFERENCES"))
+        };
+        let names: Vec<_> =
+            tables.values().filter(has_keys).map(|it| it.name.to_ascii_lowercase()).collect();
+        for name in names {
+            let sql = format!("PRAGMA main.foreign_key_list({})", quote_identifier(&name));
+            for row in self.handle.query_rows(&sql)? {
+                let [_, _, Value::Text(parent_name), Value::Text(source), target, ..] = &row[..]
+                else {
+                    continue;
+                };
+                let parent = tables.get_mut(&parent_name.to_ascii_lowercase());
+                let parent_root_page = parent.and_then(|parent| parent.mark_referenced(target));
+                let child = tables.get_mut(&name).expect("the name is a key of `tables`");
+                let column =
+                    child.columns.iter().position(|it| it.name.eq_ignore_ascii_case(source));
+                // A generated column is neither.
+                if column.is_some() || child.is_rowid_alias(source) {
+                    child.references.push(Reference {
+                        column,
+                        parent_name: parent_name.clone(),
+                        parent_root_page,
+                    });
+                }
+            }
+        }
+        Ok(())
     }
 
     /// `INTEGER PRIMARY KEY DESC` is not an alias of the rowid, and has an index of its own.

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use lazypage_core::script::write_set::{
-    VOLUME_KEY, add_named_keys, compute_bytes_key, compute_rowid_key, find_text_keys, sort_keys,
+    VOLUME_KEY, add_rowid_keys, compute_bytes_key, compute_number_key, compute_rowid_key,
+    find_rowid_keys, sort_keys,
 };
 use lazypage_core::script::{RowChange, RowChangeKind, Value, WriteSet};
 use xxhash_rust::xxh3::xxh3_64;
@@ -42,13 +43,19 @@ fn compute_cell_key(row_key: u64, column: &str) -> u64 {
     ValueRef::Text(column.as_bytes()).compute_hash(row_key)
 }
 
-/// Returns the key by which other rows can name the primary key `value`.
+/// Returns the key by which a row can name another whose key has `value`.
 fn compute_value_key(value: ValueRef<'_>) -> Option<u64> {
     match value {
-        ValueRef::Integer(integer) => compute_rowid_key(integer),
-        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => compute_bytes_key(bytes),
-        _ => None,
+        ValueRef::Null => None,
+        ValueRef::Integer(integer) => Some(compute_number_key(integer as f64)),
+        ValueRef::Real(real) => Some(compute_number_key(real)),
+        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => Some(compute_bytes_key(bytes)),
     }
+}
+
+/// Returns the key that takes the place of `value_key` in a foreign key to the table with `table_key`.
+fn compute_parent_key(table_key: u64, value_key: u64) -> u64 {
+    ValueRef::Blob(&value_key.to_le_bytes()).compute_hash(table_key)
 }
 
 #[derive(Default)]
@@ -57,10 +64,15 @@ pub struct WriteSetRecorder {
     used_keys: Vec<u64>,
     /// By table key.
     change_counts: HashMap<u64, usize>,
+    /// Of each table that a statement reads or writes.
+    table_keys: Vec<u64>,
     row_changes: Vec<RowChange>,
     row_change_bytes: usize,
+    statement_start_bytes: usize,
     lacks_row_changes: bool,
     statement_index: u32,
+    /// Whether the running statement has exceeded a limit of `row_changes`.
+    is_statement_unlisted: bool,
     /// The length of `row_changes` at the last COMMIT, and at the start of the running statement.
     committed_count: usize,
     statement_start_count: usize,
@@ -77,9 +89,10 @@ impl WriteSetRecorder {
         accesses: &Accesses,
     ) {
         (self.statement_index, self.statement_start_count) = (index as u32, self.row_changes.len());
-        add_named_keys(&mut self.used_keys, sql, arguments.iter().copied());
+        (self.statement_start_bytes, self.is_statement_unlisted) = (self.row_change_bytes, false);
+        add_rowid_keys(&mut self.used_keys, sql, arguments.iter().copied());
         let names = accesses.read_tables.iter().chain(&accesses.written_tables);
-        self.used_keys.extend(names.chain(&accesses.contexts).map(|name| compute_table_key(name)));
+        self.table_keys.extend(names.chain(&accesses.contexts).map(|name| compute_table_key(name)));
     }
 
     /// Notes a write that `row_changes` cannot describe.
@@ -103,6 +116,7 @@ impl WriteSetRecorder {
 
     pub fn roll_back_statement(&mut self) {
         self.row_changes.truncate(self.statement_start_count);
+        self.row_change_bytes = self.statement_start_bytes;
     }
 
     pub fn end_transaction(&mut self, is_commit: bool) {
@@ -134,16 +148,14 @@ impl WriteSetRecorder {
         *count += 1;
         match *count {
             1 => self.written_keys.push(compute_any_row_key(table_key)),
-            MAX_KEYED_CHANGE_COUNT => {
-                self.written_keys.push(table_key);
-                self.used_keys.push(compute_any_row_key(table_key));
-            }
+            MAX_KEYED_CHANGE_COUNT => self.written_keys.push(table_key),
             _ => {}
         }
         if *count < MAX_KEYED_CHANGE_COUNT {
             self.add_row_keys(event, table_key);
+            self.add_value_keys(event, table_key, is_allocated);
         }
-        if event.is_direct && event.table.is_ordinary() && !self.lacks_row_changes {
+        if event.is_direct && event.table.is_ordinary() && !self.is_statement_unlisted {
             self.add_row_change(event, is_allocated);
         }
     }
@@ -157,8 +169,6 @@ impl WriteSetRecorder {
         let is_same_row = old_key == new_key;
         if !is_same_row {
             self.written_keys.extend(old_key.into_iter().chain(new_key));
-            self.written_keys
-                .extend(event.new.as_ref().and_then(|new| compute_rowid_key(new.rowid)));
         }
         for (index, column) in table.columns.iter().enumerate() {
             if is_same_row && !event.is_assigned(index) {
@@ -167,13 +177,43 @@ impl WriteSetRecorder {
             let cell_key = old_key.map(|key| compute_cell_key(key, &column.name));
             self.used_keys.extend(cell_key);
             self.written_keys.extend(cell_key.filter(|_| is_same_row));
-            let Some(value) = event.new.as_ref().map(|new| new.values[index]) else { continue };
+        }
+    }
+
+    /// A new value of a key is written, and every new value is used. A column without a foreign key
+    /// may name a row of any table.
+    fn add_value_keys(&mut self, event: &RowEvent<'_>, table_key: u64, is_allocated: bool) {
+        let (table, Some(new)) = (event.table, &event.new) else { return };
+        let has_alias = table.is_ordinary() && table.rowid_alias.is_some();
+        let columns = (0..table.columns.len()).filter(|&index| event.is_assigned(index)).map(Some);
+        for column in columns.chain(has_alias.then_some(None)) {
+            let value = new.get_value(column);
+            let is_changed = event.old.as_ref().is_none_or(|old| old.get_value(column) != value);
+            let Some(value_key) =
+                compute_value_key(value).filter(|_| is_changed || column.is_some())
+            else {
+                continue;
+            };
+            let references = table.references.iter().filter(|reference| reference.column == column);
+            let has_reference = references.clone().next().is_some();
+            self.used_keys.extend(
+                references
+                    .map(|it| compute_parent_key(compute_table_key(&it.parent_name), value_key)),
+            );
             match value {
-                ValueRef::Text(text) => self.used_keys.extend(find_text_keys(text)),
-                _ => self.used_keys.extend(compute_value_key(value)),
+                ValueRef::Text(text) => self.used_keys.extend(find_rowid_keys(text)),
+                ValueRef::Integer(integer) => self.used_keys.extend(compute_rowid_key(integer)),
+                _ => {}
             }
-            if table.key_column_count == 1 && column.is_primary_key && !is_same_row {
-                self.written_keys.extend(compute_value_key(value));
+            self.used_keys.extend((!has_reference).then_some(value_key));
+            let (is_key, is_referenced) = match column.map(|index| &table.columns[index]) {
+                Some(it) => (it.is_primary_key && table.key_column_count == 1, it.is_referenced),
+                None => (true, table.is_rowid_referenced),
+            };
+            // A trigger's summary row, or a row whose key is a foreign key, takes another row's key.
+            let is_own_key = is_key && !has_reference && event.is_direct && table.is_ordinary();
+            if is_changed && (is_referenced || is_own_key || (is_key && is_allocated)) {
+                self.written_keys.extend([value_key, compute_parent_key(table_key, value_key)]);
             }
         }
     }
@@ -210,6 +250,8 @@ impl WriteSetRecorder {
         if self.row_changes.len() >= MAX_ROW_CHANGE_COUNT
             || self.row_change_bytes > MAX_ROW_CHANGE_BYTES
         {
+            self.roll_back_statement();
+            self.is_statement_unlisted = true;
             return self.mark_incomplete();
         }
         let key = match table.is_identified_by_key(&image.values) {
@@ -232,7 +274,11 @@ impl WriteSetRecorder {
 
     /// `reserved_keys` are those of the script's own rowids.
     pub fn into_write_set(mut self, reserved_keys: Vec<u64>) -> WriteSet {
-        self.used_keys.push(VOLUME_KEY);
+        // The keys of a large write are incomplete, so it uses every row of its tables.
+        if self.change_counts.values().any(|count| *count >= MAX_KEYED_CHANGE_COUNT) {
+            self.used_keys.extend(self.table_keys.iter().copied().map(compute_any_row_key));
+        }
+        self.used_keys.extend(self.table_keys.into_iter().chain([VOLUME_KEY]));
         self.written_keys.extend(reserved_keys);
         WriteSet {
             written_keys: sort_keys(self.written_keys),

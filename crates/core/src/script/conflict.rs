@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Rows, Script, Value};
+use super::{ReusedRowids, Rows, Script, Value};
 use crate::{Error, ErrorKind};
 
 /// Rows of each side that an error message shows.
@@ -33,6 +33,8 @@ pub enum ConflictKind {
     /// A rowid of the script's reservation is in use, because the replica was cloned or restored,
     /// or because another writer chose that number.
     RowidTaken,
+    /// A foreign key of a changed row names a rowid that now belongs to another row.
+    ParentReplaced,
 }
 
 /// Why a write conflicts.
@@ -48,6 +50,8 @@ pub struct Conflict {
     pub expected: Rows,
     /// Rows that the re-execution saw and the device did not, in the same form.
     pub found: Rows,
+    /// The rowids that may belong to other rows than when the write was made. Set by the server.
+    pub reused_rowids: ReusedRowids,
 }
 
 impl Conflict {
@@ -125,6 +129,7 @@ impl fmt::Display for Conflict {
             ConflictKind::ConstraintChanged => {
                 ("statement", "has another constraint result than on the device")
             }
+            ConflictKind::ParentReplaced => ("statement", "refers to a row that has been replaced"),
             ConflictKind::RowidTaken => ("statement", "was given a rowid that another row has"),
         };
         let sql = abbreviate_text(self.sql.trim(), MESSAGE_TEXT_LENGTH);

@@ -27,6 +27,9 @@ pub struct Expectation {
     /// One entry for each table that changed, directly or through triggers and cascades.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub tables: Vec<TableExpectation>,
+    /// Covers the rows whose rowids the statement stored in foreign keys, if the device had them.
+    /// It is compared only if one of those rowids is known to have been reused.
+    pub parent_digest: Option<[u8; 8]>,
     /// The SQLite result code, if the statement failed and the application continued.
     pub error_code: Option<i32>,
 }

@@ -139,27 +139,54 @@ impl RowidHistory {
             let reuses = history.reuses.iter().filter(move |(lsn, _)| *lsn > base_lsn);
             reuses.map(|(_, bounds)| (*table, *bounds))
         });
-        ReusedRowids((base_lsn >= self.floor_lsn).then(|| tables.collect()))
+        ReusedRowids { is_complete: base_lsn >= self.floor_lsn, reuses: tables.collect() }
     }
 }
 
 /// Rowids that may belong to another row than when a write was recorded. The default has all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReusedRowids(Option<Vec<(TableHash, Bounds)>>);
+pub struct ReusedRowids {
+    /// Whether the history covers every commit since then.
+    is_complete: bool,
+    /// Grouped by table.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    reuses: Vec<(TableHash, Bounds)>,
+}
 
 impl ReusedRowids {
     /// Returns the empty set.
     pub fn create_empty() -> Self {
-        Self(Some(Vec::new()))
+        Self { is_complete: true, reuses: Vec::new() }
     }
 
     /// Returns whether `rowid` of `table` may have been reused.
     pub fn contains(&self, table: &str, rowid: i64) -> bool {
-        self.0.as_ref().is_none_or(|reuses| {
-            reuses.iter().any(|(hash, Bounds(lowest, highest))| {
-                (*lowest..=*highest).contains(&rowid) && *hash == hash_table_name(table)
-            })
+        !self.is_complete || self.is_listed(table, rowid)
+    }
+
+    /// Returns whether a known commit inserted rowids around `rowid`, among deleted ones of `table`.
+    /// The row itself may be the same as before.
+    pub fn is_listed(&self, table: &str, rowid: i64) -> bool {
+        self.reuses.iter().any(|(hash, Bounds(lowest, highest))| {
+            (*lowest..=*highest).contains(&rowid) && *hash == hash_table_name(table)
         })
+    }
+
+    /// Returns whether [`Self::is_listed`] is true for any rowid.
+    pub fn has_listed_rowids(&self) -> bool {
+        !self.reuses.is_empty()
+    }
+
+    /// Returns a superset that is small enough for an outcome record.
+    pub fn abbreviate(&self) -> Self {
+        let mut reuses = self.reuses.clone();
+        if reuses.len() > MAX_TABLE_COUNT {
+            reuses.dedup_by(|(table, bounds), (first_table, merged)| {
+                *merged = merged.merge((table == first_table).then_some(*bounds));
+                table == first_table
+            });
+        }
+        Self { reuses, ..*self }
     }
 }
 

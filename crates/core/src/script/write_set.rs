@@ -15,8 +15,8 @@ use crate::{Result, bail};
 /// The key that every write uses.
 pub const VOLUME_KEY: u64 = 0;
 
-/// The lengths at which a text or blob can be the key by which one row names another.
-const KEY_VALUE_BYTES: std::ops::RangeInclusive<usize> = 8..=64;
+/// The leading bytes of a text or blob that its key covers.
+const KEY_PREFIX_BYTES: usize = 64;
 /// The lengths of an allocated rowid or a placeholder in decimal.
 const ROWID_DIGITS: std::ops::RangeInclusive<usize> = 14..=16;
 
@@ -30,7 +30,7 @@ pub struct WriteSet {
     #[serde(with = "crate::decoded_size::counted_list")]
     pub used_keys: Vec<u64>,
     /// The changes that the statements made to ordinary tables, without those of triggers and
-    /// cascades, in order.
+    /// cascades, in order. It has all such changes of a statement, or none.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub row_changes: Vec<RowChange>,
     /// False if `row_changes` exceeded its limit, or if a statement wrote something else.
@@ -72,9 +72,22 @@ pub fn compute_rowid_key(integer: i64) -> Option<u64> {
     find_block_and_slot(integer).map(|bits| xxh3_64_with_seed(&bits.to_le_bytes(), 1))
 }
 
-/// Returns the key of a text or blob, if it can be a primary key that other rows name.
-pub fn compute_bytes_key(bytes: &[u8]) -> Option<u64> {
-    KEY_VALUE_BYTES.contains(&bytes.len()).then(|| xxh3_64_with_seed(bytes, 2))
+/// Returns the key of a number. An integer and the equal real have the same one.
+pub fn compute_number_key(number: f64) -> u64 {
+    // Adding zero turns -0.0 into 0.0.
+    compute_rowid_key(number as i64)
+        .unwrap_or_else(|| xxh3_64_with_seed(&(number + 0.0).to_le_bytes(), 2))
+}
+
+/// Returns the key of a text or blob. Values that SQLite can take for equal, under any affinity or
+/// built-in collation, have the same one.
+pub fn compute_bytes_key(bytes: &[u8]) -> u64 {
+    let bytes = bytes.trim_ascii();
+    let mut prefix = [0; KEY_PREFIX_BYTES];
+    prefix.iter_mut().zip(bytes).for_each(|(target, byte)| *target = byte.to_ascii_lowercase());
+    let number =
+        (bytes.len() <= KEY_PREFIX_BYTES).then(|| str::from_utf8(bytes).ok()?.parse().ok());
+    number.flatten().map_or_else(|| xxh3_64_with_seed(&prefix, 3), compute_number_key)
 }
 
 /// Iterates over the decimal numbers in `text` that are as long as a rowid or a placeholder.
@@ -86,26 +99,41 @@ pub fn find_long_integers(text: &[u8]) -> impl Iterator<Item = i64> {
         .filter_map(|number| str::from_utf8(number).ok()?.parse().ok())
 }
 
-/// Iterates over the keys that `text` names: itself, and the rowids in it.
-pub fn find_text_keys(text: &[u8]) -> impl Iterator<Item = u64> {
-    let rowid_keys = find_long_integers(text).filter_map(|it| compute_rowid_key(it.abs()));
-    rowid_keys.chain(compute_bytes_key(text))
+/// Iterates over the keys of the allocated rowids in `text`.
+pub fn find_rowid_keys(text: &[u8]) -> impl Iterator<Item = u64> {
+    find_long_integers(text).filter_map(|integer| compute_rowid_key(integer.abs()))
 }
 
-/// Adds the keys that the literals of `sql` and the `values` name to `keys`.
-pub fn add_named_keys<'a>(keys: &mut Vec<u64>, sql: &str, values: impl Iterator<Item = &'a Value>) {
-    for token in
-        tokenize(sql).filter(|it| it.text.starts_with(|c: char| c == '\'' || c.is_ascii_digit()))
-    {
-        keys.extend(find_text_keys(token.text.trim_matches('\'').as_bytes()));
-    }
+/// Adds the keys of the allocated rowids in `sql` and `values` to `keys`.
+pub fn add_rowid_keys<'a>(keys: &mut Vec<u64>, sql: &str, values: impl Iterator<Item = &'a Value>) {
+    keys.extend(find_rowid_keys(sql.as_bytes()));
     for value in values {
         match value {
             Value::Integer(integer) => keys.extend(compute_rowid_key(*integer)),
             Value::Real(real) => keys.extend(compute_rowid_key(*real as i64)),
-            Value::Text(text) => keys.extend(find_text_keys(text.as_bytes())),
-            Value::Blob(bytes) | Value::NonUtf8Text(bytes) => keys.extend(compute_bytes_key(bytes)),
-            Value::Null => {}
+            Value::Text(text) => keys.extend(find_rowid_keys(text.as_bytes())),
+            _ => {}
+        }
+    }
+}
+
+/// Adds the key of each string or number literal in `sql` to `keys`.
+fn add_literal_keys(keys: &mut Vec<u64>, sql: &str) {
+    let mut tokens = tokenize(sql).peekable();
+    while let Some(token) = tokens.next() {
+        let mut end = token.offset + token.text.len();
+        if token.text.starts_with('\'') {
+            // A doubled quote splits a literal into adjacent tokens.
+            while let Some(next) =
+                tokens.next_if(|it| it.offset == end && it.text.starts_with('\''))
+            {
+                end += next.text.len();
+            }
+            let literal = &sql[token.offset + 1..end];
+            let text = literal.strip_suffix('\'').unwrap_or(literal).replace("''", "'");
+            keys.push(compute_bytes_key(text.as_bytes()));
+        } else if let Ok(number) = token.text.parse::<u64>() {
+            keys.extend([number as f64, -(number as f64)].map(compute_number_key));
         }
     }
 }
@@ -154,9 +182,17 @@ impl Script {
     pub fn list_named_keys(&self) -> Vec<u64> {
         let mut keys = vec![VOLUME_KEY];
         for statement in &self.statements {
-            add_named_keys(&mut keys, &statement.sql, [].iter());
+            add_rowid_keys(&mut keys, &statement.sql, [].iter());
+            add_literal_keys(&mut keys, &statement.sql);
         }
-        add_named_keys(&mut keys, "", self.iterate_parameters());
+        add_rowid_keys(&mut keys, "", self.iterate_parameters());
+        keys.extend(self.iterate_parameters().filter_map(|value| match value {
+            Value::Null => None,
+            Value::Integer(integer) => Some(compute_number_key(*integer as f64)),
+            Value::Real(real) => Some(compute_number_key(*real)),
+            Value::Text(text) => Some(compute_bytes_key(text.as_bytes())),
+            Value::Blob(bytes) | Value::NonUtf8Text(bytes) => Some(compute_bytes_key(bytes)),
+        }));
         sort_keys(keys)
     }
 

@@ -2,8 +2,8 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 
-use lazypage_core::error;
 use lazypage_core::script::{Counters, Setting, Settings};
+use lazypage_core::{Result, error};
 
 use super::{CallbackState, Handle, ValueRef, ffi};
 use crate::changes::VirtualUpdate;
@@ -38,6 +38,13 @@ unsafe extern "C" {
         values: *const u8,
         changes_like: c_int,
     );
+    fn lazypage_sqlite3_visit_row(
+        db: *mut ffi::sqlite3,
+        root_page: u32,
+        rowid: i64,
+        context: *mut c_void,
+        visit_row: unsafe extern "C" fn(*mut c_void, *const u8, u32, u32),
+    ) -> c_int;
     fn lazypage_sqlite3_reset_vacuum_options(db: *mut ffi::sqlite3);
     fn lazypage_sqlite3_set_change_counts(db: *mut ffi::sqlite3, changes: i64, total_changes: i64);
 }
@@ -72,6 +79,30 @@ impl Handle {
     pub fn reset_vacuum_options(&self) {
         // SAFETY: the connection is open.
         unsafe { lazypage_sqlite3_reset_vacuum_options(self.raw) }
+    }
+
+    /// Hashes the size of a row and the bytes on its leaf page, which a foreign key check has read.
+    /// Returns 0 if there is no such row, or if a partial write lacks that page.
+    pub fn hash_stored_row(&self, root_page: u32, rowid: i64) -> Result<u64> {
+        unsafe extern "C" fn hash_row(
+            hash: *mut c_void,
+            bytes: *const u8,
+            local_size: u32,
+            size: u32,
+        ) {
+            // SAFETY: `hash` is the variable below, and `bytes` has `local_size` bytes.
+            unsafe {
+                let bytes = std::slice::from_raw_parts(bytes, local_size as usize);
+                *hash.cast::<u64>() = ValueRef::Blob(bytes).compute_hash(size.into());
+            }
+        }
+        let mut hash = 0_u64;
+        // SAFETY: the connection is open and in a write transaction, and `root_page` is of a table.
+        let code = unsafe {
+            lazypage_sqlite3_visit_row(self.raw, root_page, rowid, (&raw mut hash).cast(), hash_row)
+        };
+        self.check_code(code)?;
+        Ok(hash)
     }
 
     pub fn get_counters(&self) -> Counters {

@@ -56,6 +56,20 @@ impl<'a> ValueRef<'a> {
         }
     }
 
+    /// Returns the rowid that the value names as a foreign key, if any.
+    pub fn convert_to_rowid(self) -> Option<i64> {
+        let convert_real = |real: f64| (real.fract() == 0.0).then_some(real as i64);
+        match self {
+            Self::Integer(integer) => Some(integer),
+            Self::Real(real) => convert_real(real),
+            Self::Text(text) => {
+                let text = str::from_utf8(text.trim_ascii()).ok()?;
+                text.parse().ok().or_else(|| convert_real(text.parse().ok()?))
+            }
+            Self::Null | Self::Blob(_) => None,
+        }
+    }
+
     /// Returns an upper bound of the value's encoded size.
     pub fn get_byte_count(self) -> usize {
         const SCALAR_BYTES: usize = 11;

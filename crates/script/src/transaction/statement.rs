@@ -286,6 +286,14 @@ impl Transaction {
             verify_result(*location, kind, expected, digest, prepared)?;
         }
         verify_changes(*location, expected, std::mem::take(&mut effects.tables))?;
+        // A foreign key that was added since the recording has no digest.
+        if effects
+            .parent_digest
+            .zip(expected.parent_digest)
+            .is_some_and(|(found, expected)| found != expected)
+        {
+            return Err(location.create_conflict(ConflictKind::ParentReplaced).into());
+        }
         if !prepared.compiled.is_read_only {
             let (index, sql) = self.last_recorded_write.get_or_insert_default();
             *index = location.index;
@@ -306,6 +314,7 @@ impl Transaction {
         let mut expectation = Expectation {
             result: (!columns.is_empty()).then(|| digest.into_expectation(columns)),
             tables: std::mem::take(&mut effects.tables),
+            parent_digest: effects.parent_digest,
             error_code: effects.sql_failure.as_ref().map(|(code, _)| *code),
         };
         if self.sample_bytes > MAX_SCRIPT_SAMPLE_BYTES {

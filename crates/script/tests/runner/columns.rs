@@ -4,7 +4,7 @@ use lazypage_core::ErrorKind;
 use lazypage_core::script::RowidHistory;
 use lazypage_script::RunMode;
 
-use crate::support::Volume;
+use crate::support::{Volume, expect_conflict};
 
 const SCHEMA: &str = "
     CREATE TABLE job (id INTEGER PRIMARY KEY AUTOINCREMENT, status TEXT, note TEXT, hours REAL);
@@ -15,6 +15,11 @@ const SCHEMA: &str = "
     INSERT INTO site VALUES ('first', 'open', 'a'), (NULL, 'open', 'b');
     CREATE TABLE part (sku TEXT PRIMARY KEY, status TEXT, note TEXT) WITHOUT ROWID;
     INSERT INTO part VALUES ('first', 'open', 'a');
+    CREATE TABLE customer (id INTEGER PRIMARY KEY, name);
+    INSERT INTO customer VALUES (1, 'ann'), (2, 'bob');
+    CREATE TABLE sale (customer_id TEXT REFERENCES customer);
+    INSERT INTO sale VALUES (NULL);
+    CREATE TABLE toggle (id INTEGER PRIMARY KEY, value); INSERT INTO toggle VALUES (1, 0);
     CREATE TABLE bonus (job_id INTEGER PRIMARY KEY);
     CREATE VIRTUAL TABLE word USING fts5(body, content='', contentless_delete=1);
     CREATE VIRTUAL TABLE label USING fts5(body, tag UNINDEXED, content='', contentless_unindexed=1, contentless_delete=1);
@@ -94,6 +99,10 @@ fn assigned_column_conflicts_whatever_its_values() {
         ("UPDATE job SET (STATUS, note) = (status, 'x')", "UPDATE job SET status = 'done'"),
         ("UPDATE job SET status = note", "UPDATE job SET note = 'z'"),
         ("UPDATE job SET id = (SELECT count(*) + 9 FROM line) WHERE id = 1", "DELETE FROM line"),
+        (
+            "INSERT INTO toggle VALUES (1, 0), (1, 0) ON CONFLICT DO UPDATE SET value = 1 - value",
+            "UPDATE toggle SET value = 1",
+        ),
         ("REPLACE INTO part VALUES ('first', 'x', 'a')", "UPDATE part SET note = 'z'"),
         (
             "INSERT INTO bonus SELECT id FROM job WHERE note = 'a'",
@@ -248,4 +257,35 @@ fn external_content_table_may_have_the_name_of_a_shadow_table() {
             assert!(server.run_sql("DELETE FROM search_docsize").is_err());
         }
     }
+}
+
+#[test]
+fn reference_to_a_reused_rowid_conflicts() {
+    let replace_bob =
+        "DELETE FROM customer WHERE id = 2\nINSERT INTO customer (name) VALUES ('eve')";
+    let insert = "INSERT INTO sale VALUES (2)";
+    check_cases(
+        &[(insert, replace_bob), ("UPDATE sale SET customer_id = 2", replace_bob)],
+        true,
+        false,
+    );
+    let own_replacement = format!("REPLACE INTO customer VALUES (2, 'rob')\n{insert}");
+    let cases = [
+        ("INSERT INTO sale VALUES (1)", &*format!("{replace_bob}; UPDATE customer SET name = 'z'")),
+        (insert, "UPDATE customer SET name = 'z'"),
+        (insert, "REPLACE INTO customer VALUES (2, 'bob')"),
+        (&own_replacement, "SELECT 1"),
+    ];
+    check_cases(&cases, true, true);
+    check_cases(&cases[1..2], false, true);
+}
+
+#[test]
+fn conflict_lists_the_reused_rowids() {
+    let mut server = Volume::create_server(SCHEMA);
+    let mut device = server.create_device();
+    device.queue_write("UPDATE customer SET name = 'x'", RunMode::RecordChecked);
+    server.query("REPLACE INTO customer VALUES (2, 'eve')");
+    let reused_rowids = expect_conflict(device.upload_outbox(&mut server).remove(0)).reused_rowids;
+    assert_eq!([1, 2].map(|rowid| reused_rowids.is_listed("customer", rowid)), [false, true]);
 }

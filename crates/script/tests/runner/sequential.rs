@@ -42,6 +42,10 @@ fn rows_are_numbered_in_commit_order_and_show_placeholders_until_then() {
 fn only_the_own_key_is_left_out_of_the_comparison() {
     let cases = [
         ("INSERT INTO ticket (price) SELECT price FROM product", "UPDATE product SET price = 3"),
+        (
+            "INSERT INTO ticket (name) VALUES ('a'), ('b'); UPDATE ticket SET price = 1 WHERE id % 2 = 0 AND name IN ('a', 'b')",
+            "INSERT INTO ticket (name) VALUES ('theirs')",
+        ),
         ("INSERT INTO ticket (id) SELECT price + 5 FROM product", "UPDATE product SET price = 3"),
         (
             "INSERT INTO ticket (name) SELECT 'a' FROM product RETURNING id",

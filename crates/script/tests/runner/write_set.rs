@@ -1,7 +1,7 @@
 //! Which queued writes depend on which, and the row changes that describe a conflict.
 
 use lazypage_core::script::write_set::VOLUME_KEY;
-use lazypage_core::script::{RowChange, RowidSource, Script, Statement};
+use lazypage_core::script::{RowChange, RowidSource, Script, Statement, WriteSet};
 use lazypage_script::RunMode;
 
 use crate::support::{Volume, create_script};
@@ -11,6 +11,12 @@ const SCHEMA: &str = "
     CREATE TABLE site (uuid TEXT PRIMARY KEY, name TEXT);
     CREATE TABLE line (parent, rowid);
     CREATE TRIGGER log_job AFTER UPDATE OF note ON job BEGIN INSERT INTO line VALUES (NEW.id, 0); END;
+    CREATE TABLE customer (id INTEGER PRIMARY KEY, email TEXT COLLATE NOCASE UNIQUE, a, b, UNIQUE (a, b));
+    CREATE TABLE sale (customer_id REFERENCES Customer, email REFERENCES customer (EMAIL), a, b,
+        job_id REFERENCES job, FOREIGN KEY (a, b) REFERENCES customer (a, b));
+    CREATE TABLE profile (id INTEGER PRIMARY KEY REFERENCES customer);
+    CREATE TABLE summary (id INTEGER PRIMARY KEY, status);
+    CREATE TRIGGER summarize AFTER UPDATE OF status ON job BEGIN REPLACE INTO summary VALUES (NEW.id, NEW.status); END;
     CREATE VIRTUAL TABLE search USING fts5(body);
     INSERT INTO job VALUES (1, 'open', 'a'), (2, 'open', 'b'); INSERT INTO site VALUES ('first', 'a')";
 
@@ -18,6 +24,7 @@ const SCHEMA: &str = "
 fn write_depends_only_on_the_cells_rows_and_definitions_that_it_uses() {
     let set_status = "UPDATE job SET status = 'x' WHERE id = 1";
     let insert_job = "INSERT INTO job (note) VALUES ('new') RETURNING id";
+    let insert_customer = "INSERT INTO customer VALUES (1, 'a@B', 5, 6)";
     let large_write =
         "WITH RECURSIVE n(i) AS (SELECT 9 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)
         INSERT INTO job (id) SELECT i FROM n";
@@ -35,6 +42,19 @@ fn write_depends_only_on_the_cells_rows_and_definitions_that_it_uses() {
         (
             "INSERT INTO site VALUES ('0f8fad5b', 'b')",
             "INSERT INTO line VALUES ('0f8fad5b', 0)",
+            true,
+        ),
+        ("INSERT INTO site VALUES ('C-17', 'b')", "INSERT INTO line VALUES ('C-17', 0)", true),
+        ("INSERT INTO job (id) VALUES (3)", "INSERT INTO line VALUES (3, 0)", true),
+        ("INSERT INTO job (id) VALUES (3)", "INSERT INTO line VALUES (4, 0)", false),
+        (insert_customer, "INSERT INTO sale (customer_id) VALUES ('1.0')", true),
+        (insert_customer, "INSERT INTO sale (email) VALUES ('A@b')", true),
+        (insert_customer, "INSERT INTO sale (a, b) VALUES (5, 6)", true),
+        (insert_customer, "INSERT INTO profile SELECT id FROM customer", true),
+        (insert_customer, "INSERT INTO sale (job_id) VALUES (1)", false),
+        (
+            "INSERT INTO customer DEFAULT VALUES",
+            "INSERT INTO sale (customer_id) SELECT id FROM customer",
             true,
         ),
         ("DELETE FROM site", "INSERT INTO site VALUES ('first', 'b')", true),
@@ -64,7 +84,15 @@ fn write_that_never_ran_names_the_rowids_in_its_parameters() {
     let parameters = vec![("parent".into(), rowid.into())];
     let script = Script { parameters, ..create_script("INSERT INTO line VALUES (:parent, 1)") };
     let [reserved_key] = device.outbox[0].list_reserved_keys()[..] else { panic!("not one block") };
-    assert_eq!(script.list_named_keys(), [VOLUME_KEY, reserved_key]);
+    assert!([VOLUME_KEY, reserved_key].iter().all(|key| script.list_named_keys().contains(key)));
+
+    device.queue_write("INSERT INTO site VALUES ('it''s', 'b')", RunMode::RecordChecked);
+    for (literal, expected) in [("'IT''S'", true), ("'it'", false)] {
+        let used_keys =
+            create_script(&format!("INSERT INTO line VALUES ({literal}, 1)")).list_named_keys();
+        let write_set = WriteSet { used_keys, ..WriteSet::default() };
+        assert_eq!(write_set.depends_on(&device.outbox[1].write_set), expected, "{literal}");
+    }
 }
 
 #[test]
@@ -122,10 +150,11 @@ fn row_changes_are_the_direct_ones_that_were_not_rolled_back() {
     for sql in [
         "INSERT INTO search VALUES ('a')",
         "DROP TABLE site",
-        "UPDATE site SET name = zeroblob(5000000)",
+        "UPDATE job SET status = zeroblob(3000000)",
     ] {
         let mut device = Volume::create(SCHEMA).create_device();
-        device.queue_write(sql, RunMode::RecordChecked);
-        assert!(!device.outbox[0].write_set.has_all_row_changes, "{sql}");
+        device.queue_write(&format!("{sql}; DELETE FROM job WHERE id = 2"), RunMode::RecordChecked);
+        let write_set = &device.outbox[0].write_set;
+        assert!(!write_set.has_all_row_changes && write_set.row_changes.len() == 1, "{sql}");
     }
 }
