@@ -17,7 +17,7 @@ pub mod write_set;
 pub use conflict::{Conflict, ConflictKind};
 pub use expectation::{ColumnTag, Expectation, ResultExpectation, TableExpectation};
 pub use read_token::{ReadToken, TokenQuery};
-pub use rowid_history::{ReusedRowids, RowidChanges, RowidHistory};
+pub use rowid_history::{ReuseCheck, ReusedRowids, RowidChanges, RowidHistory};
 pub use rowids::{
     ROWID_SLOT_COUNT, RowidAllocator, RowidReservation, RowidSequence, RowidSource,
     convert_to_placeholder, is_placeholder,
@@ -78,6 +78,7 @@ pub struct Script {
     pub user_version: Option<i32>,
     pub based_on: Option<ReadToken>,
     pub rowids: RowidSource,
+    pub reuse_check: ReuseCheck,
     pub write_set: Box<WriteSet>,
 }
 
@@ -112,9 +113,11 @@ impl Script {
         }
     }
 
-    /// Returns whether every statement has an expectation.
+    /// Returns whether every statement has an expectation that is not partial.
     pub fn is_recorded(&self) -> bool {
-        self.statements.iter().all(|statement| statement.expect.is_some())
+        self.statements
+            .iter()
+            .all(|statement| statement.expect.as_ref().is_some_and(|it| !it.is_partial))
     }
 
     /// Returns a digest of the SQL and the parameters. Recording does not change it.

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lazypage_core::script::write_set::find_long_integers;
-use lazypage_core::script::{ReusedRowids, RowidChanges, Script, TableExpectation, is_placeholder};
+use lazypage_core::script::{
+    Conflict, ConflictKind, ReuseCheck, ReusedRowids, RowidChanges, Script, TableExpectation,
+    is_placeholder,
+};
 use lazypage_core::{Result, TableAction, TablePermissions, bail};
 
 use crate::authorizer::{Accesses, check_table_permission};
@@ -106,6 +109,7 @@ pub struct ChangeTracker {
     pub recorder: Option<WriteSetRecorder>,
     pub permissions: Option<TablePermissions>,
     pub reused_rowids: ReusedRowids,
+    pub reuse_check: ReuseCheck,
     refuses_placeholders: bool,
 }
 
@@ -119,9 +123,15 @@ impl ChangeTracker {
             rowid_changes: RowidChanges::create_empty(),
             recorder: options.mode.is_recording().then(WriteSetRecorder::default),
             permissions: options.table_permissions.clone(),
-            reused_rowids: match options.mode {
-                RunMode::Verify => options.reused_rowids.clone(),
+            reused_rowids: match (options.mode, script.reuse_check) {
+                (RunMode::Verify, ReuseCheck::Always) => ReusedRowids::default(),
+                (RunMode::Verify, _) => options.reused_rowids.clone(),
                 _ => ReusedRowids::create_empty(),
+            },
+            reuse_check: if options.mode == RunMode::Verify {
+                script.reuse_check
+            } else {
+                ReuseCheck::SinceBase
             },
         }
     }
@@ -171,6 +181,17 @@ impl ChangeTracker {
                 if new_rowid.is_some() { TableAction::Update } else { TableAction::Delete };
             check_table_permission(self.permissions.as_ref(), action, &table.name)?;
         }
+        if self.reuse_check == ReuseCheck::RefuseListed
+            && event.is_direct
+            && table.is_ordinary()
+            && table.key_column_count == 0
+            && old_rowid.is_some_and(|rowid| self.reused_rowids.is_listed(&table.name, rowid))
+        {
+            let table = Some(table.name.clone());
+            return Err(
+                Conflict { kind: ConflictKind::RowsChanged, table, ..Conflict::default() }.into()
+            );
+        }
         let candidate = new_rowid.and_then(|rowid| self.rowids.find_candidate(table, rowid));
         if table.has_rowid && old_rowid != new_rowid {
             old_rowid.inspect(|rowid| self.rowid_changes.add_delete(&table.name, *rowid));
@@ -194,7 +215,9 @@ impl ChangeTracker {
     }
 
     fn collect_parent_rows(&mut self, event: &RowEvent<'_>) {
-        let is_needed = self.recorder.is_some() || self.reused_rowids.has_listed_rowids();
+        let is_needed = self.recorder.is_some()
+            || self.reuse_check == ReuseCheck::Always
+            || self.reused_rowids.has_listed_rowids();
         let statement =
             self.statement.as_mut().filter(|it| is_needed && it.expected_tables.is_some());
         let (Some(statement), Some(new)) = (statement, &event.new) else { return };

@@ -215,6 +215,7 @@ fn create_recorded_script(session: &Session, script: &Script) -> Result<Script> 
         time_ms: script.time_ms,
         seed: script.seed,
         settings: script.settings,
+        reuse_check: script.reuse_check,
         user_version: Some(user_version),
         based_on: script.based_on.clone(),
         ..Script::default()

@@ -109,11 +109,12 @@ pub fn verify_result(
     Err(location.describe_difference(kind, None, expected.and_then(|e| e.sample.as_deref()), found))
 }
 
+/// Returns the changes of the tables that a partial `expectation` does not list.
 pub fn verify_changes(
     location: Location<'_>,
     expectation: &Expectation,
     mut found: Vec<TableExpectation>,
-) -> Result<()> {
+) -> Result<Vec<TableExpectation>> {
     let describe = |table: &str, expected: Option<&Rows>, found: Option<TableExpectation>| {
         let found = found.and_then(|changes| changes.sample);
         location.describe_difference(ConflictKind::RowsChanged, Some(table), expected, found)
@@ -129,9 +130,12 @@ pub fn verify_changes(
             return Err(describe(&expected.table, expected.sample.as_deref(), changes));
         }
     }
+    if expectation.is_partial {
+        return Ok(found);
+    }
     match found.into_iter().next() {
         Some(changes) => Err(describe(&changes.table.clone(), None, Some(changes))),
-        None => Ok(()),
+        None => Ok(Vec::new()),
     }
 }
 

@@ -30,6 +30,9 @@ pub struct Expectation {
     /// Covers the rows whose rowids the statement stored in foreign keys, if the device had them.
     /// It is compared only if one of those rowids is known to have been reused.
     pub parent_digest: Option<[u8; 8]>,
+    /// Whether the device skipped the writes to tables that `tables` does not list. A recording then
+    /// adds them.
+    pub is_partial: bool,
     /// The SQLite result code, if the statement failed and the application continued.
     pub error_code: Option<i32>,
 }

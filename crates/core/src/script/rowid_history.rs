@@ -190,6 +190,19 @@ impl ReusedRowids {
     }
 }
 
+/// How strictly a write is checked for reused rowids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReuseCheck {
+    /// An UPDATE compares the whole row if its rowid may have been reused since the write's base.
+    #[default]
+    SinceBase,
+    /// Also, a statement that itself updates or deletes a row conflicts if that rowid
+    /// [is listed](ReusedRowids::is_listed), whatever the row holds. For the resolution of a conflict.
+    RefuseListed,
+    /// Every rowid may have been reused. For a write that was recorded on another volume.
+    Always,
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -209,7 +209,7 @@ impl Transaction {
     ) -> Result<StatementOutput> {
         let Step { statement, prepared, location, .. } = step;
         let expectation = match step.expected {
-            Some(expected) => self.verify_effects(step, expected, &mut effects).map(|()| None)?,
+            Some(expected) => self.verify_effects(step, expected, &mut effects)?,
             None => self.describe_effects(step, &mut effects),
         };
         let Effects { sink, sql_failure, .. } = effects;
@@ -264,13 +264,14 @@ impl Transaction {
         })
     }
 
-    /// Removes from `effects` what it verifies, including an expected failure.
+    /// Removes from `effects` what it verifies, including an expected failure. Returns the complete
+    /// expectation if `expected` is partial.
     fn verify_effects(
         &mut self,
         step: &Step<'_>,
         expected: &Expectation,
         effects: &mut Effects<'_>,
-    ) -> Result<()> {
+    ) -> Result<Option<Expectation>> {
         let Step { prepared, location, .. } = step;
         let (code, error) = effects.sql_failure.take().unzip();
         if code != expected.error_code {
@@ -285,12 +286,14 @@ impl Transaction {
             let (kind, expected) = (ConflictKind::ResultChanged, expected.result.as_ref());
             verify_result(*location, kind, expected, digest, prepared)?;
         }
-        verify_changes(*location, expected, std::mem::take(&mut effects.tables))?;
+        let unlisted_tables =
+            verify_changes(*location, expected, std::mem::take(&mut effects.tables))?;
         // A foreign key that was added since the recording has no digest.
-        if effects
-            .parent_digest
-            .zip(expected.parent_digest)
-            .is_some_and(|(found, expected)| found != expected)
+        if !expected.is_partial
+            && effects
+                .parent_digest
+                .zip(expected.parent_digest)
+                .is_some_and(|(found, expected)| found != expected)
         {
             return Err(location.create_conflict(ConflictKind::ParentReplaced).into());
         }
@@ -299,7 +302,12 @@ impl Transaction {
             *index = location.index;
             sql.clone_from(&step.statement.sql);
         }
-        Ok(())
+        Ok(expected.is_partial.then(|| Expectation {
+            tables: expected.tables.iter().cloned().chain(unlisted_tables).collect(),
+            parent_digest: effects.parent_digest,
+            is_partial: false,
+            ..expected.clone()
+        }))
     }
 
     /// Moves the digests of `effects`, if there are any, into an expectation.
@@ -315,6 +323,7 @@ impl Transaction {
             result: (!columns.is_empty()).then(|| digest.into_expectation(columns)),
             tables: std::mem::take(&mut effects.tables),
             parent_digest: effects.parent_digest,
+            is_partial: false,
             error_code: effects.sql_failure.as_ref().map(|(code, _)| *code),
         };
         if self.sample_bytes > MAX_SCRIPT_SAMPLE_BYTES {

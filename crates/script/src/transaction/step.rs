@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use lazypage_core::script::{
-    Expectation, Setting, Statement, TableExpectation, Value, is_placeholder,
+    Expectation, ReuseCheck, Setting, Statement, TableExpectation, Value, is_placeholder,
 };
 use lazypage_core::{Error, Result, bail, error};
 
@@ -212,9 +212,10 @@ fn digest_parent_rows(session: &Session, step: &Step<'_>) -> Result<Option<[u8; 
     let (rows, schema) = (std::mem::take(&mut statement.parent_rows), statement.schema.clone());
     let is_reused = |(root_page, rowid): &(u32, i64)| {
         let table = schema.tables_by_root.get(root_page);
-        table.is_some_and(|table| tracker.reused_rowids.is_listed(&table.name, *rowid))
+        tracker.reuse_check == ReuseCheck::Always
+            || table.is_some_and(|table| tracker.reused_rowids.is_listed(&table.name, *rowid))
     };
-    if !rows.iter().any(|row| step.expected.is_none() || is_reused(row))
+    if !rows.iter().any(|row| step.expected.is_none_or(|it| it.is_partial) || is_reused(row))
         || step.prepared.accesses.changes_schema
         || !session.get_settings().get(Setting::ForeignKeys)
     {

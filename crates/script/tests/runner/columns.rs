@@ -1,10 +1,10 @@
 //! Exactly what `checked` mode compares: assigned columns, reused rowids, and every kind of table.
 
 use lazypage_core::ErrorKind;
-use lazypage_core::script::RowidHistory;
+use lazypage_core::script::{ReuseCheck, RowidHistory, Script};
 use lazypage_script::RunMode;
 
-use crate::support::{Volume, expect_conflict};
+use crate::support::{Volume, create_script, expect_conflict};
 
 const SCHEMA: &str = "
     CREATE TABLE job (id INTEGER PRIMARY KEY AUTOINCREMENT, status TEXT, note TEXT, hours REAL);
@@ -273,7 +273,7 @@ fn reference_to_a_reused_rowid_conflicts() {
     let cases = [
         ("INSERT INTO sale VALUES (1)", &*format!("{replace_bob}; UPDATE customer SET name = 'z'")),
         (insert, "UPDATE customer SET name = 'z'"),
-        (insert, "REPLACE INTO customer VALUES (2, 'bob')"),
+        (insert, "REPLACE INTO customer VALUES (2, 'bob'); DELETE FROM toggle"),
         (&own_replacement, "SELECT 1"),
     ];
     check_cases(&cases, true, true);
@@ -288,4 +288,49 @@ fn conflict_lists_the_reused_rowids() {
     server.query("REPLACE INTO customer VALUES (2, 'eve')");
     let reused_rowids = expect_conflict(device.upload_outbox(&mut server).remove(0)).reused_rowids;
     assert_eq!([1, 2].map(|rowid| reused_rowids.is_listed("customer", rowid)), [false, true]);
+}
+
+#[test]
+fn stricter_reuse_checks_refuse_what_the_default_accepts() {
+    let cases = [
+        (
+            ReuseCheck::RefuseListed,
+            "UPDATE customer SET name = 'x'",
+            "REPLACE INTO customer VALUES (2, 'bob'); DELETE FROM toggle",
+        ),
+        (ReuseCheck::Always, "UPDATE line SET status = 'x'", "UPDATE line SET note = 'z'"),
+        (ReuseCheck::Always, "INSERT INTO sale VALUES (2)", "UPDATE customer SET name = 'z'"),
+    ];
+    for (strict_check, offline_sql, concurrent_sql) in cases {
+        let results = [ReuseCheck::SinceBase, strict_check].map(|reuse_check| {
+            let mut server = Volume::create_server(SCHEMA);
+            let mut device = server.create_device();
+            let script = Script { reuse_check, ..create_script(offline_sql) };
+            device.run_script(&script, RunMode::RecordChecked).unwrap();
+            server.query(concurrent_sql);
+            device.upload_outbox(&mut server).remove(0).err().map(|error| error.kind)
+        });
+        assert_eq!(results, [None, Some(ErrorKind::Conflict)], "{offline_sql}");
+    }
+}
+
+#[test]
+fn recording_verifies_a_partial_expectation_and_completes_it() {
+    let server = Volume::create_server(SCHEMA);
+    let mut device = server.create_device();
+    device.queue_write("UPDATE memo SET body = 'mine'", RunMode::RecordChecked);
+    let mut partial = device.outbox[0].clone();
+    let expectation = partial.statements[0].expect.as_mut().unwrap();
+    expectation.tables.retain(|changes| changes.table == "memo");
+    expectation.is_partial = true;
+    assert!(!partial.is_recorded());
+
+    let record = |concurrent_sql: &str| {
+        let mut volume = Volume::open(server.source.fork_volume(), None);
+        volume.query(concurrent_sql);
+        volume.run_script(&partial, &RunMode::RecordChecked.into())
+    };
+    let completed = record("SELECT 1").unwrap().script.unwrap();
+    assert_eq!(completed.statements, device.outbox[0].statements);
+    expect_conflict(record("UPDATE memo SET body = 'theirs'"));
 }
