@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::script::{Script, Statement, Value};
+use lazypage_core::script::{Script, Setting, Statement, Value};
 use lazypage_core::{ErrorKind, PageIndex, PageSize, Result, bail};
 use lazypage_script::{
     Connection, ConnectionOptions, DirtyPages, MemorySource, PageSource, RunOptions,
@@ -290,4 +290,17 @@ fn partial_writes_with_all_pages_leave_a_valid_database() {
         assert_eq!(database.0.get_partial_state().omission, Omission::Nothing);
     }
     assert_eq!(database.run_sql("PRAGMA integrity_check").unwrap(), [[Value::from("ok")]]);
+}
+
+#[test]
+fn forgotten_write_includes_the_cascades_that_its_pragma_enables() {
+    let query = "SELECT * FROM note WHERE job_id = 30";
+    for (pragma, is_readable) in [("", true), ("PRAGMA foreign_keys = ON;", false)] {
+        let mut device = Database::create("NONE").create_device(&[query], || false);
+        let mut script = create_script(&format!("{pragma} DELETE FROM job WHERE id = 30"));
+        script.settings.set(Setting::ForeignKeys, false);
+        let changes = device.0.forget_written_tables(&script).unwrap();
+        device.publish_changes(changes);
+        assert_eq!(device.run_sql(query).is_ok(), is_readable, "{pragma}");
+    }
 }

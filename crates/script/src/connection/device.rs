@@ -4,13 +4,13 @@ mod pins;
 
 use std::ffi::c_int;
 
-use lazypage_core::script::Script;
+use lazypage_core::script::{Script, Setting};
 use lazypage_core::{Result, bail};
 use lazypage_vfs::{DirtyPages, PageSource, PartialState, with_environment};
 use libsqlite3_sys::{SQLITE_OK, sqlite3};
 
 use super::Connection;
-use crate::{RunOptions, UserDefinitions};
+use crate::{RunOptions, UserDefinitions, Verb, find_verb, may_write};
 
 unsafe extern "C" {
     /// Defined in `sqlite-patches/partial_vdbe.c`.
@@ -34,10 +34,15 @@ impl<S: PageSource + 'static> Connection<S> {
     /// run that lacks pages. Fails if it changes the schema, or cannot be compiled.
     pub fn forget_written_tables(&mut self, script: &Script) -> Result<Option<DirtyPages>> {
         assert!(self.get_partial_state().allows_partial_writes);
-        let settings = Script { settings: script.settings, ..Script::default() };
-        self.begin_transaction(&settings, &RunOptions::default())?;
+        let mut settings = script.settings;
+        // The pragmas are not run, so everything that they could enable is.
+        if script.statements.iter().any(|statement| find_verb(&statement.sql) == Verb::Pragma) {
+            settings =
+                settings.with(Setting::ForeignKeys, true).with(Setting::RecursiveTriggers, true);
+        }
+        self.begin_transaction(&Script { settings, ..Script::default() }, &RunOptions::default())?;
         let result = self.run_in_environment(|connection| {
-            for sql in script.statements.iter().map(|statement| &statement.sql) {
+            for sql in script.statements.iter().map(|it| &it.sql).filter(|sql| may_write(sql)) {
                 let length = c_int::try_from(sql.len()).unwrap_or(c_int::MAX);
                 let db = connection.session.handle.raw;
                 // SAFETY: the connection is open, and `sql` has at least `length` bytes.
