@@ -50,7 +50,7 @@ never uploaded.
   it, and refuses the write if it fails. `OR IGNORE`, `OR REPLACE` and upserts are not assumed,
   since the lookup decides which rows they leave.
 - A trigger, foreign key action or virtual table that misses is skipped. Every b-tree that it could
-  write becomes unknown. The write's expectations are then recorded later, with all pages.
+  write becomes unknown. The expectations for those tables are recorded later, with all pages.
 - A write that cannot even find its rows makes the b-trees of its whole program unknown.
 
 Only the last kind of page in the table above cannot be done without. A pin therefore also keeps,
@@ -68,6 +68,9 @@ as many as the query reads. It also keeps the right edge of each b-tree that the
 - A replay first dropped the write's expectations, so that it would show until it was refused. The
   stress test then read a counter of 16 beside an increment numbered 19: a state that can never
   commit. A replay now verifies them, and a write that fails makes its tables unknown.
+- A run that skipped a trigger first dropped all its expectations, since the recording on the same
+  snapshot would repeat it. A review showed that it need not: an earlier write can be discarded in
+  between, and a skipped `random()` shifts later values. The recording now verifies the other tables.
 - The first test schema declared `job_id` without a type. The join could not use its index, the pin
   held the whole table, and only 289 pages were missing. The test now asserts how many are.
 

@@ -21,6 +21,19 @@ static int lazypage_ignore_foreign_keys(Vdbe *p){
   return lazypage_get_main_tree(p->db)->hasSkippedForeignKey;
 }
 
+/* Tells the VFS that writes to the table `zName` have been skipped. */
+static void lazypage_report_skipped_table(sqlite3 *db, const char *zName){
+  lazypage_control_file(lazypage_get_main_tree(db), LAZYPAGE_FCNTL_SKIP_TABLE, (void*)zName);
+}
+
+static void lazypage_report_skipped_tree(sqlite3 *db, Pgno iRoot){
+  HashElem *pElement = sqliteHashFirst(&db->aDb[0].pSchema->tblHash);
+  for(; pElement; pElement=sqliteHashNext(pElement)){
+    Table *pTable = sqliteHashData(pElement);
+    if( pTable->tnum==iRoot ) lazypage_report_skipped_table(db, pTable->zName);
+  }
+}
+
 /* Makes the shadow tables of `pVtab` unknown, and drops what it has buffered. */
 static int lazypage_forget_virtual_table(sqlite3 *db, sqlite3_vtab *pVtab){
   BtShared *pBt = lazypage_get_main_tree(db);
@@ -34,11 +47,13 @@ static int lazypage_forget_virtual_table(sqlite3 *db, sqlite3_vtab *pVtab){
     if( pInstance && pInstance->pVtab==pVtab ) pOwner = pTable;
   }
   if( pOwner==0 ) return SQLITE_IOERR_READ;
+  lazypage_report_skipped_table(db, pOwner->zName);
   if( pVtab->pModule->xRollback ) pVtab->pModule->xRollback(pVtab);
   for(pElement=sqliteHashFirst(pTables); pElement && !rc; pElement=sqliteHashNext(pElement)){
     Table *pTable = sqliteHashData(pElement);
     Index *pIndex;
     if( !IsOrdinaryTable(pTable) || !sqlite3IsShadowTableOf(db, pOwner, pTable->zName) ) continue;
+    lazypage_report_skipped_table(db, pTable->zName);
     /* A new connection reads the settings of FTS5 to compile any trigger that names the table. */
     if( sqlite3StrICmp(pTable->zName+strlen(pOwner->zName), "_config")==0 ) continue;
     rc = lazypage_forget_tree(pBt, pTable->tnum, HasRowid(pTable));
@@ -77,6 +92,7 @@ static int lazypage_forget_program(sqlite3 *db, const Op *aOp, int nOp, Lazypage
       case OP_OpenWrite: {
         if( pOp->p5 & OPFLAG_P2ISREG ) return SQLITE_IOERR_READ;
         if( pOp->p3!=0 ) break;
+        lazypage_report_skipped_tree(db, (Pgno)pOp->p2);
         rc = lazypage_forget_tree(pBt, (Pgno)pOp->p2, pOp->p4type!=P4_KEYINFO);
         lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_WRITES);
         break;

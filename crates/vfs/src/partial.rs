@@ -2,7 +2,7 @@
 //! pages. `crates/script/sqlite-patches/partial_btree.c` is the other side.
 
 use std::collections::BTreeSet;
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 
 use lazypage_core::{ErrorKind, error};
 
@@ -13,6 +13,7 @@ const FCNTL_REPORT_UNKNOWN: c_int = 0x4C_5A01;
 const FCNTL_HAS_MISS: c_int = 0x4C_5A02;
 const FCNTL_ACCEPT_MISS: c_int = 0x4C_5A03;
 const FCNTL_OBSERVE_ROW: c_int = 0x4C_5A04;
+const FCNTL_SKIP_TABLE: c_int = 0x4C_5A05;
 
 const MAX_OBSERVED_ROW_COUNT: usize = 4096;
 
@@ -46,6 +47,8 @@ pub struct PartialState {
     pub allows_partial_writes: bool,
     /// The highest level so far.
     pub omission: Omission,
+    /// The tables that lack some changes, at the level [`Omission::Writes`].
+    pub skipped_tables: BTreeSet<String>,
     /// If set, receives the first rows that are read, each with the root page of its b-tree.
     pub observed_rows: Option<BTreeSet<(u32, RowKey)>>,
 }
@@ -104,6 +107,11 @@ pub(crate) unsafe fn control_partial_writes(
             state.omission = state.omission.max(omission);
             // A substituted root page stays in SQLite's cache after a rollback.
             database.invalidate_page_cache();
+        }
+        FCNTL_SKIP_TABLE => {
+            // SAFETY: guaranteed by the caller.
+            let name = unsafe { CStr::from_ptr(argument.cast()) };
+            state.skipped_tables.insert(name.to_string_lossy().into_owned());
         }
         FCNTL_OBSERVE_ROW => {
             // SAFETY: guaranteed by the caller. A record has `record_size` readable bytes.

@@ -1,6 +1,6 @@
 //! One attempt at a SQL write: its run on the device, and the outbox entry that results.
 
-use std::{cell::Cell, sync::Arc};
+use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
@@ -332,7 +332,12 @@ impl Replica {
         }
         let mut recorded = execution.script.take();
         let is_exact = session.get_omission() < Omission::Writes;
-        recorded.iter_mut().filter(|_| !is_exact).for_each(remove_write_expectations);
+        if let Some(script) = recorded.as_mut().filter(|_| !is_exact) {
+            limit_expectations(
+                script,
+                &session.get_connection().get_partial_state().skipped_tables,
+            );
+        }
         entry.is_recorded = recorded.is_some() && (is_exact || attempt.mode == WriteMode::Script);
         // A strict transaction that has outgrown its recording is kept as pages alone.
         let keeps_script = recorded.is_some() || script.statements.iter().any(is_vacuum);
@@ -369,10 +374,13 @@ fn is_vacuum(statement: &Statement) -> bool {
     find_verb(&statement.sql) == Verb::Vacuum
 }
 
-/// Leaves the changes of a run that skipped some of them to a later recording with all pages.
-fn remove_write_expectations(script: &mut Script) {
-    for statement in script.statements.iter_mut().filter(|statement| may_write(&statement.sql)) {
-        statement.expect.take_if(|expectation| expectation.error_code.is_none());
+/// Leaves the changes to `skipped_tables` to a later recording with all pages. That recording still
+/// verifies everything that the application could see.
+fn limit_expectations(script: &mut Script, skipped_tables: &BTreeSet<String>) {
+    let writes = script.statements.iter_mut().filter(|statement| may_write(&statement.sql));
+    for expectation in writes.filter_map(|statement| statement.expect.as_mut()) {
+        expectation.tables.retain(|changes| !skipped_tables.contains(&changes.table));
+        expectation.is_partial = true;
     }
 }
 

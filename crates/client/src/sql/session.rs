@@ -174,6 +174,7 @@ impl Session {
             reader.view.progress.is_partial || !reader.may_fetch || reader.engine.lock().is_offline;
         let state = self.get_connection().get_partial_state();
         (state.allows_partial_writes, state.omission) = (is_allowed, Omission::Nothing);
+        state.skipped_tables.clear();
     }
 
     /// Returns what has been left out since [`Self::allow_partial_writes`].

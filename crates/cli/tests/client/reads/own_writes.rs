@@ -244,3 +244,33 @@ fn strict_transaction_that_outgrows_a_script_is_kept_as_pages() {
     assert_eq!(device.sync().unwrap().committed.len(), 1);
     assert_eq!(volume.read_verified("SELECT max(id) FROM note"), 2000.into());
 }
+
+#[test]
+fn write_with_a_skipped_trigger_does_not_commit_without_a_write_that_it_read() {
+    let volume = Volume::create(FIELD_SQL);
+    let device = create_offline_device(&volume);
+    let first = device.queue_sql("UPDATE note SET text = 10 WHERE id = 7", WriteMode::Checked);
+    let sql = "UPDATE job SET hours = (SELECT text FROM note WHERE id = 7) WHERE id = 7";
+    device.queue_sql(sql, WriteMode::Checked);
+    let hours_query = "SELECT hours FROM job WHERE id = 7";
+    assert_eq!(device.read_value(hours_query), 10.into());
+    device.discard_write(first).unwrap();
+    device.set_offline(false);
+    assert_eq!(device.sync().unwrap().refused.len(), 1);
+    assert_eq!(volume.read_verified(hours_query), 0.into());
+}
+
+#[test]
+fn skipped_trigger_cannot_change_the_values_that_the_device_saw() {
+    let trigger = "CREATE TRIGGER draw_number AFTER UPDATE OF status ON job BEGIN
+        UPDATE total SET hours = random() WHERE technician = new.technician;
+    END;";
+    let volume = Volume::create(&format!("{FIELD_SQL} {trigger}"));
+    let device = create_offline_device(&volume);
+    let previous = device.read_value(JOBS_QUERY);
+    device.queue_sql("UPDATE job SET status = random() WHERE technician = 7", WriteMode::Checked);
+    let seen = device.read_value(JOBS_QUERY);
+    device.set_offline(false);
+    let is_refused = !device.sync().unwrap().refused.is_empty();
+    assert_eq!(volume.read_verified(JOBS_QUERY), if is_refused { previous } else { seen });
+}
