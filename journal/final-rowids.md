@@ -67,3 +67,17 @@ Without that option only the table's structure record can show a concurrent `del
 
 ## Found by the tests
 `PRAGMA defer_foreign_keys = OFF` makes SQLite forget the violations that it has deferred. A `submit` token could commit orphan rows that way, without touching `foreign_keys`.
+
+The stress test found notes that named another job. Two of its causes were `strict` inserts, whose ids are not final. Later writes did not depend on such an
+insert, and a forced one kept SQLite's rule without its expectations. Every later write now depends on it, and a forced one moves to the surplus lane.
+
+The first surplus lane skipped taken ids one at a time. A backlog of 20,000 scripts with one seed and one time then took 165 s, because each probed all earlier rows.
+It now doubles its step and bisects.
+
+## Found by a review
+- Dependencies recognized a parent's key only if it was an allocated id, or text of 8 to 64 bytes. A note for the refused customer 3 committed under another customer 3.
+  Now every inserted key and every referenced column counts, by a form of its value that ignores affinity and case.
+- A foreign key check accepts whichever row has the rowid. The parent's bytes are now compared if the history lists that rowid. Comparing them whenever the
+  history is incomplete would make every new child conflict with every edit of its parent.
+- The keys of new rows in a sequential table all hashed as NULL, so `WHERE id % 2 = 0` could pick another of them. They now hash as their ordinals.
+- An upsert that toggles one row twice had the same sum of changes from either start value. A change now includes its position among those of its row.

@@ -4,10 +4,16 @@
 ** hooks.patch inserts the calls. src/sqlite/hooks.rs mirrors the structure and the constants.
 */
 
-enum { LAZYPAGE_ROWID_NATIVE, LAZYPAGE_ROWID_CANDIDATE, LAZYPAGE_ROWID_ERROR };
+enum { LAZYPAGE_ROWID_NATIVE, LAZYPAGE_ROWID_CHOSEN, LAZYPAGE_ROWID_ERROR };
+
+/* The table in which a rowid is chosen, and the result code of the latest lookup in it. */
+typedef struct {
+  BtCursor *cursor;
+  int code;
+} LazypageLookup;
 
 struct LazypageHooks {
-  int (*choose_rowid)(void *, Pgno root_page, int is_previous_taken, i64 *rowid);
+  int (*choose_rowid)(void *, Pgno root_page, LazypageLookup *, i64 *rowid);
   void (*report_rowid)(void *, Pgno root_page, i64 rowid);
   void (*report_virtual_update)(void *, const char *table, int argument_count,
                                 sqlite3_value **arguments, int is_direct, int is_replace);
@@ -19,27 +25,24 @@ void lazypage_sqlite3_set_hooks(sqlite3 *db, const LazypageHooks *hooks) {
   db->pLazypageHooks = hooks;
 }
 
-/*
-** Sets is_chosen, and if so rowid. SQLite inserts a new rowid without a uniqueness check, which
-** would replace a row and corrupt its indexes, so each candidate is looked up.
-*/
+/* Returns 1 if the table has a row with rowid, 0 if it has none, and -1 after an error. */
+int lazypage_sqlite3_look_up_rowid(LazypageLookup *lookup, i64 rowid) {
+  int comparison = -1;
+  int code = sqlite3BtreeTableMoveto(lookup->cursor, rowid, 1, &comparison);
+  lookup->code = lazypage_assume_rowid_unused(lookup->cursor, code, &comparison);
+  return lookup->code == SQLITE_OK ? comparison == 0 : -1;
+}
+
+/* Sets is_chosen, and if so rowid. */
 static int lazypageNewRowid(sqlite3 *db, BtCursor *cursor, Pgno root_page, i64 *rowid,
                             int *is_chosen) {
-  int is_taken = 0, comparison, code;
-  *is_chosen = 0;
-  if (db->pLazypageHooks == 0) return SQLITE_OK;
-  do {
-    switch (db->pLazypageHooks->choose_rowid(db->pPreUpdateArg, root_page, is_taken, rowid)) {
-      case LAZYPAGE_ROWID_NATIVE: return SQLITE_OK;
-      case LAZYPAGE_ROWID_ERROR: return SQLITE_ERROR;
-    }
-    code = sqlite3BtreeTableMoveto(cursor, *rowid, 1, &comparison);
-    code = lazypage_assume_rowid_unused(cursor, code, &comparison);
-    if (code != SQLITE_OK) return code;
-    is_taken = comparison == 0;
-  } while (is_taken);
-  *is_chosen = 1;
-  return SQLITE_OK;
+  LazypageLookup lookup = {cursor, SQLITE_OK};
+  int result = LAZYPAGE_ROWID_NATIVE;
+  if (db->pLazypageHooks) {
+    result = db->pLazypageHooks->choose_rowid(db->pPreUpdateArg, root_page, &lookup, rowid);
+  }
+  *is_chosen = result == LAZYPAGE_ROWID_CHOSEN;
+  return result == LAZYPAGE_ROWID_ERROR && lookup.code == SQLITE_OK ? SQLITE_ERROR : lookup.code;
 }
 
 static void lazypageReportRowid(sqlite3 *db, Pgno root_page, i64 rowid) {

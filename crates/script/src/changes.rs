@@ -137,15 +137,19 @@ impl ChangeTracker {
     }
 
     /// See [`RowidAssigner::choose_rowid`].
-    pub fn choose_rowid(&mut self, root_page: u32, is_previous_taken: bool) -> Result<Option<i64>> {
+    pub fn choose_rowid(
+        &mut self,
+        root_page: u32,
+        is_taken: impl FnMut(i64) -> Result<bool>,
+    ) -> Result<Option<i64>> {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
-        table.map_or(Ok(None), |table| self.rowids.choose_rowid(table, is_previous_taken))
+        table.map_or(Ok(None), |table| self.rowids.choose_rowid(table, is_taken))
     }
 
     pub fn record_native_rowid(&mut self, root_page: u32, rowid: i64) {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
         let Some(table) = table else { return };
-        self.rowids.record_native_rowid(table, rowid);
+        self.rowids.record_assignment(table, rowid);
         if let Some(recorder) = self.recorder.as_mut().filter(|_| table.key_column_count == 0) {
             recorder.add_native_rowid();
         }

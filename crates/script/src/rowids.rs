@@ -22,8 +22,8 @@ pub const SEQUENTIAL_TABLE: &str = "lazypage_sequential_table";
 struct TableCursor {
     root_page: u32,
     row_count: u64,
-    /// The latest candidate, and whether it is from the reservation.
-    candidate: Option<(i64, bool)>,
+    /// The latest id, and whether it is from the reservation.
+    latest: Option<(i64, bool)>,
 }
 
 /// The assignments of one transaction. The default keeps SQLite's rule.
@@ -112,43 +112,53 @@ impl RowidAssigner {
         names.is_some_and(|names| names.contains(&table.owner.to_ascii_lowercase()))
     }
 
-    /// Returns the next candidate for `table`, or `None` for SQLite's rule.
-    pub fn choose_rowid(&mut self, table: &Table, is_previous_taken: bool) -> Result<Option<i64>> {
+    /// Returns the rowid of a new row of `table`, or `None` for SQLite's rule.
+    ///
+    /// SQLite inserts it without a uniqueness check, which would replace a row and corrupt its
+    /// indexes. So `is_taken` has been false for it.
+    pub fn choose_rowid(
+        &mut self,
+        table: &Table,
+        mut is_taken: impl FnMut(i64) -> Result<bool>,
+    ) -> Result<Option<i64>> {
         let is_sequential = self.is_sequential(table);
         let Some(sequence) = &mut self.sequence else { return Ok(None) };
         let root_page = table.root_page;
         let index = self.cursors.iter().position(|cursor| cursor.root_page == root_page);
         let index = index.unwrap_or_else(|| {
-            self.cursors.push(TableCursor { root_page, row_count: 0, candidate: None });
+            self.cursors.push(TableCursor { root_page, row_count: 0, latest: None });
             self.cursors.len() - 1
         });
         let cursor = &mut self.cursors[index];
+        let (row_index, position) = (cursor.row_count, self.first_position + cursor.row_count);
+        cursor.row_count += 1;
+        if row_index == 0 && (is_sequential || self.lists_final_tables) {
+            let tag = ColumnTag::from_name(&table.owner);
+            match (is_sequential, sequence.reservation.final_tables.contains(&tag)) {
+                (true, true) => {
+                    return Err(create_conflict(ConflictKind::RowsChanged, table, None));
+                }
+                (false, false) => sequence.reservation.final_tables.push(tag),
+                _ => {}
+            }
+        }
+        if is_sequential && self.is_commit {
+            return Ok(None);
+        }
+        let convert_rowid =
+            |rowid| if is_sequential { convert_to_placeholder(rowid) } else { rowid };
         let mut reserved_rowid = None;
-        if !is_previous_taken {
-            let (row_index, position) = (cursor.row_count, self.first_position + cursor.row_count);
-            cursor.row_count += 1;
-            if row_index == 0 && (is_sequential || self.lists_final_tables) {
-                let tag = ColumnTag::from_name(&table.owner);
-                match (is_sequential, sequence.reservation.final_tables.contains(&tag)) {
-                    (true, true) => {
-                        return Err(create_conflict(ConflictKind::RowsChanged, table, None));
-                    }
-                    (false, false) => sequence.reservation.final_tables.push(tag),
-                    _ => {}
-                }
+        if self.recorded_count.is_none_or(|count| row_index < count.into()) {
+            if let Some(allocator) = &self.allocator
+                && sequence.get_reserved_rowid(position).is_none()
+            {
+                sequence.reserve_blocks(allocator, 1)?;
             }
-            if is_sequential && self.is_commit {
-                return Ok(None);
-            }
-            if self.recorded_count.is_none_or(|count| row_index < count.into()) {
-                if let Some(allocator) = &self.allocator
-                    && sequence.get_reserved_rowid(position).is_none()
-                {
-                    sequence.reserve_blocks(allocator, 1)?;
-                }
-                reserved_rowid = sequence.get_reserved_rowid(position);
-            }
-        } else if let Some((rowid, true)) = cursor.candidate {
+            reserved_rowid = sequence.get_reserved_rowid(position).map(convert_rowid);
+        }
+        if let Some(rowid) = reserved_rowid
+            && is_taken(rowid)?
+        {
             // A replica without a slot has no claim to its ids until a run has shown them.
             let is_unclaimed = sequence.reservation.slot.is_none()
                 && self.is_commit
@@ -156,29 +166,25 @@ impl RowidAssigner {
             if !is_unclaimed && !is_sequential {
                 return Err(create_conflict(ConflictKind::RowidTaken, table, Some(rowid)));
             }
+            reserved_rowid = None;
         }
-        let mut rowid = match reserved_rowid {
+        let rowid = match reserved_rowid {
             Some(rowid) => rowid,
             None => {
-                let position = self.surplus_positions.entry(root_page).or_default();
-                *position += 1;
-                sequence.get_surplus_rowid(*position - 1)?
+                let get_rowid = |position| sequence.get_surplus_rowid(position).map(convert_rowid);
+                let next_position = self.surplus_positions.entry(root_page).or_default();
+                let position = find_free_position(*next_position, |it| is_taken(get_rowid(it)?))?;
+                *next_position = position + 1;
+                get_rowid(position)?
             }
         };
-        if is_sequential {
-            rowid = convert_to_placeholder(rowid);
-            self.sequential_count += u64::from(!is_previous_taken);
-            self.sequential_rowids
-                .entry(root_page)
-                .or_default()
-                .insert(rowid, self.sequential_count);
-        }
-        cursor.candidate = Some((rowid, reserved_rowid.is_some()));
+        cursor.latest = Some((rowid, reserved_rowid.is_some()));
+        self.record_assignment(table, rowid);
         Ok(Some(rowid))
     }
 
-    /// Receives the rowid that SQLite chose by its own rule.
-    pub fn record_native_rowid(&mut self, table: &Table, rowid: i64) {
+    /// Receives a rowid that was assigned by any rule.
+    pub fn record_assignment(&mut self, table: &Table, rowid: i64) {
         if self.is_sequential(table) {
             self.sequential_count += 1;
             self.sequential_rowids
@@ -188,11 +194,11 @@ impl RowidAssigner {
         }
     }
 
-    /// Returns whether `rowid` is the latest candidate for `table`, and if so whether it is reserved.
+    /// Returns whether `rowid` is the latest id of `table`, and if so whether it is reserved.
     pub fn find_candidate(&self, table: &Table, rowid: i64) -> Option<bool> {
         let cursor = self.cursors.iter().find(|cursor| cursor.root_page == table.root_page)?;
         cursor
-            .candidate
+            .latest
             .filter(|(candidate, _)| *candidate == rowid)
             .map(|(_, is_reserved)| is_reserved)
     }
@@ -208,6 +214,20 @@ impl RowidAssigner {
     }
 }
 
+/// Returns `start` if it is free, or else a later free position that follows a taken one. A run of
+/// taken positions costs a logarithmic number of lookups.
+fn find_free_position(start: u64, mut is_taken: impl FnMut(u64) -> Result<bool>) -> Result<u64> {
+    let (mut taken, mut free, mut step) = (start, start, 1);
+    while is_taken(free)? {
+        (taken, free, step) = (free, free + step, 2 * step);
+    }
+    while free - taken > 1 {
+        let middle = taken.midpoint(free);
+        *(if is_taken(middle)? { &mut taken } else { &mut free }) = middle;
+    }
+    Ok(free)
+}
+
 /// The caller of the statement fills in its location.
 fn create_conflict(kind: ConflictKind, table: &Table, found_rowid: Option<i64>) -> Error {
     let found = found_rowid.map(|rowid| Rows {
@@ -221,4 +241,22 @@ fn create_conflict(kind: ConflictKind, table: &Table, found_rowid: Option<i64>) 
         found: found.unwrap_or_default(),
         ..Conflict::default()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_of_taken_positions_is_skipped_in_logarithmic_lookups() {
+        for end in [5, 6, 7, 1000, 1_000_000] {
+            let mut lookup_count = 0;
+            let is_taken = |position| {
+                lookup_count += 1;
+                Ok(position < end)
+            };
+            assert_eq!(find_free_position(5, is_taken), Ok(end));
+            assert!(lookup_count <= 2 * end.ilog2() + 2, "{lookup_count} lookups for {end}");
+        }
+    }
 }

@@ -9,13 +9,13 @@ use super::{CallbackState, Handle, ValueRef, ffi};
 use crate::changes::VirtualUpdate;
 
 const ROWID_NATIVE: c_int = 0;
-const ROWID_CANDIDATE: c_int = 1;
+const ROWID_CHOSEN: c_int = 1;
 const ROWID_ERROR: c_int = 2;
 
 /// The first argument of each function is the connection's [`CallbackState`].
 #[repr(C)]
 struct Hooks {
-    choose_rowid: unsafe extern "C" fn(*mut c_void, u32, c_int, *mut i64) -> c_int,
+    choose_rowid: unsafe extern "C" fn(*mut c_void, u32, *mut c_void, *mut i64) -> c_int,
     report_rowid: unsafe extern "C" fn(*mut c_void, u32, i64),
     report_virtual_update: unsafe extern "C" fn(
         *mut c_void,
@@ -32,6 +32,7 @@ static HOOKS: Hooks = Hooks { choose_rowid, report_rowid, report_virtual_update,
 
 unsafe extern "C" {
     fn lazypage_sqlite3_set_hooks(db: *mut ffi::sqlite3, hooks: *const Hooks);
+    fn lazypage_sqlite3_look_up_rowid(lookup: *mut c_void, rowid: i64) -> c_int;
     fn lazypage_sqlite3_find_system_offset(unix_time_s: i64, offset_s: *mut c_int) -> c_int;
     fn lazypage_sqlite3_apply_settings(
         db: *mut ffi::sqlite3,
@@ -130,17 +131,26 @@ impl Handle {
 unsafe extern "C" fn choose_rowid(
     data: *mut c_void,
     root_page: u32,
-    is_previous_taken: c_int,
+    lookup: *mut c_void,
     rowid: *mut i64,
 ) -> c_int {
     // SAFETY: `data` is the state, and `rowid` is writable.
     let (state, rowid) = unsafe { (&*data.cast::<CallbackState>(), &mut *rowid) };
-    let result = state.tracker.borrow_mut().choose_rowid(root_page, is_previous_taken != 0);
-    match result.and_then(|candidate| state.check_cpu_time().map(|()| candidate)) {
+    let mut has_lookup_failed = false;
+    let is_taken = |rowid| {
+        // SAFETY: `lookup` is valid during this call, and reading a page does not use the state.
+        let result = unsafe { lazypage_sqlite3_look_up_rowid(lookup, rowid) };
+        has_lookup_failed = result < 0;
+        (result >= 0).then_some(result > 0).ok_or_else(|| error!(Internal, "the lookup failed"))
+    };
+    let result = state.tracker.borrow_mut().choose_rowid(root_page, is_taken);
+    match result {
+        // SQLite reports the lookup's own error.
+        Err(_) if has_lookup_failed => ROWID_ERROR,
         Ok(None) => ROWID_NATIVE,
-        Ok(Some(candidate)) => {
-            *rowid = candidate;
-            ROWID_CANDIDATE
+        Ok(Some(chosen)) => {
+            *rowid = chosen;
+            ROWID_CHOSEN
         }
         Err(error) => {
             state.record_error(error);
