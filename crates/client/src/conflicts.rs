@@ -1,9 +1,12 @@
 //! Conflicts by row and column, and their resolution.
 
-use lazypage_core::{Result, TransactionId, bail, script::Script};
+use lazypage_core::{ErrorKind, Result, TransactionId, bail, script::Script};
 use lazypage_replica::{ConflictToken, Resolution, WriteConflict};
 
 use crate::{ReadOptions, Replica};
+
+/// A resolution reads its rows again if a sync of another thread has ended meanwhile.
+const MAX_ATTEMPT_COUNT: u32 = 8;
 
 impl Replica {
     /// Returns each refused write that no other one blocks, with the current values of its rows.
@@ -26,10 +29,10 @@ impl Replica {
         let results = match self.query_script(&script, ReadOptions::default()) {
             Ok(result) => result.earlier_rows.into_iter().chain([result.rows]).collect(),
             // A table or column has been dropped, which the refusal's own error says.
-            Err(error) if error.kind == crate::ErrorKind::SqlError => Vec::new(),
+            Err(error) if error.kind == ErrorKind::SqlError => Vec::new(),
             Err(error) => return Err(error),
         };
-        Ok(analysis.describe_conflict(results.into_iter().map(|mut it| it.rows.pop()).collect()))
+        Ok(analysis.describe_conflict(results))
     }
 
     /// Queues the refused write again with the values of `resolution`, followed by the writes that
@@ -39,12 +42,21 @@ impl Replica {
     /// It fails with `Conflict` if the values that `token` was listed with have changed since. If
     /// they change before the write reaches the server, it is refused again.
     pub fn resolve_conflict(&self, token: &ConflictToken, resolution: &Resolution) -> Result<()> {
-        let id = token.get_transaction_id();
-        let conflict = self.read_conflict(id)?;
-        if conflict.token != *token {
-            bail!(Conflict, "the rows of write {id} have changed: list the conflicts again");
+        let (id, _writer) = (token.get_transaction_id(), self.engine.acquire_writer()?);
+        let mut attempt_count = 0;
+        loop {
+            let lsn = self.engine.lock_current().state.get_lsn();
+            let conflict = self.read_conflict(id)?;
+            if conflict.token != *token {
+                bail!(Conflict, "the rows of write {id} have changed: list the conflicts again");
+            }
+            attempt_count += 1;
+            match self.engine.update(|it| it.state.resolve_conflict(&conflict, lsn, resolution)) {
+                Err(error)
+                    if error.kind == ErrorKind::StaleSnapshot
+                        && attempt_count < MAX_ATTEMPT_COUNT => {}
+                result => return result,
+            }
         }
-        let _writer = self.engine.acquire_writer()?;
-        self.engine.update(|shared| shared.state.resolve_conflict(&conflict, resolution))
     }
 }

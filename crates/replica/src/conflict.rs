@@ -4,12 +4,16 @@
 //! reads the current values with [`ConflictAnalysis::build_queries`], since that needs SQL.
 
 mod resolution;
+mod rewrite;
 
 use std::{fmt, str::FromStr};
 
 use lazypage_core::{
     Digest, Error, Result, TransactionId, bail, error,
-    script::{RowChange, RowChangeKind, Script, Statement, Value, tokens::tokenize},
+    script::{
+        Conflict, ConflictKind, RowChange, RowChangeKind, Rows, Script, Statement, Value,
+        tokens::tokenize,
+    },
 };
 pub use resolution::Resolution;
 use serde::Serialize;
@@ -109,6 +113,9 @@ pub struct ConflictAnalysis {
     error: Error,
     blocked_ids: Vec<TransactionId>,
     rows: Vec<EditedRow>,
+    /// Without its expectation, and with the rows that it returned on the device.
+    failed_query: Option<Statement>,
+    expected_rows: Option<Rows>,
 }
 
 fn quote_identifier(name: &str) -> String {
@@ -165,7 +172,8 @@ impl ConflictAnalysis {
         }
     }
 
-    /// Returns one query for each edited row, which returns its current values or no row.
+    /// Returns one query for each edited row, which returns its current values or no row. The query
+    /// whose result has caused the refusal follows them, if there is one.
     pub fn build_queries(&self) -> Vec<Statement> {
         let build_query = |EditedRow { row, .. }: &EditedRow| {
             let columns = row.columns.iter().map(|column| quote_identifier(&column.name));
@@ -176,14 +184,24 @@ impl ConflictAnalysis {
             let parameters = row.key.iter().map(|(_, value)| value.clone()).collect();
             Statement { parameters, ..Statement::new(sql) }
         };
-        self.rows.iter().map(build_query).collect()
+        self.rows.iter().map(build_query).chain(self.failed_query.clone()).collect()
     }
 
-    /// Returns the conflict. `current_rows` are the results of [`Self::build_queries`].
-    pub fn describe_conflict(self, current_rows: Vec<Option<Vec<Value>>>) -> WriteConflict {
-        let rows = self.rows.into_iter().zip(current_rows).filter_map(|(edited, current)| {
+    /// Returns the conflict. `results` are those of [`Self::build_queries`].
+    pub fn describe_conflict(self, mut results: Vec<Rows>) -> WriteConflict {
+        let Self { transaction_id, mut error, blocked_ids, rows, failed_query, expected_rows } =
+            self;
+        let query_result = results.pop_if(|_| failed_query.is_some());
+        let is_replaced = |row: &RowConflict| match (error.conflict.as_deref(), &row.key[..]) {
+            (Some(cause), [(_, Value::Integer(rowid))]) => {
+                cause.reused_rowids.is_listed(&row.table, *rowid)
+            }
+            _ => false,
+        };
+        let rows = rows.into_iter().zip(results).filter_map(|(edited, mut result)| {
             let EditedRow { is_inserted, mut row } = edited;
-            let Some(values) = current else {
+            let Some(values) = result.rows.pop().filter(|_| is_inserted || !is_replaced(&row))
+            else {
                 row.is_deleted_by_them = true;
                 return (!is_inserted).then_some(row);
             };
@@ -192,11 +210,40 @@ impl ConflictAnalysis {
             (is_inserted || !row.columns.is_empty()).then_some(row)
         });
         let rows: Vec<RowConflict> = rows.collect();
-        let rows_digest = Digest::hash_bytes(&postcard::to_stdvec(&rows).unwrap_or_default());
-        let Self { transaction_id, error, blocked_ids, .. } = self;
+        let shown = postcard::to_stdvec(&(&rows, &query_result)).unwrap_or_default();
+        let rows_digest = Digest::hash_bytes(&shown);
+        if let Some((found, cause)) = query_result.zip(error.conflict.as_deref()) {
+            let mut cause = Conflict { found, ..cause.clone() };
+            cause.set_expected(expected_rows.unwrap_or_default());
+            error = Error::from(cause).with_transaction_id(transaction_id);
+        }
         let token = ConflictToken { transaction_id, rows_digest };
         WriteConflict { token, transaction_id, error, rows, blocked_ids }
     }
+}
+
+/// Returns the query of `script` whose changed result is the cause of `error`, if it can run by itself.
+fn find_failed_query<'a>(script: &'a Script, error: &Error) -> Option<&'a Statement> {
+    let cause = error.conflict.as_deref()?;
+    let index = cause.statement_index as usize;
+    match cause.kind {
+        ConflictKind::ReadTokenChanged => {
+            Some(&script.based_on.as_ref()?.queries.get(index)?.statement)
+        }
+        ConflictKind::ResultChanged => {
+            let is_independent =
+                script.statements.get(..index)?.iter().all(|it| it.bind.is_empty());
+            script.statements.get(index).filter(|query| is_independent && is_query(query))
+        }
+        _ => None,
+    }
+}
+
+/// Returns whether the recorded `statement` is a SELECT.
+fn is_query(statement: &Statement) -> bool {
+    let writes = ["INSERT", "UPDATE", "DELETE", "RETURNING"];
+    statement.expect.as_ref().is_some_and(|it| it.result.is_some() && it.tables.is_empty())
+        && !tokenize(&statement.sql).any(|token| writes.iter().any(|it| token.is_keyword(it)))
 }
 
 /// Removes from each update the unchanged columns that its statement does not name. A recording
@@ -243,12 +290,21 @@ impl ReplicaState {
             error: error.clone(),
             blocked_ids: blocked_ids.clone(),
             rows: Vec::new(),
+            failed_query: None,
+            expected_rows: None,
         };
         // The row that has taken a rowid is not another version of this device's row.
         for write_id in [id].into_iter().chain(blocked_ids).filter(|_| !is_rowid_collision(error)) {
             let script = self.load_script_skeleton(self.get_entry(write_id)?)?;
             let mut script = script.unwrap_or_default();
             remove_unassigned_columns(&mut script);
+            if let Some(query) = find_failed_query(&script, error).filter(|_| write_id == id) {
+                let result = query.expect.as_ref().and_then(|it| it.result.as_ref());
+                analysis.expected_rows = result.and_then(|it| it.sample.as_deref()).cloned();
+                let mut query = Statement { expect: None, bind: Vec::new(), ..query.clone() };
+                query.named_parameters.extend_from_slice(&script.parameters);
+                analysis.failed_query = Some(query);
+            }
             let changes = script.write_set.row_changes.iter();
             for change in changes.filter(|change| find_native_rowid(&script, change).is_none()) {
                 analysis.add_change(change.clone(), write_id == id);

@@ -95,6 +95,8 @@ pub struct OutboxEntry {
     pub(crate) names_void_rowid: bool,
     /// Whether it was queued again while its cancellation may have been on its way.
     pub(crate) may_be_cancelled: bool,
+    /// Whether it resolves a conflict. Its SQL then checks the values that the conflict showed.
+    pub(crate) has_own_guards: bool,
     /// The bytes that the servers have staged, as last acknowledged.
     pub(crate) staged_bytes: u64,
     pub(crate) footprint: Footprint,
@@ -138,6 +140,7 @@ impl OutboxEntry {
             is_opaque: false,
             names_void_rowid: false,
             may_be_cancelled: false,
+            has_own_guards: false,
             staged_bytes: 0,
             footprint: Footprint::default(),
             stored_script: None,

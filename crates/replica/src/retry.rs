@@ -64,8 +64,8 @@ impl ReplicaState {
         Ok(reference)
     }
 
-    /// Removes the expectations of `script`, which belongs to `id`. The insert of a `strict` write
-    /// keeps its own if a later statement may name its rowid, which would then mean another row.
+    /// Removes the expectations of `script`, which belongs to `id`. A `strict` write keeps them
+    /// if a later statement may name a rowid that it inserts, which would then mean another row.
     fn clear_expectations(&self, id: TransactionId, script: &mut Script) -> Result<()> {
         let changes = script.write_set.row_changes.iter();
         let inserts: Vec<_> = changes
@@ -144,7 +144,7 @@ impl ReplicaState {
             retry.state = EntryState::Cancelling(error);
         } else if entry.mode == WriteMode::Strict && entry.is_recorded {
             (retry.mode, retry.pages) = (WriteMode::Checked, None);
-        } else if entry.lacks_expectations() {
+        } else if entry.lacks_expectations() && !entry.has_own_guards {
             // Recording now would take the expectations from a snapshot that nobody has seen.
             bail!(InvalidArgument, "write {id} has no expectations: force it or discard it");
         }

@@ -195,6 +195,87 @@ fn write_that_violates_a_constraint_stays_listed_until_it_is_given_up() {
 }
 
 #[test]
+fn resolution_overwrites_nothing_that_its_conflict_did_not_show() {
+    let schema_sql = format!(
+        "{SCHEMA_SQL} CREATE TABLE tag (job_id REFERENCES job ON DELETE CASCADE);
+         CREATE TABLE code (name UNIQUE ON CONFLICT REPLACE, value); CREATE VIRTUAL TABLE search USING fts5(text);"
+    );
+    let (edit, rival) =
+        ("UPDATE job SET status = 'mine' WHERE id = 1", "UPDATE job SET status = 'x' WHERE id = 1");
+    for (first_edit, rival_sql, unchanged_sql, expected) in [
+        (
+            "DELETE FROM job WHERE id = 2",
+            "INSERT INTO tag VALUES (2)",
+            "SELECT count(*) FROM tag",
+            1,
+        ),
+        (
+            "INSERT INTO code VALUES ('a', 1)",
+            "INSERT INTO code VALUES ('a', 2)",
+            "SELECT value FROM code",
+            2,
+        ),
+        (
+            "INSERT INTO tag SELECT hours + 1 FROM job WHERE id = 2",
+            "UPDATE job SET hours = 1 WHERE id = 2",
+            "SELECT count(*) FROM tag",
+            0,
+        ),
+    ] {
+        for resolution in [Resolution::KeepMine, Resolution::KeepTheirs] {
+            let (edits, rival_sql) =
+                (format!("{first_edit}; {edit}"), format!("{rival_sql}; {rival}"));
+            let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &[&edits], &rival_sql);
+            device.resolve_conflict(&get_only_conflict(&device).token, &resolution).unwrap();
+            assert_eq!(device.sync().unwrap().refused.len(), 1, "{first_edit}");
+            assert_eq!(volume.read_verified(unchanged_sql), expected.into(), "{first_edit}");
+        }
+    }
+
+    let edits = format!("INSERT INTO search VALUES ('a'); {edit}; INSERT INTO search VALUES ('b')");
+    let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &[&edits], rival);
+    resolve_and_sync(&device, &Resolution::KeepTheirs);
+    let sql = "SELECT status || (SELECT count(*) FROM search) FROM job WHERE id = 1";
+    assert_eq!(volume.read_verified(sql), "x2".into());
+}
+
+#[test]
+fn blocked_write_keeps_its_read_token() {
+    let volume = Volume::create(SCHEMA_SQL);
+    let device = volume.create_device().download_all();
+    device.set_offline(true);
+    device.queue_sql("UPDATE job SET status = 'a' WHERE id = 1", WriteMode::Checked);
+    let screen = device.query("SELECT hours FROM job WHERE id = 2", &[]).unwrap();
+    let sql = "UPDATE job SET status = 'b', note = 'job 2 is idle' WHERE id = 1";
+    device.execute(sql, &[], &WriteOptions::based_on(screen.read_token)).unwrap();
+    volume.commit_sql("UPDATE job SET status = 'x', hours = id - 1");
+    device.set_offline(false);
+    device.sync().unwrap();
+    device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
+    device.sync().unwrap();
+    assert_eq!(volume.read_verified(JOB_SQL), "a,0,".into());
+
+    let shown = get_only_conflict(&device);
+    assert_eq!(shown.error.conflict.unwrap().found.rows, [[Value::from(1)]]);
+    volume.commit_sql("UPDATE job SET hours = 7 WHERE id = 2");
+    device.sync().unwrap();
+    let error = device.resolve_conflict(&shown.token, &Resolution::KeepMine).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Conflict);
+    assert_eq!(get_only_conflict(&device).error.conflict.unwrap().found.rows, [[Value::from(7)]]);
+    resolve_and_sync(&device, &Resolution::KeepMine);
+    assert_eq!(volume.read_verified(JOB_SQL), "b,0,job 2 is idle".into());
+}
+
+#[test]
+fn row_whose_rowid_was_reused_is_shown_as_deleted() {
+    let edits = ["SELECT * FROM job WHERE id = 2; UPDATE job SET status = 'done' WHERE id = 2"];
+    let rival_sql =
+        "DELETE FROM job WHERE id = 2; INSERT INTO job VALUES (NULL, 'open', 0, 'other')";
+    let (_volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &edits, rival_sql);
+    assert!(get_only_conflict(&device).rows[0].is_deleted_by_them);
+}
+
+#[test]
 fn strict_insert_whose_rowid_is_taken_never_gives_its_child_to_another_row() {
     let edits = [
         "INSERT INTO job (status) VALUES ('mine')",
