@@ -6,7 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::script::{RowChange, RowChangeKind, RowidSource, Script, Value};
+use lazypage_core::script::{
+    RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, tokens::tokenize,
+    write_set::VOLUME_KEY,
+};
 use serde::{Deserialize, Serialize};
 
 /// What later writes can depend on.
@@ -33,6 +36,20 @@ pub(crate) fn find_native_rowid(script: &Script, change: &RowChange) -> Option<i
     }
 }
 
+fn compute_name_key(name: &str) -> u64 {
+    let name = name.trim_matches(['"', '`', '[', ']']).to_ascii_lowercase();
+    xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), u64::MAX)
+}
+
+/// Returns a key for each word in the queries and subqueries of `script`. They name its tables.
+pub(crate) fn list_queried_names(script: &Script) -> Vec<u64> {
+    let token_queries = script.based_on.iter().flat_map(|token| &token.queries);
+    let statements = token_queries.map(|query| &query.statement).chain(&script.statements);
+    let queries =
+        statements.map(|it| tokenize(&it.sql).skip_while(|word| !word.is_keyword("SELECT")));
+    queries.flatten().map(|word| compute_name_key(word.text)).collect()
+}
+
 impl Footprint {
     /// Returns the footprint of `script`, and the keys that it uses.
     pub fn from_script(script: &Script, is_recorded: bool) -> (Self, Vec<u64>) {
@@ -46,6 +63,20 @@ impl Footprint {
         let describe_key = |key| (key, used_keys.binary_search(&key).is_ok());
         let written_keys = written_keys.into_iter().map(describe_key).collect();
         (Self { written_keys, ..Self::default() }, used_keys)
+    }
+
+    /// Adds the writes of `script` that the runner's keys do not show.
+    pub fn add_unkeyed_writes(&mut self, script: &Script, is_background: bool) {
+        let WriteSet { row_changes, has_all_row_changes, .. } = &*script.write_set;
+        // Rows that were derived from pages have explicit keys, although SQLite has chosen them.
+        let has_native_rowid = row_changes.iter().any(|it| find_native_rowid(script, it).is_some())
+            || (script.rowids == RowidSource::Native && !has_all_row_changes);
+        self.written_keys.extend(has_native_rowid.then_some((VOLUME_KEY, true)));
+        // A query that overtook this write would not return what it returned on the device.
+        let tables =
+            row_changes.iter().filter(|_| is_background).map(|it| compute_name_key(&it.table));
+        self.written_keys
+            .extend(tables.collect::<BTreeSet<_>>().into_iter().map(|key| (key, false)));
     }
 
     pub fn count_memory_bytes(&self) -> usize {

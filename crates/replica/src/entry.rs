@@ -73,6 +73,9 @@ pub struct OutboxEntry {
     pub pages: Option<Arc<PageWrite>>,
     /// Whether its script has been recorded. A `Checked` entry is not applied until it is.
     pub is_recorded: bool,
+    /// Whether its conversion has dropped the recording of release 0.1.0. A new recording without
+    /// one of the earlier writes would not reproduce what the application saw.
+    pub(crate) has_lost_recording: bool,
     /// Whether it depends on every entry that is queued before it.
     pub requires_earlier_writes: bool,
     /// Whether later entries that do not depend on it may be sent first.
@@ -130,6 +133,7 @@ impl OutboxEntry {
             mode,
             pages: None,
             is_recorded: false,
+            has_lost_recording: false,
             requires_earlier_writes: false,
             is_background: false,
             requires: Vec::new(),

@@ -17,8 +17,11 @@ use lazypage_core::{
 
 use crate::{
     EntryState, OutboxEntry, PageWrite, ReplicaState, UploadProgress, WriteMode,
-    dependencies::Footprint, entry::is_rowid_collision, ledger::Change,
-    read_tokens::list_successor_changes, script_file::Extent,
+    dependencies::{Footprint, list_queried_names},
+    entry::is_rowid_collision,
+    ledger::Change,
+    read_tokens::list_successor_changes,
+    script_file::Extent,
 };
 
 const MAX_ENTRY_COUNT: usize = 250_000;
@@ -131,11 +134,18 @@ impl ReplicaState {
     ) -> Result<()> {
         let script = entry.new_script.take();
         let footprint = script.as_deref().map(|it| Footprint::from_script(it, entry.is_recorded));
-        let used_keys;
+        let mut used_keys;
         (entry.footprint, used_keys) = footprint.unwrap_or_default();
         entry.footprint.is_unbounded |= entry.pages.is_some() && !entry.is_recorded;
         entry.footprint.requires_all |= entry.requires_earlier_writes || entry.pages.is_some();
         let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
+        if let Some(script) = &script {
+            let has_background_upload = index.with_values.range((true, 0)..).next().is_some();
+            used_keys.extend(
+                has_background_upload.then(|| list_queried_names(script)).into_iter().flatten(),
+            );
+            entry.footprint.add_unkeyed_writes(script, entry.is_background);
+        }
         let is_visible = |sequence| {
             let earlier = entries.get_entry(sequence);
             earlier.is_queued() || seen_ids.contains(&earlier.get_id())
@@ -332,9 +342,11 @@ impl ReplicaState {
         let Some(entry) = self.find_entry(id) else { return };
         let (error, is_discarded) = (error.clone(), entry.state == EntryState::Discarding);
         if is_rowid_collision(&error) {
-            self.block_entries_after(id);
+            // Any later entry may name its rowids.
+            self.block_entries_after(id, |_| true);
             self.ledger.append_change(Change::SlotOwnerChosen(None));
         }
+        self.block_lost_recordings_after(id);
         self.ledger.append_change(match is_discarded {
             true => Change::EntryRemoved(id),
             false => Change::EntryDecided(id, state),
@@ -343,10 +355,21 @@ impl ReplicaState {
         self.outcomes.push((id, Outcome::Refused(error)));
     }
 
-    /// Makes every later undecided entry require `id`, since any of them may name its rowids.
-    fn block_entries_after(&mut self, id: TransactionId) {
+    /// Precedes the end of the live entry `id`, which a later unrecorded run may have seen.
+    fn block_lost_recordings_after(&mut self, id: TransactionId) {
+        let has_unrecorded = !self.ledger.entries.get_index().unrecorded.is_empty();
+        if has_unrecorded && self.find_entry(id).is_some_and(OutboxEntry::is_live) {
+            self.block_entries_after(id, |entry| {
+                entry.has_lost_recording && entry.needs_recording()
+            });
+        }
+    }
+
+    /// Makes the later undecided entries for which `is_included` require `id`.
+    fn block_entries_after(&mut self, id: TransactionId, is_included: fn(&OutboxEntry) -> bool) {
         let sequence = self.find_entry(id).map_or(u64::MAX, |entry| entry.sequence);
-        let later = self.iterate_undecided_entries().filter(|entry| entry.sequence > sequence);
+        let later =
+            self.iterate_undecided_entries().filter(|it| it.sequence > sequence && is_included(it));
         for mut entry in later.cloned().collect::<Vec<_>>() {
             entry.requires.extend((!entry.requires.contains(&id)).then_some(id));
             self.ledger.append_change(Change::EntryStored(Box::new(entry)));
@@ -357,6 +380,7 @@ impl ReplicaState {
     pub fn cancel_entry(&mut self, id: TransactionId, error: Error) -> bool {
         let is_queued = self.find_entry(id).is_some_and(OutboxEntry::is_queued);
         if is_queued {
+            self.block_lost_recordings_after(id);
             self.ledger.append_change(Change::EntryDecided(id, EntryState::Cancelling(error)));
             self.cancel_dependents(id);
         }
@@ -416,6 +440,7 @@ impl ReplicaState {
                 ..OutboxEntry::new(entry.reference, entry.digest, WriteMode::Script)
             })),
         };
+        self.block_lost_recordings_after(id);
         let mut changes = self.void_rowids_of(id)?;
         changes.push(change);
         self.ledger.commit_changes(changes)?;

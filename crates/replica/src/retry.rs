@@ -10,7 +10,7 @@ use std::{
 
 use lazypage_core::{
     ErrorKind, Result, TransactionId, bail, error,
-    script::{Script, Value, tokens::tokenize, write_set::VOLUME_KEY},
+    script::{ReuseCheck, Script, Value, tokens::tokenize, write_set::VOLUME_KEY},
     wire::WriteRef,
 };
 
@@ -135,6 +135,12 @@ impl ReplicaState {
             (retry.requires_earlier_writes, retry.names_void_rowid) = (false, false);
             retry.requires.retain(|&id| self.find_entry(id).is_some_and(OutboxEntry::is_live));
             return Ok(retry);
+        }
+        if let Some(script) = &mut retry.new_script
+            && entry.reference.created_lsn.is_none()
+        {
+            // It was recorded on another volume, whose rowids mean nothing in this one.
+            Arc::make_mut(script).reuse_check = ReuseCheck::Always;
         }
         if entry.names_void_rowid {
             let error = error!(

@@ -104,6 +104,7 @@ fn add_entry(content: &mut ledger::Content, entry: Entry) {
     if let Some(script) = entry.script {
         converted.names_void_rowid = script.has_seen_rowids() || script.uses_seen_rowids();
         converted.is_opaque = !script.rowids.inserted.is_empty() || !entry.is_recorded;
+        converted.has_lost_recording = entry.is_recorded;
         converted.set_script(Arc::new(script.into()));
     }
     content.entries.insert_entry(converted);

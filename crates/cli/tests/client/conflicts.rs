@@ -273,6 +273,59 @@ fn row_whose_rowid_was_reused_is_shown_as_deleted() {
         "DELETE FROM job WHERE id = 2; INSERT INTO job VALUES (NULL, 'open', 0, 'other')";
     let (_volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &edits, rival_sql);
     assert!(get_only_conflict(&device).rows[0].is_deleted_by_them);
+
+    let hold_sql = "UPDATE job SET status = 'hold' WHERE id = 2";
+    let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &edits, hold_sql);
+    volume.commit_sql(&rival_sql.replace("open", "hold"));
+    device.sync().unwrap();
+    device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
+    device.sync().unwrap();
+    assert!(get_only_conflict(&device).rows[0].is_deleted_by_them);
+    assert_eq!(volume.read_verified("SELECT status FROM job WHERE id = 2"), "hold".into());
+}
+
+#[test]
+fn retry_in_a_recreated_volume_compares_whole_rows() {
+    let volume = Volume::create(SCHEMA_SQL);
+    let device = volume.create_device().download_all();
+    let id = device.queue_sql("UPDATE job SET status = 'done' WHERE id = 2", WriteMode::Checked);
+    volume.admin.delete_volume(&volume.name).unwrap();
+    volume.import_database(&SCHEMA_SQL.replace("''", "'other'"));
+    device.sync().unwrap_err();
+    device.sync().unwrap();
+    device.retry_write(id).unwrap();
+    assert_eq!(device.sync().unwrap().refused[0].error.as_ref().unwrap().kind, ErrorKind::Conflict);
+}
+
+#[test]
+fn write_that_may_name_the_rowid_of_a_refused_strict_insert_is_blocked_until_that_is_reported() {
+    for (mode, is_queued_first) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)])
+    {
+        let volume = Volume::create(SCHEMA_SQL);
+        let device = volume.create_device().download_all();
+        device.queue_sql("INSERT INTO job (status) VALUES ('mine')", WriteMode::Strict);
+        volume.commit_sql("INSERT INTO job (status) VALUES ('theirs')");
+        if !is_queued_first {
+            device.sync_before_write(&[]).unwrap();
+            device.query("SELECT * FROM job, event", &[]).unwrap();
+        }
+        device.queue_sql("INSERT INTO event (job_id) VALUES (3)", mode);
+        device.sync().unwrap();
+        assert_eq!(device.list_states(), [WriteState::Refused, WriteState::Blocked], "{mode:?}");
+        assert_eq!(volume.read_verified("SELECT count(*) FROM event"), 0.into());
+
+        device.queue_sql("INSERT INTO event (job_id) VALUES (3)", mode);
+        assert_eq!(device.sync().unwrap().committed.len(), 1, "{mode:?}");
+    }
+}
+
+#[test]
+fn keep_theirs_retries_a_strict_write_that_is_only_stale() {
+    let edits = ["UPDATE job SET hours = 2 WHERE id = 1"];
+    let (volume, device) =
+        run_race(SCHEMA_SQL, WriteMode::Strict, &edits, "UPDATE job SET note = 'x'");
+    resolve_and_sync(&device, &Resolution::KeepTheirs);
+    assert_eq!(volume.read_verified(JOB_SQL), "open,2,x".into());
 }
 
 #[test]

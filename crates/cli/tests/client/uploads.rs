@@ -135,10 +135,12 @@ fn later_write_commits_before_a_background_photo() {
     assert_eq!(edit.unwrap().lsn, 2);
     assert_eq!(device.read_value("SELECT length(detail) FROM job WHERE id = 1"), 100_000.into());
 
+    let sql = "INSERT INTO note (text) SELECT length(detail) FROM job WHERE id = 1";
+    let reader = device.submit_script(&parse_script(sql, &[]), &create_options(WriteMode::Checked));
     device.set_offline(true);
     device.link.set_fault(Fault::None);
     device.set_offline(false);
-    assert_eq!(photo.wait().unwrap().lsn, 3);
+    assert_eq!([photo, reader.unwrap()].map(|write| write.wait().unwrap().lsn), [3, 4]);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Lsn, Result, TransactionId, bail,
-    script::{ConflictKind, RowChange, RowChangeKind, Script, Value},
+    ErrorKind, Lsn, Result, TransactionId, bail,
+    script::{ConflictKind, ReuseCheck, RowChange, RowChangeKind, Script, Value},
 };
 
 use super::{WriteConflict, find_failed_query, remove_unassigned_columns, rewrite::Rewriter};
@@ -76,7 +76,13 @@ impl ReplicaState {
         let mut skeleton = self.load_script_skeleton(entry)?.unwrap_or_default();
         remove_unassigned_columns(&mut skeleton);
         let changes = &skeleton.write_set.row_changes;
-        if conflict.rows.is_empty() && *rewriter.resolution == Resolution::KeepTheirs {
+        // A stale base alone does not say that anything conflicts. The retry finds out.
+        let is_retryable = conflict.error.kind == ErrorKind::StaleSnapshot
+            && self.find_entry(conflict.transaction_id).is_none_or(|it| it.is_recorded);
+        if conflict.rows.is_empty()
+            && *rewriter.resolution == Resolution::KeepTheirs
+            && !is_retryable
+        {
             let is_later_edit =
                 |it| discarded_changes.iter().any(|earlier| is_overlapping(earlier, it));
             if !is_refused_write && !changes.iter().any(is_later_edit) {
@@ -148,7 +154,7 @@ impl ReplicaState {
         (entry.has_own_guards, entry.is_background) = (true, previous.is_background);
         entry.is_sent = previous.is_sent && reference.id == id;
         entry.requires = self.list_kept_requirements(previous);
-        entry.set_script(Arc::new(script));
+        entry.set_script(Arc::new(Script { reuse_check: ReuseCheck::RefuseListed, ..script }));
         self.replace_entry(id, entry)
     }
 }
