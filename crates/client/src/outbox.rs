@@ -1,5 +1,7 @@
 //! The application's view of the outbox: listing, outcomes, retrying and discarding.
 
+use std::sync::Arc;
+
 use lazypage_core::{
     Error, ErrorKind, Outcome, Result, TransactionId,
     script::{Script, Value},
@@ -47,9 +49,11 @@ pub struct OutboxWrite {
     pub error: Option<Error>,
     /// How it is sent.
     pub mode: WriteMode,
-    /// Its SQL and parameters. A write of raw pages has none. A parameter of 16 KiB or more is
-    /// NULL here: [`Replica::read_write_script`] returns it.
+    /// Its SQL and parameters. A write of raw pages has none.
     pub script: Option<Script>,
+    /// Whether `script` has NULL in place of parameters of 16 KiB or more, which
+    /// [`Replica::read_write_script`] returns. This is so only while the write is `Queued`.
+    pub has_omitted_parameters: bool,
     /// The table and key of each row that its statements changed on the device, up to 1,000.
     pub changed_rows: Vec<(String, Vec<(String, Value)>)>,
     /// How much of it the servers have stored.
@@ -70,14 +74,17 @@ fn get_write_state(entry: &OutboxEntry) -> Option<WriteState> {
 }
 
 fn describe_entry(state: &ReplicaState, entry: &OutboxEntry) -> Option<OutboxWrite> {
-    let script = state.load_script_skeleton(entry).ok().flatten();
+    let whole_script = entry.get_error().and_then(|_| state.load_script(entry).ok()?);
+    let has_omitted_parameters = whole_script.is_none() && entry.has_large_parameters();
+    let script = whole_script.or_else(|| state.load_script_skeleton(entry).ok()?.map(Arc::new));
     let changes = script.iter().flat_map(|script| &script.write_set.row_changes);
     Some(OutboxWrite {
         transaction_id: entry.get_id(),
         state: get_write_state(entry)?,
         error: entry.get_error().cloned(),
         mode: entry.mode,
-        script: script.as_ref().map(Script::to_wire),
+        script: script.as_deref().map(Script::to_wire),
+        has_omitted_parameters,
         changed_rows: changes.map(|change| (change.table.clone(), change.key.clone())).collect(),
         progress: entry.get_progress(),
     })
@@ -104,7 +111,7 @@ impl Replica {
     pub fn read_write_script(&self, id: TransactionId) -> Result<Option<Script>> {
         let shared = self.engine.lock();
         let script = shared.state.find_entry(id).map(|entry| shared.state.load_script(entry));
-        Ok(script.transpose()?.flatten().map(std::sync::Arc::unwrap_or_clone))
+        Ok(script.transpose()?.flatten().map(Arc::unwrap_or_clone))
     }
 
     /// Returns a handle to wait for a write in the outbox, for example after a restart.

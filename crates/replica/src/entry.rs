@@ -163,6 +163,11 @@ impl OutboxEntry {
         self.stored_script.is_some() || self.new_script.is_some()
     }
 
+    /// Returns whether its script has a parameter of 16 KiB or more.
+    pub fn has_large_parameters(&self) -> bool {
+        self.get_extent().is_some_and(|extent| !extent.parameter_positions.is_empty())
+    }
+
     /// Returns the transaction id.
     pub fn get_id(&self) -> TransactionId {
         self.reference.id

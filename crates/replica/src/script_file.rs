@@ -38,7 +38,7 @@ pub(crate) enum StoredScript {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub offset: u64,
-    parameter_positions: Vec<u32>,
+    pub parameter_positions: Vec<u32>,
     /// The large parameters, and then the uploaded form of the skeleton if that is large.
     pub values: Vec<StagedValue>,
     skeleton_bytes: u32,

@@ -56,6 +56,7 @@ fn photo_is_uploaded_once_across_cut_wakes_and_a_conflict() {
     let id = device.queue_script(&script, &WriteOptions::default()).unwrap().get_transaction_id();
     let stored = device.read_write_script(id.unwrap()).unwrap().unwrap();
     assert_eq!(stored.statements[0].parameters, [Value::from(&photo[..])]);
+    assert!(device.list_outbox()[0].has_omitted_parameters);
     volume.commit_sql("UPDATE job SET status = 'moved' WHERE id = 1");
 
     let (mut staged_bytes, mut progress) = (0, Vec::new());
@@ -77,6 +78,7 @@ fn photo_is_uploaded_once_across_cut_wakes_and_a_conflict() {
     assert!(progress.len() > 2 && progress.is_sorted(), "{progress:?}");
     assert!(staged_bytes < photo.len() * 2, "{staged_bytes} bytes");
 
+    assert_eq!(device.list_outbox()[0].script, Some(stored.to_wire()));
     let conflict = device.list_conflicts().unwrap().remove(0);
     device.resolve_conflict(&conflict.token, &lazypage_client::Resolution::KeepMine).unwrap();
     assert_eq!(device.sync().unwrap().committed.len(), 1);

@@ -54,7 +54,9 @@ pub fn convert_outbox_write(write: &OutboxWrite) -> Json {
         |(table, key): &(String, Vec<_>)| json!({ "table": table, "key": convert_key(key) });
     json["changed_rows"] = write.changed_rows.iter().map(convert_row).collect();
     json["progress"] = convert_upload_progress(write.progress);
-    json["script"] = write.script.as_ref().map(convert_script).into();
+    json["script"] =
+        write.script.as_ref().filter(|_| !write.has_omitted_parameters).map(convert_script).into();
+    json["has_omitted_parameters"] = write.has_omitted_parameters.into();
     json
 }
 
