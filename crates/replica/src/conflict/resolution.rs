@@ -105,7 +105,7 @@ impl ReplicaState {
         let is_affected = accepted.is_some()
             || queries.any(|query| rewriter.is_failed_query(query))
             || changes.iter().any(|change| rewriter.changes_conflicting_row(change));
-        let has_checks = entry.is_recorded || entry.has_own_guards;
+        let has_checks = (entry.is_recorded || entry.has_own_guards) && !entry.names_void_rowid;
         let Some(script) = self.load_script(entry)?.filter(|_| is_affected && has_checks) else {
             return Ok(Replacement::Retry);
         };
