@@ -96,8 +96,12 @@ impl ReplicaState {
         }
         let cause = conflict.error.conflict.as_deref().filter(|_| is_refused_write);
         let accepted = cause.filter(|cause| {
-            let is_statement =
-                ![ConflictKind::ReadTokenChanged, ConflictKind::RowidTaken].contains(&cause.kind);
+            let is_statement = !matches!(
+                cause.kind,
+                ConflictKind::ReadTokenChanged
+                    | ConflictKind::RowidTaken
+                    | ConflictKind::ParentReplaced
+            );
             is_statement && conflict.rows.is_empty()
         });
         let token_queries = skeleton.based_on.iter().flat_map(|token| &token.queries);
