@@ -19,6 +19,8 @@ const MAX_CPU_TIME: Duration = Duration::from_millis(5);
 const MAX_MEMORY_BYTES: usize = 4 << 20;
 /// The limit on the changed pages, and on temporary data. Neither then reaches a file.
 const MAX_WRITTEN_BYTES: u64 = 2 << 20;
+/// One instruction can read a whole table, as that of `count(*)` does, with no check of the time.
+const MAX_READ_BYTES: usize = 16 << 20;
 /// The limit on a script, on its result and on each value.
 const MAX_VALUE_BYTES: usize = 256 << 10;
 /// SQLite allocates the first pages of its cache as one block.
@@ -137,9 +139,10 @@ impl InlineRunner {
         Ok(Ok(ScriptOutput { rows, recorded_script, changes: changes.transpose()? }))
     }
 
-    /// Returns the page size. Without the first page, the pool would open a connection in vain.
+    /// Resets the limit on reads, and returns the page size. Without the first page, the pool would open a connection in vain.
     fn prepare_pages(&self) -> Result<usize, Interruption> {
         let mut pages = self.lock_pages();
+        pages.remaining_bytes = MAX_READ_BYTES;
         if self.connection.is_none() {
             pages.find_page(0)?;
         }

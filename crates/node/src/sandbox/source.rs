@@ -39,6 +39,8 @@ pub struct Pages {
     /// Pages of `view` that were missed. They stay here even if the shared cache evicts them.
     pub fetched: HashMap<PageIndex, Bytes>,
     pub trace: Option<Trace>,
+    /// How many more bytes of pages the running script may read.
+    pub remaining_bytes: usize,
     /// Why the first failed read of the running script failed.
     pub interruption: Option<Interruption>,
 }
@@ -47,7 +49,16 @@ impl Pages {
     pub fn new(view: SnapshotView) -> Self {
         let (info, (overlay, fetched, trace, interruption)) = (view.get_info(), Default::default());
         let (snapshot, applied_page_count) = (describe_snapshot(&info), info.page_count);
-        Self { view, snapshot, overlay, applied_page_count, fetched, trace, interruption }
+        Self {
+            view,
+            snapshot,
+            overlay,
+            applied_page_count,
+            fetched,
+            trace,
+            remaining_bytes: 0,
+            interruption,
+        }
     }
 
     /// Returns whether the page at `index` comes from `view`.
@@ -101,7 +112,14 @@ impl PageSource for SharedPages {
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
         let mut pages = self.0.lock();
-        match pages.find_page(index) {
+        let found = match pages.remaining_bytes.checked_sub(page.len()) {
+            Some(remaining_bytes) => {
+                pages.remaining_bytes = remaining_bytes;
+                pages.find_page(index)
+            }
+            None => Err(Interruption::LimitReached),
+        };
+        match found {
             Ok(found) if found.is_empty() => page.fill(0),
             Ok(found) => page.copy_from_slice(&found),
             Err(interruption) => {

@@ -137,6 +137,26 @@ fn flood_gets_two_workers_which_end_when_the_client_has_gone() {
 }
 
 #[test]
+fn count_of_a_large_table_in_memory_needs_a_worker() {
+    let options = ClusterOptions { node_count: 1, ..ClusterOptions::for_tests() };
+    let volume = Volume::create_on(start_cluster(options), "CREATE TABLE item (text)");
+    let connection = Connection::open(&volume);
+    // Each strict commit is small enough to stay in the node's memory, and runs on the device.
+    let device = volume.create_device();
+    let insert = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 500)
+        INSERT INTO item SELECT zeroblob(3000) FROM n";
+    for _ in 0..10 {
+        device.execute(insert, &[], &create_options(WriteMode::Strict)).unwrap();
+    }
+    let Outcome::Unchanged { rows, .. } = connection.decide_script("SELECT count(*) FROM item")
+    else {
+        panic!("the query has failed")
+    };
+    assert_eq!(rows.rows, [[5000.into()]]);
+    assert!(!list_workers(&volume).is_empty());
+}
+
+#[test]
 fn killed_worker_leaves_its_write_undecided() {
     let volume = create_isolated_volume();
     let connection = Connection::open(&volume);
