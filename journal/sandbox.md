@@ -1,0 +1,70 @@
+# Where a node runs untrusted SQL
+
+## Problem
+Release 0.1.0 ran every script on a pool of up to 1,024 threads, each with limits of its own. A review found three faults.
+- 96 queries that each sort 50 MB took a node past 3 GB. Nothing bounded the sum of the sandboxes.
+- One `snippet()` call ran for 15 s against a limit of 2 s, and continued after its client had gone. SQLite checks for an
+  interruption only between instructions. The release had a list of six functions whose cost it bounded, and this one was missing.
+- Every script cost two thread switches, although the usual one runs for under 100 µs.
+
+## Options
+None of the rejected options was built, so they have reasons and no numbers.
+
+| Option | Verdict |
+| --- | --- |
+| Extend the list of slow functions | It stays open: a new SQLite version, a virtual table or a collation can add a slow call. |
+| Run every script in a process | It closes the class, but each page is a round trip on a socket, for every wake. |
+| Abandon a thread with a signal and `siglongjmp` | It can leave the allocator locked, and it leaks the connection. |
+| Run inline under a low `SQLITE_LIMIT_LENGTH` | A row of 16 KB still gives `snippet()` millions of phrase hits. SQLite also tolerates some failed allocations, so a lower limit could change a result silently. |
+| **Run inline only what is known to be short, and the rest in a process** | Chosen. |
+
+## Decision
+A *short run* (`crates/script/src/budget.rs`) has 5 ms of CPU time, 4 MiB of memory and no block above 256 KiB.
+- The progress handler runs after every 64 instructions. Unpatched, SQLite calls it only at certain jumps, so a long expression has no check.
+- A scalar call starts only if its largest argument times the others is at most 2^20. That rule names no function.
+- No FTS auxiliary function starts, because its cost is not in its arguments. `SELECT rank` calls one without `OP_Function`, so
+  `fts5ApiInvoke` has its own check.
+- A run reads at most 16 MiB of pages. `count(*)` scans a table in one instruction, which the first version overlooked.
+- Any refusal sets a flag that discards the run, whatever SQLite made of the failure. Only a worker's limits refuse a script.
+
+A worker is `lazypage sql-worker`, at nice 10, with `ITIMER_PROF` as its CPU limit. It reads pages from its node, with a read-ahead
+window that doubles during a scan. Dropping its request kills it.
+
+A prefetch collects only the indexes of its pages, and releases its worker before it sends them. Otherwise a device on a 1 Mbit/s link
+would hold a worker for the length of its download. That also removed the limit of 16 MB on a reply.
+
+An inline run never waits. After a miss the page is fetched and the script runs again, up to 128 times. That repeats work, but it
+needs no thread for each cold request, and the thread pool was deleted.
+
+A long write first runs outside its volume's turn. A refusal is final there, so an endless script never holds the volume. A success is
+repeated in the turn only if the head has moved. The request leases its worker before it takes the turn, or the two waits could deadlock.
+
+Devices take turns, and one that has used a volume for over 20 ms waits as long again while another is active. Plain round robin is not
+enough: the other device's next write is a round trip away, so it would get one write for every 2 s script.
+
+## Results
+`crates/cli/examples/expensive_sql.rs`: three nodes on loopback with the default budget of 1.5 GiB, `script` mode. 100 devices keep 1,000
+requests open on 10 volumes. A sample is a query and a write on one of 10 other volumes. The 32 cores were shared with other work, at a load
+of 29 to 38. Periods of 15 s alternated, in this order:
+
+| Expensive requests | p50, ms | p99, ms | Largest node with its workers, MiB |
+| --- | --- | --- | --- |
+| 0 | 4.8 | 9.3 | 85 |
+| 1,000 | 7.8 | 86.1 | 553 |
+| 0 | 5.1 | 17.2 | 211 |
+| 1,000 | 7.1 | 19.6 | 633 |
+| 0 | 6.1 | 15.5 | 254 |
+| 1,000 | 6.5 | 21.8 | 682 |
+
+Memory stays within the budget. The goal of a p99 less than 25% higher was met in one round of three: the rises are 77, 2 and 6 ms.
+The first round probably pays for the first inline attempts and the start of 12 workers; that was not traced. A wake on the bad link takes
+1.6 s, so the same milliseconds would be under 5% there, but that was not measured.
+
+## Wrong guesses
+- A step of a request first reserved its memory as if it were another request. A write with 100 MB of parameters then held over half of
+  the budget, and its own next step could never fit. A step now takes a portion of its request's reservation.
+- The reservation of a volume ended when its holder's write was dequeued. With inline attempts, a page miss would have ended it too.
+
+## Left open
+- A worker runs at nice 10 also while it holds a volume's turn, so on a saturated node it holds the turn longer than its CPU time.
+- A query that uses `bm25()`, `rank`, `snippet()` or `highlight()` always needs a worker.
