@@ -71,6 +71,11 @@ as many as the query reads. It also keeps the right edge of each b-tree that the
 - A run that skipped a trigger first dropped all its expectations, since the recording on the same
   snapshot would repeat it. A review showed that it need not: an earlier write can be discarded in
   between, and a skipped `random()` shifts later values. The recording now verifies the other tables.
+- A partial view was first refused to the extension, whose host SQLite lacks the patch. One offline
+  edit then made every plain SELECT fail. It now gets the view with one more page, which cannot be
+  read, in place of each unknown one.
+- A miss inside `sqlite3_blob_reopen` rolled the transaction back before it could be skipped. Only seed
+  1,406 showed it, after an R*Tree had been added to the test.
 - The first test schema declared `job_id` without a type. The join could not use its index, the pin
   held the whole table, and only 289 pages were missing. The test now asserts how many are.
 

@@ -185,9 +185,21 @@ impl PageReader {
         page: &mut [u8],
         describe_query: impl FnOnce() -> Option<Script>,
     ) -> Result<()> {
-        if self.view.read_page(index, page)? {
-            return Ok(());
+        if !self.view.read_page(index, page)? {
+            self.read_snapshot_page(index, page, describe_query)?;
         }
+        if index == 0 {
+            self.view.complete_header(page);
+        }
+        Ok(())
+    }
+
+    fn read_snapshot_page(
+        &mut self,
+        index: PageIndex,
+        page: &mut [u8],
+        describe_query: impl FnOnce() -> Option<Script>,
+    ) -> Result<()> {
         if self.is_pinning {
             self.engine.lock().state.get_cache().get_working_set().pin_page(index);
         }

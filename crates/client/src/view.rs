@@ -8,6 +8,7 @@
 //! that is a queued `script` write whose guard fails on the view.
 
 mod replayed;
+mod unknown_page;
 
 use std::sync::Arc;
 
@@ -44,7 +45,7 @@ pub(crate) struct Progress {
     pub missing_count: u32,
     /// The size of the cache before the first entry was considered.
     pub resident_page_count: u32,
-    /// Some key ranges are unknown, and only the patched SQLite can read the pages.
+    /// Some key ranges are unknown, or some pages are leaked.
     pub is_partial: bool,
     /// A missing entry may have changed any page.
     pub is_unreadable: bool,
@@ -82,6 +83,8 @@ pub(crate) struct View {
     pub progress: Progress,
     /// The replica's count of fetched pages when the view was created.
     fetched_page_count: u64,
+    /// Whether the last page stands for all unknown ones: see `unknown_page.rs`.
+    has_unknown_page: bool,
     outbox_version: u64,
     /// The result of `count_inexact_commits` when the view was created.
     inexact_commit_count: usize,
@@ -119,6 +122,7 @@ impl View {
             base: Some(snapshot.id),
             progress: Progress { resident_page_count, ..Progress::default() },
             fetched_page_count: shared.fetched_page_count,
+            has_unknown_page: false,
             outbox_version: shared.state.get_outbox_version(),
             inexact_commit_count: count_inexact_commits(&shared.state),
             _hold: shared.state.hold_snapshot(snapshot.id.lsn),
@@ -134,7 +138,8 @@ impl View {
     }
 
     pub fn get_page_count(&self) -> u32 {
-        self.replayed.as_ref().map_or(self.overlay.get_page_count(), ReplayedPages::get_page_count)
+        let page_count = self.replayed.as_ref().map(ReplayedPages::get_page_count);
+        page_count.unwrap_or(self.overlay.get_page_count()) + u32::from(self.has_unknown_page)
     }
 
     /// Returns an overlay without changes on this view.
@@ -144,9 +149,21 @@ impl View {
 
     /// Reads the page into `page`. Returns `false` if it is that of the snapshot.
     pub fn read_page(&self, index: PageIndex, page: &mut [u8]) -> Result<bool> {
+        let unknown_page = self.has_unknown_page.then(|| self.get_page_count());
         match &self.replayed {
-            Some(replayed) if replayed.read_page(index, page)? => Ok(true),
+            _ if unknown_page == Some(index + 1) => Err(unknown_page::describe_unknown_page()),
+            Some(replayed) if replayed.read_page(index, page)? => {
+                unknown_page.map_or(Ok(()), |it| unknown_page::redirect_pointers(page, it))?;
+                Ok(true)
+            }
             _ => self.overlay.read_page(index, page),
+        }
+    }
+
+    /// Adapts the database header in `first_page` to the view's page count.
+    pub fn complete_header(&self, first_page: &mut [u8]) {
+        if self.has_unknown_page {
+            unknown_page::write_page_count(first_page, self.get_page_count());
         }
     }
 
@@ -187,7 +204,13 @@ impl Engine {
     pub(crate) fn open_page_view(self: &Arc<Self>) -> Result<View> {
         self.lock().record_read();
         #[cfg(feature = "sql")]
-        let view = Some(self.open_complete_view()?).filter(|view| !view.progress.is_partial);
+        let view = {
+            let mut view = self.open_complete_view()?;
+            view.has_unknown_page = view.progress.is_partial;
+            let is_too_large = view.get_page_count() >= unknown_page::MAX_PAGE_COUNT;
+            Some(view)
+                .filter(|it| !(it.progress.is_unreadable || it.has_unknown_page && is_too_large))
+        };
         #[cfg(not(feature = "sql"))]
         let view = {
             let mut shared = self.lock_current();

@@ -227,7 +227,7 @@ static int lazypage_recover_from_miss(Vdbe *p, Op *pOp, int *pRc){
     address = lazypage_complete_operation(p, pOp);
     if( address<0 ) address = lazypage_skip_frame(p);
     if( address<0 ) lazypage_control_file(pBt, LAZYPAGE_FCNTL_REPORT_UNKNOWN, 0);
-    if( address<0 && p->db->nVdbeExec>1 ){
+    if( address<0 && p->db->nVdbeActive>1 ){
       /* An I/O error would roll the transaction back, before the virtual table that runs this
       ** statement can be skipped. */
       *pRc = SQLITE_ERROR;

@@ -188,7 +188,8 @@ fn partial_writes_never_change_a_result() {
     let templates = ["NONE", "FULL"].map(Database::create);
     let seed_count = std::env::var("LAZYPAGE_SEED_COUNT").map_or(120, |it| it.parse().unwrap());
     let (mut omission_counts, mut answer_count) = (BTreeMap::new(), 0);
-    for seed in 0..seed_count {
+    // This seed misses a page inside `sqlite3_blob_reopen`.
+    for seed in (0..seed_count).chain([1406]) {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut complete = templates[usize::from(seed % 5 == 0)].fork_database();
         let cached_share = *[0.0, 0.5, 0.9, 0.99].choose(random).unwrap();

@@ -116,10 +116,10 @@ fn write_that_cannot_run_makes_only_its_tables_unreadable() {
     let options = ReadOptions { confirmed_only: true };
     let confirmed = device.query_script(&parse_script(NOTES_QUERY, &[]), options).unwrap();
     assert_eq!(confirmed.rows.rows, [[Value::from("created code7")]]);
-    assert_eq!(device.begin_pages().err().unwrap().kind, ErrorKind::NotResident);
 
     device.queue_sql("CREATE INDEX job_by_hours ON job (hours)", WriteMode::Checked);
     assert_eq!(get_error_kind(&device, JOBS_QUERY), ErrorKind::NotResident);
+    assert_eq!(device.begin_pages().err().unwrap().kind, ErrorKind::NotResident);
 
     device.set_offline(false);
     assert_eq!(device.read_value(NOTES_QUERY), "created code7,created code9000".into());
@@ -273,4 +273,30 @@ fn skipped_trigger_cannot_change_the_values_that_the_device_saw() {
     device.set_offline(false);
     let is_refused = !device.sync().unwrap().refused.is_empty();
     assert_eq!(volume.read_verified(JOBS_QUERY), if is_refused { previous } else { seen });
+}
+
+/// The extension gives these pages to its host's SQLite, which lacks the patch.
+#[test]
+fn raw_pages_of_a_partial_view_are_readable_by_plain_sqlite() {
+    let volume = Volume::create(FIELD_SQL);
+    let device = create_offline_device(&volume);
+    let sql = "UPDATE job SET status = 'done', hours = 2, code = 'code2a' WHERE id = 7";
+    device.queue_sql(sql, WriteMode::Checked);
+    let mut pages = device.begin_pages().unwrap();
+    let page_count = pages.get_page_count();
+    assert_eq!(pages.read_page(page_count - 1).unwrap_err().kind, ErrorKind::NotResident);
+    let mut file = Vec::new();
+    for index in 0..page_count {
+        let page = pages.read_page(index).unwrap_or_else(|_| vec![0; pages.get_page_size()]);
+        let is_interior = [2, 5].contains(&page[0]);
+        assert!(!is_interior || !page.windows(4).any(|bytes| bytes == [0xFF; 4]), "page {index}");
+        file.extend(page);
+    }
+    assert_eq!(file[28..32], page_count.to_be_bytes());
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("view.db"), file).unwrap();
+    let plain = rusqlite::Connection::open(directory.path().join("view.db")).unwrap();
+    let read_plain = |sql| plain.query_row(sql, [], |row| row.get(0)).map(Value::Text);
+    assert_eq!(read_plain(JOBS_QUERY).unwrap(), device.read_value(JOBS_QUERY));
+    assert!(read_plain("SELECT status FROM job WHERE status = 'done'").is_err());
 }
