@@ -36,6 +36,11 @@ impl ReplicaState {
         }
     }
 
+    /// Stops using the slot, because a run on the device has found one of its rowids taken.
+    pub fn release_rowid_slot(&mut self) {
+        self.ledger.append_change(Change::SlotOwnerChosen(None));
+    }
+
     /// Gives rowids to the new script of `entry`, unless a run on the device has.
     pub(crate) fn reserve_rowids(&self, entry: &mut OutboxEntry) -> Result<()> {
         match entry.new_script.as_mut().filter(|_| !entry.is_recorded) {

@@ -19,6 +19,9 @@ use crate::{
     pending_write::Submission, view::View,
 };
 
+/// The runs of one attempt whose rowids are taken. Without a slot, that is improbable.
+const MAX_RUN_COUNT: usize = 3;
+
 /// Everything about one attempt but its SQL.
 pub(super) struct Attempt<'a> {
     pub options: &'a WriteOptions,
@@ -172,8 +175,7 @@ impl Replica {
             // server decides whether the write fails.
             let run_script = |view| {
                 let mut session = self.open_write_session(view, attempt, false)?;
-                let execution =
-                    session.run_script(script, attempt.get_run_options(self, script))?;
+                let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
                 Ok((session, execution))
             };
             let token = script.based_on.as_ref();
@@ -186,11 +188,39 @@ impl Replica {
             && (attempt.mode == WriteMode::Strict
                 || self.engine.lock().state.collect_prelude(None).is_none());
         let mut session = self.open_write_session(self.engine.open_view()?, attempt, may_fetch)?;
-        let execution = session.run_script(script, attempt.get_run_options(self, script))?;
+        let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
         if attempt.is_online && session.get_omission() >= Omission::Checks {
             attempt.unchecked_run.set(Some((session.get_view().clone(), script.clone())));
         }
         Ok(Some((session, execution)))
+    }
+
+    /// Runs a write for the first time. Nobody has seen its rowids, so it gets others if one is taken.
+    fn run_with_free_rowids(
+        &self,
+        session: &mut Session,
+        script: &Arc<Script>,
+        attempt: &Attempt,
+    ) -> Result<Execution> {
+        let mut remaining_run_count = MAX_RUN_COUNT;
+        loop {
+            remaining_run_count -= 1;
+            match session.run_script(script, attempt.get_run_options(self, script)) {
+                Err(error) if self.handle_taken_rowid(&error) && remaining_run_count > 0 => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns whether `error` of a local run says that a rowid is taken. Another copy of the
+    /// replica then uses its slot, so the replica gives that up.
+    pub(super) fn handle_taken_rowid(&self, error: &Error) -> bool {
+        let is_taken =
+            error.conflict.as_ref().is_some_and(|it| it.kind == ConflictKind::RowidTaken);
+        if is_taken {
+            self.engine.lock().state.release_rowid_slot();
+        }
+        is_taken
     }
 
     /// Replaces the conflict of a constraint that the local run could not check by the error that

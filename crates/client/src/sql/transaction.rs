@@ -188,8 +188,9 @@ impl WriteTransaction {
         if self.options.mode != Some(WriteMode::Strict) {
             settings.check_portable(std::slice::from_ref(statement))?;
         }
-        let output = self.open.run_statement(statement, named)?;
-        (settings.script_settings, self.changed_row_count) =
+        let result = self.open.run_statement(statement, named);
+        let output = result.inspect_err(|error| _ = self.replica.handle_taken_rowid(error))?;
+        (self.replica.settings.script_settings, self.changed_row_count) =
             (output.settings, output.changed_row_count);
         if self.options.mode == Some(WriteMode::Strict) {
             self.limit_kept_statements();

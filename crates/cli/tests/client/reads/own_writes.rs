@@ -300,3 +300,25 @@ fn raw_pages_of_a_partial_view_are_readable_by_plain_sqlite() {
     assert_eq!(read_plain(JOBS_QUERY).unwrap(), device.read_value(JOBS_QUERY));
     assert!(read_plain("SELECT status FROM job WHERE status = 'done'").is_err());
 }
+
+#[test]
+fn restored_replica_that_sees_its_rowids_taken_uses_others() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device();
+    let copies = [false, true].map(|retry| (volume.copy_device(&device), retry));
+    // With one time, every copy allocates the same blocks.
+    let insert = parse_script("INSERT INTO note (text) VALUES ('new')", &[]);
+    let insert = lazypage_client::Script { time_ms: 1_800_000_000_000, ..insert };
+    let options = create_options(WriteMode::Checked);
+    for _ in 0..6 {
+        device.execute_script(&insert, &options).unwrap();
+    }
+    for (copy, retry) in copies {
+        copy.sync().unwrap();
+        copy.read_value("SELECT count(*) FROM note");
+        for _ in 0..2 {
+            copy.execute_script(&insert, &WriteOptions { retry, ..options.clone() }).unwrap();
+        }
+    }
+    assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 10.into());
+}
