@@ -56,11 +56,20 @@ of 29 to 38. Periods of 15 s alternated, in this order:
 | 0 | 6.1 | 15.5 | 254 |
 | 1,000 | 6.5 | 21.8 | 682 |
 
-Memory stays within the budget. The goal of a p99 less than 25% higher was met in one round of three: the rises are 77, 2 and 6 ms.
-The first round probably pays for the first inline attempts and the start of 12 workers; that was not traced. A wake on the bad link takes
-1.6 s, so the same milliseconds would be under 5% there, but that was not measured.
+The same program then ran on a quiet 8-core VM, with all nodes and clients on it, in three rounds:
+
+| Workers | p50, ms: quiet; flooded | p99, ms: quiet; flooded |
+| --- | --- | --- |
+| At nice 10 (the largest node had 546 MiB) | 5.8 to 7.2; 10.5 to 11.2 | 13.5, 17.2, 18.2; 35.5, 37.6, 34.5 |
+| Under `SCHED_IDLE` (an experiment) | 5.0; 10.0 | 8 to 13; 30 to 34 |
+
+Memory stays within the budget. **The goal of a p99 less than 25% higher is missed on loopback**, where it doubles. The cause is not known.
+Two candidates remain: the QUIC tick, which many active connections switch on, and the inline attempts of expensive scripts.
+A wake on the bad link takes 1.6 s, so the same 20 ms would be about 1% there. That was not measured. To measure it, give the
+program's other devices a `socket_factory` on a `lazypage_link::Link`, as `create_transport` in `crates/sim` does.
 
 ## Wrong guesses
+- With 12 workers on 8 cores, the scheduler looked like the cause of that p99. `SCHED_IDLE` did not lower it.
 - A step of a request first reserved its memory as if it were another request. A write with 100 MB of parameters then held over half of
   the budget, and its own next step could never fit. A step now takes a portion of its request's reservation.
 - The reservation of a volume ended when its holder's write was dequeued. With inline attempts, a page miss would have ended it too.
