@@ -82,6 +82,7 @@ as many as the query reads. It also keeps the right edge of each b-tree that the
 ## Evidence
 `crates/script/tests/partial_writes.rs` runs random writes on 512-byte pages with 0% to 99% of the
 unpinned pages resident, and compares random queries with a complete copy.
-3,000 seeds ran 417,106 writes on the device, of which 15,922 left pages unknown, 57,939 assumed a
-check and 88,129 skipped a trigger, a cascade or FTS5. All 1,842,820 queries that returned rows
-returned those of the complete copy. Eight seeds under Valgrind reported no error.
+3,000 seeds ran 428,054 writes on the device, of which 17,487 left pages unknown, 53,951 assumed a
+check and 110,843 skipped a trigger, a cascade or a virtual table. All 1,853,643 queries that were
+answered returned the rows of the complete copy. Eight seeds of an earlier version of the patch ran
+under Valgrind without an error.
