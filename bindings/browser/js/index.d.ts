@@ -140,8 +140,10 @@ export interface OutboxWrite {
   state: "queued" | "refused" | "blocked" | "unknown";
   mode: WriteMode;
   statements: string[];
-  /** A parameter of 16 KiB or more is null here. */
+  /** Null if `hasOmittedParameters`. A write that is not queued always has its script. */
   script: Script | null;
+  /** Whether the write is queued and has a parameter of 16 KiB or more. */
+  hasOmittedParameters: boolean;
   changedRows: RowKey[];
   progress: UploadProgress;
   error: ErrorKind | null;

@@ -1,5 +1,7 @@
 //! The records and enums that cross the language boundary.
 
+use std::collections::HashMap;
+
 use lazypage_client::{
     self as client, ErrorKind, UploadProgress, Value, WriteMode, WriteState, WriteStatus,
 };
@@ -263,7 +265,17 @@ pub struct OutboxWrite {
     pub state: WriteState,
     pub failure: Option<Failure>,
     pub statements: Vec<Statement>,
+    /// Whether parameters of 16 KiB or more are `Null` in `statements`. Only while it is queued.
+    pub has_omitted_parameters: bool,
+    /// The rows that it changed on the device, up to 1,000.
+    pub changed_rows: Vec<RowKey>,
     pub progress: UploadProgress,
+}
+
+#[derive(uniffi::Record)]
+pub struct RowKey {
+    pub table: String,
+    pub key: HashMap<String, Value>,
 }
 
 impl From<client::OutboxWrite> for OutboxWrite {
@@ -280,6 +292,10 @@ impl From<client::OutboxWrite> for OutboxWrite {
             transaction_id: write.transaction_id.to_string(),
             state: write.state,
             progress: write.progress,
+            has_omitted_parameters: write.has_omitted_parameters,
+            changed_rows: (write.changed_rows.into_iter())
+                .map(|(table, key)| RowKey { table, key: key.into_iter().collect() })
+                .collect(),
             failure: write.error.map(Into::into),
             statements: statements.collect(),
         }

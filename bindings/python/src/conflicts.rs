@@ -3,7 +3,7 @@
 use lazypage_client::{Resolution, json};
 use pyo3::{prelude::*, types::PyDict};
 
-use crate::convert::{Parameters, build_exception, convert_error, convert_value};
+use crate::convert::{Parameters, build_exception, convert_error, convert_key, convert_value};
 
 #[pyclass(frozen, get_all, module = "lazypage")]
 pub struct WriteConflict {
@@ -53,16 +53,12 @@ pub fn convert_conflict(
 fn convert_row(py: Python<'_>, row: lazypage_client::RowConflict) -> PyResult<Py<RowConflict>> {
     let lazypage_client::RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns } =
         row;
-    let key_values = PyDict::new(py);
-    for (name, value) in key {
-        key_values.set_item(name, convert_value(py, &value)?)?;
-    }
     let convert_column = |lazypage_client::ColumnConflict { name, base, mine, theirs }| {
         let [base, mine, theirs] = [base, mine, theirs].map(|value| convert_value(py, &value));
         Py::new(py, ColumnConflict { name, base: base?, mine: mine?, theirs: theirs? })
     };
     let columns = columns.into_iter().map(convert_column).collect::<PyResult<_>>()?;
-    let key = key_values.unbind();
+    let key = convert_key(py, &key)?;
     Py::new(py, RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns })
 }
 

@@ -9,7 +9,7 @@ use pyo3::{
     exceptions::PyValueError,
     prelude::*,
     sync::PyOnceLock,
-    types::{PyBytes, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple},
+    types::{PyBytes, PyDict, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple},
 };
 
 /// Runs `call` without the interpreter lock.
@@ -49,6 +49,15 @@ pub fn convert_value(py: Python<'_>, value: &Value) -> PyResult<Py<PyAny>> {
             import_non_utf8_text(py)?.call1((PyBytes::new(py, bytes),))?.into_py_any(py)
         }
     }
+}
+
+/// Converts the primary key of a row.
+pub fn convert_key(py: Python<'_>, key: &[(String, Value)]) -> PyResult<Py<PyDict>> {
+    let values = PyDict::new(py);
+    for (name, value) in key {
+        values.set_item(name, convert_value(py, value)?)?;
+    }
+    Ok(values.unbind())
 }
 
 fn import_non_utf8_text(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {

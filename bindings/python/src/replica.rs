@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use lazypage_client::{Outcome, ReadOptions, Result, WriteOptions, WriteTransaction};
+use lazypage_client::{Outcome, ReadOptions, Result, WriteOptions, WriteTransaction, json};
 use lazypage_core::error;
 use parking_lot::Mutex;
 use pyo3::{
@@ -14,8 +14,8 @@ use crate::{
     conflicts::{ConflictReference, WriteConflict, convert_conflict, extract_resolution},
     connection::ConnectionCell,
     convert::{
-        ReadTokens, Statement, build_script, build_write_options, convert_rows, parse_seconds,
-        run_blocking,
+        ReadTokens, Statement, build_script, build_write_options, convert_json, convert_rows,
+        parse_seconds, run_blocking,
     },
     results::{
         OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,
@@ -151,6 +151,11 @@ impl Replica {
 
     fn list_outbox(&self, py: Python<'_>) -> PyResult<Vec<Py<OutboxWrite>>> {
         convert_writes(py, &self.run_call(py, |replica| Ok(replica.list_outbox()))?)
+    }
+
+    fn read_write_script(&self, py: Python<'_>, transaction_id: &str) -> PyResult<Py<PyAny>> {
+        let script = self.run_call(py, |it| it.read_write_script(transaction_id.parse()?))?;
+        Ok(convert_json(py, &script.as_ref().map(json::convert_script).into())?.unbind())
     }
 
     fn get_upload_progress(&self, py: Python<'_>) -> PyResult<UploadProgress> {

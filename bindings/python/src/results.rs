@@ -1,9 +1,12 @@
 //! The immutable records that calls return.
 
 use lazypage_client::json;
-use pyo3::{prelude::*, types::PyList};
+use pyo3::{
+    prelude::*,
+    types::{PyDict, PyList},
+};
 
-use crate::convert::{build_exception, convert_json, convert_rows};
+use crate::convert::{build_exception, convert_json, convert_key, convert_rows};
 
 #[pyclass(frozen, module = "lazypage")]
 pub struct QueryResult {
@@ -85,6 +88,7 @@ pub struct OutboxWrite {
     error: Option<Py<PyAny>>,
     statements: Vec<String>,
     script: Py<PyAny>,
+    changed_rows: Vec<(String, Py<PyDict>)>,
     progress: Py<UploadProgress>,
 }
 
@@ -113,14 +117,17 @@ pub fn convert_writes(
     let convert_write = |write: &lazypage_client::OutboxWrite| {
         let error = write.error.as_ref().map(|error| build_exception(py, error)).transpose()?;
         let statements = write.script.iter().flat_map(|script| &script.statements);
+        let script = write.script.as_ref().filter(|_| !write.has_omitted_parameters);
+        let convert_row =
+            |(table, key): &(String, Vec<_>)| Ok((table.clone(), convert_key(py, key)?));
         let write = OutboxWrite {
+            changed_rows: write.changed_rows.iter().map(convert_row).collect::<PyResult<_>>()?,
             transaction_id: write.transaction_id.to_string(),
             state: write.state.as_str(),
             progress: Py::new(py, UploadProgress::from(write.progress))?,
             error: error.map(Bound::unbind),
             statements: statements.map(|statement| statement.sql.clone()).collect(),
-            script: convert_json(py, &write.script.as_ref().map(json::convert_script).into())?
-                .unbind(),
+            script: convert_json(py, &script.map(json::convert_script).into())?.unbind(),
         };
         Py::new(py, write)
     };

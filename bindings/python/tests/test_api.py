@@ -226,6 +226,20 @@ def test_a_downloaded_volume_is_readable_and_writable_offline(
         replica.discard_write(write.transaction_id or "")
 
 
+def test_the_outbox_never_shows_a_large_parameter_as_null(volume: str) -> None:
+    replica, photo = lazypage.connect(volume, "a").replica, bytes(range(256)) * 100
+    replica.download_volume()
+    write_id = replica.queue_script("UPDATE item SET payload = ?", [photo]).transaction_id or ""
+    (queued,) = replica.list_outbox()
+    assert queued.script is None
+    assert queued.changed_rows == [("item", {"id": 1}), ("item", {"id": 2})]
+    script = replica.read_write_script(write_id) or {}
+    assert script["statements"][0]["parameters"] == [{"hex": photo.hex()}]
+    lazypage.connect(volume, "b").replica.execute("UPDATE item SET payload = 1")
+    (refused,) = replica.sync().conflicts
+    assert refused.script == script
+
+
 def test_documentation_examples(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     manual = (Path(__file__).parents[3] / "docs" / "python.md").read_text()

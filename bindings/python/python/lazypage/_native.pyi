@@ -127,6 +127,8 @@ class Replica:
         """Keeps the pages of a query on the device, and current at every sync."""
     def unpin_query(self, name: str) -> None: ...
     def list_outbox(self) -> list[OutboxWrite]: ...
+    def read_write_script(self, transaction_id: str) -> dict[str, Any] | None:
+        """Returns the `script` of a write in the outbox, however large its parameters are."""
     def get_upload_progress(self) -> UploadProgress:
         """Covers the whole outbox. Another thread may call it during `sync`."""
     def list_conflicts(self) -> list[WriteConflict]:
@@ -212,7 +214,12 @@ class OutboxWrite:
     error: Error | None
     statements: list[str]
     script: dict[str, Any] | None
-    """The statements with their parameters, in the form of a script file."""
+    """The statements with their parameters, in the form of a script file.
+
+    None for a queued write with a parameter of 16 KiB or more: use `read_write_script`.
+    """
+    changed_rows: list[tuple[str, dict[str, Any]]]
+    """The table and key of each row that it changed on the device, up to 1,000."""
     progress: UploadProgress
 
 @final

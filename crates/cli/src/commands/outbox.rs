@@ -88,7 +88,12 @@ pub fn run_sync_command(replica: &Replica) -> Result<Report> {
 pub fn run_outbox_command(global: &GlobalArguments, command: OutboxCommand) -> Result<Report> {
     match command {
         OutboxCommand::List(replica) => {
-            let writes = replica.open_replica(global)?.list_outbox();
+            let replica = replica.open_replica(global)?;
+            let mut writes = replica.list_outbox();
+            for write in writes.iter_mut().filter(|it| global.json && it.has_omitted_parameters) {
+                write.script = replica.read_write_script(write.transaction_id)?;
+                write.has_omitted_parameters = false;
+            }
             let transactions = convert_outbox(&writes);
             Ok(Report::new(json!({ "transactions": transactions }), format_writes(&writes)))
         }
