@@ -172,7 +172,7 @@ class OfflineCommitTest(unittest.TestCase):
             connection.execute("PRAGMA foreign_keys = ON")
             connection.execute(mine)
             self.overtake_commits(connection, theirs)
-            for method in ["retry", "resolve", "force"]:
+            for method in ["retry", "resolve", "resolve", "force"]:
                 (conflict,) = call_function(connection, "conflicts")
                 if method == "resolve":
                     call_function(connection, "resolve", conflict["token"], "mine")
