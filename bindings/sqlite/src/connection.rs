@@ -4,8 +4,11 @@ use std::ffi::{CStr, CString, c_int, c_void};
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 use std::time::Duration;
 
-use lazypage_client::ConnectionSettings;
-use lazypage_core::{Result, bail, script::Setting};
+use lazypage_client::{ConnectionSettings, Script};
+use lazypage_core::{
+    Result, bail,
+    script::{Counters, Setting, tokens::tokenize},
+};
 
 use crate::HOST;
 
@@ -47,6 +50,10 @@ impl ConnectionState {
         }
         let mut settings = ConnectionSettings::default();
         settings.set_user_version(self.user_version);
+        // SAFETY: guaranteed by the caller.
+        let last_insert_rowid =
+            unsafe { (HOST.wait().last_insert_rowid)(self.db.load(Ordering::Relaxed)) };
+        settings.set_counters(Counters { last_insert_rowid, ..Counters::default() });
         let pragma_settings = Setting::ALL.into_iter().filter(|&it| it != Setting::Triggers);
         for name in pragma_settings.map(Setting::get_name).chain(["query_only"]) {
             let value = match name {
@@ -59,6 +66,13 @@ impl ConnectionState {
             }
         }
         Ok(settings)
+    }
+
+    /// # Safety
+    /// As for [`Self::read_settings`].
+    pub unsafe fn set_last_insert_rowid(&self, rowid: i64) {
+        // SAFETY: guaranteed by the caller.
+        unsafe { (HOST.wait().set_last_insert_rowid)(self.db.load(Ordering::Relaxed), rowid) };
     }
 
     /// Returns whether SQLite enforces foreign keys. For an attached database it assumes so.
@@ -101,4 +115,40 @@ impl ConnectionState {
             Ok(value)
         }
     }
+}
+
+/// Returns whether a statement of `script` has the keyword INSERT or REPLACE.
+pub fn may_insert(script: &Script) -> bool {
+    script.statements.iter().any(|statement| has_keyword(&statement.sql, &["INSERT", "REPLACE"]))
+}
+
+fn has_keyword(sql: &str, keywords: &[&str]) -> bool {
+    tokenize(sql).any(|token| keywords.iter().any(|keyword| token.is_keyword(keyword)))
+}
+
+/// Fails if `script` reads a counter before it has set it, and `settings` lack that counter.
+/// They never have `changes()`, because a script cannot update it on the connection.
+pub fn check_counter_use(script: &Script, settings: &ConnectionSettings) -> Result<()> {
+    let (mut has_rowid, mut has_changes) = (settings.get_counters().last_insert_rowid != 0, false);
+    for sql in script.statements.iter().map(|statement| &statement.sql) {
+        let counters = [
+            ("last_insert_rowid", has_rowid),
+            ("changes", has_changes),
+            ("total_changes", has_changes),
+        ];
+        for (name, _) in counters.into_iter().filter(|(_, is_known)| !is_known) {
+            let tokens: Vec<_> = tokenize(sql).collect();
+            let mut calls = tokens.windows(3).filter(|it| it[1].text == "(" && it[2].text == ")");
+            // In a trigger, a view or a default value, the function runs later.
+            if calls.any(|call| call[0].is_keyword(name)) && !tokens[0].is_keyword("CREATE") {
+                bail!(
+                    Unsupported,
+                    "{name}() has no value here; put the earlier write in this script"
+                );
+            }
+        }
+        has_rowid |= has_keyword(sql, &["INSERT", "REPLACE"]);
+        has_changes |= has_keyword(sql, &["INSERT", "REPLACE", "UPDATE", "DELETE"]);
+    }
+    Ok(())
 }

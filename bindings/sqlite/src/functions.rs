@@ -5,12 +5,13 @@ use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use lazypage_client::{Replica, Script, WriteOptions, json, parse_script};
+use lazypage_client::{Replica, Script, WriteOptions, WriteResult, json, parse_script};
 use lazypage_core::{Result, error};
 use lazypage_vfs::with_environment;
 use serde_json::{Value as Json, json};
 
 use crate::HOST;
+use crate::connection::{check_counter_use, may_insert};
 use crate::host::Host;
 use crate::registry::{SharedReplica, find_open_file, parse_boolean, set_connection};
 
@@ -77,6 +78,26 @@ impl Call {
         let _guard = shared.write_lock.acquire(self.name_address, timeout)?;
         write(&replica)
     }
+
+    /// Writes the script argument, and updates the connection's `last_insert_rowid()`. That is 0
+    /// after an insert that has not run yet.
+    fn write_script(
+        &self,
+        write: impl FnOnce(&Replica, &Script, &WriteOptions) -> Result<WriteResult>,
+    ) -> Result<Json> {
+        let (script, options) = (self.parse_script_argument()?, self.parse_write_options()?);
+        let connection = find_open_file(self.name_address)?.1;
+        self.run_locked(|replica| {
+            check_counter_use(&script, replica.get_settings())?;
+            let result = write(replica, &script, &options);
+            if may_insert(&script) {
+                let rowid = result.as_ref().map_or(0, |result| result.rows.last_insert_rowid);
+                // SAFETY: SQLite is inside a function of this connection.
+                unsafe { connection.set_last_insert_rowid(rowid) };
+            }
+            Ok(json::convert_write_result(&result?))
+        })
+    }
 }
 
 struct Function {
@@ -111,19 +132,18 @@ fn describe_status(call: &Call) -> Result<Json> {
 }
 
 fn submit_script(call: &Call) -> Result<Json> {
-    let (script, options) = (call.parse_script_argument()?, call.parse_write_options()?);
-    call.run_locked(|it| Ok(json::convert_write_result(&it.execute_script(&script, &options)?)))
+    call.write_script(Replica::execute_script)
 }
 
 fn queue_script(call: &Call) -> Result<Json> {
-    let (script, options) = (call.parse_script_argument()?, call.parse_write_options()?);
-    call.run_locked(|replica| {
-        Ok(json::convert_write_result(&replica.queue_script(&script, &options)?.get_local_result()))
+    call.write_script(|it, script, options| {
+        Ok(it.queue_script(script, options)?.get_local_result())
     })
 }
 
 fn query_script(call: &Call) -> Result<Json> {
     let (replica, script) = (call.configure_replica()?, call.parse_script_argument()?);
+    check_counter_use(&script, replica.get_settings())?;
     Ok(json::convert_query_result(&replica.query_script(&script, Default::default())?))
 }
 

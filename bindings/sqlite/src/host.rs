@@ -43,6 +43,7 @@ declare_host! {
     expanded_sql @ 215: unsafe extern "C" fn(*mut c_void) -> *mut c_char;
     finalize @ 57: unsafe extern "C" fn(*mut c_void) -> c_int;
     free @ 58: unsafe extern "C" fn(*mut c_void);
+    last_insert_rowid @ 65: unsafe extern "C" fn(*mut c_void) -> i64;
     libversion_number @ 67: unsafe extern "C" fn() -> c_int;
     malloc @ 68: unsafe extern "C" fn(c_int) -> *mut c_void;
     mprintf @ 69: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char;
@@ -52,6 +53,7 @@ declare_host! {
     ) -> c_int;
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
+    set_last_insert_rowid @ 216: unsafe extern "C" fn(*mut c_void, i64);
     step @ 94: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_busy @ 184: unsafe extern "C" fn(*mut c_void) -> c_int;
     uri_parameter @ 189: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char;

@@ -183,6 +183,24 @@ class OfflineCommitTest(unittest.TestCase):
                 self.assertEqual([it["error"] for it in refused], ["Conflict"], method)
             self.assertEqual(self.volume.run_sql("PRAGMA foreign_key_check")["rows"], [])
 
+    def test_scripts_share_the_last_insert_rowid_of_the_connection(self) -> None:
+        connection = self.open_offline(
+            "CREATE TABLE job (id INTEGER PRIMARY KEY); CREATE TABLE note (job_id)"
+        )
+        add_note = "INSERT INTO note VALUES (last_insert_rowid())"
+        with self.assertRaisesRegex(sqlite3.OperationalError, "has no value"):
+            call_function(connection, "submit", add_note)
+        connection.execute("INSERT INTO job VALUES (40)")
+        call_function(connection, "submit", add_note)
+        call_function(connection, "submit", "INSERT INTO job VALUES (50)")
+        self.assertEqual(query_value(connection, "SELECT last_insert_rowid()"), 50)
+        call_function(connection, "submit", add_note)
+        with self.assertRaisesRegex(sqlite3.OperationalError, "has no value"):
+            call_function(connection, "submit", "INSERT INTO note VALUES (changes())")
+        call_function(connection, "set_offline", False)
+        self.assertEqual(call_function(connection, "sync")["conflicts"], [])
+        self.assertEqual(self.volume.run_sql("SELECT * FROM note")["rows"], [[40], [50]])
+
     def test_manual_example_recovers_all_commits(self) -> None:
         connection = self.open_offline("CREATE TABLE note (body); CREATE TABLE other (value)")
         for body in "abc":
