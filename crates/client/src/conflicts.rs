@@ -40,7 +40,8 @@ impl Replica {
     /// use [`Self::discard_write`].
     ///
     /// It fails with `Conflict` if the values that `token` was listed with have changed since. If
-    /// they change before the write reaches the server, it is refused again.
+    /// they change before the write reaches the server, it is refused again. A conflict that shows
+    /// no value, or whose writes delete a row, is valid only for the snapshot of its listing.
     pub fn resolve_conflict(&self, token: &ConflictToken, resolution: &Resolution) -> Result<()> {
         let (id, _writer) = (token.get_transaction_id(), self.engine.acquire_writer()?);
         let mut attempt_count = 0;
@@ -48,7 +49,10 @@ impl Replica {
             let lsn = self.engine.lock_current().state.get_lsn();
             let conflict = self.read_conflict(id)?;
             if conflict.token != *token {
-                bail!(Conflict, "the rows of write {id} have changed: list the conflicts again");
+                bail!(
+                    Conflict,
+                    "the rows of write {id} may have changed: list the conflicts again"
+                );
             }
             attempt_count += 1;
             match self.engine.update(|it| it.state.resolve_conflict(&conflict, lsn, resolution)) {

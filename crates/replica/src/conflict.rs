@@ -9,7 +9,7 @@ mod rewrite;
 use std::{fmt, str::FromStr};
 
 use lazypage_core::{
-    Digest, Error, Result, TransactionId, bail, error,
+    Digest, Error, Lsn, Result, TransactionId, bail, error,
     script::{
         Conflict, ConflictKind, RowChange, RowChangeKind, Rows, Script, Statement, Value,
         tokens::tokenize,
@@ -116,6 +116,10 @@ pub struct ConflictAnalysis {
     /// Without its expectation, and with the rows that it returned on the device.
     failed_query: Option<Statement>,
     expected_rows: Option<Rows>,
+    /// Whether any of the writes deletes a row, which may cascade to rows that are not shown.
+    has_delete: bool,
+    /// That of the replica's snapshot.
+    lsn: Option<Lsn>,
 }
 
 fn quote_identifier(name: &str) -> String {
@@ -143,6 +147,7 @@ impl RowConflict {
 impl ConflictAnalysis {
     /// Merges `change`. Only the refused write itself adds rows and columns.
     fn add_change(&mut self, change: RowChange, is_refused_write: bool) {
+        self.has_delete |= change.kind == RowChangeKind::Delete;
         let position = self.rows.iter().position(|edited| edited.row.is_changed_by(&change));
         if position.is_none() {
             if !is_refused_write {
@@ -189,8 +194,9 @@ impl ConflictAnalysis {
 
     /// Returns the conflict. `results` are those of [`Self::build_queries`].
     pub fn describe_conflict(self, mut results: Vec<Rows>) -> WriteConflict {
-        let Self { transaction_id, mut error, blocked_ids, rows, failed_query, expected_rows } =
-            self;
+        let Self {
+            transaction_id, mut error, blocked_ids, rows, failed_query, expected_rows, ..
+        } = self;
         let query_result = results.pop_if(|_| failed_query.is_some());
         let is_replaced = |row: &RowConflict| match (error.conflict.as_deref(), &row.key[..]) {
             (Some(cause), [(_, Value::Integer(rowid))]) => {
@@ -210,7 +216,10 @@ impl ConflictAnalysis {
             (is_inserted || !row.columns.is_empty()).then_some(row)
         });
         let rows: Vec<RowConflict> = rows.collect();
-        let shown = postcard::to_stdvec(&(&rows, &query_result)).unwrap_or_default();
+        // The values do not cover what such a resolution changes, so only their snapshot does.
+        let needs_snapshot = self.has_delete || (rows.is_empty() && query_result.is_none());
+        let lsn = self.lsn.filter(|_| needs_snapshot);
+        let shown = postcard::to_stdvec(&(&rows, &query_result, lsn)).unwrap_or_default();
         let rows_digest = Digest::hash_bytes(&shown);
         if let Some((found, cause)) = query_result.zip(error.conflict.as_deref()) {
             let mut cause = Conflict { found, ..cause.clone() };
@@ -292,6 +301,8 @@ impl ReplicaState {
             rows: Vec::new(),
             failed_query: None,
             expected_rows: None,
+            has_delete: false,
+            lsn: self.get_lsn(),
         };
         // The row that has taken a rowid is not another version of this device's row.
         for write_id in [id].into_iter().chain(blocked_ids).filter(|_| !is_rowid_collision(error)) {

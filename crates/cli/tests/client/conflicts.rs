@@ -369,3 +369,41 @@ fn corrections_on_one_screen_conflict_only_with_other_devices() {
         assert_eq!(set_hours(&device, 5).unwrap_err().kind, ErrorKind::Conflict, "{mode:?}");
     }
 }
+
+const CASCADE_SQL: &str = "
+    CREATE TABLE job (id INTEGER PRIMARY KEY, status TEXT);
+    CREATE TABLE note (id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job ON DELETE CASCADE);
+    INSERT INTO job VALUES (1, 'open'), (2, 'open');";
+
+#[test]
+fn keep_mine_never_deletes_a_row_that_was_committed_after_the_listing() {
+    let insert_sql = "INSERT INTO note (job_id) VALUES (1)";
+    for (edit, rival_sql, note_count) in [
+        ("DELETE FROM job WHERE id = 1", insert_sql, 0),
+        ("DELETE FROM job WHERE id = 1", "UPDATE job SET status = 'done' WHERE id = 1", 0),
+        // It deletes only the row that the device saw.
+        ("DELETE FROM note WHERE job_id = 1", insert_sql, 2),
+    ] {
+        let schema_sql = format!("{CASCADE_SQL} {insert_sql}");
+        let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &[edit], rival_sql);
+        let shown = get_only_conflict(&device);
+        volume.commit_sql(insert_sql);
+        device.sync().unwrap();
+        let error = device.resolve_conflict(&shown.token, &Resolution::KeepMine).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Conflict, "{edit}");
+        resolve_and_sync(&device, &Resolution::KeepMine);
+        assert_eq!(volume.read_verified("SELECT count(*) FROM note"), note_count.into(), "{edit}");
+    }
+}
+
+#[test]
+fn keep_theirs_refuses_a_statement_that_deletes_other_rows() {
+    let rival_sql = "INSERT INTO note VALUES (1, 2); UPDATE job SET status = 'done' WHERE id = 1";
+    let (volume, device) =
+        run_race(CASCADE_SQL, WriteMode::Checked, &["DELETE FROM job"], rival_sql);
+    let token = get_only_conflict(&device).token;
+    let error = device.resolve_conflict(&token, &Resolution::KeepTheirs).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::InvalidArgument);
+    device.sync().unwrap();
+    assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 1.into());
+}

@@ -131,9 +131,18 @@ impl Rewriter<'_> {
         script: &mut Script,
         mut rowid_count: Option<u32>,
         changes: Vec<RowChange>,
-    ) -> bool {
+    ) -> Result<bool> {
         let changes: Vec<_> =
             changes.into_iter().filter_map(|it| self.resolve_change(it)).collect();
+        // It would be recorded again, and so cascade to rows that the other device has added.
+        let delete = changes.iter().find(|change| change.kind == RowChangeKind::Delete);
+        if let Some(delete) = delete.filter(|_| *self.resolution != Resolution::KeepMine) {
+            bail!(
+                InvalidArgument,
+                "the conflicting statement also deletes other rows of {}: keep mine, or discard the write",
+                delete.table
+            );
+        }
         let has_change = !changes.is_empty();
         for change in changes {
             append_statement(
@@ -146,7 +155,7 @@ impl Rewriter<'_> {
         if !has_change {
             script.statements.push(Statement { rowid_count, ..Statement::new("SELECT 1") });
         }
-        has_change
+        Ok(has_change)
     }
 
     /// Returns `script` with the resolution applied, or `None` if it then writes nothing.
@@ -171,7 +180,7 @@ impl Rewriter<'_> {
                 // The rowid of a `strict` insert may now belong to another row: see below.
                 if changes.iter().all(|change| find_native_rowid(&script, change).is_none()) {
                     has_write |=
-                        self.append_resolved_changes(&mut script, statement.rowid_count, changes);
+                        self.append_resolved_changes(&mut script, statement.rowid_count, changes)?;
                     continue;
                 }
             } else if is_conflicting && *self.resolution != Resolution::KeepMine {
@@ -184,7 +193,7 @@ impl Rewriter<'_> {
                         "statement {index} replaces rows: keep mine, or discard the write"
                     );
                 }
-                self.append_resolved_changes(&mut script, statement.rowid_count, Vec::new());
+                self.append_resolved_changes(&mut script, statement.rowid_count, Vec::new())?;
                 continue;
             }
             // Without its expectation, the insert of a `strict` write would get another rowid.
