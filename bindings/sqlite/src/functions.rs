@@ -90,7 +90,9 @@ impl Call {
         self.run_locked(|replica| {
             check_counter_use(&script, replica.get_settings())?;
             let result = write(replica, &script, &options);
-            if may_insert(&script) {
+            // A write that timed out stays queued, so its insert may yet commit.
+            let may_commit = result.as_ref().err().is_none_or(|error| error.kind.is_transient());
+            if may_commit && may_insert(&script) {
                 let rowid = result.as_ref().map_or(0, |result| result.rows.last_insert_rowid);
                 // SAFETY: SQLite is inside a function of this connection.
                 unsafe { connection.set_last_insert_rowid(rowid) };
@@ -165,7 +167,9 @@ fn resolve_conflict(call: &Call) -> Result<Json> {
     let token = call.require_argument(0, "token")?.parse()?;
     let text = call.require_argument(1, "resolution")?;
     let resolution = json::parse_resolution(&serde_json::from_str(text).unwrap_or(text.into()))?;
-    call.run_locked(|replica| replica.resolve_conflict(&token, &resolution).map(Json::from))?;
+    // The token was listed without the connection's settings and counters.
+    let shared = call.find_shared()?;
+    call.run_locked(|_| shared.replica.resolve_conflict(&token, &resolution).map(Json::from))?;
     describe_status(call)
 }
 

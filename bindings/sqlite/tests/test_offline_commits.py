@@ -1,12 +1,14 @@
 """Offline COMMITs that another commit has overtaken, and conflicts."""
 
+import os
 import random
 import sqlite3
 import unittest
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
-from support import Volume, call_function, query_value
+from support import Volume, call_function, query_value, run_lazypage
 
 SCHEMA = """
     CREATE TABLE other (value);
@@ -200,6 +202,20 @@ class OfflineCommitTest(unittest.TestCase):
         call_function(connection, "set_offline", False)
         self.assertEqual(call_function(connection, "sync")["conflicts"], [])
         self.assertEqual(self.volume.run_sql("SELECT * FROM note")["rows"], [[40], [50]])
+
+    def test_commit_with_a_submit_token_fails_and_queues_nothing(self) -> None:
+        volume = Volume("offline-submit-token", "CREATE TABLE note (body)")
+        flags = ["--volume", volume.name, "--access", "submit"]
+        with mock.patch.dict(
+            os.environ, LAZYPAGE_TOKEN=run_lazypage("token", "create", *flags)["token"]
+        ):
+            connection = volume.connect("tablet")
+        query_value(connection, "PRAGMA integrity_check")
+        call_function(connection, "set_offline", 1)
+        with self.assertRaises(sqlite3.OperationalError):
+            connection.execute("INSERT INTO note VALUES ('mine')")
+        self.assertEqual(call_function(connection, "last_error")["error"], "PermissionDenied")
+        self.assertEqual(call_function(connection, "outbox"), [])
 
     def test_manual_example_recovers_all_commits(self) -> None:
         connection = self.open_offline("CREATE TABLE note (body); CREATE TABLE other (value)")

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lazypage_core::{PageIndex, Result, bail, script::Script};
+use lazypage_core::{Access, PageIndex, Result, bail, script::Script};
 use lazypage_replica::{OutboxEntry, Overlay, WriteMode};
 
 use crate::{
@@ -133,6 +133,10 @@ impl PageTransaction {
     pub fn set_row_changes(&mut self, script: Script) -> Result<()> {
         let script = Script { user_version: self.user_version, ..script };
         let PageReader { engine, view, .. } = &self.reader;
+        // Such a token could send neither the pages nor the script, which disables triggers.
+        if let Some(access) = engine.client.get_access().filter(|&access| access < Access::Write) {
+            bail!(PermissionDenied, "the token has {access} access; write is required");
+        }
         self.recorded_script = Some(engine.record_strict_script(view.clone(), &script)?);
         Ok(())
     }
