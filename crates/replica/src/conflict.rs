@@ -219,7 +219,9 @@ impl ConflictAnalysis {
         // The values do not cover what such a resolution changes, so only their snapshot does.
         let needs_snapshot = self.has_delete || (rows.is_empty() && query_result.is_none());
         let lsn = self.lsn.filter(|_| needs_snapshot);
-        let shown = postcard::to_stdvec(&(&rows, &query_result, lsn)).unwrap_or_default();
+        // The counters of a result depend on the connection that read it.
+        let query_rows = query_result.as_ref().map(|result| (&result.columns, &result.rows));
+        let shown = postcard::to_stdvec(&(&rows, query_rows, lsn)).unwrap_or_default();
         let rows_digest = Digest::hash_bytes(&shown);
         if let Some((found, cause)) = query_result.zip(error.conflict.as_deref()) {
             let mut cause = Conflict { found, ..cause.clone() };
