@@ -82,6 +82,7 @@ fn parse_variant(changes: &str) -> Variant {
                     server_window_bytes: 12_000,
                     initial_rtt: Duration::from_millis(333),
                     repeat_short_flights: false,
+                    ..QuicTuning::default()
                 };
             }
             "parity" => variant.tuning.send_parity = value > 0,

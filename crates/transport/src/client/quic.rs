@@ -21,8 +21,8 @@ use super::connection::{
 };
 use super::{ByteCounters, TransportOptions};
 use crate::quic::{
-    FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, QuicConnection, QuicEndpoint, QuicStream, Side,
-    StreamInput, bind_udp_socket, build_endpoint_config, get_alpn,
+    FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, QuicConnection, QuicEndpoint, QuicStream, Side, Socket,
+    StreamInput, build_endpoint_config, get_alpn,
 };
 
 /// Longer requests gain too little from a dictionary to be compressed twice.
@@ -41,15 +41,15 @@ pub(super) async fn connect_quic(
         let mut config = quinn_proto::ClientConfig::new(Arc::new(crypto));
         config.transport_config(options.tuning.build_transport_config(Side::Client));
         let socket = match &options.socket_factory {
-            Some(factory) => factory.create_socket(address)?,
-            None if address.is_ipv4() => bind_udp_socket((Ipv4Addr::UNSPECIFIED, 0).into(), false)?,
-            None => bind_udp_socket((Ipv6Addr::UNSPECIFIED, 0).into(), false)?,
+            Some(factory) => Socket::Custom(factory.create_socket(address)?),
+            None if address.is_ipv4() => Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), false)?,
+            None => Socket::bind((Ipv6Addr::UNSPECIFIED, 0).into(), false)?,
         };
         // A client has one socket per connection, so it needs no connection id.
         let endpoint_config =
             Arc::new(build_endpoint_config(|| RandomConnectionIdGenerator::new(0)));
         let protocol = quinn_proto::Endpoint::new(endpoint_config, None, false, None);
-        QuicEndpoint::new(protocol, socket, options.tuning.clone(), counters)
+        QuicEndpoint::new(protocol, socket, options.tuning.clone(), counters, None)
             .start_connection(config, address)
     };
     let connection = ClientConnection {

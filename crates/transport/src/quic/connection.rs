@@ -9,9 +9,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use lazypage_core::page::compute_checksum;
 use parking_lot::Mutex;
-use quinn_proto::{ConnectionError, ConnectionEvent, Event, StreamEvent, StreamId};
+use quinn_proto::{
+    ConnectionError, ConnectionEvent, ConnectionHandle, Dir, Event, StreamEvent, StreamId,
+};
 
 use super::flight::MIN_PROTECTED_RTT;
+use super::inbox::Inbox;
 
 /// How long the end of the handshake waits for the first request, or for its reply.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(10);
@@ -28,11 +31,14 @@ pub(super) struct ConnectionState {
     pub protocol: quinn_proto::Connection,
     pub error: Option<ConnectionError>,
     pub streams: HashMap<StreamId, StreamState>,
-    /// Tasks that wait for the handshake, or to open or accept a stream.
+    /// Tasks that wait for the handshake, or to open a stream.
     pub connection_wakers: Vec<Waker>,
     /// Nothing is transmitted until this time, or until a stream is finished.
     pub hold_deadline: Option<Instant>,
-    pub driver_waker: Option<Waker>,
+    inbox: Arc<Inbox>,
+    handle: ConnectionHandle,
+    /// The driver will run in the endpoint's current or next round.
+    pub is_scheduled: bool,
     pub is_established: bool,
     /// The connection was ended because the peer fell silent during a request.
     pub has_stalled: bool,
@@ -54,14 +60,21 @@ pub(super) struct StreamState {
 
 impl QuicConnection {
     /// `first_datagram` is the one that made a server accept the connection, and empty on a client.
-    pub(super) fn new(protocol: quinn_proto::Connection, first_datagram: &[u8]) -> Arc<Self> {
+    pub(super) fn new(
+        protocol: quinn_proto::Connection,
+        first_datagram: &[u8],
+        inbox: Arc<Inbox>,
+        handle: ConnectionHandle,
+    ) -> Arc<Self> {
         let state = ConnectionState {
             protocol,
             error: None,
             streams: HashMap::new(),
             connection_wakers: Vec::new(),
             hold_deadline: None,
-            driver_waker: None,
+            inbox,
+            handle,
+            is_scheduled: false,
             is_established: false,
             has_stalled: false,
             early_datagrams: Vec::new(),
@@ -121,24 +134,24 @@ impl QuicConnection {
     /// Fails all streams, and notifies the peer with one datagram.
     pub fn close(&self) {
         let mut state = self.state.lock();
-        state.protocol.close(Instant::now(), 0u32.into(), Bytes::new());
-        state.set_error(ConnectionError::LocallyClosed);
+        state.close_connection();
         state.wake_driver();
     }
 
-    /// Returns whether the peer may send parity that covers `datagram`.
+    /// Returns `None` for a duplicate. Otherwise the caller must run the driver, and the result is
+    /// whether the peer may send parity that covers `datagram`.
     pub(super) fn receive_datagram(
         &self,
         event: ConnectionEvent,
         datagram: &[u8],
         now: Instant,
-    ) -> bool {
+    ) -> Option<bool> {
         let mut state = self.state.lock();
         state.received_bytes += datagram.len() as u64;
         let checksum = compute_checksum(datagram);
         if std::mem::replace(&mut state.latest_checksum, checksum) == checksum {
             // QUIC would discard it too, but only after decrypting it and waking the driver.
-            return false;
+            return None;
         }
         state.receive_time = Some(now);
         let has_short_header = datagram.first().is_some_and(|byte| byte & 0x80 == 0);
@@ -152,8 +165,8 @@ impl QuicConnection {
                 state.protocol.handle_event(event);
             }
         }
-        state.wake_driver();
-        state.protocol.rtt() >= MIN_PROTECTED_RTT / 2
+        state.is_scheduled = true;
+        Some(state.protocol.rtt() >= MIN_PROTECTED_RTT / 2)
     }
 
     /// Handles the Initial packet of a server's first flight, and drops its acknowledgement. A
@@ -166,12 +179,6 @@ impl QuicConnection {
             let _ = state.protocol.poll_transmit(now, 1, &mut Vec::new());
         }
     }
-
-    pub(super) fn receive_event(&self, event: ConnectionEvent) {
-        let mut state = self.state.lock();
-        state.protocol.handle_event(event);
-        state.wake_driver();
-    }
 }
 
 impl ConnectionState {
@@ -180,9 +187,30 @@ impl ConnectionState {
     }
 
     pub fn wake_driver(&mut self) {
-        if let Some(waker) = self.driver_waker.take() {
-            waker.wake();
+        if !std::mem::replace(&mut self.is_scheduled, true) {
+            self.inbox.add_connection(self.handle);
         }
+    }
+
+    pub fn close_connection(&mut self) {
+        self.protocol.close(Instant::now(), 0u32.into(), Bytes::new());
+        self.set_error(ConnectionError::LocallyClosed);
+    }
+
+    /// Opens a stream, unless the peer's limit on concurrent streams is reached.
+    pub fn open_stream(&mut self) -> Option<StreamId> {
+        self.protocol.streams().open(Dir::Bi).inspect(|id| self.register_stream(*id))
+    }
+
+    /// Returns the next stream that the peer has opened.
+    pub fn accept_stream(&mut self) -> Option<StreamId> {
+        self.check_open().ok()?;
+        self.protocol.streams().accept(Dir::Bi).inspect(|id| self.register_stream(*id))
+    }
+
+    fn register_stream(&mut self, id: StreamId) {
+        let is_stopped = matches!(self.protocol.send_stream(id).stopped(), Ok(Some(_)));
+        self.streams.insert(id, StreamState { is_stopped, ..StreamState::default() });
     }
 
     /// Schedules the transmission of a write, so that the frames of a short reply share datagrams.

@@ -1,70 +1,83 @@
-//! The task of one QUIC connection: it transmits, runs the timers and wakes the streams.
+//! Advances one QUIC connection: runs its timers, wakes its streams and transmits.
 
-use std::future::poll_fn;
 use std::io;
-use std::pin::{Pin, pin};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use quinn::{UdpPoller, udp};
-use quinn_proto::{ConnectionError, ConnectionHandle, EndpointEvent, Transmit};
+use quinn::udp;
+use quinn_proto::{ConnectionError, ConnectionEvent, EndpointEvent, Transmit};
 
 use super::connection::ConnectionState;
+use super::endpoint::ConnectionHandler;
 use super::flight::{FlightProtector, MIN_PROTECTED_RTT};
 use super::silence::{SilenceAction, SilenceDetector};
-use super::{QuicConnection, QuicEndpoint};
+use super::{QuicConnection, QuicStream, QuicTuning, Socket};
+use crate::client::ByteCounters;
 
-/// A driver yields after this many system calls.
-const MAX_TRANSMITS_PER_POLL: usize = 4;
+/// After this many system calls, the other connections have their turn.
+const MAX_TRANSMITS_PER_STEP: usize = 4;
 const MAX_SEGMENTS_PER_TRANSMIT: usize = 32;
 /// RFC 9000, section 8.1. Parity counts against this limit too.
 const AMPLIFICATION_LIMIT: u64 = 3;
+/// A server abandons a longer handshake, even if the client keeps sending.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const FULL_SOCKET_DELAY: Duration = Duration::from_millis(1);
+const MAX_STEP_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Runs the connection until it has ended. Dropping the future ends it.
-pub(super) fn drive_connection(
-    connection: Arc<QuicConnection>,
-    endpoint: Arc<QuicEndpoint>,
-    handle: ConnectionHandle,
-) -> impl Future<Output = ()> {
-    let mut driver = Driver {
-        socket_poller: endpoint.socket.clone().create_io_poller(),
-        connection,
-        endpoint,
-        handle,
-        is_drained: false,
-        buffer: Vec::new(),
-        blocked_transmit: None,
-        sent_bytes: 0,
-        protector: FlightProtector::default(),
-        silence: SilenceDetector::default(),
-        data_frame_count: 0,
-    };
-    async move {
-        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        poll_fn(|context| {
-            let Some(deadline) = driver.run_step(context) else { return Poll::Ready(()) };
-            // An early expiry is harmless, and cheaper than moving the timer at every step.
-            if timer.is_elapsed() || deadline < timer.deadline().into_std() {
-                timer.as_mut().reset(deadline.into());
-            }
-            ready!(timer.as_mut().poll(context));
-            context.waker().wake_by_ref();
-            Poll::Pending
-        })
-        .await
+/// The sending side of a socket, which the drivers of an endpoint use in turn.
+pub(super) struct Transmitter {
+    pub socket: Socket,
+    pub tuning: QuicTuning,
+    pub counters: Arc<ByteCounters>,
+    /// A driver has stopped at [`MAX_TRANSMITS_PER_STEP`].
+    pub has_more_data: bool,
+    buffer: Vec<u8>,
+}
+
+impl Transmitter {
+    pub fn new(socket: Socket, tuning: QuicTuning, counters: Arc<ByteCounters>) -> Self {
+        Self { socket, tuning, counters, has_more_data: false, buffer: Vec::new() }
+    }
+
+    /// Sends one datagram, or drops it if the socket is full.
+    pub fn send_unreliably(
+        &self,
+        destination: SocketAddr,
+        src_ip: Option<IpAddr>,
+        contents: &[u8],
+    ) {
+        let size = contents.len();
+        self.try_send(
+            &Transmit { destination, ecn: None, size, segment_size: None, src_ip },
+            contents,
+        );
+    }
+
+    /// Returns false if the socket is full. Any other error is equivalent to packet loss.
+    fn try_send(&self, transmit: &Transmit, contents: &[u8]) -> bool {
+        let result = self.socket.try_send(&udp::Transmit {
+            destination: transmit.destination,
+            ecn: transmit.ecn.and_then(|ecn| udp::EcnCodepoint::from_bits(ecn as u8)),
+            contents: &contents[..transmit.size],
+            segment_size: transmit.segment_size,
+            src_ip: transmit.src_ip,
+        });
+        if result.is_ok() {
+            self.counters.sent.fetch_add(transmit.size as u64, Relaxed);
+        }
+        !result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
 }
 
-struct Driver {
-    connection: Arc<QuicConnection>,
-    endpoint: Arc<QuicEndpoint>,
-    handle: ConnectionHandle,
-    is_drained: bool,
-    socket_poller: Pin<Box<dyn UdpPoller>>,
-    buffer: Vec<u8>,
-    /// Describes `buffer`, while the socket is not writable.
-    blocked_transmit: Option<Transmit>,
+/// Dropping a driver fails the streams of its connection.
+pub(super) struct Driver {
+    pub connection: Arc<QuicConnection>,
+    /// Until the server's handler has been told of the handshake.
+    handshake_deadline: Option<Instant>,
+    /// What did not fit into the socket's buffer.
+    blocked_transmit: Option<(Transmit, Vec<u8>)>,
     sent_bytes: u64,
     protector: FlightProtector,
     silence: SilenceDetector,
@@ -72,47 +85,77 @@ struct Driver {
     data_frame_count: u64,
 }
 
-fn take_endpoint_events(state: &mut ConnectionState) -> Vec<EndpointEvent> {
-    std::iter::from_fn(|| state.protocol.poll_endpoint_events()).collect()
-}
-
 impl Driver {
-    /// Does all pending work. Returns the next deadline, or `None` when the connection has ended.
-    fn run_step(&mut self, context: &mut Context<'_>) -> Option<Instant> {
-        let connection = self.connection.clone();
-        if self.sent_bytes == 0 {
-            // A server's new connection ids then replace padding, and need no datagram of their own.
-            let events = take_endpoint_events(&mut connection.state.lock());
-            self.forward_events(events);
+    pub fn new(connection: Arc<QuicConnection>) -> Self {
+        let is_server = connection.state.lock().protocol.side().is_server();
+        Self {
+            connection,
+            handshake_deadline: is_server.then(|| Instant::now() + HANDSHAKE_TIMEOUT),
+            blocked_transmit: None,
+            sent_bytes: 0,
+            protector: FlightProtector::default(),
+            silence: SilenceDetector::default(),
+            data_frame_count: 0,
         }
+    }
+
+    /// Does all pending work. Returns the next deadline, or `None` when the connection has ended.
+    /// `handle_event` applies the connection's requests to its endpoint, such as for new ids.
+    pub fn run_step(
+        &mut self,
+        transmitter: &mut Transmitter,
+        handler: Option<&mut Box<dyn ConnectionHandler>>,
+        mut handle_event: impl FnMut(EndpointEvent) -> Option<ConnectionEvent>,
+    ) -> Option<Instant> {
+        let connection = self.connection.clone();
         let mut state = connection.state.lock();
         let now = Instant::now();
-        state.driver_waker = Some(context.waker().clone());
+        state.is_scheduled = false;
         state.protocol.handle_timeout(now);
-        state.dispatch_events(now, self.endpoint.tuning.coalesce_first_request);
+        // A server's first connection ids then replace padding, and need no datagram of their own.
+        while let Some(event) = state.protocol.poll_endpoint_events() {
+            handle_event(event).into_iter().for_each(|reply| state.protocol.handle_event(reply));
+        }
+        state.dispatch_events(now, transmitter.tuning.coalesce_first_request);
+        let has_completed_handshake =
+            self.handshake_deadline.take_if(|_| state.is_established).is_some();
+        if self.handshake_deadline.is_some_and(|deadline| deadline <= now) {
+            state.close_connection();
+        }
         let silence_deadline = self.check_silence(&mut state, now);
         state.hold_deadline.take_if(|deadline| *deadline <= now);
         if state.hold_deadline.is_none() {
-            self.transmit_datagrams(&mut state, context, now);
+            self.transmit_datagrams(&mut state, transmitter, now);
         }
-        self.transmit_redundancy(&mut state, context, now);
+        self.transmit_redundancy(&mut state, transmitter, now);
 
-        let events = take_endpoint_events(&mut state);
         let is_closed = state.error.as_ref().is_some_and(|error| {
             // A server keeps the draining period, so that a late datagram starts nothing new.
-            state.protocol.side().is_client() || *error == ConnectionError::LocallyClosed
+            state.protocol.side().is_client()
+                || *error == ConnectionError::LocallyClosed
+                || state.protocol.is_drained()
         });
         let deadlines = [
             state.protocol.poll_timeout(),
             state.hold_deadline,
             self.protector.get_deadline(),
             silence_deadline,
+            self.handshake_deadline,
+            self.blocked_transmit.as_ref().map(|_| now + FULL_SOCKET_DELAY),
         ];
+        let stream_ids: Vec<_> =
+            std::iter::from_fn(|| handler.as_ref().and_then(|_| state.accept_stream())).collect();
         drop(state);
-        self.forward_events(events);
-        let deadline =
-            deadlines.into_iter().flatten().min().unwrap_or(now + Duration::from_secs(1));
-        (!is_closed && !self.is_drained).then_some(deadline)
+        if let Some(handler) = handler {
+            if has_completed_handshake {
+                handler.handle_handshake();
+            }
+            for id in stream_ids {
+                handler.handle_stream(QuicStream::new(connection.clone(), id));
+            }
+        }
+        let deadline = deadlines.into_iter().flatten().min().unwrap_or(now + MAX_STEP_INTERVAL);
+        (!is_closed).then_some(deadline)
     }
 
     /// Probes and then ends a client's connection that is silent. Returns the next deadline.
@@ -136,58 +179,32 @@ impl Driver {
         }
     }
 
-    /// The caller must not hold the connection's lock.
-    fn forward_events(&mut self, events: Vec<EndpointEvent>) {
-        self.is_drained |= events.iter().any(EndpointEvent::is_drained);
-        if !events.is_empty() {
-            self.endpoint.handle_events(self.handle, events);
-        }
-    }
-
     fn transmit_datagrams(
         &mut self,
         state: &mut ConnectionState,
-        context: &mut Context<'_>,
+        transmitter: &mut Transmitter,
         now: Instant,
     ) {
+        self.blocked_transmit
+            .take_if(|(transmit, contents)| transmitter.try_send(transmit, contents));
         let max_segments =
-            self.endpoint.socket.max_transmit_segments().min(MAX_SEGMENTS_PER_TRANSMIT);
-        for _ in 0..MAX_TRANSMITS_PER_POLL {
-            let transmit = match self.blocked_transmit.take() {
-                Some(transmit) => transmit,
-                None => {
-                    self.buffer.clear();
-                    let transmit =
-                        state.protocol.poll_transmit(now, max_segments, &mut self.buffer);
-                    let Some(transmit) = transmit else { return };
-                    if !self.reserve_bytes(state, transmit.size) {
-                        continue;
-                    }
-                    self.record_flight(state, &transmit, now);
-                    transmit
+            transmitter.socket.get_max_segment_count().min(MAX_SEGMENTS_PER_TRANSMIT);
+        for _ in 0..MAX_TRANSMITS_PER_STEP {
+            if self.blocked_transmit.is_some() {
+                return;
+            }
+            transmitter.buffer.clear();
+            let transmit = state.protocol.poll_transmit(now, max_segments, &mut transmitter.buffer);
+            let Some(transmit) = transmit else { return };
+            if self.reserve_bytes(state, transmit.size) {
+                self.record_flight(state, transmitter, &transmit, now);
+                if !transmitter.try_send(&transmit, &transmitter.buffer) {
+                    self.blocked_transmit = Some((transmit, transmitter.buffer.clone()));
                 }
-            };
-            let result = match self.socket_poller.as_mut().poll_writable(context) {
-                Poll::Pending => {
-                    self.blocked_transmit = Some(transmit);
-                    return;
-                }
-                Poll::Ready(result) => result.and_then(|()| {
-                    self.endpoint.send_transmit(&udp::Transmit {
-                        destination: transmit.destination,
-                        ecn: transmit.ecn.and_then(|ecn| udp::EcnCodepoint::from_bits(ecn as u8)),
-                        contents: &self.buffer[..transmit.size],
-                        segment_size: transmit.segment_size,
-                        src_ip: transmit.src_ip,
-                    })
-                }),
-            };
-            // Any other error is equivalent to packet loss.
-            if result.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
-                self.blocked_transmit = Some(transmit);
             }
         }
-        context.waker().wake_by_ref();
+        transmitter.has_more_data = true;
+        state.wake_driver();
     }
 
     /// Returns whether `byte_count` more bytes are within the amplification limit.
@@ -203,19 +220,25 @@ impl Driver {
     }
 
     /// Adds the datagrams of `transmit` to the current flight, unless they hold no data.
-    fn record_flight(&mut self, state: &ConnectionState, transmit: &Transmit, now: Instant) {
+    fn record_flight(
+        &mut self,
+        state: &ConnectionState,
+        transmitter: &Transmitter,
+        transmit: &Transmit,
+        now: Instant,
+    ) {
         let statistics = state.protocol.stats();
         let data_frame_count = statistics.frame_tx.stream + statistics.frame_tx.crypto;
         let has_data =
             std::mem::replace(&mut self.data_frame_count, data_frame_count) < data_frame_count;
         let path = statistics.path;
         let is_client_hello = !state.is_established && state.protocol.side().is_client();
-        if is_client_hello && !self.endpoint.tuning.protect_client_hello {
+        if is_client_hello && !transmitter.tuning.protect_client_hello {
             return;
         }
         if has_data && path.rtt >= MIN_PROTECTED_RTT {
             let segment_size = transmit.segment_size.unwrap_or(transmit.size);
-            for datagram in self.buffer[..transmit.size].chunks(segment_size) {
+            for datagram in transmitter.buffer[..transmit.size].chunks(segment_size) {
                 self.protector.add_datagram(datagram, now, path.rtt, path.cwnd);
             }
         }
@@ -224,25 +247,25 @@ impl Driver {
     fn transmit_redundancy(
         &mut self,
         state: &mut ConnectionState,
-        context: &mut Context<'_>,
+        transmitter: &mut Transmitter,
         now: Instant,
     ) {
         let rtt = state.is_established.then(|| state.protocol.rtt());
         let is_acknowledged = state.protocol.streams().send_streams() == 0;
         self.protector.cancel_repeat_if_answered(state.receive_time, is_acknowledged);
-        let redundancy = self.protector.take_redundancy(&self.endpoint.tuning, now, rtt);
+        let redundancy = self.protector.take_redundancy(&transmitter.tuning, now, rtt);
         if state.error.is_some() {
             return;
         }
         let (address, local_ip) = (state.protocol.remote_address(), state.protocol.local_ip());
         for datagram in redundancy.datagrams {
             if self.reserve_bytes(state, datagram.len()) {
-                self.endpoint.send_unreliably(address, local_ip, &datagram);
+                transmitter.send_unreliably(address, local_ip, &datagram);
             }
         }
         if redundancy.needs_ping && state.is_established && state.hold_deadline.is_none() {
             state.protocol.ping();
-            self.transmit_datagrams(state, context, now);
+            self.transmit_datagrams(state, transmitter, now);
         }
     }
 }
@@ -250,8 +273,5 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.connection.state.lock().set_error(ConnectionError::LocallyClosed);
-        if !self.is_drained {
-            self.endpoint.handle_events(self.handle, vec![EndpointEvent::drained()]);
-        }
     }
 }

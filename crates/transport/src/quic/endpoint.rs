@@ -1,347 +1,246 @@
-//! One UDP socket: receives datagrams, recovers lost ones and passes them to their connections.
+//! One UDP socket and its connections, run by one task.
+//!
+//! Each round of the loop receives what has arrived, and then runs the driver of every connection
+//! that has received something, has been written to, or has an expired timer. A busy server runs one
+//! round per tick, and nothing else wakes it.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+mod receive;
+
+use std::collections::{BTreeSet, HashMap};
 use std::future::poll_fn;
-use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, Weak};
-use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
-use bytes::BytesMut;
-use parking_lot::Mutex;
-use quinn::AsyncUdpSocket;
-use quinn::udp::{self, RecvMeta};
-use quinn_proto::{
-    ClientConfig, ConnectionHandle, DEFAULT_SUPPORTED_VERSIONS, DatagramEvent, EcnCodepoint,
-    EndpointEvent, FixedLengthConnectionIdParser, Incoming, PartialDecode,
-};
+use quinn_proto::{ClientConfig, ConnectionHandle, EndpointEvent, Incoming};
 
-use super::connection_id::find_endpoint_index;
-use super::driver::drive_connection;
-use super::parity::{ParityDecoder, is_parity};
-use super::{QuicConnection, QuicTuning};
+use super::driver::{Driver, Transmitter};
+use super::inbox::{Inbox, Work};
+use super::parity::ParityDecoder;
+use super::tick::TickController;
+use super::{QuicConnection, QuicStream, QuicTuning, Socket};
 use crate::client::ByteCounters;
 use crate::tls::DEVICE_SERVER_NAME;
 
-const RECEIVE_BATCH_SIZE: usize = 8;
-/// Receiving comes before other tasks, so that a backlog forms in admission control, which orders
-/// it, and not in the socket, where it delays acknowledgements and causes retransmissions.
-const BATCHES_PER_YIELD: usize = 16;
-/// Holds the datagrams that generic receive offload merges into one buffer.
-const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
+/// How long an endpoint without a timer sleeps.
+const MAX_SLEEP: Duration = Duration::from_secs(60);
 
-thread_local! {
-    /// Shared by all endpoints on a thread, because a simulator runs thousands of them.
-    static RECEIVE_BUFFER: RefCell<Vec<u8>> =
-        RefCell::new(vec![0; RECEIVE_BATCH_SIZE * RECEIVE_BUFFER_BYTES]);
+/// A server's side of one connection. It is dropped when the connection has ended.
+pub(crate) trait ConnectionHandler: Send {
+    /// The handshake has succeeded.
+    fn handle_handshake(&mut self);
+    /// The client has opened `stream`.
+    fn handle_stream(&mut self, stream: QuicStream);
 }
-
-type ConnectionHandler = Box<dyn FnOnce(Arc<QuicConnection>) + Send>;
 
 /// What a server does with a connection attempt.
 #[cfg_attr(not(feature = "server"), allow(dead_code))]
 pub(crate) enum Admission {
-    /// Starts the handshake, and passes the connection to the function.
-    Accept(ConnectionHandler),
+    Accept(Box<dyn ConnectionHandler>),
     /// Makes the client prove its address first.
     Retry,
     Refuse,
 }
 
-pub(crate) struct QuicEndpoint {
-    pub(super) socket: Arc<dyn AsyncUdpSocket>,
-    pub(super) tuning: QuicTuning,
-    pub(super) counters: Arc<ByteCounters>,
-    /// All endpoints on this port, by the index in their connection ids.
-    group: OnceLock<Vec<Weak<Self>>>,
-    state: Mutex<EndpointState>,
+/// What only a server's endpoint has.
+pub(crate) struct Listener {
+    pub admit_connection: Box<dyn Fn(&Incoming) -> Admission + Send>,
+    /// The inboxes of all endpoints on this port, by the index in their connection ids.
+    pub inboxes: Arc<[Arc<Inbox>]>,
+    pub endpoint_index: usize,
 }
 
-struct EndpointState {
+/// Dropping an endpoint closes its connections, and tells their peers.
+pub(crate) struct QuicEndpoint {
     protocol: quinn_proto::Endpoint,
-    routes: HashMap<ConnectionHandle, Route>,
+    transmitter: Transmitter,
+    listener: Option<Listener>,
+    inbox: Arc<Inbox>,
+    work: Work,
+    /// By connection handle. quinn reuses handles, so they are dense.
+    routes: Vec<Option<Box<Route>>>,
     /// Routes parity datagrams, which have no connection id.
     handles_by_address: HashMap<SocketAddr, ConnectionHandle>,
-    /// Started after the lock is released: a runtime that is shutting down drops a spawned driver
-    /// at once, and that takes the lock.
-    accepted_connections: Vec<(ConnectionHandle, Arc<QuicConnection>, ConnectionHandler)>,
+    /// The `deadline` of each route.
+    timers: BTreeSet<(Instant, ConnectionHandle)>,
+    tick: TickController,
 }
 
 struct Route {
-    connection: Arc<QuicConnection>,
+    driver: Driver,
+    handler: Option<Box<dyn ConnectionHandler>>,
     initial_address: SocketAddr,
     decoder: ParityDecoder,
+    deadline: Option<Instant>,
+    counted_window: Option<Instant>,
 }
 
 impl QuicEndpoint {
     pub fn new(
         protocol: quinn_proto::Endpoint,
-        socket: Arc<dyn AsyncUdpSocket>,
+        socket: Socket,
         tuning: QuicTuning,
         counters: Arc<ByteCounters>,
-    ) -> Arc<Self> {
-        let state = EndpointState {
+        listener: Option<Listener>,
+    ) -> Self {
+        let inbox = listener.as_ref().map(|it| it.inboxes[it.endpoint_index].clone());
+        Self {
             protocol,
-            routes: HashMap::new(),
+            tick: TickController::new(tuning.max_tick, Instant::now()),
+            transmitter: Transmitter::new(socket, tuning, counters),
+            listener,
+            inbox: inbox.unwrap_or_default(),
+            work: Work::default(),
+            routes: Vec::new(),
             handles_by_address: HashMap::new(),
-            accepted_connections: Vec::new(),
-        };
-        Arc::new(Self {
-            socket,
-            tuning,
-            counters,
-            group: OnceLock::new(),
-            state: Mutex::new(state),
-        })
-    }
-
-    /// Makes `endpoints` pass each datagram to the one whose index its connection id names.
-    #[cfg(feature = "server")]
-    pub fn form_group(endpoints: &[Arc<Self>]) {
-        for endpoint in endpoints {
-            endpoint.group.get_or_init(|| endpoints.iter().map(Arc::downgrade).collect());
+            timers: BTreeSet::new(),
         }
     }
 
-    /// Returns the endpoint that `datagram` belongs to, unless that is this one.
-    fn find_other_owner(&self, datagram: &[u8]) -> Option<Arc<Self>> {
-        let group = self.group.get()?;
-        let owner = &group[find_endpoint_index(datagram, group.len())?];
-        if std::ptr::eq(owner.as_ptr(), self) { None } else { owner.upgrade() }
-    }
-
-    /// Starts a client connection, and one task that runs it and then releases the endpoint.
+    /// Starts a client connection, and a task that runs the endpoint until that has ended.
     pub fn start_connection(
-        self: Arc<Self>,
+        mut self,
         config: ClientConfig,
         address: SocketAddr,
     ) -> io::Result<Arc<QuicConnection>> {
-        let mut state = self.state.lock();
-        let (handle, protocol) = state
-            .protocol
+        let (handle, protocol) = (self.protocol)
             .connect(Instant::now(), config, address, DEVICE_SERVER_NAME)
             .map_err(io::Error::other)?;
-        let connection = state.add_route(handle, QuicConnection::new(protocol, &[]), address);
-        drop(state);
-        let driver = drive_connection(connection.clone(), self.clone(), handle);
+        let connection = self.add_route(handle, protocol, &[], None).driver.connection.clone();
         tokio::spawn(async move {
-            tokio::select! {
-                biased;
-                error = self.receive_datagrams(|_| Admission::Refuse) => {
-                    tracing::debug!(%error, "cannot receive from a UDP socket");
-                }
-                () = driver => {}
+            if let Err(error) = self.run_loop().await {
+                tracing::debug!(%error, "cannot receive from a UDP socket");
             }
         });
         Ok(connection)
     }
 
-    /// Receives until the socket fails. `admit_connection` decides on each connection attempt.
-    pub async fn receive_datagrams(
-        self: &Arc<Self>,
-        admit_connection: impl Fn(&Incoming) -> Admission,
-    ) -> io::Error {
-        let mut batch_count = 0usize;
-        loop {
-            match poll_fn(|context| self.poll_batch(context, &admit_connection)).await {
-                Ok(()) => {
-                    batch_count = batch_count.wrapping_add(1);
-                    if batch_count.is_multiple_of(BATCHES_PER_YIELD) {
-                        tokio::task::yield_now().await;
-                    }
-                }
-                // Some systems report ICMP errors, which anyone can forge.
-                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
-                Err(error) => return error,
+    /// Runs until the socket fails, or a client's connection has ended.
+    pub async fn run_loop(&mut self) -> io::Result<()> {
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        poll_fn(|context| {
+            let Some(deadline) = self.run_round(context)? else { return Poll::Ready(Ok(())) };
+            // An early expiry is harmless, and cheaper than moving the timer in every round.
+            if timer.is_elapsed() || deadline < timer.deadline().into_std() {
+                timer.as_mut().reset(deadline.into());
             }
-        }
-    }
-
-    fn poll_batch(
-        self: &Arc<Self>,
-        context: &mut Context<'_>,
-        admit_connection: &impl Fn(&Incoming) -> Admission,
-    ) -> Poll<io::Result<()>> {
-        RECEIVE_BUFFER.with_borrow_mut(|buffer| {
-            let mut chunks = buffer.chunks_mut(RECEIVE_BUFFER_BYTES);
-            let mut slices: [_; RECEIVE_BATCH_SIZE] =
-                std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-            let mut metadata = [RecvMeta::default(); RECEIVE_BATCH_SIZE];
-            let count = ready!(self.socket.poll_recv(context, &mut slices, &mut metadata))?;
-            let mut state = self.state.lock();
-            let now = Instant::now();
-            let mut foreign_datagrams = Vec::new();
-            for (slice, metadata) in slices.iter().zip(&metadata).take(count) {
-                self.counters.received.fetch_add(metadata.len as u64, Relaxed);
-                for datagram in slice[..metadata.len].chunks(metadata.stride.max(1)) {
-                    if let Some(owner) = self.find_other_owner(datagram) {
-                        foreign_datagrams.push((owner, metadata, datagram));
-                        continue;
-                    }
-                    if !is_parity(datagram) {
-                        self.handle_datagram(&mut state, now, metadata, datagram, admit_connection);
-                        continue;
-                    }
-                    for recovered in state.recover_datagrams(metadata.addr, datagram) {
-                        self.handle_datagram(
-                            &mut state,
-                            now,
-                            metadata,
-                            &recovered,
-                            admit_connection,
-                        );
-                    }
-                }
+            if timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
             }
-            let accepted_connections = std::mem::take(&mut state.accepted_connections);
-            drop(state);
-            for (handle, connection, serve) in accepted_connections {
-                tokio::spawn(drive_connection(connection.clone(), self.clone(), handle));
-                serve(connection);
-            }
-            for (owner, metadata, datagram) in foreign_datagrams {
-                let mut state = owner.state.lock();
-                owner.handle_datagram(&mut state, now, metadata, datagram, admit_connection);
-            }
-            Poll::Ready(Ok(()))
+            Poll::Pending
         })
+        .await
     }
 
-    fn handle_datagram(
-        self: &Arc<Self>,
-        state: &mut EndpointState,
-        now: Instant,
-        metadata: &RecvMeta,
-        datagram: &[u8],
-        admit_connection: &impl Fn(&Incoming) -> Admission,
-    ) {
-        let ecn = metadata.ecn.and_then(|codepoint| EcnCodepoint::from_bits(codepoint as u8));
-        let mut data = BytesMut::from(datagram);
-        let mut buffer = Vec::new();
-        let mut decode_packets = |packets| {
-            state.protocol.handle(now, metadata.addr, metadata.dst_ip, ecn, packets, &mut buffer)
-        };
-        if self.tuning.coalesce_first_request
-            && let Some(length) = measure_server_initial(datagram)
-            && let Some(DatagramEvent::ConnectionEvent(handle, event)) =
-                decode_packets(data.split_to(length))
-            && let Some(route) = state.routes.get(&handle)
+    /// Returns when the next round is due, or `None` if there is none.
+    fn run_round(&mut self, context: &mut Context<'_>) -> io::Result<Option<Instant>> {
+        let start_time = Instant::now();
+        let tick = self.tick.update_tick(start_time);
+        self.transmitter.socket.set_registered(tick.is_none())?;
+        let mut work = std::mem::take(&mut self.work);
+        self.inbox.swap_work(&mut work);
+        for (metadata, datagram) in work.datagrams.drain(..) {
+            self.handle_datagram(start_time, &metadata, &datagram, &mut work.handles);
+        }
+        let mut has_more_work = self.receive_datagrams(context, &mut work.handles)?;
+
+        let now = Instant::now();
+        while let Some(&(deadline, handle)) = self.timers.first()
+            && deadline <= now
         {
-            route.connection.receive_without_acknowledgement(event, now);
-        }
-        let response = match decode_packets(data) {
-            None => None,
-            Some(DatagramEvent::Response(response)) => Some(response),
-            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                if let Some(route) = state.routes.get_mut(&handle)
-                    && route.connection.receive_datagram(event, datagram, now)
-                {
-                    route.decoder.add_datagram(datagram);
-                }
-                None
+            self.timers.pop_first();
+            if let Some(route) = &mut self.routes[handle.0] {
+                route.deadline = None;
             }
-            Some(DatagramEvent::NewConnection(incoming)) => match admit_connection(&incoming) {
-                Admission::Refuse => Some(state.protocol.refuse(incoming, &mut buffer)),
-                Admission::Retry => Some(match state.protocol.retry(incoming, &mut buffer) {
-                    Ok(response) => response,
-                    Err(error) => state.protocol.refuse(error.into_incoming(), &mut buffer),
-                }),
-                Admission::Accept(serve) => {
-                    match state.protocol.accept(incoming, now, &mut buffer, None) {
-                        Ok((handle, protocol)) => {
-                            let connection = QuicConnection::new(protocol, datagram);
-                            let connection = state.add_route(handle, connection, metadata.addr);
-                            if let Some(route) = state.routes.get_mut(&handle) {
-                                route.decoder.add_datagram(datagram);
-                            }
-                            state.accepted_connections.push((handle, connection, serve));
-                            None
-                        }
-                        Err(error) => error.response,
-                    }
-                }
-            },
+            work.handles.push(handle);
+        }
+        work.handles.sort_unstable();
+        work.handles.dedup();
+        for handle in work.handles.drain(..) {
+            self.run_driver(handle);
+        }
+        self.work = work;
+
+        if self.listener.is_none() && self.timers.is_empty() {
+            return Ok(None);
+        }
+        has_more_work |= std::mem::take(&mut self.transmitter.has_more_data);
+        if has_more_work {
+            context.waker().wake_by_ref();
+        }
+        Ok(Some(match tick {
+            Some(tick) => start_time + tick,
+            None => {
+                self.inbox.register_waker(context.waker());
+                self.timers.first().map_or(now + MAX_SLEEP, |(deadline, _)| *deadline)
+            }
+        }))
+    }
+
+    fn run_driver(&mut self, handle: ConnectionHandle) {
+        // The inbox may name a connection that has ended since.
+        let Some(Some(route)) = self.routes.get_mut(handle.0) else { return };
+        let mut is_drained = false;
+        let handle_event = |event: EndpointEvent| {
+            is_drained |= event.is_drained();
+            self.protocol.handle_event(handle, event)
         };
-        if let Some(response) = response {
-            self.send_unreliably(response.destination, response.src_ip, &buffer[..response.size]);
-        }
-    }
-
-    /// Sends one datagram, or drops it if the socket is full.
-    pub(super) fn send_unreliably(
-        &self,
-        destination: SocketAddr,
-        src_ip: Option<IpAddr>,
-        contents: &[u8],
-    ) {
-        let transmit =
-            udp::Transmit { destination, ecn: None, contents, segment_size: None, src_ip };
-        let _ = self.send_transmit(&transmit);
-    }
-
-    pub(super) fn send_transmit(&self, transmit: &udp::Transmit<'_>) -> io::Result<()> {
-        self.socket.try_send(transmit)?;
-        self.counters.sent.fetch_add(transmit.contents.len() as u64, Relaxed);
-        Ok(())
-    }
-
-    /// Applies the requests of a connection, such as for new connection ids.
-    pub(super) fn handle_events(&self, handle: ConnectionHandle, events: Vec<EndpointEvent>) {
-        let mut state = self.state.lock();
-        for event in events {
-            let is_drained = event.is_drained();
-            if let Some(reply) = state.protocol.handle_event(handle, event)
-                && let Some(route) = state.routes.get(&handle)
-            {
-                route.connection.receive_event(reply);
+        let deadline =
+            route.driver.run_step(&mut self.transmitter, route.handler.as_mut(), handle_event);
+        let deadline = deadline.filter(|_| !is_drained);
+        if deadline != route.deadline {
+            if let Some(previous_deadline) = std::mem::replace(&mut route.deadline, deadline) {
+                self.timers.remove(&(previous_deadline, handle));
             }
-            if is_drained
-                && let Some(route) = state.routes.remove(&handle)
-                && state.handles_by_address.get(&route.initial_address) == Some(&handle)
-            {
-                state.handles_by_address.remove(&route.initial_address);
+            self.timers.extend(deadline.map(|deadline| (deadline, handle)));
+        }
+        if deadline.is_none() {
+            if self.handles_by_address.get(&route.initial_address) == Some(&handle) {
+                self.handles_by_address.remove(&route.initial_address);
+            }
+            self.routes[handle.0] = None;
+            if !is_drained {
+                self.protocol.handle_event(handle, EndpointEvent::drained());
             }
         }
     }
 
-    /// Closes every connection. Their drivers then end without a draining period.
-    #[cfg(feature = "server")]
-    pub fn close_connections(&self) {
-        self.state.lock().routes.values().for_each(|route| route.connection.close());
-    }
-}
-
-/// Returns the length of the Initial packet in `datagram`, if it is addressed to a client, which
-/// has an empty connection id, and other packets follow it.
-fn measure_server_initial(datagram: &[u8]) -> Option<usize> {
-    // A long header of type Initial, the version, and the length of the destination's id.
-    let [0xC0..=0xCF, _, _, _, _, 0, ..] = datagram else { return None };
-    let parser = FixedLengthConnectionIdParser::new(0);
-    let (_, rest) =
-        PartialDecode::new(datagram.into(), &parser, DEFAULT_SUPPORTED_VERSIONS, false).ok()?;
-    Some(datagram.len() - rest?.len())
-}
-
-impl EndpointState {
+    /// `first_datagram` is the one that made a server accept the connection, and empty on a client.
     fn add_route(
         &mut self,
         handle: ConnectionHandle,
-        connection: Arc<QuicConnection>,
-        initial_address: SocketAddr,
-    ) -> Arc<QuicConnection> {
-        let decoder = ParityDecoder::default();
-        self.routes
-            .insert(handle, Route { connection: connection.clone(), initial_address, decoder });
+        protocol: quinn_proto::Connection,
+        first_datagram: &[u8],
+        handler: Option<Box<dyn ConnectionHandler>>,
+    ) -> &mut Route {
+        let initial_address = protocol.remote_address();
+        let connection = QuicConnection::new(protocol, first_datagram, self.inbox.clone(), handle);
+        let route = Route {
+            driver: Driver::new(connection),
+            handler,
+            initial_address,
+            decoder: ParityDecoder::default(),
+            deadline: Some(Instant::now()),
+            counted_window: None,
+        };
+        self.timers.extend(route.deadline.map(|deadline| (deadline, handle)));
         self.handles_by_address.insert(initial_address, handle);
-        connection
+        self.routes.resize_with(self.routes.len().max(handle.0 + 1), || None);
+        self.routes[handle.0].insert(Box::new(route))
     }
+}
 
-    fn recover_datagrams(&mut self, address: SocketAddr, parity: &[u8]) -> Vec<bytes::Bytes> {
-        let route =
-            self.handles_by_address.get(&address).and_then(|handle| self.routes.get_mut(handle));
-        route.map(|route| route.decoder.recover_datagrams(parity)).unwrap_or_default()
+impl Drop for QuicEndpoint {
+    fn drop(&mut self) {
+        for index in 0..self.routes.len() {
+            if let Some(route) = &mut self.routes[index] {
+                route.handler = None;
+                route.driver.connection.close();
+                self.run_driver(ConnectionHandle(index));
+            }
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! request shares the datagram of its second handshake flight; each flight is followed by parity
 //! datagrams; and data that overtakes the end of the handshake is kept, not dropped.
 //!
-//! Lock order: an endpoint's state, then a connection's state.
+//! Lock order: a connection's state, then its endpoint's inbox.
 
 mod congestion;
 mod connection;
@@ -13,20 +13,24 @@ mod driver;
 mod endpoint;
 mod flight;
 mod galois;
+mod inbox;
 mod parity;
 mod silence;
+mod socket;
 mod stream;
+mod tick;
 mod tuning;
 
 pub(crate) use connection::QuicConnection;
 #[cfg(feature = "server")]
 pub(crate) use connection_id::RoutedIdGenerator;
-#[cfg(feature = "server")]
-pub(crate) use endpoint::Admission;
 pub(crate) use endpoint::QuicEndpoint;
+#[cfg(feature = "server")]
+pub(crate) use endpoint::{Admission, ConnectionHandler, Listener};
+pub(crate) use socket::Socket;
 pub(crate) use stream::{QuicStream, StreamInput};
 pub use tuning::QuicTuning;
-pub(crate) use tuning::{Side, bind_udp_socket, build_endpoint_config};
+pub(crate) use tuning::{Side, build_endpoint_config};
 
 // The first byte of a request stream is a set of these flags.
 /// The reply is sent after those of other streams.

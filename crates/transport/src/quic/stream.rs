@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use quinn_proto::{Dir, ReadError, StreamId, WriteError};
+use quinn_proto::{ReadError, StreamId, WriteError};
 
 use super::QuicConnection;
-use super::connection::{ConnectionState, StreamState};
+use super::connection::ConnectionState;
 
 /// One read returns at most about this much.
 const MAX_READ_BYTES: usize = 256 << 10;
@@ -33,33 +33,24 @@ pub(crate) enum StreamInput {
 impl QuicStream {
     /// Opens a stream, as soon as the peer's limit on concurrent streams allows.
     pub async fn open(connection: Arc<QuicConnection>) -> io::Result<Self> {
-        Self::register_stream(connection, |state| state.protocol.streams().open(Dir::Bi)).await
+        let id = connection.wait_until(ConnectionState::open_stream).await;
+        Ok(Self::new(connection, id.map_err(io::Error::other)?))
     }
 
-    /// Waits for the peer to open a stream.
-    #[cfg(feature = "server")]
-    pub async fn accept(connection: Arc<QuicConnection>) -> io::Result<Self> {
-        Self::register_stream(connection, |state| state.protocol.streams().accept(Dir::Bi)).await
-    }
-
-    async fn register_stream(
-        connection: Arc<QuicConnection>,
-        get_id: impl Fn(&mut ConnectionState) -> Option<StreamId>,
-    ) -> io::Result<Self> {
-        let register_id = |state: &mut ConnectionState| {
-            let id = get_id(state)?;
-            let is_stopped = matches!(state.protocol.send_stream(id).stopped(), Ok(Some(_)));
-            state.streams.insert(id, StreamState { is_stopped, ..StreamState::default() });
-            Some(id)
-        };
-        let id = connection.wait_until(register_id).await.map_err(io::Error::other)?;
-        Ok(Self {
+    /// `id` must be registered in `connection`.
+    pub(super) fn new(connection: Arc<QuicConnection>, id: StreamId) -> Self {
+        Self {
             connection,
             id,
             is_finished: false,
             has_reached_end: false,
             has_reported_acknowledgement: false,
-        })
+        }
+    }
+
+    #[cfg(feature = "server")]
+    pub fn get_connection(&self) -> &QuicConnection {
+        &self.connection
     }
 
     /// Makes this stream's data wait for that of all other streams.

@@ -1,11 +1,8 @@
 //! QUIC parameters. journal/lossy-links.md has the measurement behind each default.
 
-use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn::{AsyncUdpSocket, Runtime};
 use quinn_proto::congestion::{ControllerFactory, CubicConfig};
 use quinn_proto::{
     AckFrequencyConfig, ConnectionIdGenerator, EndpointConfig, TransportConfig, VarInt,
@@ -24,7 +21,6 @@ pub(super) const MAX_ACK_DELAY: Duration = Duration::from_millis(60);
 const ACK_ELICITING_THRESHOLD: u32 = 3;
 const MAX_CONCURRENT_STREAMS: u32 = 64;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Side {
@@ -60,6 +56,9 @@ pub struct QuicTuning {
     /// The round-trip time assumed before the first sample. A handshake is retransmitted after
     /// three times this.
     pub initial_rtt: Duration,
+    /// How long a server with hundreds of active connections collects datagrams and replies, in
+    /// order to handle them together (journal/quic-loop.md).
+    pub max_tick: Duration,
 }
 
 impl Default for QuicTuning {
@@ -75,6 +74,7 @@ impl Default for QuicTuning {
             client_window_bytes: 24_000,
             server_window_bytes: 64_000,
             initial_rtt: Duration::from_millis(333),
+            max_tick: Duration::from_millis(8),
         }
     }
 }
@@ -123,23 +123,4 @@ pub(crate) fn build_endpoint_config<G: ConnectionIdGenerator + 'static>(
     config.grease_quic_bit(false);
     config.cid_generator(move || Box::new(create_id_generator()));
     config
-}
-
-/// Binds a socket on the current tokio runtime. With `share_port`, the kernel distributes clients
-/// over all sockets that are bound to `address`.
-pub(crate) fn bind_udp_socket(
-    address: SocketAddr,
-    share_port: bool,
-) -> io::Result<Arc<dyn AsyncUdpSocket>> {
-    let domain = socket2::Domain::for_address(address);
-    let socket = socket2::Socket::new(domain, socket2::Type::DGRAM, None)?;
-    if share_port {
-        #[cfg(target_os = "linux")]
-        socket.set_reuse_port(true)?;
-    }
-    // The system may limit or refuse the size, which only reduces throughput.
-    let _ = socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES);
-    let _ = socket.set_send_buffer_size(SOCKET_BUFFER_BYTES);
-    socket.bind(&address.into())?;
-    quinn::TokioRuntime.wrap_udp_socket(socket.into())
 }

@@ -24,12 +24,14 @@ pub use request::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
 
 use crate::QuicTuning;
 use crate::keys::{DEVICE_SERVER_FILE, load_certified_key, read_key_file};
-use crate::quic::bind_udp_socket;
+use crate::quic::Socket;
 use crate::tls::build_crypto_provider;
 
 /// With port 0, how often to look for a port that is free for both TCP and UDP.
 const MAX_BIND_ATTEMPTS: usize = 32;
 const MAX_DEFAULT_SOCKET_COUNT: usize = 16;
+/// QUIC takes a quarter of a busy node's CPU at most, and fewer sockets make larger batches.
+const CORES_PER_SOCKET: usize = 4;
 
 /// Settings of a [`DeviceServer`].
 #[derive(Clone, Debug)]
@@ -42,7 +44,7 @@ pub struct DeviceServerConfig {
     pub key_directory: PathBuf,
     /// Presented over HTTPS to every client that does not ask for the cluster's fixed server name.
     pub browser_certificate: Option<BrowserCertificate>,
-    /// UDP sockets that share the port, each with a receiving task. Always 1 except on Linux.
+    /// UDP sockets that share the port, each with a task for its connections. Always 1 except on Linux.
     pub socket_count: usize,
     /// The most connections, for each of the two protocols.
     pub max_connections: usize,
@@ -63,11 +65,16 @@ impl DeviceServerConfig {
             node_id: 0,
             key_directory: key_directory.into(),
             browser_certificate: None,
-            socket_count: core_count.min(MAX_DEFAULT_SOCKET_COUNT),
+            socket_count: core_count.div_ceil(CORES_PER_SOCKET).min(MAX_DEFAULT_SOCKET_COUNT),
             max_connections: 65_536,
             max_handshakes: 8192,
             max_request_bytes: 512 << 20,
-            tuning: QuicTuning::default(),
+            tuning: QuicTuning {
+                max_tick: std::time::Duration::from_millis(
+                    std::env::var("TICK").map_or(8, |t| t.parse().unwrap()),
+                ),
+                ..QuicTuning::default()
+            }, // TEMP
         }
     }
 }
@@ -105,7 +112,7 @@ impl DeviceServer {
             format!("{} {local_address} {}", config.node_id, read_key_file(&identity_path)?);
         let quic_server = quic::QuicServer::new(&config, quic_tls, &reset_secret, service.clone())?;
         for endpoint in quic_server.create_endpoints(sockets) {
-            tasks.spawn(quic_server.clone().serve_endpoint(endpoint));
+            tasks.spawn(quic::serve_endpoint(endpoint));
         }
         if let Some(browser_key) = &browser_key {
             tasks.spawn(browser_key.clone().reload_periodically());
@@ -122,9 +129,7 @@ impl DeviceServer {
 }
 
 /// Binds TCP first: that fails if another server has the port, while shared UDP sockets would not.
-async fn bind_sockets(
-    config: &DeviceServerConfig,
-) -> io::Result<(TcpListener, Vec<Arc<dyn quinn::AsyncUdpSocket>>)> {
+async fn bind_sockets(config: &DeviceServerConfig) -> io::Result<(TcpListener, Vec<Socket>)> {
     let socket_count = if cfg!(target_os = "linux") { config.socket_count.max(1) } else { 1 };
     let mut remaining_attempts =
         if config.listen_address.port() == 0 { MAX_BIND_ATTEMPTS } else { 1 };
@@ -132,7 +137,7 @@ async fn bind_sockets(
         let listener = TcpListener::bind(config.listen_address).await?;
         let address = listener.local_addr()?;
         remaining_attempts -= 1;
-        match (0..socket_count).map(|_| bind_udp_socket(address, socket_count > 1)).collect() {
+        match (0..socket_count).map(|_| Socket::bind(address, socket_count > 1)).collect() {
             Ok(sockets) => return Ok((listener, sockets)),
             Err(error) if remaining_attempts == 0 => return Err(error),
             Err(_) => {}

@@ -9,7 +9,6 @@ use std::time::Duration;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use lazypage_core::{Result, bail};
-use quinn::AsyncUdpSocket;
 use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::{Incoming, ServerConfig};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -22,11 +21,10 @@ use super::session::Session;
 use super::{DeviceServerConfig, FrameSink, RequestContext};
 use crate::QuicTuning;
 use crate::quic::{
-    Admission, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, QuicConnection, QuicEndpoint, QuicStream,
-    RoutedIdGenerator, Side, StreamInput, build_endpoint_config, get_alpn,
+    Admission, ConnectionHandler, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, Listener, QuicEndpoint,
+    QuicStream, RoutedIdGenerator, Side, Socket, StreamInput, build_endpoint_config, get_alpn,
 };
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const REMEMBERED_REFUSAL_COUNT: usize = 4096;
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -43,14 +41,6 @@ pub(super) struct QuicServer {
     refused_ids: Vec<AtomicU64>,
     hasher: RandomState,
     service: Arc<RequestService>,
-}
-
-struct CloseGuard(Arc<QuicEndpoint>);
-
-impl Drop for CloseGuard {
-    fn drop(&mut self) {
-        self.0.close_connections();
-    }
 }
 
 impl QuicServer {
@@ -81,31 +71,24 @@ impl QuicServer {
     }
 
     /// Returns an endpoint for each of `sockets`, which share a port.
-    pub fn create_endpoints(
-        &self,
-        sockets: Vec<Arc<dyn AsyncUdpSocket>>,
-    ) -> Vec<Arc<QuicEndpoint>> {
+    pub fn create_endpoints(self: &Arc<Self>, sockets: Vec<Socket>) -> Vec<QuicEndpoint> {
         let endpoint_count = sockets.len();
+        let inboxes: Arc<[_]> = sockets.iter().map(|_| Arc::default()).collect();
         let create_endpoint = |(endpoint_index, socket)| {
             let mut config =
                 build_endpoint_config(move || RoutedIdGenerator { endpoint_index, endpoint_count });
             config.reset_key(self.reset_key.clone()).min_reset_interval(Duration::from_millis(1));
             let server_config = Some(self.server_config.clone());
             let protocol = quinn_proto::Endpoint::new(config.into(), server_config, false, None);
-            QuicEndpoint::new(protocol, socket, self.tuning.clone(), Arc::default())
+            let server = self.clone();
+            let listener = Listener {
+                admit_connection: Box::new(move |incoming| server.admit_connection(incoming)),
+                inboxes: inboxes.clone(),
+                endpoint_index,
+            };
+            QuicEndpoint::new(protocol, socket, self.tuning.clone(), Arc::default(), Some(listener))
         };
-        let endpoints: Vec<_> = sockets.into_iter().enumerate().map(create_endpoint).collect();
-        QuicEndpoint::form_group(&endpoints);
-        endpoints
-    }
-
-    pub async fn serve_endpoint(self: Arc<Self>, endpoint: Arc<QuicEndpoint>) {
-        let guard = CloseGuard(endpoint);
-        loop {
-            let error = guard.0.receive_datagrams(|incoming| self.admit_connection(incoming)).await;
-            tracing::warn!(%error, "cannot receive from the UDP socket");
-            tokio::time::sleep(SOCKET_RETRY_DELAY).await;
-        }
+        sockets.into_iter().enumerate().map(create_endpoint).collect()
     }
 
     fn admit_connection(&self, incoming: &Incoming) -> Admission {
@@ -125,33 +108,42 @@ impl QuicServer {
         else {
             return Admission::Refuse;
         };
-        let service = self.service.clone();
-        Admission::Accept(Box::new(move |connection| {
-            tokio::spawn(async move {
-                serve_connection(connection, handshake_permit, service).await;
-                drop(connection_permit);
-            });
+        Admission::Accept(Box::new(ServedConnection {
+            service: self.service.clone(),
+            session: Arc::default(),
+            handshake_permit: Some(handshake_permit),
+            _connection_permit: connection_permit,
         }))
     }
 }
 
-async fn serve_connection(
-    connection: Arc<QuicConnection>,
-    handshake_permit: OwnedSemaphorePermit,
-    service: Arc<RequestService>,
-) {
-    if timeout(HANDSHAKE_TIMEOUT, connection.wait_for_handshake()).await.is_err() {
-        connection.close();
+pub(super) async fn serve_endpoint(mut endpoint: QuicEndpoint) {
+    while let Err(error) = endpoint.run_loop().await {
+        tracing::warn!(%error, "cannot receive from the UDP socket");
+        tokio::time::sleep(SOCKET_RETRY_DELAY).await;
     }
-    drop(handshake_permit);
-    let session = Arc::<Session>::default();
-    while let Ok(stream) = QuicStream::accept(connection.clone()).await {
+}
+
+struct ServedConnection {
+    service: Arc<RequestService>,
+    session: Arc<Session>,
+    handshake_permit: Option<OwnedSemaphorePermit>,
+    _connection_permit: OwnedSemaphorePermit,
+}
+
+impl ConnectionHandler for ServedConnection {
+    fn handle_handshake(&mut self) {
+        self.handshake_permit.take();
+    }
+
+    fn handle_stream(&mut self, stream: QuicStream) {
+        let connection = stream.get_connection();
         let context = RequestContext {
             remote_address: connection.get_remote_address(),
-            is_first_request: !session.is_served(),
+            is_first_request: !self.session.is_served(),
             rtt: Some(connection.get_rtt()),
         };
-        tokio::spawn(serve_stream(stream, context, session.clone(), service.clone()));
+        tokio::spawn(serve_stream(stream, context, self.session.clone(), self.service.clone()));
     }
 }
 
