@@ -1,11 +1,9 @@
 //! Answers a [`Prefetch`]: revalidates the device's pages, then sends those that it needs.
 
-mod decompressed;
 mod sender;
 
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{
     Error, PageIndex, PageSet, Result,
     script::Script,
@@ -24,9 +22,6 @@ use crate::{
 const MAX_VERSION_LOOKUPS: u64 = 4096;
 /// Held pages that are read ahead of the scripts on a cold cache.
 const MAX_PREDICTED_PAGES: usize = 256;
-/// Uncompressed bytes of one read of listed pages.
-const READ_BATCH_BYTES: usize = 1 << 20;
-const READS_IN_FLIGHT: usize = 4;
 /// The CPU time of a script, in addition to what it earns by reading pages. The device fetches the
 /// rest of its pages on demand.
 const MAX_CPU_TIME: Duration = Duration::from_secs(1);
@@ -51,11 +46,10 @@ pub async fn send_prefetch(
     sink.send_frame(&Frame::Revalidated { changed }).await?;
 
     let byte_limit = byte_limit.map_or(usize::MAX, |limit| limit as usize);
-    let mut sender = PageSender { context, info, bases: &bases, byte_limit, sent_bytes: 0 };
+    let mut sender = PageSender { context, view, bases: &bases, byte_limit, sent_bytes: 0 };
     pages.remove_range(info.page_count..);
     pages.0 -= &known_pages.0;
-    let mut is_complete =
-        send_listed_pages(context, view, &Vec::from_iter(pages.iter()), &mut sender).await?;
+    let mut is_complete = sender.send_pages(&Vec::from_iter(pages.iter())).await?;
 
     if is_complete && !(prelude.is_empty() && scripts.is_empty()) {
         known_pages.0 |= pages.0;
@@ -81,7 +75,7 @@ pub async fn send_prefetch(
         .await?;
         let indexes = session.replace_trace(None).map_or(Vec::new(), |trace| trace.indexes);
         drop(session);
-        is_complete &= send_listed_pages(context, view, &indexes, &mut sender).await?;
+        is_complete &= sender.send_pages(&indexes).await?;
         for (index, error) in failures {
             sink.send_frame(&Frame::ScriptFailed { index, error }).await?;
         }
@@ -141,30 +135,4 @@ async fn find_changed(view: &SnapshotView, held: &HeldPages) -> Result<HeldPages
         valid = pages.filter(|(_, version)| *version <= held.lsn).map(|(index, _)| index).collect();
     }
     Ok(HeldPages { lsn: held.lsn, pages: PageSet(&held.pages.0 - valid.0) })
-}
-
-/// Returns false if the byte limit left some pages out.
-async fn send_listed_pages(
-    context: &Context<'_>,
-    view: &SnapshotView,
-    indexes: &[PageIndex],
-    sender: &mut PageSender<'_>,
-) -> Result<bool> {
-    let page_bytes = view.get_info().page_size.as_usize();
-    let mut memory = context.memory.create_portion();
-    memory.add_bytes((indexes.len() * page_bytes).min(READ_BATCH_BYTES * READS_IN_FLIGHT))?;
-    let batch_length = READ_BATCH_BYTES / page_bytes;
-    let batches: Vec<_> = (indexes.chunks(batch_length))
-        .map(|batch| async move {
-            let pages = view.read_pages(batch).await?;
-            Result::<Vec<_>>::Ok(batch.iter().copied().zip(pages).collect())
-        })
-        .collect();
-    let mut batches = futures::stream::iter(batches).buffered(READS_IN_FLIGHT);
-    while let Some(batch) = batches.try_next().await? {
-        if !sender.send_pages(batch).await? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }
