@@ -13,7 +13,7 @@ use lazypage_shard::SnapshotView;
 pub use super::outbox::send_outcomes;
 use super::{
     Context,
-    outbox::{decide_writes, load_write},
+    outbox::{commit_without_recording, decide_writes, load_write},
     recording::{RecordingBase, Recordings, record_writes},
     write::Writer,
 };
@@ -40,7 +40,7 @@ pub async fn run_exchange(
         record_indexes,
         record_lsn,
         record_prelude,
-        ..
+        record_equivalent_lsn,
     } = exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
@@ -61,13 +61,21 @@ pub async fn run_exchange(
         for write in writes {
             loaded_writes.push(load_write(&writer, write).await);
         }
-        if !record_indexes.is_empty() {
+        if let ([write], [0], Some(lsn)) =
+            (&loaded_writes[..], &record_indexes[..], record_equivalent_lsn)
+            && record_prelude.iter().all(|(undecided, _)| undecided.is_none())
+            && let Some(decision) =
+                commit_without_recording(&writer, write, lsn, ticket).await.transpose()
+        {
+            decisions.push((write.reference.id, decision));
+            loaded_writes.clear();
+        } else if !record_indexes.is_empty() {
             let is_known = known_snapshot.is_some_and(|known| known.lsn == record_lsn);
             let base = RecordingBase { lsn: record_lsn, is_known, prelude: record_prelude };
             let record = record_writes(&writer, &mut loaded_writes, &record_indexes, base);
             recordings = Box::pin(record).await?;
         }
-        decisions = decide_writes(context, &writer, loaded_writes, ticket).await;
+        decisions.extend(decide_writes(context, &writer, loaded_writes, ticket).await);
         has_refusal = (decisions.iter().flat_map(|(_, decision)| decision))
             .any(|decision| matches!(decision.outcome, Outcome::Refused(_)));
         if let Some((ticket, reserve)) = reservation {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::ready};
 use lazypage_core::{
-    Digest, Error, ErrorKind, Outcome, Result, TransactionId,
+    Digest, Error, ErrorKind, Lsn, Outcome, Result, TransactionId,
     wire::{Frame, Write, WriteBody, WriteRef},
 };
 use lazypage_sequencer::{Disposition, TicketUse, rules::check_predecessor};
@@ -53,6 +53,28 @@ pub async fn load_write(writer: &Writer<'_>, write: Write) -> LoadedWrite {
         }
     };
     LoadedWrite { reference, digest, after, requires, intent, value_digests }
+}
+
+/// Runs a `checked` write once, without expectations, if the head is the snapshot `lsn` that its
+/// device saw. Returns `None` unless it succeeds; then it has to be recorded after all.
+pub async fn commit_without_recording(
+    writer: &Writer<'_>,
+    write: &LoadedWrite,
+    lsn: Lsn,
+    ticket: Option<u64>,
+) -> Result<Option<Decision>> {
+    if writer.sequencer.get_head().snapshot.id.lsn != lsn || !write.value_digests.is_empty() {
+        return Ok(None);
+    }
+    for earlier in write.after.iter().chain(&write.requires) {
+        if writer.wait_for_predecessor(*earlier).await? != Disposition::Success {
+            return Ok(None);
+        }
+    }
+    let ticket = ticket.map(|ticket| TicketUse { ticket, ends_reservation: true });
+    let decision =
+        writer.try_decide_write(write.reference, write.digest, &write.intent, ticket, Some(lsn));
+    Ok(decision.await?.filter(|decision| !matches!(decision.outcome, Outcome::Refused(_))))
 }
 
 /// Decides `writes` in order, without waiting for the log between them. Returns the decisions whose

@@ -41,24 +41,29 @@ const MIGRATION_SANDBOX: Sandbox = Sandbox {
 };
 
 impl Writer<'_> {
-    /// Returns `Decided` or `Superseded`. After an error the write is undecided.
+    /// Returns `Decided`, `Superseded` or `NeedsRecording`. After an error the write is undecided.
     pub(super) async fn submit_script(
         &self,
         submission: Submission,
         script: Arc<Script>,
         base_lsn: Lsn,
+        required_lsn: Option<Lsn>,
     ) -> Result<Verdict> {
         let access = self.context.claims.access;
         let is_migration = access == Access::Admin && submission.ticket.is_some();
         let options = RunOptions {
             deny_ddl: access < Access::Write,
+            skip_row_guards: required_lsn.is_some(),
             table_permissions: self.context.claims.tables.as_deref().cloned(),
             sandbox: is_migration.then_some(MIGRATION_SANDBOX),
             ..RunMode::Verify.into()
         };
-        let run = Arc::new(ScriptRun { script, options, base_lsn });
+        let run = Arc::new(ScriptRun { script, options, base_lsn, required_lsn });
         if let Some(verdict) = self.submit_inline(&submission, &run).await? {
             return Ok(verdict);
+        }
+        if required_lsn.is_some() {
+            return Ok(Verdict::NeedsRecording);
         }
         Box::pin(self.submit_long_script(submission, &run, is_migration)).await
     }

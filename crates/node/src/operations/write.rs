@@ -83,6 +83,20 @@ impl<'a> Writer<'a> {
         intent: &Intent,
         ticket: Option<TicketUse>,
     ) -> Result<Decision> {
+        let decision = self.try_decide_write(reference, digest, intent, ticket, None).await?;
+        Ok(decision.expect("only a write with a required LSN needs a recording"))
+    }
+
+    /// Like [`Self::decide_write`]. With `required_lsn`, `intent` is a `checked` script without
+    /// expectations, and the result is `None` unless it can run inline on that snapshot.
+    pub async fn try_decide_write(
+        &self,
+        reference: WriteRef,
+        digest: Digest,
+        intent: &Intent,
+        ticket: Option<TicketUse>,
+        required_lsn: Option<Lsn>,
+    ) -> Result<Option<Decision>> {
         let Context { node, shard, claims, .. } = self.context;
         let reference = match intent {
             Intent::Script { script, .. } => {
@@ -96,7 +110,8 @@ impl<'a> Writer<'a> {
             let head = shard.get_head(self.volume_id)?;
             let lookup = shard.find_outcome(self.volume_id, reference).await?;
             if let Some(record) = lookup.record {
-                return Ok(answer_duplicate(self.context.redact_record(record), digest).into());
+                let outcome = answer_duplicate(self.context.redact_record(record), digest);
+                return Ok(Some(outcome.into()));
             }
             let submission = Submission {
                 transaction_id: reference.id,
@@ -108,10 +123,14 @@ impl<'a> Writer<'a> {
             };
             let verdict = match intent {
                 _ if let Err(error) = self.check_version(head, intent) => {
+                    if required_lsn.is_some() {
+                        // The recording fills in a missing version.
+                        return Ok(None);
+                    }
                     self.submit_action(submission, Action::Refuse(error)).await
                 }
                 Intent::Script { script, base_lsn } => {
-                    self.submit_script(submission, script.clone(), *base_lsn).await
+                    self.submit_script(submission, script.clone(), *base_lsn, required_lsn).await
                 }
                 Intent::Refused(error) => {
                     self.submit_action(submission, Action::Refuse(error.clone())).await
@@ -124,7 +143,7 @@ impl<'a> Writer<'a> {
                         Ok(None) => continue,
                         Err(error) if is_final_refusal(error.kind) => Action::Refuse(error),
                         Err(error) if error.kind == ErrorKind::StaleSnapshot => {
-                            return Ok(Outcome::Refused(error).into());
+                            return Ok(Some(Outcome::Refused(error).into()));
                         }
                         Err(error) => return Err(error),
                     };
@@ -132,7 +151,8 @@ impl<'a> Writer<'a> {
                 }
             };
             match verdict? {
-                Verdict::Decided(decision) => return Ok(decision),
+                Verdict::Decided(decision) => return Ok(Some(decision)),
+                Verdict::NeedsRecording => return Ok(None),
                 Verdict::Superseded { outcome_count } => {
                     self.wait_until_applied(outcome_count).await?;
                     self.check_sequencer_is_current()?;

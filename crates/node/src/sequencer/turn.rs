@@ -48,6 +48,8 @@ pub struct ScriptRun {
     pub options: RunOptions,
     /// At or below the snapshot on which the script's expectations were recorded.
     pub base_lsn: Lsn,
+    /// The script has no expectations yet, and so may run only on this snapshot.
+    pub required_lsn: Option<Lsn>,
 }
 
 /// What a write does once it has the turn.
@@ -82,6 +84,8 @@ pub enum Verdict {
     },
     /// The inline run has no result. It took this long.
     Interrupted(Interruption, Duration),
+    /// The head is not the `required_lsn` of the script, or the script needs a worker.
+    NeedsRecording,
     /// The answer to [`Action::TakeTurn`].
     Turn(Turn),
 }
@@ -122,7 +126,8 @@ impl Turn {
                 }
             }
         };
-        self.will_return = matches!(verdict, Ok(Verdict::Interrupted(..)));
+        self.will_return =
+            matches!(verdict, Ok(Verdict::Interrupted(..) | Verdict::NeedsRecording));
         self.finish();
         verdict
     }
@@ -142,6 +147,9 @@ impl Turn {
     }
 
     fn run_inline(&mut self, run: &ScriptRun) -> Result<Verdict> {
+        if run.required_lsn.is_some_and(|lsn| lsn != self.head.snapshot.id.lsn) {
+            return Ok(Verdict::NeedsRecording);
+        }
         self.load_head()?;
         let (options, started_at) = (self.get_sequencer().complete_options(run), Instant::now());
         let result = self.get_sequencer().runner.lock().run_script(&run.script, &options);
