@@ -21,8 +21,8 @@ use crate::{
     trace::PageBatch,
 };
 
-/// The pages that each device's scripts read and do not write.
-const READ_PAGE_COUNT: u64 = 12;
+/// A script reads this many consecutive pages of its device, and as many that all devices share.
+const READ_PAGE_COUNT: u64 = 5;
 /// A device syncs after this many of its commits.
 const COMMITS_PER_SYNC: u64 = 4;
 /// As in the node, one version in this many is logged whole.
@@ -149,11 +149,10 @@ pub async fn run_benchmark(directory: &Path, minutes: u64) -> Result<()> {
         let writer = writers.get_mut(&event.database_index).expect("a volume of the shard");
         let head = shard.open_head(writer.id)?;
         let page_range = 1_u64 << head.get_info().page_count.ilog2();
-        let read_indexes: Vec<_> = (0..READ_PAGE_COUNT)
-            .map(|number| {
-                compute_checksum(&(event.device as u64 * READ_PAGE_COUNT + number).to_le_bytes())
-            })
-            .map(|hash| (hash % page_range) as PageIndex)
+        let read_indexes: Vec<_> = [event.device as u64, u64::MAX]
+            .map(|seed| compute_checksum(&seed.to_le_bytes()) % page_range)
+            .into_iter()
+            .flat_map(|first| (first..first + READ_PAGE_COUNT).map(|index| index as PageIndex))
             .chain(event.batch.pages.iter().map(|(index, _)| *index))
             .collect();
         totals.page_bytes += event.batch.get_byte_count();
