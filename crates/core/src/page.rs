@@ -2,6 +2,8 @@
 //!
 //! Decoding writes into a buffer of exactly one page, so hostile input cannot expand further.
 
+mod ranges;
+
 use std::cell::RefCell;
 
 use bytes::Bytes;
@@ -11,6 +13,8 @@ use zstd::zstd_safe::{CCtx, DCtx, compress_bound, get_error_name};
 use crate::{Error, Lsn, Result, bail, error};
 
 const COMPRESSION_LEVEL: i32 = 1;
+/// A byte-range delta above this fraction of a page gives way to zstd, which compresses literals.
+const MAX_RANGE_DELTA_DIVISOR: usize = 8;
 
 thread_local! {
     pub(crate) static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
@@ -112,15 +116,20 @@ impl CompressedPage {
         Ok(())
     }
 
-    /// Decompresses into a new buffer.
+    /// Decompresses into a new buffer, or shares the buffer of a raw page.
     pub fn decompress(&self, page_size: PageSize) -> Result<Bytes> {
+        if self.0.len() == page_size.as_usize() {
+            return Ok(self.0.clone());
+        }
         let mut page = vec![0; page_size.as_usize()];
         self.decompress_into(&mut page)?;
         Ok(page.into())
     }
 }
 
-/// A page compressed with an older version as the prefix, and the checksum of the result.
+/// The difference of a page from another version, and the checksum of the result.
+///
+/// `frame` is a list of byte ranges, or a zstd frame with the other version as its prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageDelta {
     pub frame: Bytes,
@@ -131,14 +140,22 @@ pub struct PageDelta {
 impl PageDelta {
     /// Encodes `page` against `base`. Returns `None` if zstd cannot use `base` as a prefix.
     pub fn encode(base: &[u8], page: &[u8]) -> Option<Self> {
-        let frame = compress_with_prefix(page, base)?.into();
+        let max_bytes = page.len() / MAX_RANGE_DELTA_DIVISOR;
+        let ranges =
+            (base.len() == page.len()).then(|| ranges::encode_ranges(base, page, max_bytes));
+        let frame = ranges.flatten().or_else(|| compress_with_prefix(page, base))?.into();
         Some(Self { frame, checksum: compute_checksum(page) })
     }
 
     /// Reconstructs the page. Fails with `Corrupt` if `base` is not the encoder's.
     pub fn apply(&self, base: &[u8]) -> Result<Bytes> {
-        let mut page = vec![0; base.len()];
-        decompress_with_prefix(&self.frame, base, &mut page)?;
+        let page = if let [ranges::TAG, steps @ ..] = &self.frame[..] {
+            ranges::apply_ranges(steps, base)?
+        } else {
+            let mut page = vec![0; base.len()];
+            decompress_with_prefix(&self.frame, base, &mut page)?;
+            page
+        };
         if compute_checksum(&page) != self.checksum {
             bail!(Corrupt, "a page delta does not match its checksum {:016x}", self.checksum);
         }
