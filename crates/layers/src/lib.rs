@@ -21,9 +21,10 @@ mod staging;
 mod store;
 mod summary;
 mod verification;
+mod volume_reader;
 mod writer;
 
-pub use cache::{CacheOptions, StorageStatistics};
+pub use cache::{CacheOptions, StorageStatistics, pages::PageCache};
 pub use compaction::{
     CompactionPolicy, CompactionTask, Retention, VolumeState, plan_compaction,
     plan_compaction_during,
@@ -38,3 +39,4 @@ pub use objects::create_object;
 pub use read::PageVersion;
 pub use staging::{StagedChunk, StagedLayer};
 pub use store::LayerStore;
+pub use volume_reader::{RawPage, VolumeReader};

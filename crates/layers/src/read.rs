@@ -9,8 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lazypage_core::{CompressedPage, Lsn, PageIndex};
 
-use crate::cache::decoded::DecodedKey;
-use crate::format::chain::{decode_chain, split_chain};
+use crate::format::chain::{PageBytes, decode_chain, split_chain};
 use crate::format::index::IndexBlock;
 use crate::format::root::Root;
 use crate::format::verify_checksum;
@@ -39,13 +38,6 @@ struct ChainPosition<'a> {
     layer_offset: u64,
     extent: Extent,
     position: usize,
-}
-
-impl ChainPosition<'_> {
-    /// The cache key of the reconstructed version. A chain has more bytes than versions.
-    fn get_cache_key(&self) -> DecodedKey {
-        (self.extent.object, self.extent.offset + self.position as u64)
-    }
 }
 
 enum Probe<'a> {
@@ -104,15 +96,29 @@ impl LayerStore {
         lsn: Lsn,
         pages: &[PageIndex],
     ) -> Result<Vec<PageVersion>> {
+        let stored = self.read_stored_pages(manifest, lsn, pages).await?;
+        Ok(stored
+            .into_iter()
+            .map(|(lsn, page)| PageVersion { lsn, page: page.into_compressed() })
+            .collect())
+    }
+
+    /// Like [`Self::read_pages`], but leaves each page in the form in which its chain gives it.
+    pub(crate) async fn read_stored_pages(
+        &self,
+        manifest: &Manifest,
+        lsn: Lsn,
+        pages: &[PageIndex],
+    ) -> Result<Vec<(Lsn, PageBytes)>> {
         let locations = self.locate_versions(manifest, lsn, pages).await?;
         let mut versions = Vec::with_capacity(pages.len());
         let mut missing = Vec::new();
         for (slot, location) in locations.iter().enumerate() {
             let page = self.try_read_version(location).unwrap_or_else(|| {
                 missing.extend(location.chain.map(|chain| (slot, chain)));
-                CompressedPage::default()
+                PageBytes::default()
             });
-            versions.push(PageVersion { lsn: location.lsn, page });
+            versions.push((location.lsn, page));
         }
         for batch in missing.chunks(FETCH_BATCH_PAGES) {
             // Only the first miss in each layer: later ones would see this batch's own fetches.
@@ -126,7 +132,7 @@ impl LayerStore {
             let extents: Vec<_> = batch.iter().map(|(_, chain)| chain.extent).collect();
             for ((slot, chain), payload) in batch.iter().zip(self.load_payloads(&extents).await?) {
                 // A copy, so that the result does not keep a whole block allocated for each page.
-                versions[*slot].page = self.extract_version(chain, &payload.to_vec().into())?;
+                versions[*slot].1 = extract_version(chain, &payload.to_vec().into())?;
             }
         }
         Ok(versions)
@@ -150,18 +156,44 @@ impl LayerStore {
         lsn: Lsn,
         page: PageIndex,
     ) -> Option<PageVersion> {
-        let location = self.try_locate_version(manifest, lsn, page)?;
-        Some(PageVersion { lsn: location.lsn, page: self.try_read_version(&location)? })
+        let (lsn, page) = self.try_read_stored_page(manifest, lsn, page)?;
+        Some(PageVersion { lsn, page: page.into_compressed() })
     }
 
+    pub(crate) fn try_read_stored_page(
+        &self,
+        manifest: &Manifest,
+        lsn: Lsn,
+        page: PageIndex,
+    ) -> Option<(Lsn, PageBytes)> {
+        let location = self.try_locate_version(manifest, 0, lsn, page)?;
+        Some((location.lsn, self.try_read_version(&location)?))
+    }
+
+    /// Returns the version of `page` as of `lsn` from memory alone, or a lower LSN if that version
+    /// is not above `since`.
+    pub(crate) fn try_find_version(
+        &self,
+        manifest: &Manifest,
+        since: Lsn,
+        lsn: Lsn,
+        page: PageIndex,
+    ) -> Option<Lsn> {
+        Some(self.try_locate_version(manifest, since, lsn, page)?.lsn)
+    }
+
+    /// Searches only the layers that end above `since`.
     fn try_locate_version<'a>(
         &self,
         manifest: &'a Manifest,
+        since: Lsn,
         lsn: Lsn,
         page: PageIndex,
     ) -> Option<VersionLocation<'a>> {
         let (mut location, mut layer_count) = (VersionLocation::default(), 0);
-        for layer in iter_visible_layers(manifest, lsn, &[page]) {
+        for layer in
+            iter_visible_layers(manifest, lsn, &[page]).take_while(|it| it.last_lsn > since)
+        {
             layer_count += 1;
             let root: Arc<Root> =
                 self.get_cached_metadata(&layer.resolve_blob(layer.root).ok()?)?;
@@ -185,6 +217,9 @@ impl LayerStore {
         lsn: Lsn,
         pages: &[PageIndex],
     ) -> Result<Vec<VersionLocation<'a>>> {
+        if pages.is_empty() {
+            return Ok(Vec::new());
+        }
         let layers = self.open_layers(iter_visible_layers(manifest, lsn, pages).collect()).await?;
         let mut locations = vec![VersionLocation::default(); pages.len()];
         // The slot of each unresolved page, and the depth of the layer at which it continues.
@@ -225,24 +260,17 @@ impl LayerStore {
         }
     }
 
-    fn try_read_version(&self, location: &VersionLocation) -> Option<CompressedPage> {
-        let Some(chain) = &location.chain else { return Some(CompressedPage::default()) };
-        if chain.position > 0
-            && let Some(page) = self.decoded.get_value::<CompressedPage>(chain.get_cache_key())
-        {
-            return Some(CompressedPage::clone(&page));
-        }
+    fn try_read_version(&self, location: &VersionLocation) -> Option<PageBytes> {
+        let Some(chain) = &location.chain else { return Some(PageBytes::default()) };
         let payload = verify_checksum(self.blocks.try_read_extent(&chain.extent)?).ok()?;
-        self.extract_version(chain, &payload).ok()
+        extract_version(chain, &payload).ok()
     }
+}
 
-    fn extract_version(&self, chain: &ChainPosition, payload: &Bytes) -> Result<CompressedPage> {
-        if chain.position == 0 {
-            return Ok(split_chain(payload)?.0);
-        }
-        let mut versions = decode_chain(payload, chain.position + 1, chain.layer.page_size)?;
-        let page = versions.swap_remove(chain.position).into_compressed();
-        self.decoded.insert_value(chain.get_cache_key(), Arc::new(page.clone()), page.0.len());
-        Ok(page)
+fn extract_version(chain: &ChainPosition, payload: &Bytes) -> Result<PageBytes> {
+    if chain.position == 0 {
+        return Ok(PageBytes::Compressed(split_chain(payload)?.0));
     }
+    let mut versions = decode_chain(payload, chain.position + 1, chain.layer.page_size)?;
+    Ok(versions.swap_remove(chain.position))
 }

@@ -10,7 +10,9 @@ use crate::cache::BlockCache;
 use crate::cache::decoded::DecodedCache;
 use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata, verify_checksum};
-use crate::{CacheOptions, Extent, Layer, LayerError, ObjectId, Result, StorageStatistics};
+use crate::{
+    CacheOptions, Extent, Layer, LayerError, ObjectId, PageCache, Result, StorageStatistics,
+};
 
 /// With a shorter step, neighbouring random reads would pass for a scan.
 const MIN_READ_AHEAD_STEP: u64 = 128 << 10;
@@ -22,6 +24,7 @@ const MIN_READ_AHEAD_STEP: u64 = 128 << 10;
 pub struct LayerStore {
     pub(crate) blocks: Arc<BlockCache>,
     pub(crate) decoded: Arc<DecodedCache>,
+    pages: Arc<PageCache>,
     lookup_counts: Arc<LookupCounts>,
 }
 
@@ -35,14 +38,20 @@ impl LayerStore {
     /// Creates empty caches in front of `store`.
     pub fn open(store: Arc<dyn ObjectStore>, options: CacheOptions) -> Result<Self> {
         let decoded = Arc::new(DecodedCache::new(options.get_decoded_bytes()));
+        let pages = Arc::new(PageCache::new(options.get_page_bytes()));
         let blocks = Arc::new(BlockCache::new(store, options)?);
-        Ok(Self { blocks, decoded, lookup_counts: Arc::default() })
+        Ok(Self { blocks, decoded, pages, lookup_counts: Arc::default() })
+    }
+
+    /// Returns the cache of uncompressed pages, which also serves those that are not yet in a layer.
+    pub fn get_page_cache(&self) -> &PageCache {
+        &self.pages
     }
 
     /// Returns the request counters and the cache's memory use.
     pub fn get_statistics(&self) -> StorageStatistics {
         let mut statistics = self.blocks.get_statistics();
-        statistics.memory_bytes += self.decoded.get_memory_bytes();
+        statistics.memory_bytes += self.decoded.get_memory_bytes() + self.pages.get_memory_bytes();
         statistics.page_lookups = self.lookup_counts.page_count.load(Relaxed);
         statistics.probed_layers = self.lookup_counts.layer_count.load(Relaxed);
         statistics

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lazypage_core::{
-    CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageIndex, PageSize,
-    Result, SnapshotId, TransactionId, VolumeId,
+    CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageDelta, PageIndex,
+    PageSize, Result, SnapshotId, TransactionId, VolumeId,
     script::RowidChanges,
     wire::{NamedSnapshot, SnapshotInfo},
 };
@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     RebuildReport,
-    deltas::LoggedDelta,
     format::{append_value, decode_value, split_version},
     state::{ValuePart, Volume, version1},
 };
@@ -195,11 +194,11 @@ pub(crate) struct TailEntry {
 
 impl TailEntry {
     /// Returns the compressed size of the inline pages. A delta counts as at least half a page,
-    /// which covers the memory of its resolved form.
+    /// since a flush holds its page in memory.
     pub fn count_page_bytes(&self) -> usize {
         let Some(commit) = &self.commit else { return 0 };
         let min_bytes = commit.page_size.as_usize() / 2;
-        let deltas = commit.deltas.iter().map(|(_, it)| it.delta.frame.len().max(min_bytes));
+        let deltas = commit.deltas.iter().map(|(_, it)| it.frame.len().max(min_bytes));
         commit.pages.iter().map(|(_, page)| page.0.len()).chain(deltas).sum()
     }
 }
@@ -213,7 +212,7 @@ pub(crate) struct TailCommit {
     pub page_size: PageSize,
     pub page_count: u32,
     pub pages: Vec<(PageIndex, CompressedPage)>,
-    pub deltas: Vec<(PageIndex, Arc<LoggedDelta>)>,
+    pub deltas: Vec<(PageIndex, Arc<PageDelta>)>,
     pub staged: Option<Box<StagedLayer>>,
 }
 

@@ -1,48 +1,24 @@
 //! Pages that the log holds as deltas against their previous version.
 //!
 //! Applying a write never decodes a delta. Reads and the flush do, starting from an older version
-//! in the tail or from the newest one in the manifest, which compaction never drops.
+//! in the page cache or the tail, or from the newest one in the manifest, which compaction never drops.
 //!
 //! Invariant: in a tail, every delta precedes every staged commit, so no base is in a staged layer.
 //! See `journal/log-deltas.md`.
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
-use lazypage_core::{CompressedPage, PageDelta, PageIndex, PageSize, Result};
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use lazypage_core::{CompressedPage, PageDelta, PageIndex, Result};
 
 use crate::command::TailCommit;
 
-/// A delta in the tail.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct LoggedDelta {
-    pub delta: PageDelta,
-    /// The whole page, once this replica has read it.
-    #[serde(skip)]
-    pub resolved: OnceLock<CompressedPage>,
-}
-
-impl From<PageDelta> for LoggedDelta {
-    fn from(delta: PageDelta) -> Self {
-        Self { delta, resolved: OnceLock::new() }
-    }
-}
-
-/// Applies `deltas`, which are newest first, to `base`.
-pub(crate) fn resolve_deltas(
-    base: CompressedPage,
-    deltas: &[Arc<LoggedDelta>],
-    page_size: PageSize,
-) -> Result<CompressedPage> {
-    let Some(newest) = deltas.first() else { return Ok(base) };
-    let mut page = base.decompress(page_size)?;
-    for logged in deltas.iter().rev() {
-        page = logged.delta.apply(&page)?;
-    }
-    Ok(newest.resolved.get_or_init(|| CompressedPage::compress(&page)).clone())
+/// Applies `deltas`, which are newest first, to the uncompressed `base`.
+pub(crate) fn resolve_deltas(base: Bytes, deltas: &[Arc<PageDelta>]) -> Result<Bytes> {
+    deltas.iter().rev().try_fold(base, |page, delta| delta.apply(&page))
 }
 
 /// Returns the pages whose first version in `commits` needs a base from before them.
@@ -52,11 +28,7 @@ pub(crate) fn list_base_indexes<'a>(
     let (mut written, mut indexes) = (HashSet::new(), Vec::new());
     for commit in commits {
         written.extend(commit.pages.iter().map(|(index, _)| *index));
-        for (index, logged) in &commit.deltas {
-            if written.insert(*index) && logged.resolved.get().is_none() {
-                indexes.push(*index);
-            }
-        }
+        indexes.extend(commit.deltas.iter().map(|it| it.0).filter(|index| written.insert(*index)));
     }
     indexes
 }
@@ -74,18 +46,9 @@ impl CommitResolver {
         commit: &TailCommit,
     ) -> Result<Vec<(PageIndex, CompressedPage)>> {
         let mut pages = commit.pages.clone();
-        for (index, logged) in &commit.deltas {
-            let page = match (logged.resolved.get(), self.latest_pages.get(index)) {
-                (Some(page), _) => page.clone(),
-                (None, Some(base)) if base.0.len() == commit.page_size.as_usize() => {
-                    CompressedPage(logged.delta.apply(&base.0)?)
-                }
-                (None, base) => {
-                    let base = base.cloned().unwrap_or_default().decompress(commit.page_size)?;
-                    CompressedPage(logged.delta.apply(&base)?)
-                }
-            };
-            pages.push((*index, page));
+        for (index, delta) in &commit.deltas {
+            let base = self.latest_pages.get(index).cloned().unwrap_or_default();
+            pages.push((*index, CompressedPage(delta.apply(&base.decompress(commit.page_size)?)?)));
         }
         if commit.page_count < commit.previous_page_count {
             self.latest_pages.retain(|index, _| *index < commit.page_count);

@@ -31,6 +31,7 @@ mod history;
 mod machine;
 mod naming;
 mod ownership;
+mod pages;
 mod rebuild;
 mod records;
 mod shard;
@@ -45,6 +46,7 @@ mod writes;
 
 pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
+pub use lazypage_layers::RawPage;
 pub use machine::ShardMachine;
 pub use ownership::{ClusterId, Ownership};
 pub use records::MAX_RECORDED_ROWS_BYTES;

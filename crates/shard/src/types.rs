@@ -1,6 +1,5 @@
 //! Plain values of the public API.
 
-use bytes::Bytes;
 use lazypage_core::{
     CompressedPage, ContentDigest, Lsn, OutcomeRecord, PageDelta, PageIndex, SnapshotId, VolumeId,
     script::RowidChanges, wire::SnapshotInfo,
@@ -74,15 +73,6 @@ pub struct PageVersion {
     pub version: Lsn,
     /// The content.
     pub page: CompressedPage,
-}
-
-/// One page of a snapshot, uncompressed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RawPage {
-    /// The LSN that wrote or truncated the page; 0 if none did.
-    pub version: Lsn,
-    /// The content.
-    pub bytes: Bytes,
 }
 
 /// Gauges of a replica, and counters of its background work since it was opened.

@@ -79,7 +79,7 @@ impl Shard {
             let id = base.derive_next(record.transaction_id, page_count, content);
             let layer;
             (layer, reservation) = staged.map(|staged| (staged.layer, staged.reservation)).unzip();
-            let deltas = deltas.into_iter().map(|(index, delta)| (index, Arc::new(delta.into())));
+            let deltas = deltas.into_iter().map(|(index, delta)| (index, Arc::new(delta)));
             let deltas = deltas.collect();
             commit = Some(TailCommit {
                 id,

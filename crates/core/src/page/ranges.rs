@@ -180,7 +180,7 @@ mod tests {
             size_bits in 9..=16,
             edits in vec((0..3, any::<[prop::sample::Index; 2]>(), 0..400_usize), 0..12),
         ) {
-            let base = generate_page(1 << size_bits);
+            let base = generate_page(1_u64 << size_bits);
             let mut page = base.clone();
             for (kind, offsets, length) in edits {
                 let [start, source] = offsets.map(|offset| offset.index(page.len() - length + 1));

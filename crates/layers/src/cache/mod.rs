@@ -7,6 +7,7 @@
 pub(crate) mod decoded;
 mod disk;
 mod options;
+pub(crate) mod pages;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -131,7 +132,8 @@ impl BlockCache {
                 })
             })
             .transpose()?;
-        let memory_bytes = options.memory_bytes - options.get_decoded_bytes();
+        let memory_bytes =
+            options.memory_bytes - options.get_decoded_bytes() - options.get_page_bytes();
         Ok(Self {
             store,
             memory: options::build_cache(

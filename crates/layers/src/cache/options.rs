@@ -10,7 +10,7 @@ use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 /// Budgets and request sizes of a [`crate::LayerStore`].
 #[derive(Debug, Clone)]
 pub struct CacheOptions {
-    /// Memory for object blocks (three quarters) and decoded indexes (one quarter).
+    /// Memory for object blocks (10/16), decoded indexes (3/16) and uncompressed pages (3/16).
     pub memory_bytes: u64,
     /// Where the disk tier keeps its unlinked file. `None` disables the tier.
     pub disk_directory: Option<PathBuf>,
@@ -57,7 +57,11 @@ impl CacheOptions {
     }
 
     pub(crate) fn get_decoded_bytes(&self) -> u64 {
-        self.memory_bytes / 4
+        self.memory_bytes / 16 * 3
+    }
+
+    pub(crate) fn get_page_bytes(&self) -> u64 {
+        self.memory_bytes / 16 * 3
     }
 
     pub(crate) fn get_read_ahead_limit(&self) -> u64 {

@@ -19,7 +19,23 @@ pub(crate) enum PageBytes {
     Raw(Bytes),
 }
 
+impl Default for PageBytes {
+    fn default() -> Self {
+        Self::Compressed(CompressedPage::default())
+    }
+}
+
 impl PageBytes {
+    /// Returns the uncompressed page in a buffer that holds nothing else.
+    pub fn to_owned_raw(&self, page_size: PageSize) -> Result<Bytes> {
+        match self {
+            Self::Compressed(page) if page.0.len() == page_size.as_usize() => {
+                Ok(Bytes::copy_from_slice(&page.0))
+            }
+            _ => self.to_raw(page_size),
+        }
+    }
+
     pub fn into_compressed(self) -> CompressedPage {
         match self {
             Self::Compressed(page) => page,

@@ -3,9 +3,9 @@
 use std::{mem::replace, sync::Arc};
 
 use futures::{StreamExt, stream};
-use lazypage_core::{PageSize, Result, SnapshotId, wire::SnapshotInfo};
+use lazypage_core::{CompressedPage, PageSize, Result, SnapshotId, wire::SnapshotInfo};
 use lazypage_layers::{
-    CommitRecord, FlushCommit, Layer, LayerError, LayerStore, Manifest, VolumeFlush,
+    CommitRecord, FlushCommit, Layer, LayerError, LayerStore, Manifest, VolumeFlush, VolumeReader,
 };
 use tokio::time::{Instant, timeout};
 
@@ -29,16 +29,17 @@ fn iter_commits(entries: &[Arc<TailEntry>]) -> impl Iterator<Item = &TailCommit>
 
 /// Reads from `manifest` the bases of the deltas in `entries`, which are the oldest of its tail.
 pub(crate) async fn read_bases(
-    layer_store: &LayerStore,
+    store: &LayerStore,
+    head: SnapshotInfo,
     manifest: Manifest,
     entries: &[Arc<TailEntry>],
 ) -> Result<CommitResolver, LayerError> {
-    let indexes = list_base_indexes(iter_commits(entries));
-    let pages = match iter_commits(entries).next().filter(|_| !indexes.is_empty()) {
-        Some(first) => layer_store.read_pages(&manifest, first.id.lsn - 1, &indexes).await?,
-        None => Vec::new(),
-    };
-    let pages = pages.into_iter().map(|version| version.page);
+    let (indexes, lsn) = (list_base_indexes(iter_commits(entries)), manifest.get_last_lsn());
+    let SnapshotInfo { volume_id, page_size, .. } = head;
+    let reader =
+        VolumeReader { store, volume_id, page_size, manifest: &manifest, lsn, complete_lsn: lsn };
+    let pages =
+        reader.read_pages(&indexes).await?.into_iter().map(|page| CompressedPage(page.bytes));
     Ok(CommitResolver { latest_pages: indexes.into_iter().zip(pages).collect() })
 }
 
@@ -118,7 +119,7 @@ impl Shard {
         let convert_selection = |selection: Selection| async move {
             let (head, _, entries) = &selection;
             let read = self.read_volume(head.volume_id, |volume| {
-                Ok(read_bases(&self.layer_store, volume.manifest.clone(), entries))
+                Ok(read_bases(&self.layer_store, *head, volume.manifest.clone(), entries))
             });
             let flush = read.await.and_then(|bases| convert_tail(head.page_size, entries, bases));
             if let Err(error) = &flush {

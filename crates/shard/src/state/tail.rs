@@ -4,14 +4,14 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use lazypage_core::{CompressedPage, Lsn, OutcomeRecord, PageIndex, PageSet, TransactionId};
+use bytes::Bytes;
+use lazypage_core::{
+    CompressedPage, Lsn, OutcomeRecord, PageDelta, PageIndex, PageSet, TransactionId,
+};
 use lazypage_layers::StagedLayer;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    command::{TailCommit, TailEntry},
-    deltas::LoggedDelta,
-};
+use crate::command::{TailCommit, TailEntry};
 
 /// An estimate of the memory of one entry and of one page, without their payloads.
 const ENTRY_OVERHEAD_BYTES: usize = 384;
@@ -30,7 +30,7 @@ impl TailEntry {
 #[derive(Clone, Debug)]
 enum StoredPage {
     Whole(CompressedPage),
-    Delta(Arc<LoggedDelta>),
+    Delta(Arc<PageDelta>),
 }
 
 /// What the tail holds of one page version. The default means that it holds nothing.
@@ -39,8 +39,10 @@ pub(crate) struct TailPage {
     pub version: Lsn,
     /// The content that `deltas` apply to. `None` stands for the newest version in the manifest.
     pub base: Option<CompressedPage>,
+    /// Whether `base` is the uncompressed page from the cache.
+    pub is_base_cached: bool,
     /// Newest first.
-    pub deltas: Vec<Arc<LoggedDelta>>,
+    pub deltas: Vec<Arc<PageDelta>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -136,23 +138,33 @@ impl Tail {
         written.map(|((_, version), _)| *version).max(self.find_truncation(index, lsn))
     }
 
-    /// Returns the newest inline or truncated version of a page at or below `lsn`.
-    pub fn find_page(&self, index: PageIndex, lsn: Lsn) -> TailPage {
+    /// Returns the newest inline or truncated version of a page at or below `lsn`. Its deltas start
+    /// from the newest version that is whole or that `get_cached` returns.
+    pub fn find_page(
+        &self,
+        index: PageIndex,
+        lsn: Lsn,
+        get_cached: impl Fn(Lsn) -> Option<Bytes>,
+    ) -> TailPage {
         let truncation = self.find_truncation(index, lsn);
         let version = truncation.unwrap_or(0);
         let base = truncation.map(|_| CompressedPage::default());
-        let mut page = TailPage { version, base, deltas: Vec::new() };
+        let mut page = TailPage { version, base, ..TailPage::default() };
         for ((_, version), stored) in self.pages.range((index, version)..=(index, lsn)).rev() {
             page.version = page.version.max(*version);
-            let whole = match stored {
-                StoredPage::Whole(whole) => whole,
-                StoredPage::Delta(delta) if let Some(whole) = delta.resolved.get() => whole,
-                StoredPage::Delta(delta) => {
-                    page.deltas.push(delta.clone());
-                    continue;
+            match (get_cached(*version), stored) {
+                (Some(raw), _) => {
+                    return TailPage {
+                        base: Some(CompressedPage(raw)),
+                        is_base_cached: true,
+                        ..page
+                    };
                 }
-            };
-            return TailPage { base: Some(whole.clone()), ..page };
+                (None, StoredPage::Whole(whole)) => {
+                    return TailPage { base: Some(whole.clone()), ..page };
+                }
+                (None, StoredPage::Delta(delta)) => page.deltas.push(delta.clone()),
+            }
         }
         page
     }

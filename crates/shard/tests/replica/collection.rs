@@ -87,7 +87,7 @@ async fn a_lease_holds_its_snapshot_until_it_is_released_revoked_or_expired() {
     let view = shard.open_snapshot(model.id, 3).await.unwrap();
     sleep_seconds(102).await;
     assert_error(view.read_pages(&[0]).await, SnapshotExpired);
-    assert_error(view.try_read_page(0), SnapshotExpired);
+    assert_error(view.try_read_raw_page(0), SnapshotExpired);
     assert_retained(&[6]).await;
 
     shard.take_lease(model.id, "c", 6, vec![]).await.unwrap();
@@ -268,7 +268,7 @@ async fn a_missing_object_fails_reads_on_every_replica() {
     }
     let shard = cluster.restart_all_nodes().await;
     assert_error(model.verify_snapshot(&shard, 1).await, Corrupt);
-    assert_eq!(shard.open_head(model.id).unwrap().try_read_page(0).unwrap(), None);
+    assert_eq!(shard.open_head(model.id).unwrap().try_read_raw_page(0).unwrap(), None);
     let follower = &cluster.replicas[&cluster.get_follower_id()];
     assert_error(model.verify_snapshot(follower, 1).await, Unavailable);
 

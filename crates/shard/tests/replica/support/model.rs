@@ -5,7 +5,7 @@ use lazypage_core::{
     PageSet, PageSize, Result, SnapshotId, TransactionId, VolumeId,
     wire::{Chunk, WriteRef},
 };
-use lazypage_shard::{PageChange, Shard, SnapshotView, WriteProposal};
+use lazypage_shard::{PageChange, RawPage, Shard, SnapshotView, WriteProposal};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 
 pub const PAGE_BYTES: usize = 512;
@@ -239,7 +239,22 @@ impl VolumeModel {
             let content = page.page.decompress(info.page_size).unwrap();
             assert!(content == generate_page(seed), "content of page {index} at LSN {lsn}");
             assert_eq!(page.version, version, "version of page {index} at LSN {lsn}");
-            assert!(view.try_read_page(index)?.is_none_or(|cached| cached == page));
+        }
+        // An odd LSN starts with the path that needs no I/O, so either path fills the caches.
+        for is_batch in [lsn % 2 == 0, lsn % 2 == 1] {
+            let indexes = &indexes[..info.page_count as usize];
+            let pages = match is_batch {
+                true => view.read_raw_pages(indexes).await?.into_iter().map(Some).collect(),
+                false => indexes
+                    .iter()
+                    .map(|it| view.try_read_raw_page(*it))
+                    .collect::<Result<Vec<_>>>()?,
+            };
+            for ((index, page), &(version, seed)) in (0..).zip(pages).zip(&expected.pages) {
+                let expected = RawPage { version, bytes: generate_page(seed).into() };
+                assert!(page.is_none_or(|page| page == expected), "raw page {index} at LSN {lsn}");
+                assert!(view.try_get_version(index)?.is_none_or(|found| found == version));
+            }
         }
         let versions: Vec<_> = expected.pages.iter().map(|&(version, _)| version).collect();
         assert_eq!(view.get_versions(&indexes).await?, versions);

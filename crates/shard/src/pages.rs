@@ -1,0 +1,223 @@
+//! Reads of the pages of one snapshot, over the tail, the page cache and the layers.
+//!
+//! Each call looks its pages up in the tail under the state lock, and decodes them after it has
+//! released the lock. Only applied commits are read, so only they enter the page cache.
+
+use lazypage_core::{CompressedPage, Lsn, PageIndex, Result, bail};
+use lazypage_layers::{Manifest, VolumeReader};
+
+use crate::{
+    PageVersion, RawPage, SnapshotView,
+    deltas::resolve_deltas,
+    state::{TailPage, Volume},
+};
+
+/// Bounds the time for which one call keeps commands from being applied.
+const VERSION_BATCH_LENGTH: usize = 8192;
+
+/// The layers of one applied state.
+struct Layers {
+    /// It includes the staged commits in the tail.
+    manifest: Manifest,
+    flushed_lsn: Lsn,
+}
+
+/// What the tail has of a page, and whether the layers must be read too.
+type Lookup<T> = (T, bool);
+
+/// Returns whether a staged commit in the tail lies in (`version`, `lsn`].
+fn has_staged_after(volume: &Volume, version: Lsn, lsn: Lsn) -> bool {
+    let mut staged_lsns = volume.tail.get_staged_layers().iter().map(|(lsn, _)| *lsn);
+    staged_lsns.any(|staged_lsn| version < staged_lsn && staged_lsn <= lsn)
+}
+
+/// Returns those of `indexes` whose lookup in the tail needs the layers too.
+fn list_layer_indexes<T>(indexes: &[PageIndex], lookups: &[Lookup<T>]) -> Vec<PageIndex> {
+    let pairs = indexes.iter().zip(lookups);
+    pairs.filter(|(_, (_, needs_layers))| *needs_layers).map(|(index, _)| *index).collect()
+}
+
+/// Pairs each lookup in the tail with its result from the layers, or with the default.
+fn pair_with_layers<T, L: Default>(
+    lookups: Vec<Lookup<T>>,
+    in_layers: Vec<L>,
+) -> impl Iterator<Item = (T, L)> {
+    let mut in_layers = in_layers.into_iter();
+    lookups.into_iter().map(move |(in_tail, needs_layers)| {
+        (in_tail, needs_layers.then(|| in_layers.next()).flatten().unwrap_or_default())
+    })
+}
+
+impl SnapshotView {
+    fn check_indexes(&self, indexes: &[PageIndex]) -> Result<()> {
+        let (lsn, page_count) = (self.info.id.lsn, self.info.page_count);
+        if let Some(index) = indexes.iter().find(|index| **index >= page_count) {
+            bail!(PageOutOfRange, "page {index} is past the {page_count} pages of snapshot {lsn}");
+        }
+        Ok(())
+    }
+
+    /// Fails if the snapshot has expired in the state that has `volume`.
+    fn get_layers(&self, volume: &Volume) -> Result<Layers> {
+        volume.check_readable(self.info.id.lsn)?;
+        let manifest = volume.get_read_manifest(self.info.id.lsn)?;
+        Ok(Layers { manifest, flushed_lsn: volume.manifest.get_last_lsn() })
+    }
+
+    fn open_reader<'a>(&'a self, layers: &'a Layers) -> VolumeReader<'a> {
+        VolumeReader {
+            store: &self.shard.layer_store,
+            volume_id: self.info.volume_id,
+            page_size: self.info.page_size,
+            manifest: &layers.manifest,
+            lsn: self.info.id.lsn,
+            complete_lsn: layers.flushed_lsn,
+        }
+    }
+
+    fn look_up_page(&self, volume: &Volume, index: PageIndex) -> Lookup<TailPage> {
+        let (cache, lsn) = (self.shard.layer_store.get_page_cache(), self.info.id.lsn);
+        let get_cached = |version| cache.get_page(self.info.volume_id, index, version);
+        let page = volume.tail.find_page(index, lsn, get_cached);
+        let needs_layers = page.base.is_none() || has_staged_after(volume, page.version, lsn);
+        (page, needs_layers)
+    }
+
+    fn look_up_version(&self, volume: &Volume, index: PageIndex) -> Lookup<Lsn> {
+        match volume.tail.find_version(index, self.info.id.lsn) {
+            Some(version) => (version, has_staged_after(volume, version, self.info.id.lsn)),
+            None => (0, true),
+        }
+    }
+
+    /// Returns the page of `in_tail`, and caches it. Without a base, it starts from `in_layer`.
+    fn resolve_tail_page(
+        &self,
+        index: PageIndex,
+        in_tail: TailPage,
+        in_layer: CompressedPage,
+    ) -> Result<RawPage> {
+        let TailPage { version, base, is_base_cached, deltas } = in_tail;
+        let bytes =
+            resolve_deltas(base.unwrap_or(in_layer).decompress(self.info.page_size)?, &deltas)?;
+        if !(is_base_cached && deltas.is_empty()) {
+            let cache = self.shard.layer_store.get_page_cache();
+            cache.insert_page(self.info.volume_id, index, version, bytes.clone());
+        }
+        Ok(RawPage { version, bytes })
+    }
+
+    /// Returns the newer of the two versions. An older one in a layer may be the base of the other.
+    fn merge_raw_versions(
+        &self,
+        index: PageIndex,
+        in_tail: TailPage,
+        in_layer: RawPage,
+    ) -> Result<RawPage> {
+        if in_layer.version > in_tail.version || in_tail.version == 0 {
+            return Ok(in_layer);
+        }
+        self.resolve_tail_page(index, in_tail, CompressedPage(in_layer.bytes))
+    }
+
+    /// Returns an uncompressed page if that needs no I/O. On `None`, call [`Self::read_raw_pages`].
+    pub fn try_read_raw_page(&self, index: PageIndex) -> Result<Option<RawPage>> {
+        self.check_indexes(&[index])?;
+        let (layers, (in_tail, needs_layers)) = {
+            let state = self.shard.lock_state();
+            let volume = state.get_stored_volume(self.info.volume_id)?;
+            (self.get_layers(volume)?, self.look_up_page(volume, index))
+        };
+        let in_layer = match needs_layers {
+            true => self.open_reader(&layers).try_read_page(index),
+            false => Some(RawPage::default()),
+        };
+        in_layer.map(|in_layer| self.merge_raw_versions(index, in_tail, in_layer)).transpose()
+    }
+
+    /// Returns uncompressed pages in the order of `indexes`, and caches them. `PageOutOfRange` if
+    /// one is past the end.
+    pub async fn read_raw_pages(&self, indexes: &[PageIndex]) -> Result<Vec<RawPage>> {
+        self.check_indexes(indexes)?;
+        let read = self.shard.read_volume(self.info.volume_id, |volume| {
+            let layers = self.get_layers(volume)?;
+            let lookups: Vec<_> = indexes.iter().map(|it| self.look_up_page(volume, *it)).collect();
+            Ok(async move {
+                let layer_indexes = list_layer_indexes(indexes, &lookups);
+                let in_layers = self.open_reader(&layers).read_pages(&layer_indexes).await?;
+                Ok(pair_with_layers(lookups, in_layers))
+            })
+        });
+        let pairs = indexes.iter().zip(read.await?);
+        pairs
+            .map(|(index, (in_tail, in_layer))| self.merge_raw_versions(*index, in_tail, in_layer))
+            .collect()
+    }
+
+    /// Returns pages compressed singly, for a scan. A page in a layer is neither decompressed nor
+    /// put in the page cache, but one in the tail may be compressed for each call.
+    pub async fn read_pages(&self, indexes: &[PageIndex]) -> Result<Vec<PageVersion>> {
+        self.check_indexes(indexes)?;
+        let read = self.shard.read_volume(self.info.volume_id, |volume| {
+            let Layers { manifest, .. } = self.get_layers(volume)?;
+            let lookups: Vec<_> = indexes.iter().map(|it| self.look_up_page(volume, *it)).collect();
+            Ok(async move {
+                let (store, lsn) = (&self.shard.layer_store, self.info.id.lsn);
+                let in_layers = store
+                    .read_pages(&manifest, lsn, &list_layer_indexes(indexes, &lookups))
+                    .await?;
+                Ok(pair_with_layers(lookups, in_layers))
+            })
+        });
+        let merge_versions = |index, in_tail: TailPage, in_layer: lazypage_layers::PageVersion| {
+            if in_layer.lsn > in_tail.version || in_tail.version == 0 {
+                return Ok(PageVersion { version: in_layer.lsn, page: in_layer.page });
+            }
+            if let Some(page) = in_tail
+                .base
+                .clone()
+                .filter(|_| in_tail.deltas.is_empty() && !in_tail.is_base_cached)
+            {
+                return Ok(PageVersion { version: in_tail.version, page });
+            }
+            let RawPage { version, bytes } =
+                self.resolve_tail_page(index, in_tail, in_layer.page)?;
+            Ok(PageVersion { version, page: CompressedPage::compress(&bytes) })
+        };
+        let pairs = indexes.iter().zip(read.await?);
+        pairs
+            .map(|(index, (in_tail, in_layer))| merge_versions(*index, in_tail, in_layer))
+            .collect()
+    }
+
+    /// Returns the version of a page, which may be past the end, if that needs no I/O.
+    pub fn try_get_version(&self, index: PageIndex) -> Result<Option<Lsn>> {
+        let (layers, (in_tail, needs_layers)) = {
+            let state = self.shard.lock_state();
+            let volume = state.get_stored_volume(self.info.volume_id)?;
+            (self.get_layers(volume)?, self.look_up_version(volume, index))
+        };
+        let in_layer =
+            if needs_layers { self.open_reader(&layers).try_get_version(index) } else { Some(0) };
+        Ok(in_layer.map(|in_layer| in_layer.max(in_tail)))
+    }
+
+    /// Returns versions in the order of `indexes`, which may be past the end. It reads no page.
+    pub async fn get_versions(&self, indexes: &[PageIndex]) -> Result<Vec<Lsn>> {
+        let mut versions = Vec::with_capacity(indexes.len());
+        for batch in indexes.chunks(VERSION_BATCH_LENGTH) {
+            let read = self.shard.read_volume(self.info.volume_id, |volume| {
+                let layers = self.get_layers(volume)?;
+                let lookups: Vec<_> =
+                    batch.iter().map(|it| self.look_up_version(volume, *it)).collect();
+                Ok(async move {
+                    let layer_indexes = list_layer_indexes(batch, &lookups);
+                    let in_layers = self.open_reader(&layers).get_versions(&layer_indexes).await?;
+                    Ok(pair_with_layers(lookups, in_layers))
+                })
+            });
+            versions.extend(read.await?.map(|(in_tail, in_layer)| in_tail.max(in_layer)));
+        }
+        Ok(versions)
+    }
+}
