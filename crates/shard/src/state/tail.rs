@@ -2,7 +2,7 @@
 //!
 //! The indexes are derived from `entries`, and are rebuilt rather than stored.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use lazypage_core::{
@@ -33,6 +33,23 @@ enum StoredPage {
     Delta(Arc<PageDelta>),
 }
 
+/// One inline version of a page.
+#[derive(Clone, Copy, Debug)]
+struct PageWrite {
+    lsn: Lsn,
+    /// The LSN of the page's next inline version, or `Lsn::MAX`.
+    next_lsn: Lsn,
+    index: PageIndex,
+}
+
+#[derive(Clone, Debug)]
+struct StoredVersion {
+    lsn: Lsn,
+    /// Its position in `Tail::writes`.
+    write_index: usize,
+    page: StoredPage,
+}
+
 /// What the tail holds of one page version. The default means that it holds nothing.
 #[derive(Default)]
 pub(crate) struct TailPage {
@@ -51,8 +68,11 @@ pub(crate) struct Tail {
     /// In the order applied, so ascending by `record.lsn`.
     entries: Vec<Arc<TailEntry>>,
     byte_count: u64,
-    pages: BTreeMap<(PageIndex, Lsn), StoredPage>,
-    entry_indexes: BTreeMap<TransactionId, usize>,
+    /// The inline versions of each page, ascending by LSN.
+    pages: HashMap<PageIndex, Vec<StoredVersion>>,
+    /// All inline versions, ascending by LSN, so that a summary scans consecutive memory.
+    writes: Vec<PageWrite>,
+    entry_indexes: HashMap<TransactionId, usize>,
     /// The pages that each shrinking commit removed, ascending by LSN.
     truncations: Vec<(Lsn, Range<PageIndex>)>,
     /// The staged part of each large commit, ascending by LSN.
@@ -90,10 +110,10 @@ impl Tail {
         if let Some(commit) = &entry.commit {
             let lsn = commit.id.lsn;
             for (index, page) in &commit.pages {
-                self.pages.insert((*index, lsn), StoredPage::Whole(page.clone()));
+                self.push_version(*index, lsn, StoredPage::Whole(page.clone()));
             }
             for (index, delta) in &commit.deltas {
-                self.pages.insert((*index, lsn), StoredPage::Delta(delta.clone()));
+                self.push_version(*index, lsn, StoredPage::Delta(delta.clone()));
             }
             if commit.page_count < commit.previous_page_count {
                 self.truncations.push((lsn, commit.page_count..commit.previous_page_count));
@@ -103,6 +123,26 @@ impl Tail {
         self.byte_count += entry.get_byte_count();
         self.entry_indexes.entry(entry.record.transaction_id).or_insert(self.entries.len());
         self.entries.push(entry);
+    }
+
+    fn push_version(&mut self, index: PageIndex, lsn: Lsn, page: StoredPage) {
+        let versions = self.pages.entry(index).or_insert_with(|| Vec::with_capacity(1));
+        if let Some(previous) = versions.last() {
+            self.writes[previous.write_index].next_lsn = lsn;
+        }
+        versions.push(StoredVersion { lsn, write_index: self.writes.len(), page });
+        self.writes.push(PageWrite { lsn, next_lsn: Lsn::MAX, index });
+    }
+
+    /// Returns the inline versions of a page at or below `lsn`.
+    fn get_versions(&self, index: PageIndex, lsn: Lsn) -> &[StoredVersion] {
+        let versions = self.pages.get(&index).map_or(&[][..], Vec::as_slice);
+        match versions.last() {
+            Some(newest) if newest.lsn > lsn => {
+                &versions[..versions.partition_point(|it| it.lsn <= lsn)]
+            }
+            _ => versions,
+        }
     }
 
     /// Removes the oldest `entry_count` entries.
@@ -134,8 +174,8 @@ impl Tail {
 
     /// Returns the LSN of the newest inline or truncated version of a page at or below `lsn`.
     pub fn find_version(&self, index: PageIndex, lsn: Lsn) -> Option<Lsn> {
-        let written = self.pages.range((index, 0)..=(index, lsn)).next_back();
-        written.map(|((_, version), _)| *version).max(self.find_truncation(index, lsn))
+        let written = self.get_versions(index, lsn).last().map(|version| version.lsn);
+        written.max(self.find_truncation(index, lsn))
     }
 
     /// Returns the newest inline or truncated version of a page at or below `lsn`. Its deltas start
@@ -150,7 +190,9 @@ impl Tail {
         let version = truncation.unwrap_or(0);
         let base = truncation.map(|_| CompressedPage::default());
         let mut page = TailPage { version, base, ..TailPage::default() };
-        for ((_, version), stored) in self.pages.range((index, version)..=(index, lsn)).rev() {
+        let versions =
+            self.get_versions(index, lsn).iter().rev().take_while(|it| it.lsn >= version);
+        for StoredVersion { lsn: version, page: stored, .. } in versions {
             page.version = page.version.max(*version);
             match (get_cached(*version), stored) {
                 (Some(raw), _) => {
@@ -171,10 +213,16 @@ impl Tail {
 
     /// Returns the inline and truncated pages of the commits in (`since`, `until`].
     pub fn summarize_changes(&self, since: Lsn, until: Lsn) -> PageSet {
+        let writes = &self.writes[self.writes.partition_point(|write| write.lsn <= since)..];
+        let writes = writes.iter().take_while(|write| write.lsn <= until);
+        // Only the last version in the range, so each page occurs once.
+        let mut indexes: Vec<_> =
+            writes.filter(|it| it.next_lsn > until).map(|it| it.index).collect();
+        indexes.sort_unstable();
         let mut changed = PageSet::default();
-        for (_, commit) in self.iter_commits(since, until) {
-            changed.extend(commit.iter_indexes());
-            changed.insert_range(commit.page_count..commit.previous_page_count);
+        changed.extend(indexes);
+        for (_, range) in self.truncations.iter().filter(|(lsn, _)| since < *lsn && *lsn <= until) {
+            changed.insert_range(range.clone());
         }
         changed
     }
