@@ -9,12 +9,14 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cache::BlockCache;
+use crate::compaction::throttle::Throttle;
 use crate::{Extent, Layer, LayerError, LayerStore, ObjectId, ObjectNamer, Result};
 
 const MAX_CONCURRENT_UPLOADS: usize = 3;
 
 pub(crate) struct ObjectSink<'a> {
     cache: Arc<BlockCache>,
+    throttle: Arc<Throttle>,
     namer: &'a dyn ObjectNamer,
     object: Option<ObjectId>,
     buffer: Vec<u8>,
@@ -32,6 +34,7 @@ impl<'a> ObjectSink<'a> {
     pub fn new(store: &LayerStore, namer: &'a dyn ObjectNamer) -> Self {
         Self {
             cache: store.blocks.clone(),
+            throttle: store.throttle.clone(),
             namer,
             object: None,
             buffer: Vec::new(),
@@ -49,6 +52,14 @@ impl<'a> ObjectSink<'a> {
 
     pub fn with_priority(self, priority: UploadPriority) -> Self {
         Self { priority, ..self }
+    }
+
+    /// Lets other tasks run. Work of `Low` priority also waits for its share of a busy node.
+    pub async fn yield_processor(&self) {
+        tokio::task::yield_now().await;
+        if self.priority == UploadPriority::Low {
+            self.throttle.wait_for_slice().await;
+        }
     }
 
     /// Appends `bytes` to one object. The extent's `object_length` is not yet set.

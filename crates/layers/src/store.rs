@@ -8,6 +8,7 @@ use object_store::ObjectStore;
 
 use crate::cache::BlockCache;
 use crate::cache::decoded::DecodedCache;
+use crate::compaction::throttle::Throttle;
 use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata, verify_checksum};
 use crate::{
@@ -24,6 +25,7 @@ const MIN_READ_AHEAD_STEP: u64 = 128 << 10;
 pub struct LayerStore {
     pub(crate) blocks: Arc<BlockCache>,
     pub(crate) decoded: Arc<DecodedCache>,
+    pub(crate) throttle: Arc<Throttle>,
     pages: Arc<PageCache>,
     lookup_counts: Arc<LookupCounts>,
 }
@@ -40,7 +42,7 @@ impl LayerStore {
         let decoded = Arc::new(DecodedCache::new(options.get_decoded_bytes()));
         let pages = Arc::new(PageCache::new(options.get_page_bytes()));
         let blocks = Arc::new(BlockCache::new(store, options)?);
-        Ok(Self { blocks, decoded, pages, lookup_counts: Arc::default() })
+        Ok(Self { blocks, decoded, pages, throttle: Arc::default(), lookup_counts: Arc::default() })
     }
 
     /// Returns the cache of uncompressed pages, which also serves those that are not yet in a layer.

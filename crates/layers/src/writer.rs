@@ -80,7 +80,7 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
     ) -> Result<()> {
         if let Some(chain) = self.chain.as_mut().filter(|chain| chain.page == page) {
             let is_appended = chain.try_append(lsn, &content, self.header.page_size);
-            self.record_work(16).await;
+            self.record_work(4).await;
             if is_appended {
                 return Ok(());
             }
@@ -172,7 +172,7 @@ impl<'a, 'b> LayerWriter<'a, 'b> {
         self.work_since_yield += unit_count;
         if self.work_since_yield >= WORK_PER_YIELD {
             self.work_since_yield = 0;
-            tokio::task::yield_now().await;
+            self.sink.yield_processor().await;
         }
     }
 

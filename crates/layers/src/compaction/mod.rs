@@ -5,6 +5,7 @@ mod merge;
 mod plan;
 mod relocate;
 mod retention;
+pub(crate) mod throttle;
 
 use lazypage_core::{Lsn, UploadPriority};
 
@@ -73,6 +74,12 @@ impl<K> CompactionTask<K> {
 }
 
 impl LayerStore {
+    /// While it is set, compactions of `Low` priority share about a fifth of one core. They still
+    /// finish, and those of a volume with too many layers run at full speed.
+    pub fn set_node_busy(&self, is_busy: bool) {
+        self.throttle.set_busy(is_busy);
+    }
+
     /// Runs `tasks` in bounded memory, and returns their replacements once the output is durable.
     ///
     /// A task whose input is corrupt or missing is logged and skipped, so that one volume cannot
@@ -109,7 +116,7 @@ impl LayerStore {
                     input_error = Some(error);
                 }
             }
-            tokio::task::coop::consume_budget().await;
+            sink.yield_processor().await;
         }
         if let Some(error) = input_error.filter(|_| replacements.is_empty()) {
             return Err(error);

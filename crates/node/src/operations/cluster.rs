@@ -1,12 +1,13 @@
 //! Operations on the whole cluster: the contacted node asks the leader of every shard.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use lazypage_core::{
     Result, error,
     wire::{AdminReply, ClusterOperation, Frame, FrameDecoder, VolumeInfo},
 };
+use lazypage_placement::ShardHost;
 use lazypage_shard::{Ownership, Shard};
 use lazypage_transport::server::FrameSink;
 use serde_json::{Value, json};
@@ -19,6 +20,9 @@ const VOLUMES_PER_FRAME: usize = 1000;
 /// A status report describes a shard that is slower than this as unavailable.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const HOT_VOLUME_COUNT: usize = 10;
+/// Compaction is throttled after an interval in which the processors were this busy.
+const BUSY_UTILIZATION: f64 = 0.7;
+const LOAD_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Serves `operation`, which is that of `request`, on the contacted node.
 pub async fn run_cluster_operation(
@@ -60,7 +64,7 @@ fn get_ownership(node: &Node) -> &Ownership {
     node.topology.local.config.ownership.as_ref().expect("a node's shards have an ownership")
 }
 
-/// Probes object storage and follows its owner, until it is dropped.
+/// Probes object storage, follows its owner and throttles compaction, until it is dropped.
 pub async fn run_storage_monitor(node: &Node) {
     let mut topology = node.topology.directory.watch_topology();
     let cluster_id = async move {
@@ -68,7 +72,18 @@ pub async fn run_storage_monitor(node: &Node) {
             topology.wait_for(|it| it.cluster_id.is_some()).await.ok().and_then(|it| it.cluster_id);
         cluster_id.expect("the directory outlives the node")
     };
-    get_ownership(node).run_monitor(cluster_id).await;
+    tokio::join!(get_ownership(node).run_monitor(cluster_id), throttle_compaction(node));
+}
+
+async fn throttle_compaction(node: &Node) {
+    let read_times = || (Instant::now(), node.topology.local.read_busy_time());
+    loop {
+        let (start_time, start_busy_time) = read_times();
+        tokio::time::sleep(LOAD_INTERVAL).await;
+        let (time, busy_time) = read_times();
+        let utilization = busy_time.saturating_sub(start_busy_time).div_duration_f64(time - start_time);
+        node.layer_store.set_node_busy(utilization >= BUSY_UTILIZATION);
+    }
 }
 
 /// Returns why the node should get no requests, if it should not.
