@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     RebuildReport,
+    background::HotPages,
     format::{append_value, decode_value, split_version},
     state::{ValuePart, Volume, version1},
 };
@@ -112,6 +113,8 @@ pub(crate) enum Operation {
     },
     /// As `Volume`, but a duplicate with the same id only repeats the first result.
     Deduplicated(TransactionId, VolumeId, VolumeOperation),
+    /// Names the pages that followers should keep in their caches. It changes no state.
+    ReportHotPages(HotPages),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -19,8 +19,9 @@ use tokio::sync::watch;
 
 use crate::{
     VolumeHead,
+    background::HotPages,
     checkpoint::{Checkpoint, CheckpointId},
-    command::Command,
+    command::{Command, Operation},
     naming::compose_epoch,
     state::{Response, ShardState},
 };
@@ -46,6 +47,8 @@ pub struct ShardMachine {
     /// Set by a command that this build cannot decode. No later command is applied.
     halt_error: OnceLock<Error>,
     checkpoint_sequence: AtomicU64,
+    /// The leader's latest report.
+    pub(crate) hot_pages: watch::Sender<HotPages>,
     /// The checkpoint that this replica stored last. It may not be committed.
     pub(crate) stored_checkpoint: Arc<Mutex<Option<CheckpointSummary>>>,
 }
@@ -59,6 +62,7 @@ impl ShardMachine {
             head_senders: Mutex::default(),
             halt_error: OnceLock::new(),
             checkpoint_sequence: AtomicU64::new(0),
+            hot_pages: watch::Sender::default(),
             stored_checkpoint: Arc::default(),
         }
     }
@@ -104,6 +108,9 @@ impl StateMachine for ShardMachine {
             tracing::error!(%error);
             self.halt_error.get_or_init(|| error).clone()
         })?;
+        if let Operation::ReportHotPages(pages) = &command.operation {
+            self.hot_pages.send_replace(pages.clone());
+        }
         let mut state = self.state.write();
         let response = state.apply_command(command);
         self.publish_heads(&state, &state.changed_heads);

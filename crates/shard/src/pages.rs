@@ -114,6 +114,7 @@ impl SnapshotView {
         in_tail: TailPage,
         in_layer: RawPage,
     ) -> Result<RawPage> {
+        self.shard.background.read_samples.record_read(self.info.volume_id, index);
         if in_layer.version > in_tail.version || in_tail.version == 0 {
             return Ok(in_layer);
         }

@@ -81,7 +81,8 @@ async fn throttle_compaction(node: &Node) {
         let (start_time, start_busy_time) = read_times();
         tokio::time::sleep(LOAD_INTERVAL).await;
         let (time, busy_time) = read_times();
-        let utilization = busy_time.saturating_sub(start_busy_time).div_duration_f64(time - start_time);
+        let utilization =
+            busy_time.saturating_sub(start_busy_time).div_duration_f64(time - start_time);
         node.layer_store.set_node_busy(utilization >= BUSY_UTILIZATION);
     }
 }

@@ -1,4 +1,4 @@
-//! The leader's background work: expiry, flush, compaction, checkpoints and the sweep.
+//! The leader's background work: expiry, flush, compaction, checkpoints, the sweep and warming.
 //!
 //! The loops run for one term and are cancelled at any await when it ends. That is safe because
 //! each step takes effect only through a command that the state machine validates, and objects
@@ -10,6 +10,7 @@ mod flush;
 mod schedule;
 mod shared_step;
 mod sweep;
+mod warming;
 
 use std::{
     collections::BTreeMap,
@@ -31,6 +32,7 @@ use tokio::{
     task::AbortHandle,
     time::sleep,
 };
+pub(crate) use warming::HotPages;
 
 use crate::{
     Shard, ShardStatistics, StorageFault, command::Operation, faults::FaultTracker,
@@ -54,6 +56,7 @@ pub(crate) struct Background {
     pub log_bytes: AtomicU64,
     /// Notified when the tails reach the flush size.
     pub flush_signal: Notify,
+    pub read_samples: warming::ReadSamples,
     flush_lock: tokio::sync::Mutex<()>,
     checkpoint_lock: tokio::sync::Mutex<()>,
     /// The parts of a requested collection before and after the volume's own compaction.
@@ -71,7 +74,14 @@ pub(crate) struct Background {
 impl Shard {
     pub(crate) fn start_background_tasks(&self) {
         let runtime = self.config.background_runtime.clone().unwrap_or_else(Handle::current);
-        let supervisor = runtime.spawn(self.clone().supervise_terms());
+        let shard = self.clone();
+        let supervisor = runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                () = shard.supervise_terms() => {}
+                () = shard.run_warming_loop() => {}
+            }
+        });
         self.background.supervisor.get_or_init(|| supervisor.abort_handle());
     }
 
@@ -129,7 +139,7 @@ impl Shard {
     }
 
     /// Runs the loops during each term in which this replica serves as leader.
-    async fn supervise_terms(self) {
+    async fn supervise_terms(&self) {
         let mut status = self.group.watch_status();
         while let Ok(term) = status.wait_for(|status| status.is_serving).await.map(|s| s.term) {
             self.background.log_bytes.store(0, Ordering::Relaxed);
@@ -141,6 +151,7 @@ impl Shard {
                     self.run_compaction_loop(term),
                     self.run_checkpoint_loop(term),
                     self.run_sweep_loop(),
+                    self.run_hot_page_loop(term),
                 )
             };
             let term_end = async {

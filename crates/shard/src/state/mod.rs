@@ -81,7 +81,7 @@ pub(crate) struct ChangeCounts {
     pub writes: u64,
     /// Changes that may give compaction work.
     pub storage: u64,
-    /// All commands but watermark changes, which only a checkpoint causes.
+    /// All commands but reports of hot pages, and watermark changes, which only a checkpoint causes.
     pub commands: u64,
 }
 
@@ -218,10 +218,12 @@ impl ShardState {
         let clock_ms = self.header.time.clock_ms.max(command.time.clock_ms);
         self.header.time = Timestamp { clock_ms, ..command.time };
         self.apply_expiry(clock_ms);
-        self.change_counts.commands +=
-            u64::from(!matches!(command.operation, Operation::AdvanceWatermark(_)));
+        self.change_counts.commands += u64::from(!matches!(
+            command.operation,
+            Operation::AdvanceWatermark(_) | Operation::ReportHotPages(_)
+        ));
         match command.operation {
-            Operation::Tick => {}
+            Operation::Tick | Operation::ReportHotPages(_) => {}
             Operation::Initialize { generation: current, shard_count } => {
                 let generation = Generation { current, oldest_owned: current, shard_count };
                 self.header.generation.get_or_insert(generation);

@@ -340,3 +340,25 @@ async fn a_new_leader_sends_a_lagging_follower_a_checkpoint_that_still_exists() 
     sleep_seconds(5).await;
     model.verify_snapshot(&cluster.wait_for_any_leader().await, 2).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_has_the_hot_pages_of_the_leader_in_memory() {
+    let cluster = TestShard::start(ShardConfig::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    // The two pages are in different cache blocks.
+    let (hot_index, cold_index) = (0, 3000);
+    model.commit_pages(&shard, 4000, 0..4000).await;
+    sleep_seconds(10).await;
+    let follower = cluster.replicas[&cluster.get_follower_id()].open_head(model.id).unwrap();
+    assert_eq!(follower.try_read_raw_page(hot_index).unwrap(), None);
+
+    let head = shard.open_head(model.id).unwrap();
+    head.read_raw_pages(&[cold_index]).await.unwrap();
+    let expected = head.read_raw_pages(&[hot_index; 100]).await.unwrap().pop();
+    let checkpoint_count = shard.get_statistics().checkpoint_count;
+    sleep_seconds(40).await;
+    assert_eq!(follower.try_read_raw_page(hot_index).unwrap(), expected);
+    assert_eq!(follower.try_read_raw_page(cold_index).unwrap(), None);
+    assert_eq!(shard.get_statistics().checkpoint_count, checkpoint_count);
+}
