@@ -211,3 +211,20 @@ async fn only_a_forced_plan_or_excess_layers_get_normal_upload_priority() {
         assert_eq!(plan_compaction(&fixture.volumes, &policy)[0].priority, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_node_delays_only_the_compaction_that_is_not_urgent() {
+    for (is_busy, layer_count, is_delayed) in
+        [(false, 8, false), (true, 8, true), (true, 25, false)]
+    {
+        let mut fixture = Fixture::new(1, CacheOptions::default());
+        for lsn in 1..=layer_count {
+            fixture.flush_volumes(vec![write_pages(lsn, 200, 0..200)]).await;
+        }
+        fixture.store.set_node_busy(is_busy);
+        let start_time = tokio::time::Instant::now();
+        fixture.compact_volumes(&CompactionPolicy::default()).await;
+        assert_eq!(fixture.volumes[0].manifest.get_layers().len(), 1);
+        assert_eq!(!start_time.elapsed().is_zero(), is_delayed, "{layer_count} layers");
+    }
+}
