@@ -1,0 +1,64 @@
+# Processor time of reads, deltas and summaries
+
+## Problem
+A profile of release 0.1.0 counted 81 compressions, 130 decompressions and 415 layer probes for four `checked` commits. A
+page in the tail was rebuilt from its deltas and compressed, and its reader decompressed it at once. A page in a layer was
+decompressed for every read, after a probe of each newer layer.
+
+## Method
+`lazypage-storage-benchmark cpu --minutes 3` replays the busiest of 24 shards of `peak.toml`: about 89,600 commits with the
+pages that SQLite wrote. It makes a node's calls, without SQL or a network. Each commit reads its written pages and 10 more,
+and every fourth commit of a device is followed by a sync. The release builds ran side by side, three times, on a development
+machine whose cores were all busy. The figures are µs of thread time per commit, as the range of the three runs.
+
+| Each on top of the last | Reads | Encoding | Syncs | Background | Layers probed |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.1.0 | 252-263 | 31-34 | 243-254 | 377-458 | 50.2 |
+| Byte-range deltas | 260-273 | 16-17 | 254-265 | 409-442 | 50.0 |
+| Cache of raw pages and of versions | 91-96 | 17 | 196-207 | 334-399 | 5.3 |
+| Tail indexed by page, summary from one array | 83-91 | 16-18 | 43-46 | 304-377 | 5.3 |
+
+"Background" is Raft and apply on three replicas, flushes, compaction and the simulated timers. Its noise is as large as its
+changes. The page cache and the version cache share a code path and were not measured apart.
+
+## Byte-range deltas
+zstd indexes the whole base for every delta. The new encoder compares 32 bytes at a time and writes four kinds of step: keep,
+literal, zeros and copy. Zeros matter because a layer stores deltas backwards, from a page with a cell to one without it.
+Copies matter because an insert shifts a page's cell pointers. The base is indexed only once a literal reaches 12 bytes. Above
+an eighth of a page, zstd takes over.
+
+Plain ranges had made log commands a third larger in an earlier experiment. With zeros and copies, the log takes 539 B of pages
+per commit where zstd took 574, a flush 1,656 B against 1,710, and a sync 397 B against 392. Half of the remaining encoding time
+is probably the one version in 32 that is logged whole; that was not measured.
+
+## Caches
+| Option | Verdict |
+| --- | --- |
+| A map of head versions in the replicated state, updated by apply | Not built. It costs every follower, needs its own eviction, and must be cleared by staged commits. |
+| Keep the rebuilt page in the tail, as before, but uncompressed | Not built. Memory would follow the tail and not a budget, and pages in layers would gain nothing. |
+| One cache by (volume, page, version), and one of the LSN span in which a page has a version | Chosen. Each entry is a fact about history, so nothing invalidates it. After a flush, a read probes only the new layers. |
+
+The page cache takes 3/16 of `memory_cache_bytes`, mostly from the blocks. Object reads rose from 146 to 173 per 1,000 commits
+in the benchmark, whose cache is just too small for its pages. Those misses are most of the remaining read time, by estimate.
+
+The first version of the benchmark read 12 uniformly random pages for each device. It made 11.6 object reads per commit, since
+each page brings a block of 32 KiB, where a cluster makes 0.011. It measured nothing but misses, and was changed.
+
+## The tail
+This was not on the list, and gained as much as the caches. A summary on the hot volume followed three pointers for each commit
+in its range, and inserted most pages into the bitmap many times. It now scans one array, in which each version knows the LSN of
+its successor, so each page is taken once.
+
+## Compaction on a busy node
+Many volumes reach a merge after the same flush. While the processors are at least 70% busy, low-priority compaction gets 400
+slices a second on the whole node, an estimated fifth of a core. A volume with more than 24 layers is exempt, so the bound on
+layers holds. A lower thread priority was rejected: a preempted thread would hold cache and state locks that requests need.
+
+## Warm followers
+Every 30 s the leader logs up to 1,024 pages that it reads about once a second or more, and the followers read them. Prefetching
+each flush instead would load the written pages, but not the interior pages that every statement reads. Prefetching at the
+election would add that work just when the cluster has lost a node.
+
+## Layers per read
+A cached version needs no probe, so the probes of hot reads do not grow with history. A first read still probes a number of
+layers that grows with the logarithm of the history, up to 24.
