@@ -222,3 +222,42 @@ fn a_slow_scan_is_exact_or_reset_while_collection_runs_and_the_leader_restarts()
     });
     load.assert_bank_content();
 }
+
+#[test]
+fn a_new_device_reads_no_retained_snapshot_from_before_its_first_sync() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    cli.import_sql("jobs", &build_jobs_sql(100));
+    cli.run_sql("jobs", "office", "", "DELETE FROM job").expect_success();
+    let tokens = ["read", "submit"].map(|access| {
+        let created = cli.run_ok(&format!("token create --volume jobs --access {access}"));
+        let token = created["token"].as_str().unwrap().to_owned();
+        cli.run_with_token(&token, "export jobs old.db --snapshot 1")
+            .expect_error(4, "SnapshotExpired");
+        token
+    });
+    cli.run_with_token(&tokens[0], "export jobs head.db").expect_success();
+    cli.run_with_token(&tokens[1], "sync jobs --replica tablet").expect_success();
+    cli.run_sql("jobs", "office", "", "INSERT INTO job (note) VALUES ('new')").expect_success();
+    for token in &tokens {
+        cli.run_with_token(token, "export jobs own.db --snapshot 2").expect_success();
+        cli.run_with_token(token, "export jobs old.db --snapshot 1")
+            .expect_error(4, "SnapshotExpired");
+    }
+    cli.run_ok("export jobs old.db --snapshot 1");
+}
+
+#[test]
+fn a_large_result_is_returned_once_and_not_stored() {
+    let cluster = TestCluster::start();
+    let cli = &cluster.cli;
+    cli.import_sql("jobs", &build_jobs_sql(10));
+    let initial_bytes = cli.run_ok("gc jobs")["stored_bytes"].as_u64().unwrap();
+    let sql = "UPDATE job SET counter = counter + 1 WHERE id = 1; SELECT hex(randomblob(400000))";
+    let flags = "--mode script --transaction-id 00000000-0000-4000-8000-000000000001";
+    let first = cli.run_sql("jobs", "tablet", flags, sql).expect_success();
+    assert_eq!(first["rows"][0][0].as_str().map(str::len), Some(800_000));
+    assert!(cli.run_ok("gc jobs")["stored_bytes"].as_u64().unwrap() < initial_bytes + 20_000);
+    let retry = cli.run_sql("jobs", "clone", flags, sql).expect_success();
+    assert_eq!((&retry["lsn"], &retry["is_truncated"]), (&json!(2), &json!(true)), "{retry}");
+}

@@ -362,3 +362,26 @@ async fn a_follower_has_the_hot_pages_of_the_leader_in_memory() {
     assert_eq!(follower.try_read_raw_page(cold_index).unwrap(), None);
     assert_eq!(shard.get_statistics().checkpoint_count, checkpoint_count);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_commit_log_has_no_gap_when_only_some_layers_have_dropped_expired_records() {
+    let retention = Duration::from_secs(100);
+    let config = ShardConfig {
+        lease_duration: retention,
+        min_outcome_retention: retention,
+        ..create_short_retention_config()
+    };
+    let cluster = TestShard::start(config).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    // The first layer is too large to be merged with the later ones, so it keeps its record.
+    model.commit_pages(&shard, 4000, 0..4000).await;
+    for _ in 0..40 {
+        sleep_seconds(20).await;
+        model.commit_pages(&shard, 4000, [0]).await;
+        let commits = shard.list_commits(model.id, None, 1000).await.unwrap();
+        let lsns: Vec<_> = commits.iter().map(|commit| commit.lsn).collect();
+        assert!(lsns.iter().copied().eq((1..=model.get_lsn()).rev().take(lsns.len())), "{lsns:?}");
+        assert!(lsns.len() >= 5.min(model.get_lsn() as usize), "{lsns:?}");
+    }
+}
