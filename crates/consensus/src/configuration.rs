@@ -6,7 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Error, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Membership, NodeId};
 
 /// The number of voters below which none is demoted, so that every commit is on two disks.
 pub const MIN_VOTER_COUNT: usize = 2;
@@ -22,7 +24,8 @@ pub(crate) enum MembershipChange {
     ChangeVoters(BTreeSet<NodeId>),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// Its encoding is part of the write-ahead log's stored format.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Configuration {
     /// A quorum is a majority of each set. There are two during a joint change.
     pub voter_sets: Vec<BTreeSet<NodeId>>,
@@ -33,6 +36,61 @@ pub(crate) struct Configuration {
 impl Configuration {
     pub fn list_voters(&self) -> BTreeSet<NodeId> {
         self.voter_sets.iter().flatten().copied().collect()
+    }
+
+    pub fn from_voters(voters: BTreeSet<NodeId>) -> Self {
+        Self { nodes: voters.clone(), voter_sets: vec![voters] }
+    }
+
+    pub fn is_voter(&self, node_id: NodeId) -> bool {
+        self.voter_sets.iter().any(|voters| voters.contains(&node_id))
+    }
+
+    /// Returns whether the nodes that satisfy `predicate` form a quorum.
+    pub fn is_quorum(&self, predicate: impl Fn(NodeId) -> bool) -> bool {
+        self.compute_quorum_value(|node_id| predicate(node_id).into()) > 0
+    }
+
+    /// Returns the highest value that the values of a quorum reach.
+    pub fn compute_quorum_value(&self, get_value: impl Fn(NodeId) -> u64) -> u64 {
+        let compute_majority_value = |voters: &BTreeSet<NodeId>| {
+            let values = || voters.iter().map(|node_id| get_value(*node_id));
+            let is_reached =
+                |value: &u64| 2 * values().filter(|it| it >= value).count() > voters.len();
+            values().filter(is_reached).max().unwrap_or(0)
+        };
+        self.voter_sets.iter().map(compute_majority_value).min().unwrap_or(0)
+    }
+
+    /// Returns whether `node_id` is one of only two voters, so that no quorum lacks it.
+    pub fn needs_voter(&self, node_id: NodeId) -> bool {
+        self.voter_sets.iter().any(|voters| voters.len() == 2 && voters.contains(&node_id))
+    }
+
+    /// Replaces `lost_node` with `substitute` wherever it is one of two voters. The other voter is
+    /// in every quorum before and after, so the step needs no joint change.
+    pub fn replace_voter(&self, lost_node: NodeId, substitute: NodeId) -> Option<Self> {
+        let mut next = self.clone();
+        for voters in &mut next.voter_sets {
+            if voters.len() == 2 && voters.remove(&lost_node) && !voters.insert(substitute) {
+                return None;
+            }
+        }
+        (next != *self && self.nodes.contains(&substitute)).then_some(next)
+    }
+
+    pub fn describe(&self, is_committed: bool) -> Membership {
+        let voters = self.list_voters();
+        Membership {
+            changing_voters: match &self.voter_sets[..] {
+                [old, new] => old ^ new,
+                _ => BTreeSet::new(),
+            },
+            learners: &self.nodes - &voters,
+            voters,
+            is_joint: self.voter_sets.len() > 1,
+            is_committed,
+        }
     }
 
     /// Returns the configuration that `leader` commits next, or `None` if `change` is complete.

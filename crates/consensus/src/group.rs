@@ -2,22 +2,33 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::async_runtime::WatchReceiver;
-use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
-use openraft::{EntryPayload, Precondition, ReadPolicy};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, timeout};
 
-use crate::configuration::{Configuration, MembershipChange};
-use crate::proposer::{convert_write_error, submit_entry};
-use crate::raft::{Payload, RaftMembership, build_position, get_term};
-use crate::replica::Replica;
+use crate::configuration::MembershipChange;
+use crate::inbox::{Event, Inbox};
+use crate::running::{EntryResultSender, Operation};
+use crate::shared::SharedReplica;
+use crate::wal::Wal;
 use crate::{
-    Error, GroupId, GroupMetrics, GroupStatus, LogPosition, NodeId, Proposal, ProposeError,
-    StateMachine, leadership,
+    Error, GroupId, GroupMetrics, GroupStatus, HostConfig, LogPosition, NodeId, Proposal,
+    ProposeError, StateMachine,
 };
+
+/// The number of heartbeat intervals for which the declaration of a lost node holds.
+const LOST_NODE_INTERVALS: u32 = 10;
+
+/// What the handles of a host share.
+pub(crate) struct SharedHost {
+    pub node_id: NodeId,
+    pub config: HostConfig,
+    pub wal: Arc<Wal>,
+    pub inbox: Arc<Inbox>,
+}
 
 /// Settings of a replica.
 #[derive(Clone, Debug, Default)]
@@ -47,8 +58,8 @@ impl<S> std::ops::Deref for Group<S> {
 }
 
 impl<S: StateMachine> Group<S> {
-    pub(crate) fn new(replica: Arc<Replica>, state_machine: Arc<S>) -> Self {
-        Self { handle: GroupHandle { replica }, state_machine }
+    pub(crate) fn new(handle: GroupHandle, state_machine: Arc<S>) -> Self {
+        Self { handle, state_machine }
     }
 
     /// Returns the part of the replica that does not depend on the type of its state machine.
@@ -64,19 +75,29 @@ impl<S: StateMachine> Group<S> {
     /// Enqueues `command` before returning. Commands are applied in call order, but one that is
     /// refused does not stop later ones.
     pub fn propose(&self, command: Bytes) -> Proposal<S::Response> {
-        self.replica.proposals.enqueue_command(self.replica.get_serving_term(None), command)
+        self.enqueue_command(None, command)
     }
 
     /// Like `propose`, but the command is appended only if this node leads `term`.
     pub fn propose_in_term(&self, term: u64, command: Bytes) -> Proposal<S::Response> {
-        self.replica.proposals.enqueue_command(self.replica.get_serving_term(Some(term)), command)
+        self.enqueue_command(Some(term), command)
+    }
+
+    fn enqueue_command(&self, expected_term: Option<u64>, command: Bytes) -> Proposal<S::Response> {
+        let (term, inbox) = (self.get_serving_term(expected_term), &self.host.inbox);
+        let full_batch_size = inbox.full_batch_size.load(Ordering::Relaxed);
+        let (proposal, demand) =
+            self.replica.proposals.enqueue_command(term, command, full_batch_size);
+        inbox.push_demand(self.replica.group_id, demand);
+        proposal
     }
 }
 
 /// The operations on a replica that are the same for every state machine.
 #[derive(Clone)]
 pub struct GroupHandle {
-    replica: Arc<Replica>,
+    pub(crate) host: Arc<SharedHost>,
+    pub(crate) replica: Arc<SharedReplica>,
 }
 
 impl GroupHandle {
@@ -87,20 +108,25 @@ impl GroupHandle {
 
     /// Returns the id of the node that hosts this replica.
     pub fn get_node_id(&self) -> NodeId {
-        self.replica.host.node_id
+        self.host.node_id
     }
 
     /// On the leader, waits until every command committed before the call is applied (ReadIndex).
     /// Returns the applied index.
     pub async fn read_barrier(&self) -> Result<u64, ProposeError> {
-        let term = self.replica.get_serving_term(None)?;
-        let barrier = self.replica.get_raft()?.ensure_linearizable(ReadPolicy::ReadIndex);
-        match self.replica.run_while_serving(term, barrier).await {
-            Ok(Ok(_)) => Ok(*self.replica.applied.index.borrow()),
-            Ok(Err(RaftError::APIError(LinearizableReadError::ForwardToLeader(hint)))) => {
-                Err(ProposeError::NotLeader { leader: hint.leader_id })
-            }
-            _ => Err(ProposeError::NotLeader { leader: None }),
+        self.get_serving_term(None)?;
+        let (sender, receiver) = oneshot::channel();
+        let demand = self.replica.proposals.enqueue_read(sender);
+        self.host.inbox.push_demand(self.replica.group_id, demand);
+        receiver.await.map_err(|_| ProposeError::NotLeader { leader: self.get_status().leader })
+    }
+
+    /// Returns the term in which this replica serves, which must equal `expected_term` if given.
+    fn get_serving_term(&self, expected_term: Option<u64>) -> Result<u64, ProposeError> {
+        let status = self.replica.status.borrow();
+        match status.is_serving && expected_term.is_none_or(|term| term == status.term) {
+            true => Ok(status.term),
+            false => Err(ProposeError::NotLeader { leader: status.leader }),
         }
     }
 
@@ -116,12 +142,34 @@ impl GroupHandle {
 
     /// Returns the current counters.
     pub fn get_metrics(&self) -> GroupMetrics {
-        self.replica.get_metrics()
+        let applied = &self.replica.applied;
+        let snapshot_index = applied.get_snapshot_log_id().map(|log_id| log_id.index);
+        let (last_log_id, log_bytes) = self.host.wal.read_group(self.replica.group_id, |log| {
+            (log.get_last_log_id(), log.count_bytes_after(snapshot_index))
+        });
+        let mut metrics = GroupMetrics {
+            last_log_index: last_log_id.map_or(0, |log_id| log_id.index),
+            applied_index: *applied.index.borrow(),
+            snapshot_index: snapshot_index.unwrap_or(0),
+            log_bytes: log_bytes as u64,
+            command_count: applied.command_count.load(Ordering::Relaxed),
+            ..GroupMetrics::default()
+        };
+        if let Some(followers) = &self.replica.observations.lock().followers {
+            metrics.matched_indexes.insert(self.host.node_id, metrics.last_log_index);
+            for follower in followers {
+                let matched_index = follower.matched_end.checked_sub(1);
+                metrics.matched_indexes.extend(matched_index.map(|it| (follower.node_id, it)));
+                let silence = self.host.config.heartbeat_interval * follower.silent_ticks;
+                metrics.silence_durations.insert(follower.node_id, silence);
+            }
+        }
+        metrics
     }
 
     /// Returns when a leader last sent entries or a heartbeat to this replica.
-    pub fn get_last_append_time(&self) -> Option<tokio::time::Instant> {
-        *self.replica.last_append_time.lock()
+    pub fn get_last_append_time(&self) -> Option<Instant> {
+        self.replica.observations.lock().last_append_time
     }
 
     /// Watches the index of the last applied entry.
@@ -131,18 +179,34 @@ impl GroupHandle {
 
     /// Resolves when the replica is removed, has failed or its host is shut down.
     pub async fn wait_until_stopped(&self) {
-        let _ = self.replica.is_stopped.subscribe().wait_for(|is_stopped| *is_stopped).await;
+        self.replica.wait_until_stopped().await;
     }
 
     /// On the leader, builds a snapshot and commits it through the log; every replica then
     /// truncates its log. Returns the position given to `build_snapshot`. After success, no replica
     /// needs an older snapshot. After an error, this snapshot may still be adopted.
     pub async fn create_snapshot(&self) -> Result<LogPosition, Error> {
-        let replica = &self.replica;
-        let snapshot = replica.applied.build_snapshot(replica.get_serving_term(None)?).await?;
-        let (log_id, payload) = (snapshot.log_id, Payload::Snapshot(Box::new(snapshot)));
-        submit_entry(replica, replica.get_raft()?, get_term(&log_id), payload).await.await?;
-        Ok(build_position(&log_id, 0))
+        let snapshot = self.replica.applied.build_snapshot(self.get_serving_term(None)?).await?;
+        let position = snapshot.log_id.build_position(0);
+        self.commit_entry(|sender| Operation::AnnounceSnapshot(snapshot.into(), sender)).await?;
+        Ok(position)
+    }
+
+    fn submit_operation(&self, operation: Operation) {
+        // A later replica of the same group must not receive it.
+        if !*self.replica.is_stopped.borrow() {
+            self.host.inbox.push_event(Event::Operation(self.replica.group_id, operation));
+        }
+    }
+
+    /// Returns whether the operation needed an entry.
+    async fn commit_entry(
+        &self,
+        build_operation: impl FnOnce(EntryResultSender) -> Operation,
+    ) -> Result<bool, Error> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_operation(build_operation(sender));
+        receiver.await.map_err(|_| ProposeError::Unknown)?
     }
 
     /// On the leader, adds a learner. It does not wait for the learner to catch up.
@@ -170,58 +234,67 @@ impl GroupHandle {
     }
 
     async fn change_membership(&self, change: MembershipChange) -> Result<(), Error> {
-        let term = self.replica.get_serving_term(None)?;
-        let raft = self.replica.get_raft()?;
-        let stored = raft.metrics().borrow_watched().membership_config.clone();
-        let mut last_membership_log_id = *stored.log_id();
-        let mut current = Configuration {
-            voter_sets: stored.membership().get_joint_config().clone(),
-            nodes: stored.membership().nodes().map(|(node_id, _)| *node_id).collect(),
-        };
-        while let Some(next) = current.select_next(&change, self.get_node_id())? {
-            let membership =
-                RaftMembership::new_with_defaults(next.voter_sets.clone(), next.nodes.clone());
-            let precondition = Precondition::LastMembershipLogId { last_membership_log_id };
-            let operation = raft.append_membership(membership, EntryPayload::Blank, [precondition]);
-            match self.replica.run_while_serving(term, operation).await? {
-                Ok(response) => (current, last_membership_log_id) = (next, Some(response.log_id)),
-                Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(error))) => {
-                    return Err(Error::Refused(error.to_string()));
-                }
-                Err(RaftError::APIError(error)) => return Err(convert_write_error(error).into()),
-                Err(_) => return Err(Error::Stopped),
-            }
-        }
+        self.get_serving_term(None)?;
+        while self.commit_entry(|it| Operation::AdvanceMembership(change.clone(), it)).await? {}
         Ok(())
     }
 
     /// On the leader, transfers leadership to `target`. Unless `target` is the preferred leader,
     /// leadership soon moves back.
     pub async fn transfer_leadership(&self, target: NodeId) -> Result<(), Error> {
-        leadership::transfer_leadership(&self.replica, self.replica.get_raft()?, target).await
+        let term = self.get_serving_term(None)?;
+        if target == self.host.node_id {
+            return Ok(());
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.submit_operation(Operation::TransferLeadership(target, sender));
+        let _ = receiver.await;
+        if self.get_serving_term(Some(term)).is_ok() {
+            let reason = format!("node {target} is not an available, up-to-date voter");
+            return Err(Error::Refused(reason));
+        }
+        let mut status = self.watch_status();
+        let new_leader = status.wait_for(|status| status.term > term && status.leader.is_some());
+        match timeout(self.host.config.get_transfer_timeout(0), new_leader).await {
+            Ok(Ok(status)) if status.leader == Some(target) => Ok(()),
+            _ => Err(Error::Refused(format!("node {target} did not become the leader"))),
+        }
+    }
+
+    /// Transfers leadership to the first voter in the order of preference that accepts it.
+    pub(crate) async fn transfer_to_any_voter(&self) {
+        for target in self.replica.rank_voters() {
+            if target != self.host.node_id && self.transfer_leadership(target).await.is_ok() {
+                return;
+            }
+        }
     }
 
     /// Sets the voter that should lead when it is up to date. By default the group id selects it.
     /// All replicas should be given the same value.
     pub fn set_preferred_leader(&self, node_id: Option<NodeId>) {
-        *self.replica.preferred_leader.lock() = node_id;
+        self.replica.settings.lock().preferred_leader = node_id;
     }
 
     /// Keeps this replica from transferring leadership to the preferred leader for `duration`.
     /// A shutdown or a membership change still transfers it.
     pub fn postpone_balancing(&self, duration: Duration) {
-        let mut resumes_at = self.replica.balancing_resumes_at.lock();
-        *resumes_at = (*resumes_at).max(tokio::time::Instant::now() + duration);
+        let resumes_at = &mut self.replica.settings.lock().balancing_resumes_at;
+        *resumes_at = (*resumes_at).max(Some(Instant::now() + duration));
     }
 
-    /// Lets this start of the replica recover without the report of `node_id`. The caller asserts
-    /// that no other disk of the group is an older copy, which only that report could reveal.
+    /// For the next ten heartbeat intervals, lets the replica recover without the report of
+    /// `node_id`. If that node is one of only two voters, a learner is elected in its position.
+    ///
+    /// The caller asserts that no other disk of the group is an older copy, which only that report
+    /// could reveal.
     pub fn declare_node_lost(&self, node_id: NodeId) {
-        *self.replica.lost_node.lock() = Some(node_id);
+        let duration = self.host.config.heartbeat_interval * LOST_NODE_INTERVALS;
+        self.replica.settings.lock().lost_node = Some((node_id, Instant::now() + duration));
     }
 
     /// Replaces [`GroupOptions::seed_nodes`] for a recovery that is in progress.
     pub fn set_seed_nodes(&self, seed_nodes: BTreeSet<NodeId>) {
-        *self.replica.seed_nodes.lock() = seed_nodes;
+        self.replica.settings.lock().seed_nodes = seed_nodes;
     }
 }

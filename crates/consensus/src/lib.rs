@@ -1,7 +1,10 @@
 //! A host of many Raft groups that share one write-ahead log and one message stream per peer.
 //!
 //! A process opens one [`Host`], starts a [`Group`] for each replica that it holds, and passes
-//! peers' requests to [`Host::handle_request`]. The Raft library is not part of the public API.
+//! peers' requests to [`Host::handle_request`].
+//!
+//! One loop (`driver`) runs all groups. Everything below it is a state machine without tasks or
+//! I/O: `engine` holds each `replica`, which first runs `recovery` and then `raft`.
 //!
 //! Invariants:
 //! - A command is applied, and its proposal resolves, only after a majority has fsynced it.
@@ -11,23 +14,31 @@
 
 #![warn(missing_docs)]
 
+mod applied;
 mod config;
 mod configuration;
+mod context;
 mod disk;
+mod driver;
+mod engine;
+mod entry;
+mod era;
 mod error;
 mod group;
 mod host;
-mod leadership;
+mod inbox;
+mod link;
 mod message;
 mod network;
+mod outbox;
 mod pacing;
-mod pre_vote;
-mod proposer;
+mod proposal;
 mod raft;
 mod recovery;
 mod replica;
-mod response;
-mod router;
+mod report;
+mod running;
+mod shared;
 mod state_machine;
 pub mod testing;
 mod thread;
@@ -41,7 +52,7 @@ pub use error::{Error, ProposeError};
 pub use group::{Group, GroupHandle, GroupOptions};
 pub use host::Host;
 pub use network::Network;
-pub use proposer::Proposal;
+pub use proposal::Proposal;
 pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
 pub use thread::ConsensusThread;
 pub use types::{

@@ -1,39 +1,58 @@
 //! The messages between hosts, and their encoding.
 //!
-//! A batch is a version byte, and then its postcard-encoded origin and messages. The response to a
-//! batch is a batch of replies.
+//! A batch is a version byte, the sender's id and the messages, all in postcard. The response to a
+//! batch is a batch of replies. Any message may be lost, delayed or duplicated.
 
-use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
-    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
-};
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{LogId, Snapshot, Types, Vote, estimate_entry_bytes};
-use crate::recovery::Report;
+use crate::entry::{Entry, LogId, Snapshot, Vote};
+use crate::report::Report;
 use crate::{Error, GroupId, NodeId};
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
+/// The size at which a batch stops taking log entries.
+pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 
-/// The process that sent a batch.
+/// Identifies a leader's request. A reply repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Origin {
-    pub node_id: NodeId,
-    /// Random for each start, so that peers notice a restart.
-    pub incarnation: u32,
+pub(crate) struct RequestId {
+    pub term: u64,
+    /// Counts the requests of the term's leader.
+    pub serial: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub id: RequestId,
+    /// The entry before `entries`, which are consecutive. A heartbeat has no entries.
+    pub previous: Option<LogId>,
+    pub entries: Vec<Entry>,
+    pub committed_end: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct VoteRequest {
+    /// The term in which the candidate would lead.
+    pub term: u64,
+    pub last_log_id: Option<LogId>,
+    /// A pre-vote changes no state, so a candidate that cannot win disturbs nobody.
+    pub is_pre_vote: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    Append(AppendEntriesRequest<Types>),
-    Vote(VoteRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    InstallSnapshot(Vote, Snapshot),
-    TransferLeader(TransferLeaderRequest<Types>),
+    Append(Append),
+    InstallSnapshot(RequestId, Box<Snapshot>),
+    Vote(VoteRequest),
     /// Asks whether the replica would accept leadership.
-    OfferLeadership,
+    OfferLeadership(RequestId),
+    /// The leader of `term` tells an up-to-date voter to campaign.
+    Campaign {
+        term: u64,
+    },
     /// The recovery query. The host answers it whether or not the replica runs.
     GetReport {
+        nonce: u64,
         /// Requests the entries after this one.
         last_log_id: Option<LogId>,
     },
@@ -41,72 +60,70 @@ pub(crate) enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
-    /// The replica is absent, recovering or overloaded, or the request was lost.
-    Unavailable,
-    /// The last log id that matches the leader's.
-    Appended(Option<LogId>),
-    /// The log id that did not match, and the follower's hint.
-    AppendConflict(LogId, Option<Vec<LogId>>),
-    HigherVote(Vote),
-    Vote(VoteResponse<Types>),
-    InstallSnapshot(SnapshotResponse<Types>),
-    TransferLeader(TransferLeaderResponse<Types>),
-    AcceptLeadership,
-    Report(Box<Report>),
+    /// The follower's durable log equals the leader's up to `synced_end`.
+    Appended {
+        id: RequestId,
+        synced_end: u64,
+    },
+    /// The follower lacks the previous entry. No entry after `hint` can equal the leader's.
+    Conflict {
+        id: RequestId,
+        hint: Option<LogId>,
+    },
+    VoteGranted(VoteRequest),
+    /// The request was refused by a replica with this vote.
+    Refused(Vote),
+    LeadershipOffer {
+        id: RequestId,
+        is_accepted: bool,
+    },
+    Report {
+        nonce: u64,
+        report: Box<Report>,
+    },
 }
 
-/// `request_id` is a nonce: it counts up from a value that is random for each start of a host.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Message {
-    Request { request_id: u64, group_id: GroupId, request: Request },
-    Reply { request_id: u64, reply: Reply },
+pub(crate) enum Body {
+    Request(Request),
+    Reply(Reply),
 }
 
-impl Request {
-    /// Returns the approximate size of the log entries in the request.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Message {
+    pub group_id: GroupId,
+    pub body: Body,
+}
+
+impl From<Request> for Body {
+    fn from(request: Request) -> Self {
+        Self::Request(request)
+    }
+}
+
+impl From<Reply> for Body {
+    fn from(reply: Reply) -> Self {
+        Self::Reply(reply)
+    }
+}
+
+impl Message {
+    /// Returns the approximate size of the log entries in the message.
     pub fn estimate_entry_bytes(&self) -> usize {
-        match self {
-            Self::Append(request) => request.entries.iter().map(estimate_entry_bytes).sum(),
+        match &self.body {
+            Body::Request(Request::Append(append)) => {
+                append.entries.iter().map(Entry::estimate_bytes).sum()
+            }
+            Body::Reply(Reply::Report { report, .. }) => report.estimate_entry_bytes(),
             _ => 0,
         }
     }
 }
 
-impl Reply {
-    /// Returns the approximate size of the log entries in the reply.
-    pub fn estimate_entry_bytes(&self) -> usize {
-        match self {
-            Self::Report(report) => report.estimate_entry_bytes(),
-            _ => 0,
-        }
-    }
-
-    pub fn from_append_result(result: AppendResult<Types>) -> Self {
-        match result {
-            Ok(log_id) => Self::Appended(log_id),
-            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                Self::AppendConflict(log_id, hint.map(|hint| hint.log_ids))
-            }
-        }
-    }
-
-    pub fn into_append_result(self) -> Option<AppendResult<Types>> {
-        match self {
-            Self::Appended(log_id) => Some(Ok(log_id)),
-            Self::HigherVote(vote) => Some(Err(AppendError::HigherVote(vote))),
-            Self::AppendConflict(log_id, hint) => {
-                let hint = hint.map(ConflictHint::new);
-                Some(Err(AppendError::Conflict { log_id, hint }))
-            }
-            _ => None,
-        }
-    }
-}
-
-pub(crate) fn encode_batch(origin: Origin, messages: &[Message], capacity: usize) -> Vec<u8> {
-    let mut batch = Vec::with_capacity(capacity);
-    postcard::to_io(&(PROTOCOL_VERSION, origin), &mut batch)
+pub(crate) fn encode_batch(sender: NodeId, messages: &[Message]) -> Vec<u8> {
+    let capacity: usize = messages.iter().map(|it| it.estimate_entry_bytes() + 32).sum();
+    let mut batch = Vec::with_capacity(capacity + 16);
+    postcard::to_io(&(PROTOCOL_VERSION, sender), &mut batch)
         .expect("writing to a vector cannot fail");
     for message in messages {
         postcard::to_io(message, &mut batch).expect("writing to a vector cannot fail");
@@ -114,7 +131,7 @@ pub(crate) fn encode_batch(origin: Origin, messages: &[Message], capacity: usize
     batch
 }
 
-pub(crate) fn decode_batch(batch: &[u8]) -> Result<(Origin, Vec<Message>), Error> {
+pub(crate) fn decode_batch(batch: &[u8]) -> Result<(NodeId, Vec<Message>), Error> {
     let Some((version, rest)) = batch.split_first() else {
         return Err(Error::Refused("the consensus batch is empty".into()));
     };
@@ -124,14 +141,14 @@ pub(crate) fn decode_batch(batch: &[u8]) -> Result<(Origin, Vec<Message>), Error
         )));
     }
     let convert_error = |error| Error::Refused(format!("malformed consensus message: {error}"));
-    let (origin, mut rest) = postcard::take_from_bytes(rest).map_err(convert_error)?;
+    let (sender, mut rest) = postcard::take_from_bytes(rest).map_err(convert_error)?;
     let mut messages = Vec::new();
     while !rest.is_empty() {
         let (message, remainder) = postcard::take_from_bytes(rest).map_err(convert_error)?;
         messages.push(message);
         rest = remainder;
     }
-    Ok((origin, messages))
+    Ok((sender, messages))
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
-//! Decides how long a host's groups collect commands before they submit an entry.
+//! Decides how long a host's groups collect commands before the next round submits them.
 //!
-//! An entry costs far more CPU than a command. The period grows with the number of active groups,
-//! which bounds the host's rate of entries, and with the rate of commands, so that a few sequential
+//! A round, with its fsyncs and batches, costs far more CPU than a command. The period grows with
+//! the number of active groups, and with the rate of commands, so that a few sequential
 //! writers are not slowed. `journal/raft-cpu.md` has the measurements.
 
 use std::collections::BTreeSet;
@@ -21,21 +21,32 @@ const COMMANDS_PER_PERIOD_MS: u64 = 4;
 const FULL_BATCH_COMMANDS: usize = 8;
 
 /// The load on all groups of a host.
-#[derive(Default)]
 pub(crate) struct Pacer {
     /// While the machine is short of CPU, entries are larger and commands wait longer.
     pub is_busy: bool,
-    window_start: Option<Instant>,
+    /// Rounds are at multiples of the period since this time.
+    start_time: Instant,
+    window_start: Instant,
     active_groups: BTreeSet<GroupId>,
     command_count: u64,
     /// The result of the previous window.
     period_ms: u64,
-    in_flight_count: usize,
 }
 
 impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            is_busy: false,
+            start_time: now,
+            window_start: now,
+            active_groups: BTreeSet::new(),
+            command_count: 0,
+            period_ms: 0,
+        }
+    }
+
     fn advance_window(&mut self, now: Instant) {
-        let elapsed = now - *self.window_start.get_or_insert(now);
+        let elapsed = now - self.window_start;
         if elapsed < WINDOW {
             return;
         }
@@ -51,13 +62,20 @@ impl Pacer {
         // Powers of two keep the instants of different periods aligned.
         let period_ms = period_ms.next_power_of_two().min(MAX_PERIOD_MS * factor);
         self.period_ms = if elapsed < WINDOW * 2 { period_ms } else { 0 };
-        self.window_start = Some(now);
+        self.window_start = now;
     }
 
-    /// Returns the period at whose next multiple an entry should be submitted, or `None` for now.
-    pub fn get_period(&mut self, now: Instant) -> Option<Duration> {
+    /// Returns the time of the round for a command that arrives `now`. On an idle host, that is `now`.
+    pub fn get_round_time(&mut self, now: Instant, has_entries_in_flight: bool) -> Instant {
+        self.get_period(now, has_entries_in_flight).map_or(now, |period| {
+            let phase_ns = (now - self.start_time).as_nanos() % period.as_nanos();
+            now + period - Duration::from_nanos(phase_ns as u64)
+        })
+    }
+
+    fn get_period(&mut self, now: Instant, has_entries_in_flight: bool) -> Option<Duration> {
         self.advance_window(now);
-        (self.period_ms > MIN_PERIOD_MS || self.in_flight_count > 0)
+        (self.period_ms > MIN_PERIOD_MS || has_entries_in_flight)
             .then(|| Duration::from_millis(self.period_ms.max(MIN_PERIOD_MS)))
     }
 
@@ -71,13 +89,8 @@ impl Pacer {
     }
 
     pub fn record_submission(&mut self, group_id: GroupId, command_count: usize) {
-        self.active_groups.insert(group_id);
+        self.active_groups.extend((command_count > 0).then_some(group_id));
         self.command_count += command_count as u64;
-        self.in_flight_count += 1;
-    }
-
-    pub fn record_completion(&mut self) {
-        self.in_flight_count -= 1;
     }
 }
 
@@ -90,13 +103,13 @@ mod tests {
         commands_per_group: usize,
         delay: Duration,
     ) -> Option<u128> {
-        let (mut pacer, start) = (Pacer::default(), Instant::now());
-        assert_eq!(pacer.get_period(start), None);
+        let start = Instant::now();
+        let mut pacer = Pacer::new(start);
+        assert_eq!(pacer.get_period(start, false), None);
         for group_id in 0..group_count {
             pacer.record_submission(group_id, commands_per_group);
-            pacer.record_completion();
         }
-        pacer.get_period(start + delay).map(|period| period.as_millis())
+        pacer.get_period(start + delay, false).map(|period| period.as_millis())
     }
 
     #[test]
@@ -112,13 +125,15 @@ mod tests {
     fn busy_machine_lengthens_the_period_unless_one_group_is_active() {
         for (group_count, expected_ms) in [(1, None), (4, Some(16)), (8, Some(64)), (24, Some(64))]
         {
-            let (mut pacer, start) = (Pacer { is_busy: true, ..Pacer::default() }, Instant::now());
-            pacer.get_period(start);
+            let start = Instant::now();
+            let mut pacer = Pacer { is_busy: true, ..Pacer::new(start) };
             for group_id in 0..group_count {
                 pacer.record_submission(group_id, 1000);
-                pacer.record_completion();
             }
-            assert_eq!(pacer.get_period(start + WINDOW), expected_ms.map(Duration::from_millis));
+            assert_eq!(
+                pacer.get_period(start + WINDOW, false),
+                expected_ms.map(Duration::from_millis)
+            );
         }
     }
 }

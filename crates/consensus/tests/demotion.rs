@@ -104,3 +104,26 @@ async fn intact_survivors_continue_without_a_lost_node() {
 async fn wiped_survivor_does_not_continue_without_a_lost_node() {
     lose_node_1(true).await.assert_halted(&[2, 3]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn learner_replaces_a_lost_one_of_two_voters() {
+    for (lost_id, survivor_id) in [(1, 2), (2, 1)] {
+        let mut fixture = demote_node_3().await;
+        fixture.cluster.crash_node(lost_id).await;
+        fixture.cluster.heal_network();
+        fixture.restart_node(3).await;
+        wait_until(|| !fixture.replicas[&survivor_id].get_status().is_serving).await;
+        fixture.assert_halted(&[survivor_id, 3]).await;
+        let survivors = [survivor_id, 3].map(|node_id| fixture.replicas[&node_id].clone());
+        wait_until(|| {
+            survivors.iter().for_each(|replica| replica.declare_node_lost(lost_id));
+            survivors.iter().any(|replica| replica.get_status().is_serving)
+        })
+        .await;
+        let leader = fixture.wait_for_leader(&[survivor_id, 3]).await;
+        assert_eq!(leader.get_status().membership.voters, [survivor_id, 3].into());
+        leader.propose("c".into()).await.unwrap();
+        fixture.restart_node(lost_id).await;
+        fixture.wait_for_commands(&[1, 2, 3], &["a", "b", "c"]).await;
+    }
+}

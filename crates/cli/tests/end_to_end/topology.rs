@@ -273,6 +273,23 @@ fn survivors_of_a_power_loss_keep_every_commit_and_the_volume_ids() {
 }
 
 #[test]
+fn demoted_node_replaces_a_lost_voter() {
+    let cluster = TestCluster::start();
+    let admin = cluster.connect_admin().unwrap();
+    let volume_id = admin.create_volume("jobs", PageSize::default()).unwrap().head.volume_id;
+    cluster.kill_process("node1").unwrap();
+    wait_for_voters(&cluster, &[2, 3]);
+    admin.commit_pages("jobs", 0, None, &BTreeMap::from([(0, build_page(1))])).unwrap();
+    cluster.kill_process("node2").unwrap();
+    cluster.start_process("node1").unwrap();
+    cluster.cli.run_ok("cluster recover --lost-node node2 --timeout 2m");
+    wait_for_voters(&cluster, &[1, 3]);
+    assert_eq!(admin.get_volume_info("jobs").unwrap().head.volume_id, volume_id);
+    assert_eq!(admin.read_page("jobs", 0, None).unwrap(), build_page(1));
+    admin.commit_pages("jobs", 1, None, &BTreeMap::from([(0, build_page(2))])).unwrap();
+}
+
+#[test]
 fn added_nodes_take_over_from_a_removed_and_a_drained_one() {
     let cluster = TestCluster::start();
     let admin = cluster.connect_admin().unwrap();

@@ -1,33 +1,32 @@
 use bytes::Bytes;
-use openraft::EntryPayload;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
-use crate::raft::{Entry, Payload, build_log_id};
+use crate::entry::{EntryPayload, Payload};
 
 fn build_batch(sender: NodeId, term: u64, commands: Vec<Vec<u8>>) -> Vec<u8> {
     let commands = commands.into_iter().map(Bytes::from).collect();
-    let log_id = build_log_id(term, 7);
-    let append = AppendEntriesRequest {
-        vote: Vote::new_committed(term, sender),
-        prev_log_id: Some(build_log_id(term, 6)),
+    let (id, log_id) = (RequestId { term, serial: 1 }, LogId::new(term, 7));
+    let append = Append {
+        id,
+        previous: Some(LogId::new(term, 6)),
         entries: vec![Entry { log_id, payload: EntryPayload::Normal(Payload::Commands(commands)) }],
-        leader_commit: None,
+        committed_end: 0,
     };
-    let messages = [
-        Message::Request { request_id: 1, group_id: 2, request: Request::Append(append) },
-        Message::Reply { request_id: 3, reply: Reply::AppendConflict(log_id, Some(vec![log_id])) },
-        Message::Reply { request_id: 4, reply: Reply::Report(Box::default()) },
+    let bodies = [
+        Request::Append(append).into(),
+        Reply::Conflict { id, hint: Some(log_id) }.into(),
+        Reply::Report { nonce: 4, report: Box::default() }.into(),
     ];
-    encode_batch(Origin { node_id: sender, incarnation: 5 }, &messages, 0)
+    encode_batch(sender, &bodies.map(|body| Message { group_id: 2, body }))
 }
 
 #[test]
 fn unknown_version_is_refused() {
     let mut batch = build_batch(1, 1, Vec::new());
-    batch[0] = 2;
-    assert!(decode_batch(&batch).unwrap_err().to_string().contains("version 2"));
+    batch[0] = 1;
+    assert!(decode_batch(&batch).unwrap_err().to_string().contains("version 1"));
 }
 
 proptest! {
@@ -36,7 +35,7 @@ proptest! {
         let batch = build_batch(sender, term, commands);
         let (decoded_sender, messages) = decode_batch(&batch).unwrap();
         prop_assert_eq!(messages.len(), 3);
-        prop_assert_eq!(encode_batch(decoded_sender, &messages, 0), batch);
+        prop_assert_eq!(encode_batch(decoded_sender, &messages), batch);
     }
 
     #[test]
@@ -50,7 +49,7 @@ proptest! {
             *index.get_mut(&mut batch) = byte;
         }
         if let Ok((sender, messages)) = decode_batch(&batch) {
-            let (_, decoded) = decode_batch(&encode_batch(sender, &messages, 0)).unwrap();
+            let (_, decoded) = decode_batch(&encode_batch(sender, &messages)).unwrap();
             prop_assert_eq!(format!("{decoded:?}"), format!("{messages:?}"));
         }
     }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Report;
-use super::era::get_era;
 use crate::NodeId;
-use crate::raft::{LogId, StoredMembership, Vote, get_term};
+use crate::entry::{LogId, StoredMembership, Vote};
+use crate::era::get_era;
+use crate::report::Report;
 use crate::wal::{GroupLog, HardState, LogBound, Record};
 
 /// The reports that one recovery has collected, the local one included.
@@ -28,7 +28,7 @@ impl Reports {
     }
 
     fn get_newest_membership(&self) -> Option<&StoredMembership> {
-        self.iter_bounds().map(|bound| &bound.membership).max_by_key(|stored| *stored.log_id())
+        self.iter_bounds().map(|bound| &bound.membership).max_by_key(|stored| stored.log_id)
     }
 
     /// Returns the voters whose answers a voter needs. A voter that the newest membership drops can
@@ -36,9 +36,9 @@ impl Reports {
     fn list_required_voters(&self) -> BTreeSet<NodeId> {
         let Some(newest) = self.get_newest_membership() else { return BTreeSet::new() };
         let has_newest = |report: &Report| {
-            report.bound.as_ref().is_some_and(|it| it.membership.log_id() == newest.log_id())
+            report.bound.as_ref().is_some_and(|it| it.membership.log_id == newest.log_id)
         };
-        let mut voters: BTreeSet<_> = newest.voter_ids().collect();
+        let mut voters: BTreeSet<_> = newest.configuration.list_voters();
         let lacking = voters.iter().filter(|voter| {
             **voter == self.node_id || !self.by_node.get(voter).is_some_and(has_newest)
         });
@@ -51,7 +51,7 @@ impl Reports {
 
     /// Keeps a node's first trusted report, unless the membership has changed since.
     pub fn insert_report(&mut self, node_id: NodeId, report: Report) {
-        let get_membership_id = |report: &Report| *report.bound.as_ref()?.membership.log_id();
+        let get_membership_id = |report: &Report| report.bound.as_ref()?.membership.log_id;
         let is_newer = self.by_node.get(&node_id).is_none_or(|previous| {
             !previous.is_trusted
                 || (report.is_trusted && get_membership_id(&report) > get_membership_id(previous))
@@ -85,18 +85,18 @@ impl Reports {
         let Some(membership) = self.get_newest_membership() else { return false };
         let has_answered = |voter: &NodeId| *voter == lost_node || self.by_node.contains_key(voter);
         self.list_required_voters().iter().all(has_answered)
-            && membership.get_joint_config().iter().all(|voters| {
+            && membership.configuration.voter_sets.iter().all(|voters| {
                 2 * voters.iter().filter(|voter| self.is_vouching(voter)).count() >= voters.len()
             })
     }
 
     fn has_required_reports(&self) -> bool {
         let Some(membership) = self.get_newest_membership() else { return false };
-        let voters: BTreeSet<_> = membership.voter_ids().collect();
+        let voters: BTreeSet<_> = membership.configuration.list_voters();
         if !voters.contains(&self.node_id) {
             // A learner has promised nothing. A majority proves that it was not promoted, and
             // lets it replace a dead voter.
-            return membership.get_joint_config().iter().all(|voters| {
+            return membership.configuration.voter_sets.iter().all(|voters| {
                 2 * voters.iter().filter(|voter| self.is_vouching(voter)).count() > voters.len()
             });
         }
@@ -113,13 +113,10 @@ impl Reports {
     /// term's leader if it is another node.
     fn select_vote(&self) -> Vote {
         let votes = || self.by_node.values().filter_map(|report| report.vote);
-        let log_terms = self.iter_bounds().map(|bound| get_term(&bound.log_id));
-        let term = votes().map(|vote| vote.leader_id.term).chain(log_terms).max().unwrap_or(0);
-        let leader_vote = votes().find(|vote| {
-            vote.committed
-                && vote.leader_id.term == term
-                && vote.leader_id.voted_for != self.node_id
-        });
+        let log_terms = self.iter_bounds().map(|bound| bound.log_id.term);
+        let term = votes().map(|vote| vote.term).chain(log_terms).max().unwrap_or(0);
+        let leader_vote = votes()
+            .find(|vote| vote.is_elected && vote.term == term && vote.node_id != self.node_id);
         leader_vote.unwrap_or(Vote::new(term, self.node_id))
     }
 
@@ -127,10 +124,10 @@ impl Reports {
     /// count: it may hold an uncommitted entry that no voter has, which no candidate could reach.
     fn iter_counted_reports(&self) -> impl Iterator<Item = (&NodeId, &Report)> {
         let membership = self.get_newest_membership();
-        let voters: BTreeSet<_> = membership.iter().flat_map(|it| it.voter_ids()).collect();
+        let voters: BTreeSet<_> =
+            membership.iter().flat_map(|it| it.configuration.list_voters()).collect();
         self.by_node.iter().filter(move |(node_id, report)| {
-            let is_leader =
-                report.vote.is_some_and(|it| it.committed && it.leader_id.voted_for == **node_id);
+            let is_leader = report.vote.is_some_and(|it| it.is_elected && it.node_id == **node_id);
             voters.contains(node_id) || is_leader || **node_id == self.node_id
         })
     }
@@ -141,7 +138,7 @@ impl Reports {
         let leader_bound = self.by_node.values().filter_map(|report| report.leader_bound).max();
         let log_ids = self.iter_counted_reports().filter_map(|(node_id, report)| {
             let log_id = report.bound.as_ref()?.log_id;
-            let is_replaced = leader_bound.is_some_and(|it| get_term(&log_id) <= get_term(&it));
+            let is_replaced = leader_bound.is_some_and(|it| log_id.term <= it.term);
             (!is_replaced || *node_id == self.node_id).then_some(log_id)
         });
         log_ids.max().max(leader_bound)
@@ -176,7 +173,7 @@ impl Reports {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::raft::{RaftMembership, build_log_id};
+    use crate::configuration::Configuration;
 
     /// Returns the report of a node during the change from voters 1, 2, 3 to voters 1, 2, 4.
     fn build_report(has_final_membership: bool) -> Report {
@@ -184,10 +181,13 @@ mod tests {
             true => (6, vec![[1, 2, 4].into()], [1, 2, 3, 4].into()),
             false => (5, vec![[1, 2, 3].into(), [1, 2, 4].into()], [1, 2, 3].into()),
         };
-        let log_id = build_log_id(1, index);
-        let membership = RaftMembership::new_with_defaults(configurations, []);
-        let bound =
-            LogBound { log_id, membership: StoredMembership::new(Some(log_id), membership) };
+        let log_id = LogId::new(1, index);
+        let configuration =
+            Configuration { voter_sets: configurations, nodes: [1, 2, 3, 4].into() };
+        let bound = LogBound {
+            log_id,
+            membership: StoredMembership { log_id: Some(log_id), configuration },
+        };
         Report { is_trusted: true, bound: Some(bound), previous_voters, ..Default::default() }
     }
 

@@ -8,7 +8,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use super::Record;
+use super::group_log::Record;
 use crate::{GroupId, NodeId};
 
 const MAGIC: [u8; 4] = *b"LZWL";

@@ -5,11 +5,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use crate::raft::{Entry, LogId, Payload, Snapshot, StoredMembership, Vote, estimate_entry_bytes};
+use crate::entry::{Entry, EntryPayload, LogId, Payload, Snapshot, StoredMembership, Vote};
 
 /// What a replica may once have acknowledged and does not hold now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +68,7 @@ impl GroupLog {
         while let Some((_, entry)) =
             self.entries.pop_front_if(|(_, entry)| Some(entry.log_id.index) <= purged_index)
         {
-            self.entry_bytes -= estimate_entry_bytes(&entry);
+            self.entry_bytes -= entry.estimate_bytes();
         }
         let last_log_id = self.get_last_log_id();
         self.state.bound.take_if(|bound| Some(bound.log_id) <= last_log_id);
@@ -85,7 +84,7 @@ impl GroupLog {
         if let EntryPayload::Normal(Payload::Snapshot(snapshot)) = &entry.payload {
             snapshot.merge_into(&mut self.state.snapshot);
         }
-        self.entry_bytes += estimate_entry_bytes(&entry);
+        self.entry_bytes += entry.estimate_bytes();
         self.entries.push_back((segment, entry));
     }
 
@@ -93,7 +92,7 @@ impl GroupLog {
         while let Some((_, entry)) =
             self.entries.pop_back_if(|(_, entry)| entry.log_id.index >= index)
         {
-            self.entry_bytes -= estimate_entry_bytes(&entry);
+            self.entry_bytes -= entry.estimate_bytes();
         }
     }
 
@@ -107,8 +106,39 @@ impl GroupLog {
 
     /// Whether entries are missing between the purged prefix and the first entry.
     pub fn has_gap(&self) -> bool {
-        let expected_index = self.state.purged.map_or(0, |log_id| log_id.index.saturating_add(1));
-        self.entries.front().is_some_and(|(_, first)| first.log_id.index != expected_index)
+        self.entries.front().is_some_and(|(_, first)| first.log_id.index != self.get_first_index())
+    }
+
+    /// Returns the index after the purged prefix.
+    pub fn get_first_index(&self) -> u64 {
+        self.state.purged.map_or(0, LogId::get_end)
+    }
+
+    /// Returns the index of the next entry.
+    pub fn get_end(&self) -> u64 {
+        self.get_last_log_id().map_or(0, LogId::get_end)
+    }
+
+    pub fn is_purged(&self, log_id: LogId) -> bool {
+        log_id.index < self.get_first_index()
+    }
+
+    /// Returns the id of the entry at `index`, if it is in the log or the last one purged.
+    pub fn get_log_id(&self, index: u64) -> Option<LogId> {
+        let first_index = self.entries.front().map_or(0, |(_, entry)| entry.log_id.index);
+        let offset = index.checked_sub(first_index).and_then(|it| usize::try_from(it).ok());
+        let logged = offset.and_then(|it| self.entries.get(it)).map(|(_, entry)| entry.log_id);
+        logged.or(self.state.purged.filter(|log_id| log_id.index == index))
+    }
+
+    /// Returns the last entry that this log may share with one that ends at `other`.
+    pub fn find_last_candidate(&self, other: LogId) -> Option<LogId> {
+        let is_candidate =
+            |log_id: &LogId| log_id.index <= other.index && log_id.term <= other.term;
+        match self.entries.partition_point(|(_, entry)| is_candidate(&entry.log_id)) {
+            0 => self.state.purged.filter(is_candidate),
+            count => Some(self.entries[count - 1].1.log_id),
+        }
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
@@ -118,19 +148,25 @@ impl GroupLog {
     /// Iterates over the memberships in the log and then the snapshot's, newest first.
     fn iter_memberships(&self) -> impl Iterator<Item = StoredMembership> {
         let logged = self.entries.iter().rev().filter_map(|(_, entry)| match &entry.payload {
-            EntryPayload::Membership(membership) => {
-                Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
-            }
+            EntryPayload::Membership(configuration) => Some(StoredMembership {
+                log_id: Some(entry.log_id),
+                configuration: configuration.clone(),
+            }),
             _ => None,
         });
         logged.chain(self.state.snapshot.iter().map(|snapshot| snapshot.membership.clone()))
     }
 
+    /// Returns the newest membership in the log or the snapshot.
+    pub fn get_membership(&self) -> StoredMembership {
+        self.iter_memberships().next().unwrap_or_default()
+    }
+
     /// Returns the voters of the membership that precedes `membership` in this log.
     pub fn list_previous_voters(&self, membership: &StoredMembership) -> BTreeSet<NodeId> {
-        let mut older = self.iter_memberships().skip_while(|it| it.log_id() != membership.log_id());
-        let previous = older.find(|it| it.log_id() < membership.log_id());
-        previous.iter().flat_map(|it| it.voter_ids()).collect()
+        let mut older = self.iter_memberships().skip_while(|it| it.log_id != membership.log_id);
+        let previous = older.find(|it| it.log_id < membership.log_id);
+        previous.iter().flat_map(|it| it.configuration.list_voters()).collect()
     }
 
     /// Returns the last log id that this replica may ever have acknowledged, and its membership.
@@ -141,7 +177,7 @@ impl GroupLog {
             .into_iter()
             .chain(snapshot.iter().map(|snapshot| snapshot.membership.clone()))
             .chain(bound.iter().map(|bound| bound.membership.clone()))
-            .max_by_key(|membership| *membership.log_id())?;
+            .max_by_key(|membership| membership.log_id)?;
         let log_id = self
             .get_last_log_id()
             .max(snapshot.as_ref().map(|snapshot| snapshot.log_id))
@@ -159,7 +195,7 @@ impl GroupLog {
         let mut byte_count = 0;
         for (_, entry) in self.entries.range(start..to_offset(range.end).max(start)) {
             entries.push(entry.clone());
-            byte_count += estimate_entry_bytes(entry);
+            byte_count += entry.estimate_bytes();
             if byte_count >= max_bytes {
                 break;
             }
@@ -168,8 +204,7 @@ impl GroupLog {
     }
 
     pub fn contains_log_id(&self, log_id: LogId) -> bool {
-        let entries = self.get_entries(log_id.index..log_id.index + 1, 0);
-        self.state.purged == Some(log_id) || entries.iter().any(|entry| entry.log_id == log_id)
+        self.get_log_id(log_id.index) == Some(log_id)
     }
 
     pub fn get_entry_bytes(&self) -> usize {
@@ -180,7 +215,7 @@ impl GroupLog {
     pub fn count_bytes_after(&self, index: Option<u64>) -> usize {
         let entries = self.entries.iter().map(|(_, entry)| entry);
         let earlier = entries.take_while(|entry| Some(entry.log_id.index) <= index);
-        self.entry_bytes - earlier.map(estimate_entry_bytes).sum::<usize>()
+        self.entry_bytes - earlier.map(Entry::estimate_bytes).sum::<usize>()
     }
 
     /// Returns the oldest segment that holds one of the entries.

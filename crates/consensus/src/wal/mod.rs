@@ -17,25 +17,38 @@ mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, watch};
 
 use format::{FRAME_HEADER_BYTES, Item};
 pub(crate) use group_log::{GroupLog, HardState, LogBound, Record};
 
 use crate::{Disk, GroupId, NodeId};
 
-/// Receives the result of the fsync that covers a record.
-pub(crate) type SyncCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
+/// How far the log is durable. Writes are numbered from 1.
+#[derive(Default)]
+pub(crate) struct SyncState {
+    synced_sequence: u64,
+    /// Why nothing more becomes durable.
+    failure: Option<String>,
+}
+
+impl SyncState {
+    /// Returns the sequence number of the last durable write, or fails if the log is closed.
+    pub fn get_synced_sequence(&self) -> io::Result<u64> {
+        self.failure.clone().map_or(Ok(self.synced_sequence), |it| Err(io::Error::other(it)))
+    }
+}
 
 /// Records that will be written with one fsync.
 struct Frame {
     segment: u64,
     offset: u64,
     data: Vec<u8>,
-    callbacks: Vec<SyncCallback>,
+    /// The sequence number of the last write that is durable once this frame is.
+    sequence: u64,
     /// Segments that are not needed once this frame is durable.
     obsolete_segments: Vec<u64>,
 }
@@ -51,8 +64,7 @@ struct State {
     rotation_offset: u64,
     /// Bounded by the groups' limits on pending proposals and unanswered append requests.
     queue: VecDeque<Frame>,
-    /// The callbacks that wait for the frame being written, if there is one.
-    writing: Option<Vec<SyncCallback>>,
+    written_sequence: u64,
 }
 
 impl State {
@@ -62,7 +74,7 @@ impl State {
                 segment: self.segment,
                 offset: self.offset,
                 data: vec![0; FRAME_HEADER_BYTES],
-                callbacks: Vec::new(),
+                sequence: self.written_sequence,
                 obsolete_segments: Vec::new(),
             });
         }
@@ -126,8 +138,7 @@ pub(crate) struct Wal {
     state: Mutex<State>,
     disk: Arc<dyn Disk>,
     frame_queued: Notify,
-    /// Why the log accepts no more records. Changed only under the `state` lock.
-    failure: OnceLock<String>,
+    sync_state: watch::Sender<SyncState>,
 }
 
 impl Wal {
@@ -149,7 +160,7 @@ impl Wal {
             offset: 0,
             rotation_offset: 0,
             queue: VecDeque::new(),
-            writing: None,
+            written_sequence: 0,
         };
         state.start_segment(&group_ids);
         for mut frame in std::mem::take(&mut state.queue) {
@@ -168,8 +179,8 @@ impl Wal {
                 false => disk.delete_segment(segment).await?,
             }
         }
-        let failure = OnceLock::new();
-        Ok(Self { state: Mutex::new(state), disk, frame_queued: Notify::new(), failure })
+        let sync_state = watch::Sender::default();
+        Ok(Self { state: Mutex::new(state), disk, frame_queued: Notify::new(), sync_state })
     }
 
     /// Calls `read` with the log of `group_id`, which includes records that are not yet durable.
@@ -184,76 +195,54 @@ impl Wal {
         stored.map(|(group_id, _)| *group_id).collect()
     }
 
-    pub fn write_record(&self, group_id: GroupId, record: Record) {
-        self.write_records(group_id, [record], None);
-    }
-
-    pub fn write_record_with_callback(&self, id: GroupId, record: Record, callback: SyncCallback) {
-        self.write_records(id, [record], Some(callback));
-    }
-
     /// Writes `records` atomically.
-    pub fn write_records(
-        &self,
-        group_id: GroupId,
-        records: impl IntoIterator<Item = Record>,
-        callback: Option<SyncCallback>,
-    ) {
+    pub fn write_records(&self, group_id: GroupId, records: impl IntoIterator<Item = Record>) {
         let mut state = self.state.lock();
-        if let Err(error) = self.check_failure() {
-            return callback.into_iter().for_each(|callback| callback(Err(copy_error(&error))));
-        }
         if state.offset >= state.rotation_offset {
             let copied_groups = state.select_groups_to_copy();
             state.start_segment(&copied_groups);
         }
         records.into_iter().for_each(|record| state.write_item(Item::Record(group_id, record)));
-        state.get_open_frame().callbacks.extend(callback);
+        state.written_sequence += 1;
+        state.get_open_frame().sequence = state.written_sequence;
         drop(state);
         self.frame_queued.notify_one();
     }
 
+    /// Returns the sequence number of the last write.
+    pub fn get_written_sequence(&self) -> u64 {
+        self.state.lock().written_sequence
+    }
+
+    pub fn watch_sync_state(&self) -> watch::Receiver<SyncState> {
+        self.sync_state.subscribe()
+    }
+
     /// Waits until every record written before the call is durable.
     pub async fn flush(&self) -> io::Result<()> {
-        let (sender, receiver) = oneshot::channel();
-        {
-            let state = &mut *self.state.lock();
-            self.check_failure()?;
-            let queued = state.queue.back_mut().map(|frame| &mut frame.callbacks);
-            let Some(callbacks) = queued.or(state.writing.as_mut()) else { return Ok(()) };
-            callbacks.push(Box::new(move |result| drop(sender.send(result))));
-        }
-        receiver.await.map_err(io::Error::other)?
+        let (sequence, mut sync_state) = (self.get_written_sequence(), self.watch_sync_state());
+        let has_ended = |it: &SyncState| it.failure.is_some() || it.synced_sequence >= sequence;
+        let state = sync_state.wait_for(has_ended).await.map_err(io::Error::other)?;
+        state.get_synced_sequence().map(drop)
     }
 
-    /// Fails if the log is closed.
-    pub fn check_failure(&self) -> io::Result<()> {
-        self.failure.get().cloned().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
-    }
-
-    /// Fails every waiting and future write with `error`.
+    /// Fails every waiting and future flush with `error`.
     pub fn close(&self, error: &io::Error) {
-        let mut state = self.state.lock();
-        self.failure.get_or_init(|| error.to_string());
-        let mut callbacks = state.writing.take().unwrap_or_default();
-        callbacks.extend(state.queue.drain(..).flat_map(|frame| frame.callbacks));
-        drop(state);
-        callbacks.into_iter().for_each(|callback| callback(Err(copy_error(error))));
+        self.sync_state.send_modify(|it| _ = it.failure.get_or_insert_with(|| error.to_string()));
     }
 
-    /// Writes queued frames until the disk fails, and returns that error.
-    pub async fn run_writer(&self) -> io::Error {
+    /// Writes queued frames until the disk fails, which closes the log.
+    pub async fn run_writer(&self) {
         loop {
-            let Some(mut frame) = self.take_frame() else {
+            let frame = self.state.lock().queue.pop_front();
+            let Some(mut frame) = frame else {
                 self.frame_queued.notified().await;
                 continue;
             };
             if let Err(error) = write_frame(&*self.disk, &mut frame).await {
-                self.close(&error);
-                return error;
+                return self.close(&error);
             }
-            let callbacks = self.state.lock().writing.take();
-            callbacks.into_iter().flatten().for_each(|callback| callback(Ok(())));
+            self.sync_state.send_modify(|state| state.synced_sequence = frame.sequence);
             for segment in frame.obsolete_segments {
                 // Unlinking a large file is slow, and must not delay the next fsync.
                 let disk = self.disk.clone();
@@ -265,20 +254,9 @@ impl Wal {
             }
         }
     }
-
-    fn take_frame(&self) -> Option<Frame> {
-        let mut state = self.state.lock();
-        let mut frame = state.queue.pop_front()?;
-        state.writing = Some(std::mem::take(&mut frame.callbacks));
-        Some(frame)
-    }
 }
 
 async fn write_frame(disk: &dyn Disk, frame: &mut Frame) -> io::Result<()> {
     format::seal_frame(&mut frame.data, frame.segment, frame.offset);
     disk.append_and_sync(frame.segment, std::mem::take(&mut frame.data)).await
-}
-
-fn copy_error(error: &io::Error) -> io::Error {
-    io::Error::new(error.kind(), error.to_string())
 }

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use super::GroupLog;
 use super::format::{DecodedSegment, Item, SegmentEnd, decode_segment};
+use super::group_log::GroupLog;
 use crate::{Disk, GroupId, NodeId};
 
 #[derive(Default)]

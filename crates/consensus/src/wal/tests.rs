@@ -1,12 +1,12 @@
 use bytes::Bytes;
-use openraft::EntryPayload;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
 use super::*;
 use crate::FileDisk;
-use crate::raft::{Entry, Payload, RaftMembership, Vote, build_log_id};
+use crate::configuration::Configuration;
+use crate::entry::{Entry, EntryPayload, LogId, Payload, Vote};
 use crate::testing::{DiskImage, MemoryDisk};
 
 const SEGMENT_BYTES: u64 = 600;
@@ -39,7 +39,7 @@ fn read_content(wal: &Wal) -> Content {
 fn build_append(index: u64, size: usize) -> Record {
     let payload = Payload::Commands(vec![Bytes::from(vec![size as u8; size])]);
     Record::Append(vec![Entry {
-        log_id: build_log_id(1, index),
+        log_id: LogId::new(1, index),
         payload: EntryPayload::Normal(payload),
     }])
 }
@@ -63,7 +63,7 @@ async fn write_operations(wal: &Wal, operations: Vec<(GroupId, u8, u8)>) -> Vec<
             (2, Some(entry)) => Record::Purge(entry.log_id),
             _ => build_append(last_log_id.map_or(0, |log_id| log_id.index + 1), value.into()),
         };
-        wal.write_record(group_id, record);
+        wal.write_records(group_id, [record]);
         wal.flush().await.unwrap();
         history.push(read_content(wal));
     }
@@ -127,13 +127,9 @@ proptest! {
 async fn idle_group_does_not_prevent_reclamation() {
     let disk = MemoryDisk::new(0);
     let wal = open_wal(disk.open_handle()).await;
-    wal.write_record(0, build_append(0, 10));
+    wal.write_records(0, [build_append(0, 10)]);
     for index in 0..1000 {
-        wal.write_records(
-            1,
-            [build_append(index, 200), Record::Purge(build_log_id(1, index))],
-            None,
-        );
+        wal.write_records(1, [build_append(index, 200), Record::Purge(LogId::new(1, index))]);
         wal.flush().await.unwrap();
         assert!(disk.get_image().len() <= 7);
     }
@@ -155,7 +151,7 @@ async fn nothing_is_durable_after_a_failed_write() {
     let wal = open_wal(disk.open_handle()).await;
     for is_failing in [true, false] {
         disk.set_failing(is_failing);
-        wal.write_record(0, build_append(0, 10));
+        wal.write_records(0, [build_append(0, 10)]);
         assert!(wal.flush().await.is_err());
     }
 }
@@ -176,14 +172,13 @@ async fn unknown_version_and_other_node_are_refused() {
     assert!(error.to_string().contains("format version 2"), "{error}");
 }
 
-/// Records embed openraft's types, so an upgrade of openraft could change the stored format.
 #[test]
 fn encoding_of_version_1_is_stable() {
-    let membership = RaftMembership::new_with_defaults(vec![[1, 2].into()], [3]);
-    let entry = Entry { log_id: build_log_id(4, 5), payload: EntryPayload::Membership(membership) };
+    let membership = Configuration { voter_sets: vec![[1, 2].into()], nodes: [1, 2, 3].into() };
+    let entry = Entry { log_id: LogId::new(4, 5), payload: EntryPayload::Membership(membership) };
     let mut encoded = Vec::new();
     for record in
-        [Record::Vote(Vote::new_committed(6, 7)), Record::Append(vec![entry]), build_append(8, 1)]
+        [Record::Vote(Vote::new_elected(6, 7)), Record::Append(vec![entry]), build_append(8, 1)]
     {
         format::encode_item(&Item::Record(9, record), &mut encoded);
     }

@@ -31,7 +31,9 @@ impl FaultInjector {
         }
         self.inject_fault_at_step(node_id).await;
         if random_bool(0.2) {
-            self.recover_without_node(node_id).await;
+            // Half of the time, the lost node is one of the two remaining voters.
+            let other_id = self.choose_node(Some(node_id));
+            self.recover_without_node(if random_bool(0.5) { node_id } else { other_id }).await;
         }
         tracing::info!(node_id, "ending an outage");
         self.heal_network();
@@ -54,7 +56,7 @@ impl FaultInjector {
         let deadline = Instant::now() + MEMBERSHIP_CHANGE_TIMEOUT;
         let group_id = world.choose_group();
         let (mut memberships, mut step_count) = (world.list_memberships(group_id), 0);
-        let expected_step_count = random_range(1..=6);
+        let expected_step_count = random_range(0..=6);
         while step_count < expected_step_count && Instant::now() < deadline {
             sleep(Duration::from_millis(2)).await;
             let current = world.list_memberships(group_id);
@@ -69,6 +71,14 @@ impl FaultInjector {
             sleep(random_range(Duration::ZERO..Duration::from_secs(1))).await;
         }
         let node_id = self.choose_node(random_bool(0.7).then_some(absent_node));
+        let mut stale_node = absent_node;
+        if random_bool(0.5) {
+            // Another node misses the rest of the change, and the commits after it.
+            stale_node = self.choose_third_node(node_id, absent_node);
+            self.partition_network(stale_node);
+            sleep(random_range(Duration::ZERO..Duration::from_secs(2))).await;
+            memberships = world.list_memberships(group_id);
+        }
         if random_bool(0.7) && self.damaged_node.is_none() {
             let is_joint = memberships.values().any(|membership| membership.is_joint);
             let is_demoted = memberships.values().any(|membership| membership.voters.len() == 2);
@@ -82,13 +92,17 @@ impl FaultInjector {
             world.crash_nodes([node_id]).await;
             world.start_node(node_id).await;
         }
-        if random_bool(0.4) {
+        if random_bool(0.6) {
             // The restarted node may now reach only a replica that has missed the change.
-            let others = world.disks.keys().filter(|id| ![node_id, absent_node].contains(id));
-            self.partition_network(*choose_value(others).expect("there are three nodes"));
+            self.partition_network(self.choose_third_node(node_id, stale_node));
             world.start_stopped_nodes().await;
         }
-        sleep(random_range(Duration::ZERO..choose_duration([500, 4000]))).await;
+        sleep(random_range(Duration::ZERO..choose_duration([500, 4000, 4000]))).await;
+    }
+
+    fn choose_third_node(&self, first_id: NodeId, second_id: NodeId) -> NodeId {
+        let others = self.world.disks.keys().filter(|id| ![first_id, second_id].contains(id));
+        *choose_value(others).expect("there are three nodes")
     }
 
     /// Cuts the power of all nodes, and recovers without `node_id`.
@@ -127,6 +141,10 @@ impl FaultInjector {
             Some(Ok(())) => "recoveries_without_a_node",
             _ => "unfinished_recoveries_without_a_node",
         });
+        // A lost voter does not know that a learner has replaced it, so its disk is an older copy.
+        if !is_survivor_damaged {
+            (self.damaged_node, self.is_damage_visible) = (Some(node_id), false);
+        }
         sleep(random_range(Duration::ZERO..Duration::from_secs(1))).await;
         if !is_survivor_damaged && random_bool(0.5) {
             self.restart_with_bad_disk(node_id).await;

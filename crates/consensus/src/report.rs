@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use crate::raft::{Entry, LogId, Snapshot, Vote, estimate_entry_bytes};
+use crate::entry::{Entry, LogId, Snapshot, Vote};
 use crate::wal::{GroupLog, HardState, LogBound};
 
 /// The limit on the entries in a report. A replica that lacks more gets them from the next leader.
@@ -14,22 +14,22 @@ const MAX_SUFFIX_BYTES: usize = 1 << 20;
 /// A replica's durable state, as it answers a recovery query.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub(super) is_trusted: bool,
-    pub(super) vote: Option<Vote>,
-    pub(super) last_log_id: Option<LogId>,
-    pub(super) bound: Option<LogBound>,
-    pub(super) snapshot: Option<Snapshot>,
+    pub is_trusted: bool,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    pub bound: Option<LogBound>,
+    pub snapshot: Option<Snapshot>,
     /// The voters before the membership in `bound`, unless a snapshot covers the change.
-    pub(super) previous_voters: BTreeSet<NodeId>,
+    pub previous_voters: BTreeSet<NodeId>,
     /// From a running leader: no later entry of its term or an earlier one is committed, or ever
     /// will be, by an acknowledgement that the querying replica sent before its restart.
-    pub(super) leader_bound: Option<LogId>,
+    pub leader_bound: Option<LogId>,
     /// All entries after the querying replica's last one, or none.
-    pub(super) suffix: Vec<Entry>,
+    pub suffix: Vec<Entry>,
 }
 
 impl Report {
-    pub(super) fn from_log(log: &GroupLog) -> Self {
+    pub fn from_log(log: &GroupLog) -> Self {
         let HardState { is_trusted, vote, snapshot, .. } = log.state.clone();
         let bound = log.get_upper_bound();
         let previous_voters =
@@ -39,7 +39,7 @@ impl Report {
     }
 
     /// Adds the entries of `log` after `previous`, if `log` contains it and all of them fit.
-    pub(super) fn attach_suffix(&mut self, log: &GroupLog, previous: LogId) {
+    pub fn attach_suffix(&mut self, log: &GroupLog, previous: LogId) {
         if log.contains_log_id(previous) {
             self.suffix = log.get_entries(previous.index + 1..u64::MAX, MAX_SUFFIX_BYTES);
         }
@@ -49,6 +49,6 @@ impl Report {
     }
 
     pub fn estimate_entry_bytes(&self) -> usize {
-        self.suffix.iter().map(estimate_entry_bytes).sum()
+        self.suffix.iter().map(Entry::estimate_bytes).sum()
     }
 }

@@ -1,0 +1,143 @@
+//! The application's state machine, and how far it has advanced.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::entry::{Entry, EntryPayload, LogId, Payload, Snapshot, StoredMembership};
+use crate::{BoxError, Error, LogPosition, ProposeError, SnapshotFuture, StateMachine};
+
+/// The timeout for loading a snapshot from object storage.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A value whose type only the group's handle knows.
+pub(crate) type Erased = Box<dyn Any + Send>;
+
+/// A [`StateMachine`] without its associated types, so that one host can run several kinds.
+#[async_trait]
+pub(crate) trait ErasedMachine: Send + Sync {
+    fn apply(&self, command: Bytes, position: LogPosition) -> Erased;
+    fn build_snapshot(&self, position: LogPosition) -> SnapshotFuture;
+    async fn load_snapshot(&self, pointer: Bytes) -> Result<Erased, BoxError>;
+    fn install_snapshot(&self, loaded: Erased, position: LogPosition);
+}
+
+#[async_trait]
+impl<S: StateMachine> ErasedMachine for S {
+    fn apply(&self, command: Bytes, position: LogPosition) -> Erased {
+        Box::new(StateMachine::apply(self, command, position))
+    }
+
+    fn build_snapshot(&self, position: LogPosition) -> SnapshotFuture {
+        StateMachine::build_snapshot(self, position)
+    }
+
+    async fn load_snapshot(&self, pointer: Bytes) -> Result<Erased, BoxError> {
+        Ok(Box::new(StateMachine::load_snapshot(self, pointer).await?))
+    }
+
+    fn install_snapshot(&self, loaded: Erased, position: LogPosition) {
+        let loaded = loaded.downcast().expect("the same state machine loaded the snapshot");
+        StateMachine::install_snapshot(self, *loaded, position);
+    }
+}
+
+#[derive(Default)]
+struct Progress {
+    log_id: Option<LogId>,
+    membership: StoredMembership,
+    /// The position of the newest snapshot that is installed, or whose announcement is applied.
+    snapshot_log_id: Option<LogId>,
+}
+
+pub(crate) struct AppliedState {
+    machine: Arc<dyn ErasedMachine>,
+    /// Held during every synchronous call of `machine`, which serializes them.
+    progress: Mutex<Progress>,
+    /// Never set while `progress` is locked, since a reader may hold it and lock `progress`.
+    pub index: watch::Sender<u64>,
+    pub command_count: AtomicU64,
+}
+
+impl AppliedState {
+    pub fn new(machine: Arc<dyn ErasedMachine>) -> Self {
+        Self {
+            machine,
+            progress: Mutex::default(),
+            index: watch::Sender::new(0),
+            command_count: AtomicU64::new(0),
+        }
+    }
+
+    pub fn get_snapshot_log_id(&self) -> Option<LogId> {
+        self.progress.lock().snapshot_log_id
+    }
+
+    /// Captures the applied state, if its last entry is of `term`, and makes it durable.
+    pub async fn build_snapshot(&self, term: u64) -> Result<Snapshot, Error> {
+        let (log_id, membership, pointer) = {
+            let progress = self.progress.lock();
+            let log_id = progress.log_id.filter(|log_id| log_id.term == term);
+            let log_id = log_id.ok_or(ProposeError::NotLeader { leader: None })?;
+            let pointer = self.machine.build_snapshot(log_id.build_position(0));
+            (log_id, progress.membership.clone(), pointer)
+        };
+        Ok(Snapshot { log_id, membership, pointer: pointer.await.map_err(Error::Snapshot)? })
+    }
+
+    /// Loads `snapshot` on `runtime`, since decoding it would delay every group of the host.
+    pub async fn load_snapshot(
+        &self,
+        snapshot: &Snapshot,
+        runtime: &Handle,
+    ) -> Result<Erased, BoxError> {
+        let (machine, pointer) = (self.machine.clone(), snapshot.pointer.clone());
+        let task = runtime.spawn(async move { machine.load_snapshot(pointer).await });
+        timeout(SNAPSHOT_TIMEOUT, AbortOnDropHandle::new(task)).await??
+    }
+
+    pub fn install_snapshot(&self, snapshot: Snapshot, loaded: Erased) {
+        let Snapshot { log_id, membership, .. } = snapshot;
+        let mut progress = self.progress.lock();
+        self.machine.install_snapshot(loaded, log_id.build_position(0));
+        *progress = Progress { log_id: Some(log_id), membership, snapshot_log_id: Some(log_id) };
+        drop(progress);
+        self.index.send_replace(log_id.index);
+    }
+
+    /// Returns the responses to the entry's commands.
+    pub fn apply_entry(&self, Entry { log_id, payload }: Entry) -> Vec<Erased> {
+        let mut progress = self.progress.lock();
+        let expected_index = progress.log_id.map_or(0, LogId::get_end);
+        assert_eq!(log_id.index, expected_index, "entries are applied in order");
+        let mut responses = Vec::new();
+        match payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(configuration) => {
+                progress.membership = StoredMembership { log_id: Some(log_id), configuration };
+            }
+            EntryPayload::Normal(Payload::Snapshot(snapshot)) => {
+                progress.snapshot_log_id = progress.snapshot_log_id.max(Some(snapshot.log_id));
+            }
+            EntryPayload::Normal(Payload::Commands(commands)) => {
+                responses.extend(commands.into_iter().zip(0..).map(|(command, offset)| {
+                    self.machine.apply(command, log_id.build_position(offset))
+                }));
+            }
+        }
+        progress.log_id = Some(log_id);
+        drop(progress);
+        self.command_count.fetch_add(responses.len() as u64, Ordering::Relaxed);
+        self.index.send_replace(log_id.index);
+        responses
+    }
+}

@@ -1,0 +1,73 @@
+//! Leadership transfer: an offer, a pause of writes until the target has every entry, and an election.
+//!
+//! A group has no leader while the votes wait for the disk. So the offer and its reply each wait
+//! for an fsync, and an offer that takes long expires before writes pause.
+
+use super::progress::HEARTBEAT_TICKS;
+use super::state::{Raft, Transfer, TransferPhase};
+use crate::NodeId;
+use crate::context::Context;
+use crate::message::{Request, RequestId};
+
+/// The number of entries by which the target may lag. Writes pause while it catches up.
+const MAX_TRANSFER_LAG: u64 = 16;
+const OFFER_TIMEOUT_TICKS: u32 = 6;
+/// The number of ticks after which writes resume if the target has not campaigned.
+const TRANSFER_TIMEOUT_TICKS: u32 = 10;
+
+impl Raft {
+    fn get_transfer(&self) -> Option<&Transfer> {
+        self.leader.as_ref()?.transfer.as_ref()
+    }
+
+    pub fn has_transfer(&self) -> bool {
+        self.get_transfer().is_some()
+    }
+
+    /// Returns whether a transfer keeps this leader from appending entries.
+    pub fn is_paused(&self) -> bool {
+        self.get_transfer().is_some_and(|it| !matches!(it.phase, TransferPhase::Offered(_)))
+    }
+
+    /// Offers leadership to `target`, if it is an up-to-date voter and no transfer is in progress.
+    pub fn offer_leadership(&mut self, context: &mut Context, target: NodeId) {
+        let Some(leader) = self.leader.as_mut().filter(|it| it.transfer.is_none()) else { return };
+        let is_ready = leader.followers.get(&target).is_some_and(|progress| {
+            !progress.is_probing
+                && progress.silent_ticks <= HEARTBEAT_TICKS
+                && progress.matched_end + MAX_TRANSFER_LAG >= self.accepted.end
+        });
+        if is_ready && self.membership.configuration.is_voter(target) {
+            let id = RequestId { term: self.vote.term, serial: leader.next_serial };
+            leader.next_serial += 1;
+            let phase = TransferPhase::Offered(id.serial);
+            leader.transfer =
+                Some(Transfer { target, phase, remaining_ticks: OFFER_TIMEOUT_TICKS });
+            context.send_after_sync(target, Request::OfferLeadership(id));
+        }
+    }
+
+    pub(super) fn handle_offer_reply(&mut self, id: RequestId, is_accepted: bool) {
+        if let Some(leader) = self.leader.as_mut().filter(|_| id.term == self.vote.term)
+            && let Some(Transfer { target, .. }) =
+                leader.transfer.take_if(|it| it.phase == TransferPhase::Offered(id.serial))
+        {
+            let (phase, remaining_ticks) = (TransferPhase::Draining, TRANSFER_TIMEOUT_TICKS);
+            leader.transfer = is_accepted.then_some(Transfer { target, phase, remaining_ticks });
+        }
+    }
+
+    /// Tells the target to campaign once it has every entry, and the outcome of each is known.
+    pub fn advance_transfer(&mut self, context: &mut Context) {
+        let end = self.accepted.end;
+        if let Some(leader) = &mut self.leader
+            && let Some(transfer) = &mut leader.transfer
+            && transfer.phase == TransferPhase::Draining
+            && self.committed_end == end
+            && leader.followers.get(&transfer.target).is_some_and(|it| it.matched_end == end)
+        {
+            transfer.phase = TransferPhase::Requested;
+            context.send_message(transfer.target, Request::Campaign { term: self.vote.term });
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Sends and answers the queries of a recovery.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio::time::Instant;
+
+use super::reports::Reports;
+use crate::context::Context;
+use crate::entry::LogId;
+use crate::message::{Reply, Request};
+use crate::report::Report;
+use crate::{NodeId, RecoveryBlocker};
+
+/// The number of heartbeat intervals after which a delayed recovery is reported.
+pub(super) const BLOCKER_DELAY_INTERVALS: u32 = 50;
+/// The number of heartbeat intervals after which an unanswered query is repeated.
+pub(super) const QUERY_TIMEOUT_INTERVALS: u32 = 12;
+
+/// Answers the recovery query of `target`, whose log ends at `last_log_id`. The report is durable,
+/// since a bound on an entry that a power loss then removes from every log could never be reached.
+pub(crate) fn send_report(
+    context: &mut Context,
+    target: NodeId,
+    nonce: u64,
+    last_log_id: Option<LogId>,
+    leader_bound: Option<LogId>,
+) {
+    let report = context.read_log(|log| {
+        let mut report = Report { leader_bound, ..Report::from_log(log) };
+        if let Some(last_log_id) = last_log_id.filter(|_| leader_bound.is_none()) {
+            report.attach_suffix(log, last_log_id);
+        }
+        Box::new(report)
+    });
+    context.send_after_sync(target, Reply::Report { nonce, report });
+}
+
+/// A recovery in progress.
+pub(crate) struct Recovery {
+    /// Proves that a report was built after this recovery began.
+    nonce: u64,
+    reports: Reports,
+    last_log_id: Option<LogId>,
+    /// When each node that has been asked is asked again.
+    retry_times: BTreeMap<NodeId, Instant>,
+    answered_nodes: BTreeSet<NodeId>,
+    blocked_time: Instant,
+}
+
+impl Recovery {
+    pub fn new(context: &Context) -> Self {
+        let own_report = context.read_log(Report::from_log);
+        Self {
+            nonce: rand::random(),
+            last_log_id: own_report.last_log_id,
+            reports: Reports::new(context.node_id, own_report),
+            retry_times: BTreeMap::new(),
+            answered_nodes: BTreeSet::new(),
+            blocked_time: context.now + context.heartbeat_interval * BLOCKER_DELAY_INTERVALS,
+        }
+    }
+
+    /// Sends the queries that are due, and returns what blocks the recovery if it is delayed.
+    pub fn send_queries(
+        &mut self,
+        context: &mut Context,
+        seed_nodes: &BTreeSet<NodeId>,
+    ) -> Option<RecoveryBlocker> {
+        let is_delayed = context.now >= self.blocked_time;
+        let mut peers = self.reports.list_peers(seed_nodes);
+        for &node_id in &peers {
+            let retry_time = self.retry_times.entry(node_id).or_insert(context.now);
+            if *retry_time <= context.now {
+                *retry_time = context.now + context.heartbeat_interval * QUERY_TIMEOUT_INTERVALS;
+                // Entries are requested once, and not over a link that may be too slow for them.
+                let needs_entries = !is_delayed && !self.answered_nodes.contains(&node_id);
+                let last_log_id = self.last_log_id.filter(|_| needs_entries);
+                context
+                    .send_message(node_id, Request::GetReport { nonce: self.nonce, last_log_id });
+            }
+        }
+        peers.retain(|node_id| !self.reports.is_vouching(node_id));
+        is_delayed.then_some(RecoveryBlocker::MissingVoters(peers))
+    }
+
+    /// Asks `node_id` again soon, because it has answered or the query was lost.
+    pub fn schedule_retry(&mut self, context: &Context, node_id: NodeId) {
+        if let Some(retry_time) = self.retry_times.get_mut(&node_id) {
+            *retry_time = (*retry_time).min(context.now + context.heartbeat_interval / 4);
+        }
+    }
+
+    pub fn handle_report(&mut self, context: &Context, sender: NodeId, nonce: u64, report: Report) {
+        if nonce == self.nonce {
+            self.answered_nodes.insert(sender);
+            self.reports.insert_report(sender, report);
+            self.schedule_retry(context, sender);
+        }
+    }
+
+    /// Writes the result and returns true, if the reports suffice. The write need not be durable
+    /// yet: every later vote, acknowledgement and report waits for it.
+    pub fn try_complete(&self, context: &Context, lost_node: Option<NodeId>) -> bool {
+        let is_complete = self.reports.is_complete(lost_node);
+        if is_complete {
+            context.write_records(context.read_log(|log| self.reports.build_records(log)));
+        }
+        is_complete
+    }
+}

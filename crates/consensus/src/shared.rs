@@ -1,0 +1,75 @@
+//! The part of a replica that the driver shares with the group's handles.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::applied::{AppliedState, ErasedMachine};
+use crate::proposal::ProposalQueue;
+use crate::raft::FollowerStatus;
+use crate::{GroupId, GroupStatus, HostConfig, NodeId};
+
+/// What the application sets.
+#[derive(Default)]
+pub(crate) struct Settings {
+    pub seed_nodes: BTreeSet<NodeId>,
+    pub preferred_leader: Option<NodeId>,
+    /// Before this time, leadership is not transferred to the preferred leader.
+    pub balancing_resumes_at: Option<Instant>,
+    /// The node that an operator has declared lost, and when that declaration expires.
+    pub lost_node: Option<(NodeId, Instant)>,
+}
+
+/// What changes too often to be part of the status.
+#[derive(Default)]
+pub(crate) struct Observations {
+    pub last_append_time: Option<Instant>,
+    /// Present on the leader.
+    pub followers: Option<Vec<FollowerStatus>>,
+}
+
+pub(crate) struct SharedReplica {
+    pub group_id: GroupId,
+    pub applied: AppliedState,
+    pub proposals: ProposalQueue,
+    pub status: watch::Sender<GroupStatus>,
+    pub is_stopped: watch::Sender<bool>,
+    pub settings: Mutex<Settings>,
+    pub observations: Mutex<Observations>,
+}
+
+impl SharedReplica {
+    pub fn new(group_id: GroupId, machine: Arc<dyn ErasedMachine>, config: &HostConfig) -> Self {
+        Self {
+            group_id,
+            applied: AppliedState::new(machine),
+            proposals: ProposalQueue::new(config),
+            status: watch::Sender::default(),
+            is_stopped: watch::Sender::new(false),
+            settings: Mutex::default(),
+            observations: Mutex::default(),
+        }
+    }
+
+    /// Returns the voters in the order of preference for leadership.
+    pub fn rank_voters(&self) -> Vec<NodeId> {
+        let mut ranking = Vec::from_iter(self.status.borrow().membership.voters.iter().copied());
+        let voter_count = ranking.len().max(1);
+        let group_id = self.group_id as usize;
+        let preferred = self.settings.lock().preferred_leader;
+        let preferred_index = ranking.iter().position(|voter| Some(*voter) == preferred);
+        ranking.rotate_left(preferred_index.unwrap_or(group_id % voter_count));
+        // The groups of an absent node are spread over the other voters.
+        if let [_, others @ ..] = &mut ranking[..] {
+            others.rotate_left(group_id / voter_count % others.len().max(1));
+        }
+        ranking
+    }
+
+    pub async fn wait_until_stopped(&self) {
+        let _ = self.is_stopped.subscribe().wait_for(|is_stopped| *is_stopped).await;
+    }
+}
