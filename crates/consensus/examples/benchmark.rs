@@ -2,9 +2,10 @@
 //! real fsync and mutual TLS on loopback. The load is open loop, and the state machine is empty.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -14,7 +15,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use lazypage_consensus::testing::wait_for_leader;
 use lazypage_consensus::{
-    BoxError, ConsensusThread, FileDisk, Group, GroupOptions, Host, HostConfig, LogPosition,
+    BoxError, ConsensusThread, Disk, FileDisk, Group, GroupOptions, Host, HostConfig, LogPosition,
     Network, NodeId, SnapshotFuture, StateMachine,
 };
 use lazypage_transport::keys::{PeerIdentity, generate_keys};
@@ -24,6 +25,12 @@ use tokio::time::sleep;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const WARM_UP_SECONDS: u64 = 3;
+
+/// These counts over all hosts do not depend on the machine's load as much as CPU time does.
+static SYNC_COUNT: AtomicU64 = AtomicU64::new(0);
+static BATCH_COUNT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Parser)]
 struct Arguments {
@@ -39,8 +46,8 @@ struct Arguments {
     command_bytes: usize,
     #[arg(long, default_value_t = 5)]
     seconds: u64,
-    /// Worker threads of each host.
-    #[arg(long, default_value_t = 4)]
+    /// The threads of each host that serve inbound connections.
+    #[arg(long, default_value_t = 1)]
     thread_count: usize,
     /// Run the groups on those workers, and not on a thread of their own.
     #[arg(long)]
@@ -73,6 +80,32 @@ impl StateMachine for EmptyMachine {
     fn install_snapshot(&self, (): (), _: LogPosition) {}
 }
 
+struct CountingDisk(FileDisk);
+
+#[async_trait]
+impl Disk for CountingDisk {
+    async fn list_segments(&self) -> io::Result<Vec<u64>> {
+        self.0.list_segments().await
+    }
+
+    async fn read_segment(&self, segment: u64) -> io::Result<Vec<u8>> {
+        self.0.read_segment(segment).await
+    }
+
+    async fn append_and_sync(&self, segment: u64, data: Vec<u8>) -> io::Result<()> {
+        SYNC_COUNT.fetch_add(1, Ordering::Relaxed);
+        self.0.append_and_sync(segment, data).await
+    }
+
+    async fn delete_segment(&self, segment: u64) -> io::Result<()> {
+        self.0.delete_segment(segment).await
+    }
+
+    async fn quarantine_segment(&self, segment: u64) -> io::Result<()> {
+        self.0.quarantine_segment(segment).await
+    }
+}
+
 struct TlsNetwork {
     channels: BTreeMap<NodeId, PeerChannel>,
     is_cut_off: Arc<AtomicBool>,
@@ -84,12 +117,12 @@ impl Network for TlsNetwork {
         if self.is_cut_off.load(Ordering::Relaxed) {
             return std::future::pending().await;
         }
+        BATCH_COUNT.fetch_add(1, Ordering::Relaxed);
         Ok(self.channels[&target].call_unary(request, Duration::from_secs(60)).await?)
     }
 }
 
 struct Node {
-    runtime: Handle,
     groups: Vec<Group<EmptyMachine>>,
     is_cut_off: Arc<AtomicBool>,
     _server: PeerServer,
@@ -121,7 +154,7 @@ fn start_nodes(arguments: &Arguments, directory: &std::path::Path) -> Result<Vec
         let channels =
             addresses.iter().map(|(id, it)| (*id, client.get_channel(it, Service::Raft, 0)));
         let network = TlsNetwork { channels: channels.collect(), is_cut_off: is_cut_off.clone() };
-        let disk = Arc::new(FileDisk::open(directory.join(node_id.to_string()))?);
+        let disk = Arc::new(CountingDisk(FileDisk::open(directory.join(node_id.to_string()))?));
         let config = HostConfig { runtime: Some(runtime.clone()), ..Default::default() };
         let host = Host::open(node_id, config, disk, Arc::new(network)).await?;
         host.set_busy(arguments.busy);
@@ -144,13 +177,7 @@ fn start_nodes(arguments: &Arguments, directory: &std::path::Path) -> Result<Vec
             }
         };
         server.register_handler(Service::Raft, Arc::new(handler));
-        Ok(Node {
-            runtime: Handle::current(),
-            groups,
-            is_cut_off,
-            _server: server,
-            _thread: thread,
-        })
+        Ok(Node { groups, is_cut_off, _server: server, _thread: thread })
     };
     servers
         .into_iter()
@@ -158,12 +185,16 @@ fn start_nodes(arguments: &Arguments, directory: &std::path::Path) -> Result<Vec
         .collect()
 }
 
-/// Returns the user and system CPU time of this process.
+/// Returns the user and system CPU time of this process, without the load generator's thread.
 fn get_cpu_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is a valid destination.
-    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    let read_clock = |clock_id| {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: `time` is a valid destination.
+        unsafe { libc::clock_gettime(clock_id, &mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    };
+    let generator_time = read_clock(libc::CLOCK_THREAD_CPUTIME_ID);
+    read_clock(libc::CLOCK_PROCESS_CPUTIME_ID) - generator_time
 }
 
 async fn wait_for_preferred_leaders(nodes: &[Node]) {
@@ -180,22 +211,20 @@ fn sum_terms_and_entries(nodes: &[Node]) -> (u64, u64) {
     )
 }
 
-/// Proposes to random groups among `groups` at `rate`, and returns the latency of each commit.
-async fn generate_load(
-    groups: Vec<Group<EmptyMachine>>,
-    rate: f64,
-    command: Bytes,
-    duration: Duration,
-) -> Vec<Duration> {
+/// Proposes to the leaders of random groups, and returns the latency of each commit.
+async fn generate_load(arguments: &Arguments, nodes: &[Node], seconds: u64) -> Vec<Duration> {
     let (start_time, mut due_time, mut tasks) = (Instant::now(), Duration::ZERO, Vec::new());
-    while due_time < duration {
-        due_time += Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate);
+    let command = Bytes::from(vec![7; arguments.command_bytes]);
+    while due_time.as_secs() < seconds {
+        let interval = -(1.0 - rand::random::<f64>()).ln() / arguments.rate as f64;
+        due_time += Duration::from_secs_f64(interval);
         if due_time > start_time.elapsed() {
             tokio::time::sleep_until((start_time + due_time).into()).await;
         }
-        let group = groups[rand::random_range(0..groups.len())].clone();
+        let group_index = rand::random_range(0..arguments.group_count as usize);
+        let group = nodes[group_index % 3].groups[group_index].clone();
         let (proposal_time, proposal) = (Instant::now(), group.propose(command.clone()));
-        let needs_snapshot = rand::random_ratio(command.len() as u32, 8 << 20);
+        let needs_snapshot = rand::random_ratio(command.len() as u32, 1 << 20);
         tasks.push(tokio::spawn(async move {
             let latency = proposal.await.ok().map(|()| proposal_time.elapsed());
             if needs_snapshot {
@@ -204,7 +233,10 @@ async fn generate_load(
             latency
         }));
     }
-    let latencies: Vec<_> = join_all(tasks).await.into_iter().flatten().collect();
+    let mut latencies = Vec::new();
+    for task in tasks {
+        latencies.push(task.await.ok().flatten());
+    }
     let failure_count = latencies.iter().filter(|latency| latency.is_none()).count();
     if failure_count > 0 {
         println!("{failure_count} proposals failed");
@@ -218,26 +250,21 @@ async fn measure_load(arguments: &Arguments, nodes: &[Node]) {
     sleep(Duration::from_secs(2)).await;
     let idle_percent = (get_cpu_time() - idle_start).as_secs_f64() / 2.0 / 3.0 * 100.0;
 
+    // Until the logs have reached their usual size, page faults cost more than the replication.
+    generate_load(arguments, nodes, WARM_UP_SECONDS).await;
     let (cpu_start, (term_sum, entry_sum)) = (get_cpu_time(), sum_terms_and_entries(nodes));
-    let loads =
-        nodes.iter().enumerate().take(arguments.group_count as usize).map(|(index, node)| {
-            let groups: Vec<_> = node.groups.iter().skip(index).step_by(3).cloned().collect();
-            let rate = arguments.rate as f64 * groups.len() as f64 / arguments.group_count as f64;
-            let command = vec![7; arguments.command_bytes].into();
-            node.runtime.spawn(generate_load(
-                groups,
-                rate,
-                command,
-                Duration::from_secs(arguments.seconds),
-            ))
-        });
-    let mut latencies: Vec<_> = join_all(loads).await.into_iter().flatten().flatten().collect();
+    let take_rates = || {
+        [&SYNC_COUNT, &BATCH_COUNT].map(|it| it.swap(0, Ordering::Relaxed) / 3 / arguments.seconds)
+    };
+    take_rates();
+    let mut latencies = generate_load(arguments, nodes, arguments.seconds).await;
+    let [sync_rate, batch_rate] = take_rates();
     let (cpu_time, (last_term_sum, last_entry_sum)) =
         (get_cpu_time() - cpu_start, sum_terms_and_entries(nodes));
     latencies.sort_unstable();
     let count = latencies.len();
     println!(
-        "idle {idle_percent:.1}% of a core per node; {count} commands in {} entries; CPU of three nodes {} us per command; p50 {:.2?}, p99 {:.2?}; {} elections",
+        "idle {idle_percent:.1}% of a core per node; {count} commands in {} entries; {sync_rate} fsyncs and {batch_rate} batches per node and second; CPU of three nodes {} us per command; p50 {:.2?}, p99 {:.2?}; {} elections",
         last_entry_sum - entry_sum,
         cpu_time.as_micros() / count as u128,
         latencies[count / 2],
@@ -275,7 +302,7 @@ fn main() -> Result<(), BoxError> {
     let arguments = Arguments::parse();
     let directory = tempfile::tempdir_in(&arguments.data_dir)?;
     let nodes = start_nodes(&arguments, directory.path())?;
-    nodes[0].runtime.block_on(async {
+    tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(async {
         measure_load(&arguments, &nodes).await;
         measure_failover(&nodes, arguments.failover_count).await;
     });
