@@ -41,6 +41,7 @@ pub(crate) struct Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.inbox.close();
+        self.wal.set_delayed(false);
     }
 }
 

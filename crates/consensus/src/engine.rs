@@ -77,6 +77,8 @@ pub(crate) struct Engine {
     /// No replica campaigns before this time or the next tick.
     election_time: Option<Instant>,
     round_time: Option<Instant>,
+    /// Until this time, the write-ahead log delays its next fsync.
+    sync_time: Option<Instant>,
 }
 
 impl Engine {
@@ -108,6 +110,7 @@ impl Engine {
             tick_time: now,
             election_time: None,
             round_time: None,
+            sync_time: None,
         }
     }
 
@@ -164,6 +167,9 @@ impl Engine {
         let previous_progress = get_progress(&self.environment);
         self.handle_messages(batch.sender, batch.messages)?;
         let progress = get_progress(&self.environment);
+        if progress.0 > previous_progress.0 {
+            self.pacer.record_arrival(batch.sender, self.environment.now);
+        }
         // After a full batch more are waiting, and should not wait for this host's disk.
         let awaits_sync = progress != previous_progress && batch.byte_count < MAX_BATCH_BYTES;
         let sequence = if awaits_sync { progress.0 } else { 0 };
@@ -232,6 +238,8 @@ impl Engine {
                 self.is_round_due().then_some(self.environment.now).or(self.round_time);
         }
         self.environment.inbox.set_round_scheduled(self.round_time.is_some());
+        self.sync_time = self.pacer.get_sync_time(self.environment.now);
+        self.environment.wal.set_delayed(self.sync_time.is_some());
         self.build_batches(&mut effects);
         Ok(effects)
     }
@@ -241,7 +249,7 @@ impl Engine {
         let link_deadlines = self.links.values().filter_map(Link::get_deadline);
         let immediate = (!self.changed_groups.is_empty()).then_some(self.environment.now);
         let deadlines = link_deadlines.chain(self.election_time).chain(self.round_time);
-        deadlines.chain(immediate).fold(self.tick_time, Instant::min)
+        deadlines.chain(self.sync_time).chain(immediate).fold(self.tick_time, Instant::min)
     }
 
     fn run_timers(&mut self) -> Result<(), Error> {
@@ -306,14 +314,15 @@ impl Engine {
         self.round_time = match demand {
             Demand::None => None,
             Demand::Immediate => Some(*now),
-            Demand::NextRound => self.round_time.or_else(|| {
+            Demand::NextRound => {
                 Some(self.pacer.get_round_time(*now, !self.replicating_groups.is_empty()))
-            }),
+            }
         };
         self.round_time.take_if(|time| *time <= *now).is_some()
     }
 
     fn run_round(&mut self) {
+        self.pacer.record_round(self.environment.now);
         for &group_id in &self.demanding_groups {
             let Some(running) = self.replicas.get_mut(&group_id).and_then(Replica::get_running)
             else {

@@ -211,8 +211,8 @@ async fn full_batch_does_not_wait_for_the_pacing_period() {
         measure_round(7).await;
         sleep(Duration::from_millis(3)).await;
     }
-    assert!(measure_round(7).await > Duration::from_millis(8));
-    assert!(measure_round(8).await < Duration::from_millis(2));
+    assert!(measure_round(31).await > Duration::from_millis(8));
+    assert!(measure_round(32).await < Duration::from_millis(2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -65,6 +65,8 @@ struct State {
     /// Bounded by the groups' limits on pending proposals and unanswered append requests.
     queue: VecDeque<Frame>,
     written_sequence: u64,
+    /// While set, no write starts.
+    is_delayed: bool,
 }
 
 impl State {
@@ -161,6 +163,7 @@ impl Wal {
             rotation_offset: 0,
             queue: VecDeque::new(),
             written_sequence: 0,
+            is_delayed: false,
         };
         state.start_segment(&group_ids);
         for mut frame in std::mem::take(&mut state.queue) {
@@ -209,6 +212,13 @@ impl Wal {
         self.frame_queued.notify_one();
     }
 
+    /// Sets whether the next fsync waits for further records.
+    pub fn set_delayed(&self, is_delayed: bool) {
+        if std::mem::replace(&mut self.state.lock().is_delayed, is_delayed) && !is_delayed {
+            self.frame_queued.notify_one();
+        }
+    }
+
     /// Returns the sequence number of the last write.
     pub fn get_written_sequence(&self) -> u64 {
         self.state.lock().written_sequence
@@ -231,11 +241,15 @@ impl Wal {
         self.sync_state.send_modify(|it| _ = it.failure.get_or_insert_with(|| error.to_string()));
     }
 
+    fn take_frame(&self) -> Option<Frame> {
+        let state = &mut *self.state.lock();
+        state.queue.pop_front_if(|_| !state.is_delayed)
+    }
+
     /// Writes queued frames until the disk fails, which closes the log.
     pub async fn run_writer(&self) {
         loop {
-            let frame = self.state.lock().queue.pop_front();
-            let Some(mut frame) = frame else {
+            let Some(mut frame) = self.take_frame() else {
                 self.frame_queued.notified().await;
                 continue;
             };
