@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use crate::format::encode_value;
 use crate::machine::MetadataMachine;
+use crate::move_pacer::MovePacer;
 use crate::protocol::{Operation, Outcome, Request};
 use crate::{
     Change, ClusterStatus, Directory, Error, LoadBalancer, NodeAddress, NodeStatus, Observation,
@@ -32,6 +33,7 @@ pub(crate) struct Controller {
     config: PlacementConfig,
     heartbeats: Mutex<Heartbeats>,
     load_balancer: Mutex<LoadBalancer>,
+    move_pacer: Mutex<MovePacer>,
     /// Held from reading the topology until its successor is committed.
     update_lock: tokio::sync::Mutex<()>,
 }
@@ -48,6 +50,7 @@ impl Controller {
             config,
             heartbeats: Mutex::default(),
             load_balancer: Mutex::default(),
+            move_pacer: Mutex::default(),
             update_lock: Default::default(),
         }
     }
@@ -123,7 +126,10 @@ impl Controller {
     }
 
     fn build_observation(&self, topology: &Topology, status: &ClusterStatus) -> Observation {
-        let mut observation = Observation::default();
+        let utilizations = status.nodes.iter().map(|(id, node)| (*id, node.load.utilization));
+        let start_limits =
+            self.move_pacer.lock().compute_start_limits(topology, utilizations, Instant::now());
+        let mut observation = Observation { start_limits, ..Observation::default() };
         for (&group_id, assignment) in &topology.groups {
             let Some(version) = assignment.moving_since else { continue };
             let Some((leader, report)) = status.find_leader(group_id) else {
@@ -170,6 +176,7 @@ impl Controller {
         self.update_topology(|current| {
             let status = self.build_status();
             let mut next = plan_topology(current, &self.build_observation(current, &status));
+            self.move_pacer.lock().record_plan(&next, Instant::now());
             if self.config.balance_load {
                 let active_nodes = next.list_active_nodes();
                 let usable_nodes = status.nodes.into_iter().filter(|(id, node)| {

@@ -22,6 +22,7 @@ mod load_balancer;
 mod lost_node;
 mod machine;
 mod membership;
+mod move_pacer;
 mod planner;
 mod protocol;
 mod service;

@@ -32,6 +32,8 @@ pub struct Observation {
     pub settled_groups: BTreeSet<GroupId>,
     /// Groups without a leader. Their moves cannot advance, and so do not delay other moves.
     pub leaderless_groups: BTreeSet<GroupId>,
+    /// For each busy node, the number of further moves in which it may take part.
+    pub start_limits: BTreeMap<NodeId, usize>,
 }
 
 /// Returns the topology that should follow `topology`, without advancing the version.
@@ -133,7 +135,8 @@ fn assign_default_leaders(topology: &mut Topology, ring: &Ring) {
 struct Planner<'a> {
     topology: &'a mut Topology,
     ring: &'a Ring,
-    /// For each node that can receive a replica, the number of moves in which it takes part.
+    /// For each node that can receive a replica, the number of moves in which it takes part. It is
+    /// higher for a busy node.
     move_counts: BTreeMap<NodeId, usize>,
 }
 
@@ -143,7 +146,11 @@ impl<'a> Planner<'a> {
         let moves = Vec::from_iter(shards.filter(|(id, it)| {
             it.moving_since.is_some() && !observation.leaderless_groups.contains(id)
         }));
-        let count_moves = |id| moves.iter().filter(|(_, it)| it.has_host(id)).count();
+        let count_moves = |id| {
+            let limit = observation.start_limits.get(&id).unwrap_or(&MAX_MOVES_PER_NODE);
+            let move_count = moves.iter().filter(|(_, it)| it.has_host(id)).count();
+            move_count.max(MAX_MOVES_PER_NODE.saturating_sub(*limit))
+        };
         let targets = ring.keys().filter(|id| observation.live_nodes.contains(id));
         let move_counts = targets.map(|&id| (id, count_moves(id))).collect();
         Self { topology, ring, move_counts }

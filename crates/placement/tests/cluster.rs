@@ -289,6 +289,31 @@ async fn dead_voter_is_demoted_and_is_not_ready_until_it_is_promoted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn busy_nodes_repair_one_shard_at_a_time_and_finish() {
+    for (busy_ms, expected_move_count) in [(10, 4), (90, 1)] {
+        let fixture = Fixture::start(4).await;
+        fixture.crash_node(1).await;
+        let (deadline, mut max_move_count) = (Instant::now() + Duration::from_secs(120), 0);
+        loop {
+            sleep(Duration::from_millis(100)).await;
+            for node_id in 2..=4 {
+                *fixture.get_node(node_id).shards.2.lock() += Duration::from_millis(busy_ms);
+            }
+            let topology = fixture.get_node(2).directory.get_topology();
+            let shards = topology.groups.range(..SHARD_COUNT).map(|(_, assignment)| assignment);
+            let move_count = shards.filter(|it| it.moving_since.is_some()).count();
+            max_move_count = max_move_count.max(move_count);
+            if !topology.groups.values().any(|assignment| assignment.has_host(1)) {
+                break;
+            }
+            assert!(Instant::now() < deadline, "the repair has not finished");
+        }
+        assert_eq!(max_move_count, expected_move_count);
+        fixture.finish_load().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_node_gives_up_leaderships_until_it_has_capacity_again() {
     let fixture = Fixture::start(3).await;
     let shards = [1, 2, 3].map(|node_id| fixture.get_node(node_id).shards);
