@@ -1,12 +1,56 @@
 //! Reads how long the processors that this process may use have been busy.
 //!
 //! The time includes other processes, the kernel and the hypervisor, since they all delay the node.
+//! Under a container's CPU quota, the used share of that quota counts if it is higher.
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
+/// Cumulative counters at one instant.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    processor_time: Duration,
+    /// The CPU time of the process's control group, and its quota in processors.
+    quota_usage: Option<(Duration, f64)>,
+}
+
+impl Sample {
+    fn compute_busy_time_since(&self, previous: &Self) -> Duration {
+        let quota_time = (self.quota_usage.zip(previous.quota_usage))
+            .map(|((usage, quota), (earlier, _))| usage.saturating_sub(earlier).div_f64(quota));
+        let processor_time = self.processor_time.saturating_sub(previous.processor_time);
+        processor_time.max(quota_time.unwrap_or_default())
+    }
+}
+
+/// Returns the busy time since a fixed instant. It is constant if unknown.
+pub fn read_busy_time() -> Duration {
+    static STATE: Mutex<Option<(Sample, Duration)>> = Mutex::new(None);
+    let mut state = STATE.lock();
+    let sample = Sample { processor_time: read_processor_time(), quota_usage: read_quota_usage() };
+    let (previous, total) = state.unwrap_or((sample, Duration::ZERO));
+    state.insert((sample, total + sample.compute_busy_time_since(&previous))).1
+}
+
+/// Reads the process's control group of version 2, if that has a quota.
+fn read_quota_usage() -> Option<(Duration, f64)> {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
+    let path = groups.lines().find_map(|line| line.strip_prefix("0::"))?;
+    let read_file = |name| std::fs::read_to_string(format!("/sys/fs/cgroup{path}/{name}")).ok();
+    parse_quota_usage(&read_file("cpu.max")?, &read_file("cpu.stat")?)
+}
+
+fn parse_quota_usage(cpu_max: &str, cpu_stat: &str) -> Option<(Duration, f64)> {
+    let (quota_us, period_us) = cpu_max.trim().split_once(' ')?;
+    let quota = quota_us.parse::<u32>().ok()? as f64 / period_us.parse::<u32>().ok()? as f64;
+    let usage_us = cpu_stat.lines().find_map(|line| line.strip_prefix("usage_usec "))?;
+    quota.is_normal().then_some((Duration::from_micros(usage_us.parse().ok()?), quota))
+}
+
 /// Returns the busy time since boot, averaged over the allowed processors. It is 0 if unknown.
 #[cfg(target_os = "linux")]
-pub fn read_busy_time() -> Duration {
+fn read_processor_time() -> Duration {
     use rustix::thread::{CpuSet, sched_getaffinity};
 
     let (Ok(text), Ok(allowed)) = (std::fs::read_to_string("/proc/stat"), sched_getaffinity(None))
@@ -19,7 +63,7 @@ pub fn read_busy_time() -> Duration {
 
 /// Returns 0, so that leadership never moves for load.
 #[cfg(not(target_os = "linux"))]
-pub fn read_busy_time() -> Duration {
+fn read_processor_time() -> Duration {
     Duration::ZERO
 }
 
@@ -44,6 +88,25 @@ fn average_busy_ticks(text: &str, is_allowed: impl Fn(usize) -> bool) -> f64 {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn used_share_of_a_quota_counts_if_it_is_higher() {
+        let build_sample = |processor_ms, cpu_max, usage_us: u64| Sample {
+            processor_time: Duration::from_millis(processor_ms),
+            quota_usage: parse_quota_usage(
+                cpu_max,
+                &format!("usage_usec {usage_us}\nuser_usec 1\n"),
+            ),
+        };
+        for (cpu_max, expected_ms) in
+            [("200000 100000\n", 900), ("800000 100000\n", 450), ("max 100000\n", 450)]
+        {
+            let previous = build_sample(50, cpu_max, 200_000);
+            let busy_time =
+                build_sample(500, cpu_max, 2_000_000).compute_busy_time_since(&previous);
+            assert_eq!(busy_time, Duration::from_millis(expected_ms));
+        }
+    }
 
     #[test]
     fn only_busy_columns_of_allowed_processors_count() {
