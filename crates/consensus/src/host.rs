@@ -27,7 +27,7 @@ use crate::shared::SharedReplica;
 use crate::wal::{HardState, Record, Wal};
 use crate::{
     Disk, Error, Group, GroupHandle, GroupId, GroupOptions, HostConfig, Network, NodeId,
-    StateMachine,
+    StateMachine, SyncStatistics,
 };
 
 /// Timers have this resolution.
@@ -98,6 +98,11 @@ impl Host {
     /// instead of 16 ms, which lowers their cost.
     pub fn set_busy(&self, is_busy: bool) {
         self.0.shared.inbox.is_busy.store(is_busy, Ordering::Relaxed);
+    }
+
+    /// Returns the counters of the write-ahead log.
+    pub fn get_sync_statistics(&self) -> SyncStatistics {
+        self.0.shared.wal.get_statistics()
     }
 
     /// Handles a request that a peer passed to its [`Network`]. It waits for the disk for at most

@@ -57,4 +57,5 @@ pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
 pub use thread::ConsensusThread;
 pub use types::{
     GroupId, GroupMetrics, GroupStatus, LogPosition, Membership, NodeId, RecoveryBlocker,
+    SyncStatistics,
 };

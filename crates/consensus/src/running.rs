@@ -247,7 +247,7 @@ impl RunningReplica {
     }
 
     /// Offers leadership to the preferred voter, or to any if this node is about to stop.
-    fn balance_leadership(&mut self, context: &mut Context) {
+    fn balance_leadership(&mut self, context: &Context) {
         let is_settled = self.published.is_membership_committed
             && self.raft.get_membership().configuration.voter_sets.len() == 1;
         let candidate_count =

@@ -92,6 +92,15 @@ impl fmt::Display for RecoveryBlocker {
     }
 }
 
+/// Counters of a host's write-ahead log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SyncStatistics {
+    /// The number of completed fsyncs.
+    pub sync_count: u64,
+    /// The time spent on them and their writes, and so far on the one in progress.
+    pub sync_time: Duration,
+}
+
 /// Counters of the local replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupMetrics {

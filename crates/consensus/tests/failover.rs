@@ -5,7 +5,7 @@ mod common;
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::CommandList;
+use common::{CommandList, Fixture};
 use lazypage_consensus::HostConfig;
 use lazypage_consensus::testing::{TestCluster, wait_for_leader};
 
@@ -24,4 +24,13 @@ async fn followers_with_equal_election_timeouts_do_not_split_the_vote() {
             cluster.crash_node(node_id).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_with_a_stalled_disk_commits_and_is_then_replaced() {
+    let fixture = Fixture::start(3).await;
+    fixture.cluster.get_disk(1).set_max_sync_delay(Duration::from_secs(86_400));
+    fixture.commit_on(1, "a").await;
+    fixture.wait_for_leader(&[2, 3]).await.propose("b".into()).await.unwrap();
+    fixture.wait_for_commands(&[2, 3], &["a", "b"]).await;
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazypage_consensus::GroupId;
+use lazypage_consensus::{GroupId, SyncStatistics};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -17,6 +17,8 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(1500);
 pub struct NodeLoad {
     /// The busy fraction of the node's processors, from 0 to 1.
     pub utilization: f64,
+    /// The duration of an fsync of the node's log, in seconds. It tends to 0 without writes.
+    pub sync_seconds: f64,
     /// The commands per second that each local shard replica applies.
     pub command_rates: BTreeMap<GroupId, f64>,
 }
@@ -25,6 +27,7 @@ pub struct NodeLoad {
 pub(crate) struct LoadSample {
     pub time: Instant,
     pub busy_time: Duration,
+    pub syncs: SyncStatistics,
     pub command_counts: BTreeMap<GroupId, u64>,
 }
 
@@ -50,7 +53,12 @@ impl LoadMeter {
                 let average = self.load.command_rates.get(id).copied().unwrap_or(0.0);
                 (*id, smooth_rate(average, increase as f64))
             });
+            let sync_time = sample.syncs.sync_time.saturating_sub(previous.syncs.sync_time);
+            let sync_count = sample.syncs.sync_count - previous.syncs.sync_count;
+            let sync_seconds = sync_time.as_secs_f64() / sync_count.max(1) as f64;
             self.load = NodeLoad {
+                sync_seconds: self.load.sync_seconds
+                    + weight * (sync_seconds - self.load.sync_seconds),
                 utilization: smooth_rate(self.load.utilization, busy_seconds).min(1.0),
                 command_rates: command_rates.collect(),
             };

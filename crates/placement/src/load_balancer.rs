@@ -1,4 +1,4 @@
-//! Moves leadership away from busy nodes, and back once they have capacity again.
+//! Moves leadership away from busy nodes and slow disks, and back once they have capacity again.
 //!
 //! It performs no I/O, and the caller supplies the time. A node's utilization is assumed to be
 //! proportional to its work: the commands of the shards that it leads, plus a fraction of those
@@ -6,7 +6,8 @@
 //! `journal/placement.md` explains the constants.
 //!
 //! Invariants:
-//! - A move lowers the predicted utilization of the busier of its two nodes.
+//! - No move goes to a much slower disk.
+//! - Unless it leaves a slow disk, a move lowers the predicted utilization of the busier of its two nodes.
 //! - No shard moves twice within `SHARD_COOLDOWN`, and no move is based on a measurement that
 //!   predates an earlier move of the same node.
 
@@ -31,6 +32,10 @@ const MIN_RELIEF: f64 = 0.01;
 const FOLLOWER_COST: f64 = 0.2;
 /// The number of commands per second below which a node's load is not attributed to its shards.
 const MIN_COMMAND_RATE: f64 = 100.0;
+/// The duration of an fsync from which a node gives up all its leaderships.
+const SLOW_SYNC_SECONDS: f64 = 0.1;
+/// How many times faster the disk of the node that takes them must be.
+const SLOW_SYNC_RATIO: f64 = 4.0;
 const MAX_MOVES_PER_NODE: usize = 3;
 /// How long a node must have had a useful move. Shorter bursts of load move nothing.
 const CONFIRMATION_TIME: Duration = Duration::from_millis(1400);
@@ -41,10 +46,19 @@ const SHARD_COOLDOWN: Duration = Duration::from_secs(30);
 /// One node during a round, with the predicted effect of the round's moves.
 struct NodeModel {
     utilization: f64,
+    sync_seconds: f64,
     /// The change in utilization per command per second that it starts or stops leading.
     leader_cost: f64,
     led_rate: f64,
     move_count: usize,
+}
+
+impl NodeModel {
+    /// Returns whether this node's disk is slow, and much slower than that of `other`. Both
+    /// thresholds are multiplied by `factor`.
+    fn has_slower_disk(&self, other: &Self, factor: f64) -> bool {
+        self.sync_seconds >= factor * SLOW_SYNC_SECONDS.max(SLOW_SYNC_RATIO * other.sync_seconds)
+    }
 }
 
 struct Move {
@@ -53,7 +67,7 @@ struct Move {
     target: NodeId,
     rate: f64,
     /// The busiest source comes first, then the lowest resulting peak, then the idlest target.
-    priority: [f64; 3],
+    priority: [f64; 4],
 }
 
 /// Remembers recent moves.
@@ -122,26 +136,30 @@ impl LoadBalancer {
         loads: &BTreeMap<NodeId, NodeLoad>,
         nodes: &BTreeMap<NodeId, NodeModel>,
     ) -> Vec<Move> {
-        let get_node = |id| nodes.get(&id).filter(|node| node.move_count < MAX_MOVES_PER_NODE);
         let moved_shards = topology.groups.values().filter(|it| it.temporary_leader.is_some());
         let relieved_nodes: BTreeSet<_> = moved_shards.filter_map(|it| it.default_leader).collect();
         let mut candidates = Vec::new();
         for (&shard_id, assignment) in topology.groups.range(..METADATA_GROUP_ID) {
             let Some(source) = assignment.get_preferred_leader() else { continue };
-            let Some(source_node) = get_node(source) else { continue };
+            let Some(source_node) = nodes.get(&source) else { continue };
             if assignment.moving_since.is_some() || self.shard_move_times.contains_key(&shard_id) {
                 continue;
             }
             let rate = loads[&source].command_rates.get(&shard_id).copied().unwrap_or(0.0);
             for &target in assignment.replicas.iter().filter(|id| **id != source) {
-                let Some(target_node) = get_node(target) else { continue };
+                let Some(target_node) = nodes.get(&target) else { continue };
                 let is_default = assignment.default_leader == Some(target);
                 let margin =
                     if relieved_nodes.contains(&target) { MIN_REPEAT_MARGIN } else { MIN_MARGIN };
                 if let Some(peak) =
                     evaluate_move(source_node, target_node, rate, margin, is_default)
                 {
-                    let priority = [source_node.utilization, -peak, -target_node.utilization];
+                    let priority = [
+                        source_node.utilization,
+                        -peak,
+                        -target_node.utilization,
+                        -target_node.led_rate,
+                    ];
                     candidates.push(Move { shard_id, source, target, rate, priority });
                 }
             }
@@ -159,7 +177,13 @@ fn build_node_model(topology: &Topology, node_id: NodeId, load: &NodeLoad) -> No
     let followed_rate = load.command_rates.values().sum::<f64>() - led_rate;
     let work = (led_rate + FOLLOWER_COST * followed_rate).max(MIN_COMMAND_RATE);
     let leader_cost = load.utilization / work * (1.0 - FOLLOWER_COST);
-    NodeModel { utilization: load.utilization, leader_cost, led_rate, move_count: 0 }
+    NodeModel {
+        utilization: load.utilization,
+        sync_seconds: load.sync_seconds,
+        leader_cost,
+        led_rate,
+        move_count: 0,
+    }
 }
 
 /// If a shard with `rate` should move, returns the higher of the two utilizations afterwards.
@@ -172,6 +196,15 @@ fn evaluate_move(
 ) -> Option<f64> {
     let relief = source.leader_cost * rate;
     let target_utilization = target.utilization + target.leader_cost * rate;
+    if source.has_slower_disk(target, 1.0) {
+        return Some(target_utilization);
+    }
+    // The lower thresholds are the hysteresis.
+    if target.has_slower_disk(source, 0.5)
+        || source.move_count.max(target.move_count) >= MAX_MOVES_PER_NODE
+    {
+        return None;
+    }
     let is_return = is_default && target_utilization <= LOW_UTILIZATION;
     let is_relief = source.utilization >= HIGH_UTILIZATION
         && target_utilization <= source.utilization - margin

@@ -307,6 +307,7 @@ impl Service {
             let load = load_meter.record_sample(LoadSample {
                 time: Instant::now(),
                 busy_time: self.agent.shard_host.read_busy_time(),
+                syncs: self.agent.host.get_sync_statistics(),
                 command_counts: shards.map(|(id, it)| (*id, it.metrics.command_count)).collect(),
             });
             self.agent.host.set_busy(load.utilization >= HIGH_UTILIZATION);

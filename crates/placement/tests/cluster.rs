@@ -333,6 +333,24 @@ async fn slow_node_gives_up_leaderships_until_it_has_capacity_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_with_a_slow_disk_gives_up_all_leaderships_until_it_is_fast_again() {
+    let fixture = Fixture::start(3).await;
+    let count_leaderships = |node_id| {
+        let shards = fixture.get_node(node_id).shards;
+        shards.1.lock().values().filter(|it| it.get_status().is_serving).count()
+    };
+    fixture.cluster.get_disk(2).set_max_sync_delay(Duration::from_millis(900));
+    for _ in 0..6 {
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!([1, 2, 3].map(count_leaderships), [6, 0, 6]);
+    }
+    fixture.cluster.get_disk(2).set_max_sync_delay(Duration::from_millis(5));
+    fixture.wait_for_balance((1..=3).collect()).await;
+    assert_eq!(fixture.registry.unknown_count.load(Ordering::Relaxed), 0);
+    assert!(fixture.finish_load().await < Duration::from_millis(500));
+}
+
+#[tokio::test(start_paused = true)]
 async fn wiped_node_learns_its_shards_from_peers() {
     let fixture = Fixture::start(4).await;
     fixture.crash_node(2).await;

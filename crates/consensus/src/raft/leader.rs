@@ -14,6 +14,9 @@ use crate::wal::GroupLog;
 
 /// The number of ticks without a reply from a quorum after which a leader steps down.
 const QUORUM_TIMEOUT_TICKS: u32 = 8;
+/// The number of ticks without an fsync after which a leader steps down. Its followers commit
+/// without it, so its unwritten entries would grow without limit.
+const STALL_TIMEOUT_TICKS: u32 = 100;
 
 /// What a leader knows of another replica.
 pub(crate) struct FollowerStatus {
@@ -39,6 +42,7 @@ impl Raft {
             first_index: context.read_log(GroupLog::get_end),
             next_serial: 1,
             transfer: None,
+            stalled_ticks: 0,
         });
         self.append_entry(context, first_entry);
     }
@@ -203,8 +207,11 @@ impl Raft {
             transfer.remaining_ticks -= 1;
             transfer.remaining_ticks == 0
         });
-        if !self.has_quorum(|progress| progress.silent_ticks < QUORUM_TIMEOUT_TICKS) {
-            tracing::info!(context.group_id, self.vote.term, "stepping down without a quorum");
+        leader.stalled_ticks += u32::from(self.accepted.synced_end < self.accepted.end);
+        let is_disk_stalled = leader.stalled_ticks >= STALL_TIMEOUT_TICKS;
+        let has_quorum = self.has_quorum(|progress| progress.silent_ticks < QUORUM_TIMEOUT_TICKS);
+        if is_disk_stalled || !has_quorum {
+            tracing::info!(context.group_id, has_quorum, is_disk_stalled, "stepping down");
             self.leader = None;
             self.election_deadline = context.now + draw_election_delay(context);
         }

@@ -64,6 +64,7 @@ impl Raft {
     /// Acts on the entries that have become durable.
     pub fn handle_sync(&mut self, context: &mut Context) {
         if self.accepted.advance_synced_end(context.synced_sequence) {
+            self.leader.iter_mut().for_each(|leader| leader.stalled_ticks = 0);
             self.advance_commit();
             self.send_acknowledgement(context);
         }

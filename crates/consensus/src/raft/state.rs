@@ -57,6 +57,8 @@ pub(super) struct Ballot {
 
 #[derive(PartialEq, Eq)]
 pub(super) enum TransferPhase {
+    /// The offer waits until the write with this sequence number is durable.
+    Syncing(u64),
     /// The offer with this serial is unanswered.
     Offered(u64),
     /// No entry is appended, so that the target catches up.
@@ -78,6 +80,8 @@ pub(super) struct Leader {
     pub first_index: u64,
     pub next_serial: u64,
     pub transfer: Option<Transfer>,
+    /// The number of ticks for which none of the leader's waiting entries has become durable.
+    pub stalled_ticks: u32,
 }
 
 pub(crate) struct Raft {
@@ -152,8 +156,10 @@ impl Raft {
         self.leader.is_some()
     }
 
-    pub fn has_unsynced_entries(&self) -> bool {
+    pub fn awaits_sync(&self) -> bool {
+        let transfer = self.leader.as_ref().and_then(|leader| leader.transfer.as_ref());
         self.accepted.synced_end < self.accepted.end
+            || transfer.is_some_and(|it| matches!(it.phase, TransferPhase::Syncing(_)))
     }
 
     pub fn set_lost_node(&mut self, node_id: Option<NodeId>) {

@@ -1,7 +1,8 @@
 //! Leadership transfer: an offer, a pause of writes until the target has every entry, and an election.
 //!
 //! A group has no leader while the votes wait for the disk. So the offer and its reply each wait
-//! for an fsync, and an offer that takes long expires before writes pause.
+//! for an fsync, and an offer that takes long expires before writes pause. The leader's own disk may
+//! be slower, since a slow disk is a reason for a transfer, and other voters can elect the target.
 
 use super::progress::HEARTBEAT_TICKS;
 use super::state::{Raft, Transfer, TransferPhase};
@@ -11,7 +12,8 @@ use crate::message::{Request, RequestId};
 
 /// The number of entries by which the target may lag. Writes pause while it catches up.
 const MAX_TRANSFER_LAG: u64 = 16;
-const OFFER_TIMEOUT_TICKS: u32 = 6;
+const LEADER_SYNC_TIMEOUT_TICKS: u32 = 15;
+const OFFER_TIMEOUT_TICKS: u32 = 5;
 /// The number of ticks after which writes resume if the target has not campaigned.
 const TRANSFER_TIMEOUT_TICKS: u32 = 10;
 
@@ -26,11 +28,12 @@ impl Raft {
 
     /// Returns whether a transfer keeps this leader from appending entries.
     pub fn is_paused(&self) -> bool {
-        self.get_transfer().is_some_and(|it| !matches!(it.phase, TransferPhase::Offered(_)))
+        let phase = self.get_transfer().map(|transfer| &transfer.phase);
+        matches!(phase, Some(TransferPhase::Draining | TransferPhase::Requested))
     }
 
     /// Offers leadership to `target`, if it is an up-to-date voter and no transfer is in progress.
-    pub fn offer_leadership(&mut self, context: &mut Context, target: NodeId) {
+    pub fn offer_leadership(&mut self, context: &Context, target: NodeId) {
         let Some(leader) = self.leader.as_mut().filter(|it| it.transfer.is_none()) else { return };
         let is_ready = leader.followers.get(&target).is_some_and(|progress| {
             !progress.is_probing
@@ -38,12 +41,9 @@ impl Raft {
                 && progress.matched_end + MAX_TRANSFER_LAG >= self.accepted.end
         });
         if is_ready && self.membership.configuration.is_voter(target) {
-            let id = RequestId { term: self.vote.term, serial: leader.next_serial };
-            leader.next_serial += 1;
-            let phase = TransferPhase::Offered(id.serial);
-            leader.transfer =
-                Some(Transfer { target, phase, remaining_ticks: OFFER_TIMEOUT_TICKS });
-            context.send_after_sync(target, Request::OfferLeadership(id));
+            let phase = TransferPhase::Syncing(context.wal.get_written_sequence());
+            let remaining_ticks = LEADER_SYNC_TIMEOUT_TICKS;
+            leader.transfer = Some(Transfer { target, phase, remaining_ticks });
         }
     }
 
@@ -57,17 +57,26 @@ impl Raft {
         }
     }
 
-    /// Tells the target to campaign once it has every entry, and the outcome of each is known.
+    /// Sends the offer once the log is durable. Tells the target to campaign once it has every
+    /// entry, and the outcome of each is known.
     pub fn advance_transfer(&mut self, context: &mut Context) {
-        let end = self.accepted.end;
-        if let Some(leader) = &mut self.leader
-            && let Some(transfer) = &mut leader.transfer
-            && transfer.phase == TransferPhase::Draining
-            && self.committed_end == end
-            && leader.followers.get(&transfer.target).is_some_and(|it| it.matched_end == end)
-        {
-            transfer.phase = TransferPhase::Requested;
-            context.send_message(transfer.target, Request::Campaign { term: self.vote.term });
+        let Some(leader) = &mut self.leader else { return };
+        let Some(transfer) = &mut leader.transfer else { return };
+        let (term, end) = (self.vote.term, self.accepted.end);
+        let matched_end = leader.followers.get(&transfer.target).map(|it| it.matched_end);
+        match transfer.phase {
+            TransferPhase::Syncing(sequence) if sequence <= context.synced_sequence => {
+                let id = RequestId { term, serial: leader.next_serial };
+                leader.next_serial += 1;
+                transfer.phase = TransferPhase::Offered(id.serial);
+                transfer.remaining_ticks = OFFER_TIMEOUT_TICKS;
+                context.send_message(transfer.target, Request::OfferLeadership(id));
+            }
+            TransferPhase::Draining if self.committed_end == end && matched_end == Some(end) => {
+                transfer.phase = TransferPhase::Requested;
+                context.send_message(transfer.target, Request::Campaign { term });
+            }
+            _ => {}
         }
     }
 }

@@ -21,11 +21,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use format::{FRAME_HEADER_BYTES, Item};
 pub(crate) use group_log::{GroupLog, HardState, LogBound, Record};
 
-use crate::{Disk, GroupId, NodeId};
+use crate::{Disk, GroupId, NodeId, SyncStatistics};
 
 /// How far the log is durable. Writes are numbered from 1.
 #[derive(Default)]
@@ -67,6 +68,9 @@ struct State {
     written_sequence: u64,
     /// While set, no write starts.
     is_delayed: bool,
+    /// When the write in progress began.
+    write_start_time: Option<Instant>,
+    statistics: SyncStatistics,
 }
 
 impl State {
@@ -164,6 +168,8 @@ impl Wal {
             queue: VecDeque::new(),
             written_sequence: 0,
             is_delayed: false,
+            write_start_time: None,
+            statistics: SyncStatistics::default(),
         };
         state.start_segment(&group_ids);
         for mut frame in std::mem::take(&mut state.queue) {
@@ -243,7 +249,24 @@ impl Wal {
 
     fn take_frame(&self) -> Option<Frame> {
         let state = &mut *self.state.lock();
-        state.queue.pop_front_if(|_| !state.is_delayed)
+        let frame = state.queue.pop_front_if(|_| !state.is_delayed)?;
+        state.write_start_time = Some(Instant::now());
+        Some(frame)
+    }
+
+    fn record_sync(&self, sequence: u64) {
+        let mut state = self.state.lock();
+        let start_time = state.write_start_time.take();
+        state.statistics.sync_time += start_time.map(|time| time.elapsed()).unwrap_or_default();
+        state.statistics.sync_count += 1;
+        drop(state);
+        self.sync_state.send_modify(|state| state.synced_sequence = sequence);
+    }
+
+    pub fn get_statistics(&self) -> SyncStatistics {
+        let state = self.state.lock();
+        let elapsed = state.write_start_time.map(|time| time.elapsed()).unwrap_or_default();
+        SyncStatistics { sync_time: state.statistics.sync_time + elapsed, ..state.statistics }
     }
 
     /// Writes queued frames until the disk fails, which closes the log.
@@ -256,7 +279,7 @@ impl Wal {
             if let Err(error) = write_frame(&*self.disk, &mut frame).await {
                 return self.close(&error);
             }
-            self.sync_state.send_modify(|state| state.synced_sequence = frame.sequence);
+            self.record_sync(frame.sequence);
             for segment in frame.obsolete_segments {
                 // Unlinking a large file is slow, and must not delay the next fsync.
                 let disk = self.disk.clone();
