@@ -284,7 +284,7 @@ impl Engine {
             running.publish_results(&mut self.environment.get_context(group_id));
             let deadline = running.raft.get_election_deadline().filter(|it| *it < self.tick_time);
             self.election_time = self.election_time.into_iter().chain(deadline).min();
-            if running.raft.awaits_sync() {
+            if running.awaits_sync() {
                 self.unsynced_groups.insert(group_id);
             }
             if running.has_unapplied_entries() {

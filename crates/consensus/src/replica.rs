@@ -139,7 +139,7 @@ impl Replica {
         result: Result<Erased, BoxError>,
     ) {
         self.is_loading = false;
-        let warn = |error: &_| tracing::warn!(context.group_id, %error, "cannot load the snapshot");
+        let warn = |error: &_| tracing::warn!(group_id = context.group_id, %error, "cannot load the snapshot");
         match (&mut self.phase, result.inspect_err(warn)) {
             (Phase::Running(running, _), Ok(loaded)) => {
                 running.install_snapshot(context, snapshot, loaded);

@@ -64,8 +64,10 @@ pub(crate) struct RunningReplica {
     pub raft: Raft,
     shared: Arc<SharedReplica>,
     applied: Option<LogId>,
-    /// The replica is recovered once it has applied this entry.
+    /// The replica is recovered once it has applied this entry, and its log up to there is durable.
     recovery_target: Option<LogId>,
+    /// The sequence number of the last write when `recovery_target` was applied.
+    recovery_sequence: Option<u64>,
     published: StatusKey,
     entry_waiters: VecDeque<(LogId, EntryWaiter)>,
     pending_reads: VecDeque<PendingReads>,
@@ -83,6 +85,7 @@ impl RunningReplica {
             shared,
             applied: context.read_log(|log| log.state.purged),
             recovery_target: context.read_log(|log| Some(log.get_upper_bound()?.log_id)),
+            recovery_sequence: None,
             published: StatusKey::default(),
             entry_waiters: VecDeque::new(),
             pending_reads: VecDeque::new(),
@@ -102,6 +105,11 @@ impl RunningReplica {
 
     pub fn has_entries_in_flight(&self) -> bool {
         !self.entry_waiters.is_empty()
+    }
+
+    pub fn awaits_sync(&self) -> bool {
+        self.raft.awaits_sync()
+            || (self.recovery_sequence.is_some() && !self.published.is_recovered)
     }
 
     pub fn has_unapplied_entries(&self) -> bool {
@@ -304,12 +312,15 @@ impl RunningReplica {
             observations.followers =
                 self.raft.is_leader().then(|| self.raft.iter_followers().collect());
         }
+        if self.applied.is_some() && self.applied >= self.recovery_target {
+            self.recovery_sequence.get_or_insert_with(|| context.wal.get_written_sequence());
+        }
         let is_serving = self.get_serving_term().is_some();
         let key = StatusKey {
             leader: is_serving.then_some(context.node_id).or(followed.map(|(node_id, _)| node_id)),
             term: self.raft.get_term(),
             is_serving,
-            is_recovered: self.applied.is_some() && self.applied >= self.recovery_target,
+            is_recovered: self.recovery_sequence.is_some_and(|it| it <= context.synced_sequence),
             membership_id: membership.log_id,
             is_membership_committed: membership.log_id <= self.applied,
         };
@@ -317,7 +328,7 @@ impl RunningReplica {
             return;
         }
         if is_serving && !self.published.is_serving {
-            tracing::info!(context.group_id, key.term, "leading a group");
+            tracing::info!(group_id = context.group_id, term = key.term, "leading a group");
         }
         self.published = key;
         self.shared.status.send_modify(|status| {

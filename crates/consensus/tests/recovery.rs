@@ -275,3 +275,15 @@ async fn removed_voter_is_not_elected_after_a_restart() {
     fixture.cluster.heal_network();
     fixture.wait_for_leader(&[1, 3, 4]).await.propose("a".into()).await.unwrap();
 }
+
+/// Otherwise a power loss could empty the disk again, after an operator had relied on it.
+#[tokio::test(start_paused = true)]
+async fn replica_is_not_recovered_until_its_log_is_durable() {
+    let mut fixture = Fixture::start(3).await;
+    fixture.commit_on(1, "a").await;
+    fixture.restart_with_image(3, DiskImage::new()).await;
+    fixture.cluster.get_disk(3).set_max_sync_delay(Duration::from_secs(86_400));
+    fixture.wait_for_commands(&[3], &["a"]).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(!fixture.replicas[&3].get_status().is_recovered);
+}

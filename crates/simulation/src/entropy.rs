@@ -1,6 +1,6 @@
 //! Makes this process's randomness a function of the seed.
 //!
-//! Tokio's `select!`, openraft's election timeouts and the standard hash maps all seed themselves
+//! Tokio's `select!`, election timeouts and the standard hash maps all seed themselves
 //! from the C library's `getrandom`, so this program defines that function. On other systems than
 //! Linux the simulation runs, but a seed does not reproduce.
 

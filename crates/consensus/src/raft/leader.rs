@@ -211,7 +211,12 @@ impl Raft {
         let is_disk_stalled = leader.stalled_ticks >= STALL_TIMEOUT_TICKS;
         let has_quorum = self.has_quorum(|progress| progress.silent_ticks < QUORUM_TIMEOUT_TICKS);
         if is_disk_stalled || !has_quorum {
-            tracing::info!(context.group_id, has_quorum, is_disk_stalled, "stepping down");
+            tracing::info!(
+                group_id = context.group_id,
+                has_quorum,
+                is_disk_stalled,
+                "stepping down"
+            );
             self.leader = None;
             self.election_deadline = context.now + draw_election_delay(context);
         }
