@@ -47,6 +47,8 @@ Each mutation alone, on 300 seeds of `long-outages`:
 | One of two voters accepts the learner's report instead | 1 |
 | Change one voter without joint consensus | 0, and 1 in the run above |
 
+The last two were too rare. The model now also cuts off a second node at the chosen step and lets commits pass before the disk goes bad. `raft-engine.md` has the counts with that.
+
 ## One lost node
 After a power loss, all three nodes are voters and none can be demoted.
 
@@ -59,6 +61,17 @@ After a power loss, all three nodes are voters and none can be demoted.
 The waiver is plain Raft: with intact disks, a majority is enough. It is safe even if the node is only cut off. What it gives up is the
 detection of an older copy among the survivors, so only an operator may ask for it, and it is held in memory. Empty and corrupt disks are still
 detected: every quorum must contain a replica with an intact log.
+
+The lost node may also be one of only two voters. The other then holds every commit, but has no quorum.
+
+| Option | Verdict |
+| --- | --- |
+| Let the remaining voter continue alone | Commits would be on one disk |
+| Write a new membership on the remaining voter | The learner may hold a commit that it lacks, if the lost leader had just completed a promotion |
+| **Elect with the learner in the lost voter's position** | Chosen. The most recent log wins as in any election, and the term's first entry is the new membership |
+
+The remaining voter is in every quorum before and after, so the step needs no joint change. The lost node never learns of it, so its disk is an older
+copy until it has recovered. The declaration expires after a second unless the command repeats it.
 
 ## Measured
 Three nodes and three stores on loopback, 24 shards, a development build, on a 32-core machine with a load average of 35 to 45. One node and its
