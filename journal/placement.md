@@ -115,3 +115,15 @@ a reservation. Leader changes were not logged, so this cause is inferred; they a
 during a reserved write reproduced the transfer. An administrator's reservation now postpones balancing for its duration. A device's does
 not: a contended volume always has one, and losing it costs one retry. The client and SQL tests also wait for the preferred leaders
 before they start, since some count exchanges.
+
+## Repair at peak, slow disks and quotas
+On six machines at peak, the p99 rose to 6 to 9 s from the moment when a dead node's replicas began to move. That cause is inferred from the timing, and the
+stores' repair starts then too. These three changes are tested on the simulated clock or by unit test, and **not measured on machines**.
+
+- **Moves are paced.** A node above 40% utilization starts one move every 4 s instead of four at once. Pausing repair while a node is busy was rejected, since
+  the survivors of a failure at peak stay busy. The interval shrinks so that a node's replicas move within 2 minutes. Test:
+  `busy_nodes_repair_one_shard_at_a_time_and_finish`.
+- **A slow disk loses its leaderships.** Heartbeats carry the mean duration of an fsync, including the one in progress. A leader's own fsync is not needed for a commit, so
+  this matters for its cache reads, and when a follower fails. The rule is relative, so a cluster whose disks are all slow moves nothing. A transfer used to need the leader's
+  fsync within 300 ms, which kept leaderships on exactly the slow disks. It now allows 1.5 s there. With fsyncs of up to 0.9 s, all four leaderships left within 10 s.
+- **A CPU quota counts.** A container with half its quota looked half idle in `/proc/stat`. Only the parsing is tested.

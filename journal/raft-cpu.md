@@ -68,7 +68,7 @@ On three 4-core machines, thread wake-ups took 6% of the CPU, and every packet c
 
 ## Headroom left
 The cost is still per entry, and flat: openraft's tasks and channels, and the fsync. The Raft thread takes 6.4% of the busy CPU on 24 machines.
-A Raft library without tasks, driven by one loop for all groups, could remove most of that. It was not tried, because recovery would have to be proven again.
+A Raft library without tasks, driven by one loop for all groups, could remove most of that. `raft-engine.md` describes that replacement. The figures in this file are those of openraft.
 
 ## Failover
 The same benchmark cuts off one node, and times the first commit of each group that it led. 120 group failovers: median 1.14 s,

@@ -54,6 +54,8 @@ a replica that still reported itself healthy. Both now stop the node.
 - Two bad disks at once, at least one an older copy, cannot be detected.
 - One lost disk can still halt a group that has no leader; see the next section.
 
+Later changes: `voter-demotion.md` removes most of the cost of a dead node, and `raft-engine.md` replaces openraft and its timers.
+
 ## A restart and then one lost disk
 The process fault campaign halted once in about 115 runs (seed 3606), with logs ending at 2,833, 2,674 and 2,674, every bound at 2,835,
 and nothing logged. A restarted replica X had taken its bound from the leader's last entry, and the leader's disk was lost before

@@ -7,7 +7,7 @@ use tracing_subscriber::EnvFilter;
 
 const FILTER_VARIABLE: &str = "LAZYPAGE_LOG";
 /// The Raft library logs every message at `info`, and every failed send at `warn`.
-pub const SERVER_FILTER: &str = "warn,lazypage=info,openraft=error";
+pub const SERVER_FILTER: &str = "warn,lazypage=info";
 pub const CLIENT_FILTER: &str = "error";
 
 #[derive(Clone, Copy, ValueEnum)]
