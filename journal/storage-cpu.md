@@ -60,5 +60,17 @@ each flush instead would load the written pages, but not the interior pages that
 election would add that work just when the cluster has lost a node.
 
 ## Layers per read
-A cached version needs no probe, so the probes of hot reads do not grow with history. A first read still probes a number of
-layers that grows with the logarithm of the history, up to 24.
+A cached version needs no probe. A first read still probes the layers, whose number grew with the logarithm of the history. A
+model of the tier rule alone gave the figures below: equal flushes on a base of 100 flushes, without garbage merges. Each cell is
+the mean layer count since the previous column, and the write amplification so far. A flush is 30 s.
+
+| Rule when there are too many layers | 30 minutes | 105 minutes | 6 hours | 1 day | 7 days |
+| --- | --- | --- | --- | --- | --- |
+| Above 24, the 8 cheapest neighbours (0.1.0) | 6.7, 2.6 | 9.3, 2.8 | 10.6, 3.5 | 11.9, 4.2 | 14.4, 5.3 |
+| Above 12, the same | 7.5, 2.3 | 9.0, 12.1 | 9.0, 48 | 9.0, 202 | 9.0, 1,437 |
+| **Above 12, the run whose total is the highest multiple of its largest layer** | 6.7, 2.7 | 8.6, 3.7 | 8.7, 4.5 | 9.0, 5.2 | 9.6, 6.7 |
+| Above 10, the same | 6.3, 2.6 | 7.4, 3.5 | 7.6, 4.2 | 8.0, 5.3 | 8.2, 7.5 |
+| Above 8, the same | 5.6, 2.8 | 6.3, 4.9 | 6.2, 5.3 | 6.6, 7.0 | 6.8, 9.9 |
+
+Lowering the old limit was the obvious change, and is quadratic: the cheapest neighbours keep including one growing layer. The
+chosen rule costs about a quarter more writes after the first hour. The soak benchmark has not been repeated with it.

@@ -56,7 +56,7 @@ async fn small_changes_do_not_rewrite_the_base() {
         fixture.flush_volumes(vec![write_pages(lsn, PAGE_COUNT, pages)]).await;
         fixture.volumes[0].retention = Retention::new(lsn, [], 0);
         fixture.compact_volumes(&CompactionPolicy::default()).await;
-        assert!(fixture.volumes[0].manifest.get_layers().len() <= 24);
+        assert!(fixture.volumes[0].manifest.get_layers().len() <= 12);
     }
     assert_eq!(fixture.volumes[0].manifest.get_layers()[0], base);
 }
@@ -227,4 +227,19 @@ async fn a_busy_node_delays_only_the_compaction_that_is_not_urgent() {
         assert_eq!(fixture.volumes[0].manifest.get_layers().len(), 1);
         assert_eq!(!start_time.elapsed().is_zero(), is_delayed, "{layer_count} layers");
     }
+}
+
+#[tokio::test]
+async fn the_layer_count_levels_off_without_quadratic_rewriting() {
+    let policy =
+        CompactionPolicy { target_layer_count: 6, min_layer_bytes: 0, ..Default::default() };
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    for lsn in 1..=400 {
+        let first_page = 4 * lsn as u32;
+        fixture.flush_volumes(vec![write_pages(lsn, 2000, first_page..first_page + 4)]).await;
+        fixture.compact_volumes(&policy).await;
+        assert!(fixture.volumes[0].manifest.get_layers().len() <= 6);
+    }
+    let amplification = fixture.store.get_statistics().put_bytes / fixture.get_stored_bytes().await;
+    assert!(amplification < 10, "each byte was written {amplification} times");
 }

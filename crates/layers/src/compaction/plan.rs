@@ -27,7 +27,9 @@ pub struct CompactionPolicy {
     pub assume_worst_case: bool,
     /// The fewest layers in a tier merge.
     pub min_merge_width: usize,
-    /// Above this number of layers, the cheapest neighbours are merged whatever their sizes.
+    /// Above this number of layers, some neighbours are merged whatever their sizes.
+    pub target_layer_count: usize,
+    /// Above this number of layers, a merge is urgent.
     pub max_layer_count: usize,
     /// Smaller layers count as this size, so that a small volume has few layers.
     pub min_layer_bytes: u64,
@@ -50,6 +52,7 @@ impl Default for CompactionPolicy {
             force: false,
             assume_worst_case: false,
             min_merge_width: 8,
+            target_layer_count: 12,
             max_layer_count: 24,
             min_layer_bytes: 32 << 10,
             max_garbage_ratio: 0.22,
@@ -253,33 +256,37 @@ fn select_settled_merge(
 }
 
 /// Selects the longest run of layers whose total is several times its largest layer, so that each
-/// rewrite of a byte multiplies the size of its layer by that factor.
+/// rewrite of a byte multiplies the size of its layer by that factor. If there is none and the layers
+/// are too many, selects the run with the highest such factor (`journal/storage-cpu.md`).
 fn select_tier_merge(layers: &[Layer], policy: &CompactionPolicy) -> Option<Range<usize>> {
     /// A merge holds up to 1 MiB of each input.
     const MAX_MERGE_WIDTH: usize = 64;
     let min_width = policy.min_merge_width.max(2);
+    if layers.len() < min_width.min(policy.target_layer_count).min(policy.max_layer_count) {
+        return None;
+    }
     let growth_factor = (min_width as u64 * 2).div_ceil(3);
     let sizes: Vec<_> =
         layers.iter().map(|layer| layer.get_byte_count().max(policy.min_layer_bytes)).collect();
-    let mut longest = 0..0;
-    for start in 0..(sizes.len() + 1).saturating_sub(min_width) {
+    let (mut longest, mut most_even, mut highest_factor) = (0..0, 0..0, 1.0);
+    for start in 0..sizes.len() {
         let (mut total, mut largest) = (0, 0);
         for (index, &size) in sizes.iter().enumerate().skip(start).take(MAX_MERGE_WIDTH) {
             (total, largest) = (total + size, size.max(largest));
             if total >= largest * growth_factor && index + 1 - start > longest.len() {
                 longest = start..index + 1;
             }
+            let factor = total as f64 / largest as f64;
+            if factor > highest_factor {
+                (most_even, highest_factor) = (start..index + 1, factor);
+            }
         }
     }
     if longest.len() >= min_width {
         return Some(longest);
     }
-    if sizes.len() <= policy.max_layer_count {
-        return None;
-    }
-    let windows = sizes.windows(min_width.min(sizes.len()).max(2)).enumerate();
-    let (start, window) = windows.min_by_key(|(_, window)| window.iter().sum::<u64>())?;
-    Some(start..start + window.len())
+    let has_too_many = sizes.len() > policy.target_layer_count.min(policy.max_layer_count);
+    Some(most_even).filter(|run| has_too_many && run.len() > 1)
 }
 
 /// Selects the objects with the lowest share of referenced bytes, until the rest are dense enough.
