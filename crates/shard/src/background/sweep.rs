@@ -56,6 +56,10 @@ impl CheckpointSummary {
 impl Shard {
     pub(super) async fn run_sweep_loop(&self) {
         let mut committed = self.background.committed_checkpoint.subscribe();
+        if self.lock_state().header.generation.is_some() {
+            // Claims the objects of release 0.1.0 before the first checkpoint. Each sweep repeats it.
+            _ = self.confirm_storage_owner().await;
+        }
         let mut previous_error_count = None;
         while committed.changed().await.is_ok() {
             let Some(checkpoint) = committed.borrow_and_update().clone() else { continue };
