@@ -69,12 +69,7 @@ impl DeviceServerConfig {
             max_connections: 65_536,
             max_handshakes: 8192,
             max_request_bytes: 512 << 20,
-            tuning: QuicTuning {
-                max_tick: std::time::Duration::from_millis(
-                    std::env::var("TICK").map_or(8, |t| t.parse().unwrap()),
-                ),
-                ..QuicTuning::default()
-            }, // TEMP
+            tuning: QuicTuning::default(),
         }
     }
 }
