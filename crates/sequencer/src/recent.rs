@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry};
 
-use lazypage_core::TransactionId;
+use lazypage_core::{Lsn, TransactionId};
 
 use crate::{Disposition, MAX_ADMITTED_WRITES, Notification, Waiter, sequencer::Notifications};
 
@@ -16,7 +16,8 @@ const CLEANUP_PERIOD: u64 = 64;
 
 /// The hash maps are never iterated, so their random order changes no result.
 pub struct RecentWrites<W> {
-    dispositions: HashMap<TransactionId, Disposition>,
+    /// With the LSN of the snapshot that the write made, if any.
+    dispositions: HashMap<TransactionId, (Disposition, Option<Lsn>)>,
     order: VecDeque<TransactionId>,
     /// For each id, the number of running requests that carry it.
     arrival_counts: HashMap<TransactionId, usize>,
@@ -35,6 +36,7 @@ impl<W: Waiter> RecentWrites<W> {
         &mut self,
         id: TransactionId,
         disposition: Disposition,
+        commit_lsn: Option<Lsn>,
         notifications: &mut Notifications<W>,
     ) {
         if self.order.len() == CAPACITY
@@ -43,7 +45,10 @@ impl<W: Waiter> RecentWrites<W> {
             self.dispositions.remove(&oldest);
         }
         self.order.push_back(id);
-        assert!(self.dispositions.insert(id, disposition).is_none(), "{id} was decided twice");
+        assert!(
+            self.dispositions.insert(id, (disposition, commit_lsn)).is_none(),
+            "{id} was decided twice"
+        );
         let waiters = self.waiters.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
         notifications.extend(waiters.map(|(_, it)| (it, Notification::Decided(disposition))));
     }
@@ -67,7 +72,11 @@ impl<W: Waiter> RecentWrites<W> {
     }
 
     pub fn find_decision(&self, id: TransactionId) -> Option<Disposition> {
-        self.dispositions.get(&id).copied()
+        self.dispositions.get(&id).map(|(disposition, _)| *disposition)
+    }
+
+    pub fn find_commit_lsn(&self, id: TransactionId) -> Option<Lsn> {
+        self.dispositions.get(&id)?.1
     }
 
     /// Returns whether the latest `decision_count` decisions are known not to have `id`.

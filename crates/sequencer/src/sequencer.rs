@@ -181,10 +181,11 @@ impl<J, W: Waiter> Sequencer<J, W> {
         let applied_count = self.get_applied_count().expect("no entry follows a failure");
         assert!(head.outcome_count - applied_count <= MAX_ADMITTED_WRITES as u64);
         self.head = head;
+        let commit_lsn = rowid_changes.is_some().then_some(head.snapshot.id.lsn);
         if let Some(changes) = rowid_changes {
             self.rowid_history.apply_commit(head.snapshot.id.lsn, &changes);
         }
-        self.recent.push_decision(transaction_id, disposition, &mut self.notifications);
+        self.recent.push_decision(transaction_id, disposition, commit_lsn, &mut self.notifications);
     }
 
     /// Ends the turn, and counts its duration towards the device's share. With `will_return`, the
@@ -231,6 +232,17 @@ impl<J, W: Waiter> Sequencer<J, W> {
     /// used only for a write that is pushed to this sequencer, and so is chained on it.
     pub fn find_decision(&self, id: TransactionId) -> Option<Disposition> {
         self.recent.find_decision(id)
+    }
+
+    /// Returns the head's LSN if the head is the snapshot `base_lsn` with exactly the writes `ids`
+    /// applied, in order.
+    pub fn match_head(
+        &self,
+        base_lsn: Lsn,
+        ids: impl IntoIterator<Item = TransactionId>,
+    ) -> Option<Lsn> {
+        let follow = |lsn: Lsn, id| self.recent.find_commit_lsn(id).filter(|next| *next == lsn + 1);
+        ids.into_iter().try_fold(base_lsn, follow).filter(|lsn| *lsn == self.head.snapshot.id.lsn)
     }
 
     /// Notifies `waiter` when [`Self::find_decision`] has an answer. Drops it if too many wait.

@@ -174,6 +174,26 @@ fn decision_notifies_only_its_own_waiters() {
 }
 
 #[test]
+fn head_matches_only_the_exact_commits_since_a_base() {
+    let mut driver = Driver::new();
+    let [first, second, third] = [1_u128, 2, 3].map(|serial| {
+        driver.push_write("a", None);
+        driver.run_step(Duration::ZERO);
+        TransactionId(serial.to_le_bytes())
+    });
+    for (base_lsn, ids, expected) in [
+        (3, vec![], Some(3)),
+        (0, vec![first, second, third], Some(3)),
+        (0, vec![first, second], None),
+        (0, vec![first, third], None),
+        (1, vec![third, second], None),
+        (2, vec![TransactionId([9; 16])], None),
+    ] {
+        assert_eq!(driver.sequencer.match_head(base_lsn, ids.clone()), expected, "{ids:?}");
+    }
+}
+
+#[test]
 fn write_has_arrived_until_its_last_request_ends() {
     let (mut driver, id) = (Driver::new(), TransactionId([1; 16]));
     (0..2).for_each(|_| driver.sequencer.add_arrival(id));

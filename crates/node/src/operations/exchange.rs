@@ -13,8 +13,8 @@ use lazypage_shard::SnapshotView;
 pub use super::outbox::send_outcomes;
 use super::{
     Context,
-    outbox::{commit_without_recording, decide_writes, load_write},
-    recording::{RecordingBase, Recordings, record_writes},
+    outbox::{decide_writes, load_write},
+    recording::{RecordingBase, Recordings, commit_without_recording, record_writes},
     write::Writer,
 };
 use crate::{prefetch::send_prefetch, sequencer::Decision};
@@ -37,7 +37,7 @@ pub async fn run_exchange(
         reserve,
         sync,
         mut released_leases,
-        record_indexes,
+        mut record_indexes,
         record_lsn,
         record_prelude,
         record_equivalent_lsn,
@@ -61,21 +61,24 @@ pub async fn run_exchange(
         for write in writes {
             loaded_writes.push(load_write(&writer, write).await);
         }
-        if let ([write], [0], Some(lsn)) =
-            (&loaded_writes[..], &record_indexes[..], record_equivalent_lsn)
-            && record_prelude.iter().all(|(undecided, _)| undecided.is_none())
-            && let Some(decision) =
-                commit_without_recording(&writer, write, lsn, ticket).await.transpose()
-        {
-            decisions.push((write.reference.id, decision));
-            loaded_writes.clear();
-        } else if !record_indexes.is_empty() {
-            let is_known = known_snapshot.is_some_and(|known| known.lsn == record_lsn);
-            let base = RecordingBase { lsn: record_lsn, is_known, prelude: record_prelude };
-            let record = record_writes(&writer, &mut loaded_writes, &record_indexes, base);
-            recordings = Box::pin(record).await?;
+        if !record_indexes.is_empty() {
+            let base = RecordingBase {
+                lsn: record_lsn,
+                is_known: known_snapshot.is_some_and(|known| known.lsn == record_lsn),
+                prelude: record_prelude,
+                equivalent_lsn: record_equivalent_lsn,
+            };
+            decisions =
+                commit_without_recording(&writer, &loaded_writes, &record_indexes, &base, ticket)
+                    .await;
+            record_indexes.retain(|index| usize::from(*index) >= decisions.len());
+            if !record_indexes.is_empty() {
+                let record = record_writes(&writer, &mut loaded_writes, &record_indexes, base);
+                recordings = Box::pin(record).await?;
+            }
+            loaded_writes.drain(..decisions.len());
         }
-        decisions.extend(decide_writes(context, &writer, loaded_writes, ticket).await);
+        decisions = decide_writes(context, &writer, decisions, loaded_writes, ticket).await;
         has_refusal = (decisions.iter().flat_map(|(_, decision)| decision))
             .any(|decision| matches!(decision.outcome, Outcome::Refused(_)));
         if let Some((ticket, reserve)) = reservation {

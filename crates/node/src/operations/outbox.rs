@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::ready};
 use lazypage_core::{
-    Digest, Error, ErrorKind, Lsn, Outcome, Result, TransactionId,
+    Digest, Error, ErrorKind, Outcome, Result, TransactionId,
     wire::{Frame, Write, WriteBody, WriteRef},
 };
 use lazypage_sequencer::{Disposition, TicketUse, rules::check_predecessor};
@@ -22,8 +22,8 @@ pub type Decisions = Vec<(TransactionId, Result<Decision>)>;
 /// A [`Write`] whose script is whole.
 pub struct LoadedWrite {
     pub reference: WriteRef,
-    digest: Digest,
-    after: Option<WriteRef>,
+    pub digest: Digest,
+    pub after: Option<WriteRef>,
     pub requires: Vec<WriteRef>,
     pub intent: Intent,
     /// The staged values of its script.
@@ -55,38 +55,20 @@ pub async fn load_write(writer: &Writer<'_>, write: Write) -> LoadedWrite {
     LoadedWrite { reference, digest, after, requires, intent, value_digests }
 }
 
-/// Runs a `checked` write once, without expectations, if the head is the snapshot `lsn` that its
-/// device saw. Returns `None` unless it succeeds; then it has to be recorded after all.
-pub async fn commit_without_recording(
-    writer: &Writer<'_>,
-    write: &LoadedWrite,
-    lsn: Lsn,
-    ticket: Option<u64>,
-) -> Result<Option<Decision>> {
-    if writer.sequencer.get_head().snapshot.id.lsn != lsn || !write.value_digests.is_empty() {
-        return Ok(None);
-    }
-    for earlier in write.after.iter().chain(&write.requires) {
-        if writer.wait_for_predecessor(*earlier).await? != Disposition::Success {
-            return Ok(None);
-        }
-    }
-    let ticket = ticket.map(|ticket| TicketUse { ticket, ends_reservation: true });
-    let decision =
-        writer.try_decide_write(write.reference, write.digest, &write.intent, ticket, Some(lsn));
-    Ok(decision.await?.filter(|decision| !matches!(decision.outcome, Outcome::Refused(_))))
-}
-
-/// Decides `writes` in order, without waiting for the log between them. Returns the decisions whose
-/// outcomes it has not sent.
+/// Decides `writes` in order after `decisions`, without waiting for the log between them. Returns the
+/// decisions whose outcomes it has not sent.
 pub async fn decide_writes(
     context: &Context<'_>,
     writer: &Writer<'_>,
+    mut decisions: Decisions,
     writes: Vec<LoadedWrite>,
     ticket: Option<u64>,
 ) -> Decisions {
-    let mut decisions: Decisions = Vec::with_capacity(writes.len());
-    let mut dispositions = Vec::with_capacity(writes.len());
+    let get_disposition = |decision: &Result<Decision>| {
+        decision.as_ref().map_or(Disposition::Refusal, |it| (&it.outcome).into())
+    };
+    let mut dispositions =
+        Vec::from_iter(decisions.iter().map(|(id, it)| (*id, get_disposition(it))));
     let write_count = writes.len();
     for (index, write) in writes.into_iter().enumerate() {
         // On a busy volume each write queues anew, and a device that hears nothing sends all again.
@@ -108,8 +90,7 @@ pub async fn decide_writes(
         if context.sink.is_cancelled() {
             break;
         }
-        let disposition = decision.as_ref().map_or(Disposition::Refusal, |it| (&it.outcome).into());
-        dispositions.push((id, disposition));
+        dispositions.push((id, get_disposition(&decision)));
         decisions.push((id, decision));
     }
     decisions

@@ -2,16 +2,19 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use lazypage_core::{ErrorKind, Lsn, Result, TransactionId, script::Script, wire::WriteRef};
+use lazypage_core::{
+    ErrorKind, Lsn, Outcome, Result, TransactionId, script::Script, wire::WriteRef,
+};
 use lazypage_script::{RunMode, RunOptions};
+use lazypage_sequencer::{Disposition, TicketUse};
 use lazypage_shard::SnapshotView;
 
 use super::{
     Context,
-    outbox::LoadedWrite,
+    outbox::{Decisions, LoadedWrite},
     write::{Intent, Writer},
 };
-use crate::sandbox::SqlSession;
+use crate::{sandbox::SqlSession, sequencer::Decision};
 
 /// A script with its expectations. The error is final.
 pub type Recording = Result<Box<Script>>;
@@ -25,6 +28,71 @@ pub struct RecordingBase {
     pub is_known: bool,
     /// The device's writes that the snapshot lacks. Those without an outcome have their reference.
     pub prelude: Vec<(Option<WriteRef>, Script)>,
+    /// The snapshot that is `lsn` with the leading writes of `prelude` that have an outcome.
+    pub equivalent_lsn: Option<Lsn>,
+}
+
+/// Decides leading `writes` by one run each, without expectations. That is possible while each is in
+/// `indexes` and succeeds, and the head is exactly what its device saw: a recording would only be
+/// compared with itself.
+pub async fn commit_without_recording(
+    writer: &Writer<'_>,
+    writes: &[LoadedWrite],
+    indexes: &[u16],
+    base: &RecordingBase,
+    ticket: Option<u64>,
+) -> Decisions {
+    let decided_count = base.prelude.iter().take_while(|(it, _)| it.is_none()).count();
+    let base_lsn = if decided_count == 0 { Some(base.lsn) } else { base.equivalent_lsn };
+    let ids = base.prelude[decided_count..].iter().map(|(it, _)| it.map(|it| it.id)).collect();
+    let mut decisions = Decisions::new();
+    let Some((base_lsn, mut ids)): Option<(_, Vec<_>)> = base_lsn.zip(ids) else {
+        return decisions;
+    };
+    for (index, write) in (0..).zip(writes).take_while(|(index, _)| indexes.contains(index)) {
+        let ends_reservation = usize::from(index) + 1 == writes.len();
+        let ticket = ticket.map(|ticket| TicketUse { ticket, ends_reservation });
+        let decision = match try_commit(writer, write, base_lsn, &ids, ticket).await {
+            Ok(Some(decision)) => decision,
+            Ok(None) => break,
+            Err(error) => {
+                decisions.push((write.reference.id, Err(error)));
+                break;
+            }
+        };
+        match decision.outcome {
+            Outcome::Committed { .. } => ids.push(write.reference.id),
+            Outcome::Unchanged { .. } => {}
+            // The device needs the recording. The usual path makes it, and finds this outcome.
+            Outcome::Refused(_) => break,
+        }
+        decisions.push((write.reference.id, Ok(decision)));
+    }
+    decisions
+}
+
+/// Runs `write` if the head is the snapshot `base_lsn` with exactly the writes `ids` applied.
+async fn try_commit(
+    writer: &Writer<'_>,
+    write: &LoadedWrite,
+    base_lsn: Lsn,
+    ids: &[TransactionId],
+    ticket: Option<TicketUse>,
+) -> Result<Option<Decision>> {
+    let head_lsn = writer.sequencer.get_head().snapshot.id.lsn;
+    if head_lsn.saturating_sub(base_lsn) > ids.len() as u64
+        || !write.value_digests.is_empty()
+        || !matches!(write.intent, Intent::Script { .. })
+    {
+        return Ok(None);
+    }
+    for earlier in write.after.iter().chain(&write.requires) {
+        if writer.wait_for_predecessor(*earlier).await? != Disposition::Success {
+            return Ok(None);
+        }
+    }
+    let Some(lsn) = writer.sequencer.match_head(base_lsn, ids) else { return Ok(None) };
+    writer.try_decide_write(write.reference, write.digest, &write.intent, ticket, Some(lsn)).await
 }
 
 /// Records the `writes` at `indexes` on `base`, each with the earlier writes applied. Each then

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lazypage_core::{Result, TransactionId, error};
+use lazypage_core::{Lsn, Result, TransactionId, error};
 use lazypage_script::RunOptions;
 use lazypage_sequencer::{
     Disposition, Head, Notification, ReservationRequest, Step, Submission, Time,
@@ -168,6 +168,11 @@ impl Sequencer {
     pub fn complete_options(&self, run: &ScriptRun) -> RunOptions {
         let reused_rowids = self.machine.lock().find_reused_rowids(run.base_lsn);
         RunOptions { reused_rowids, ..run.options.clone() }
+    }
+
+    /// Returns the head's LSN if the head is the snapshot `base_lsn` with exactly `ids` applied.
+    pub fn match_head(&self, base_lsn: Lsn, ids: &[TransactionId]) -> Option<Lsn> {
+        self.machine.lock().match_head(base_lsn, ids.iter().copied())
     }
 
     /// Returns the head after all decided writes, pending ones included.
