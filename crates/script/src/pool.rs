@@ -142,10 +142,29 @@ impl<S: PageSource + 'static> DerefMut for PooledConnection<'_, S> {
     }
 }
 
+/// Returns whether SQLite's caches now follow from the schema's pages alone.
+#[cfg(not(target_family = "wasm"))]
+fn drop_volume_state<S: PageSource + 'static>(connection: &mut Connection<S>) -> bool {
+    unsafe extern "C" {
+        fn lazypage_sqlite3_reset_virtual_tables(db: *mut std::ffi::c_void) -> std::ffi::c_int;
+    }
+    // SAFETY: the connection is open, is borrowed exclusively, and has no transaction.
+    unsafe { lazypage_sqlite3_reset_virtual_tables(connection.session.handle.raw.cast()) != 0 }
+}
+
+#[cfg(target_family = "wasm")]
+fn drop_volume_state<S: PageSource + 'static>(_: &mut Connection<S>) -> bool {
+    false
+}
+
 impl<S: PageSource + 'static> Drop for PooledConnection<'_, S> {
     fn drop(&mut self) {
         let Some((key, mut connection)) = self.key.zip(self.connection.take()) else { return };
         if std::thread::panicking() || !connection.has_shareable_schema() {
+            return;
+        }
+        connection.rollback_transaction();
+        if connection.session.has_volume_state && !drop_volume_state(&mut connection) {
             return;
         }
         let page_size = connection.get_source().page_size;

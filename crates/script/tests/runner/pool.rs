@@ -57,13 +57,40 @@ fn connection_is_not_shared_between_different_schemas() {
 fn connection_with_state_of_its_volume_is_closed() {
     let cases = [
         (format!("{SCHEMA} ANALYZE;"), "SELECT 1"),
-        (format!("{SCHEMA} CREATE VIRTUAL TABLE text USING fts5(body);"), "SELECT 1"),
+        (format!("{SCHEMA} CREATE VIRTUAL TABLE text USING fts4(body);"), "SELECT * FROM text"),
         (SCHEMA.to_owned(), "ALTER TABLE job ADD COLUMN added"),
     ];
     for (schema, sql) in cases {
         let pool = ConnectionPool::new();
         query_pooled(&pool, &create_volumes(&schema)[0], sql).unwrap();
         assert_eq!(pool.count_idle_connections(), 0, "{schema} {sql}");
+    }
+}
+
+#[test]
+fn connection_with_fts5_is_shared_and_keeps_no_index_or_setting() {
+    let create_volume = |setup: &str| {
+        Volume::create(&format!("CREATE VIRTUAL TABLE text USING fts5(body); {setup}"))
+    };
+    // Each has changed one setting, so that their FTS5 cookies are equal.
+    let volumes =
+        [("highlight(0, 1, 2)", "one a"), ("highlight(0, 3, 4)", "a two")].map(|(rank, body)| {
+            create_volume(&format!(
+                "INSERT INTO text (text, rank) VALUES ('rank', '{rank}');
+            INSERT INTO text VALUES ('{body}');"
+            ))
+        });
+    let pool = ConnectionPool::new();
+    let sql = "INSERT INTO text VALUES ('b a'); SELECT rank FROM text('a') ORDER BY rowid";
+    for index in [0, 1, 0, 1] {
+        let mut plain = Volume::open(volumes[index].source.clone(), None);
+        let expected = plain.connection.run_script(&create_script(sql), &RunOptions::default());
+        let actual = query_pooled(&pool, &volumes[index], sql).unwrap();
+        assert_eq!(actual, format_rows(&expected.unwrap().rows));
+        assert!(actual.contains(["1a2", "3a4"][index]), "{actual}");
+        let first_row = query_pooled(&pool, &volumes[1 - index], "SELECT rank FROM text('a')");
+        assert_eq!(first_row.unwrap(), ["'3a4 two'", "'one 1a2'"][index]);
+        assert_eq!(pool.count_idle_connections(), 1);
     }
 }
 
