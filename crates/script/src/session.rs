@@ -112,9 +112,10 @@ impl Session {
         Ok(())
     }
 
-    /// Returns whether the caches follow from the pages of the first schema that it loaded.
+    /// Returns whether the caches follow from the pages of the first schema that it loaded,
+    /// apart from `has_volume_state`.
     pub fn has_shareable_schema(&self) -> bool {
-        self.schema_cookie.is_some() && self.schema_count == 1 && !self.has_volume_state
+        self.schema_cookie.is_some() && self.schema_count == 1
     }
 
     pub fn invalidate_schema(&mut self) {

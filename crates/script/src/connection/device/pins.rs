@@ -21,7 +21,9 @@ const TREES_SQL: &str =
 /// The tables that a write reads whatever rows it changes, and the virtual tables.
 const SUPPORT_TABLES_SQL: &str = "SELECT name, rootpage = 0 FROM main.sqlite_schema
     WHERE type = 'table'
-    AND (rootpage = 0 OR name COLLATE NOCASE IN ('sqlite_sequence', 'lazypage_sequential_table'))";
+    AND (rootpage = 0 OR name COLLATE NOCASE IN ('sqlite_sequence', 'lazypage_sequential_table')
+        OR name GLOB '*_config' AND EXISTS (SELECT 1 FROM main.sqlite_schema AS parent
+            WHERE parent.rootpage = 0 AND parent.name || '_config' = sqlite_schema.name))";
 
 /// A column of an index. An expression has no name.
 struct IndexColumn {
