@@ -1,7 +1,6 @@
 //! Reads of uncompressed pages and of versions through the page cache.
 //!
-//! A hit takes one lookup for the version and one for the page. After a flush, the first read of a
-//! page probes only the new layers.
+//! A hit takes one lookup. After a flush, the first read of a page probes only the new layers.
 
 use bytes::Bytes;
 use lazypage_core::{Lsn, PageIndex, PageSize, VolumeId};
@@ -33,25 +32,45 @@ pub struct VolumeReader<'a> {
 impl VolumeReader<'_> {
     /// Returns the version of a page if that needs no I/O.
     pub fn try_get_version(&self, index: PageIndex) -> Option<Lsn> {
+        Some(self.try_find_span(index)?.0.version)
+    }
+
+    /// Returns the span of the page's version, and whether the cache has it as the newest one.
+    fn try_find_span(&self, index: PageIndex) -> Option<(VersionSpan, bool)> {
         let (cache, lsn) =
             (self.store.get_page_cache(), self.lsn.min(self.manifest.get_last_lsn()));
-        if lsn > self.complete_lsn {
-            return self.store.try_find_version(self.manifest, 0, lsn, index);
-        }
-        let span = cache.get_span(self.volume_id, index);
-        let known = span.filter(|span| span.version <= lsn);
-        let version = match known {
-            Some(span) if lsn <= span.last_lsn => return Some(span.version),
-            Some(span) => self
-                .store
-                .try_find_version(self.manifest, span.last_lsn, lsn, index)?
-                .max(span.version),
-            None => self.store.try_find_version(self.manifest, 0, lsn, index)?,
+        let find_span = |since| {
+            let version = self.store.try_find_version(self.manifest, since, lsn, index)?;
+            Some(VersionSpan { version, last_lsn: lsn, bytes: None })
         };
-        if span.is_none_or(|span| span.last_lsn < lsn) {
-            cache.insert_span(self.volume_id, index, VersionSpan { version, last_lsn: lsn });
+        if lsn > self.complete_lsn {
+            return Some((find_span(0)?, false));
         }
-        Some(version)
+        let span = match cache.get_newest_span(self.volume_id, index) {
+            None => find_span(0)?,
+            Some(newest) if lsn < newest.version => return Some((find_span(0)?, false)),
+            Some(newest) if lsn <= newest.last_lsn => return Some((newest, true)),
+            Some(newest) => match find_span(newest.last_lsn)? {
+                found if found.version <= newest.version => VersionSpan { last_lsn: lsn, ..newest },
+                found => {
+                    // The replaced version is the base of the deltas that syncs send.
+                    if let Some(bytes) = newest.bytes {
+                        cache.insert_page(self.volume_id, index, newest.version, bytes);
+                    }
+                    found
+                }
+            },
+        };
+        cache.set_newest_span(self.volume_id, index, span.clone());
+        Some((span, true))
+    }
+
+    /// Returns whether a layer may have a version of the page above `since`. It reads only the
+    /// manifest.
+    pub fn may_have_changed(&self, index: PageIndex, since: Lsn) -> bool {
+        let layers = self.manifest.get_layers().iter().rev();
+        let mut newer_layers = layers.take_while(|layer| layer.last_lsn > since);
+        newer_layers.any(|layer| layer.statistics.page_filter.may_contain_page(index))
     }
 
     /// Returns the version of each page. It reads only indexes.
@@ -63,12 +82,28 @@ impl VolumeReader<'_> {
 
     /// Returns a page if that needs no I/O.
     pub fn try_read_page(&self, index: PageIndex) -> Option<RawPage> {
-        let version = self.try_get_version(index)?;
-        if let Some(bytes) = self.store.get_page_cache().get_page(self.volume_id, index, version) {
+        let (span, is_newest) = self.try_find_span(index)?;
+        let version = span.version;
+        if let Some(bytes) = span.bytes {
             return Some(RawPage { version, bytes });
         }
-        let (version, page) = self.store.try_read_stored_page(self.manifest, self.lsn, index)?;
-        self.cache_page(index, version, &page).ok()
+        let cache = self.store.get_page_cache();
+        let bytes = cache.get_page(self.volume_id, index, version).or_else(|| {
+            let (_, page) = self.store.try_read_stored_page(self.manifest, self.lsn, index)?;
+            let bytes = page.to_owned_raw(self.page_size).ok()?;
+            if !is_newest {
+                cache.insert_page(self.volume_id, index, version, bytes.clone());
+            }
+            Some(bytes)
+        })?;
+        if is_newest {
+            cache.set_newest_span(
+                self.volume_id,
+                index,
+                VersionSpan { bytes: Some(bytes.clone()), ..span },
+            );
+        }
+        Some(RawPage { version, bytes })
     }
 
     /// Returns each of `indexes`, in the same order. Fetches are coalesced and parallel.
@@ -83,7 +118,17 @@ impl VolumeReader<'_> {
 
     fn cache_page(&self, index: PageIndex, version: Lsn, page: &PageBytes) -> Result<RawPage> {
         let bytes = page.to_owned_raw(self.page_size)?;
-        self.store.get_page_cache().insert_page(self.volume_id, index, version, bytes.clone());
+        let cache = self.store.get_page_cache();
+        match self.try_find_span(index) {
+            Some((span, true)) if span.version == version => {
+                cache.set_newest_span(
+                    self.volume_id,
+                    index,
+                    VersionSpan { bytes: Some(bytes.clone()), ..span },
+                );
+            }
+            _ => cache.insert_page(self.volume_id, index, version, bytes.clone()),
+        }
         Ok(RawPage { version, bytes })
     }
 }

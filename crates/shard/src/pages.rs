@@ -3,7 +3,7 @@
 //! Each call looks its pages up in the tail under the state lock, and decodes them after it has
 //! released the lock. Only applied commits are read, so only they enter the page cache.
 
-use lazypage_core::{CompressedPage, Lsn, PageIndex, Result, bail};
+use lazypage_core::{CompressedPage, Lsn, PageIndex, PageSet, Result, bail};
 use lazypage_layers::{Manifest, VolumeReader};
 
 use crate::{
@@ -14,6 +14,11 @@ use crate::{
 
 /// Bounds the time for which one call keeps commands from being applied.
 const VERSION_BATCH_LENGTH: usize = 8192;
+
+/// For more pages than this, a summary of the whole volume costs less than their versions.
+const MAX_VERSION_LOOKUP_COUNT: u64 = 2048;
+/// A lookup in the tail costs about as much as summarizing this many of its versions.
+const WRITES_PER_LOOKUP: usize = 8;
 
 /// The layers of one applied state.
 struct Layers {
@@ -201,6 +206,35 @@ impl SnapshotView {
         let in_layer =
             if needs_layers { self.open_reader(&layers).try_get_version(index) } else { Some(0) };
         Ok(in_layer.map(|in_layer| in_layer.max(in_tail)))
+    }
+
+    /// Returns those of `pages` whose version is newer than `since`, which may have expired.
+    pub async fn find_changed_pages(&self, pages: &PageSet, since: Lsn) -> Result<PageSet> {
+        if pages.len() > MAX_VERSION_LOOKUP_COUNT {
+            return Ok(PageSet(self.summarize_changes(since).await?.0 & &pages.0));
+        }
+        let read = self.shard.read_volume(self.info.volume_id, |volume| {
+            let (layers, tail, lsn) = (self.get_layers(volume)?, &volume.tail, self.info.id.lsn);
+            let mut changed = if tail.count_writes(since)
+                <= WRITES_PER_LOOKUP * pages.len() as usize
+            {
+                tail.summarize_changes(since, lsn).0 & &pages.0
+            } else {
+                pages.iter().filter(|index| tail.find_version(*index, lsn) > Some(since)).collect()
+            };
+            Ok(async move {
+                let reader = self.open_reader(&layers);
+                let is_candidate =
+                    |it: &_| reader.may_have_changed(*it, since) && !changed.contains(*it);
+                let indexes: Vec<_> = pages.iter().filter(is_candidate).collect();
+                let versions = indexes.iter().zip(reader.get_versions(&indexes).await?);
+                changed.extend(
+                    versions.filter(|(_, version)| *version > since).map(|(index, _)| *index),
+                );
+                Ok(PageSet(changed))
+            })
+        });
+        read.await
     }
 
     /// Returns versions in the order of `indexes`, which may be past the end. It reads no page.

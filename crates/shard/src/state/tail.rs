@@ -2,9 +2,10 @@
 //!
 //! The indexes are derived from `entries`, and are rebuilt rather than stored.
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use lazypage_core::{
     CompressedPage, Lsn, OutcomeRecord, PageDelta, PageIndex, PageSet, TransactionId,
 };
@@ -209,6 +210,11 @@ impl Tail {
             }
         }
         page
+    }
+
+    /// Returns the number of inline versions above `since`.
+    pub fn count_writes(&self, since: Lsn) -> usize {
+        self.writes.len() - self.writes.partition_point(|write| write.lsn <= since)
     }
 
     /// Returns the inline and truncated pages of the commits in (`since`, `until`].

@@ -261,6 +261,11 @@ impl VolumeModel {
         for since in [0, lsn / 3, lsn / 2, lsn.saturating_sub(3), lsn.saturating_sub(1), lsn] {
             let summary = view.summarize_changes(since).await?;
             assert_eq!(summary, self.summarize_changes(since, lsn), "summary ({since}, {lsn}]");
+            for step in [1, 2, 50] {
+                let pages: PageSet =
+                    indexes.iter().copied().skip(lsn as usize % step).step_by(step).collect();
+                assert_eq!(view.find_changed_pages(&pages, since).await?.0, &summary.0 & &pages.0);
+            }
         }
         Ok(())
     }
