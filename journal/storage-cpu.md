@@ -38,6 +38,10 @@ is probably the one version in 32 that is logged whole; that was not measured.
 | Keep the rebuilt page in the tail, as before, but uncompressed | Not built. Memory would follow the tail and not a budget, and pages in layers would gain nothing. |
 | One cache by (volume, page, version), and one of the LSN span in which a page has a version | Chosen. Each entry is a fact about history, so nothing invalidates it. After a flush, a read probes only the new layers. |
 
+A later profile of a whole node gave cache lookups 4.2% of its time, so the two caches became one: the entry of a page's newest
+version holds both the span and the page. A sync now also tests a layer's page filter in the manifest before it looks up the
+version of a held page. The gain of these two changes was not measured.
+
 The page cache takes 3/16 of `memory_cache_bytes`, mostly from the blocks. Object reads rose from 146 to 173 per 1,000 commits
 in the benchmark, whose cache is just too small for its pages. Those misses are most of the remaining read time, by estimate.
 
