@@ -67,3 +67,35 @@ stored fixture is read. A seed of the simulation takes 0.3 s instead of 0.6 s.
 
 The simulation found one defect, in 1 of about 8,000 seeds. A recovery no longer waited for its fsync, since every later vote and acknowledgement does. But readiness did not wait either.
 A wiped node became ready, a second disk was damaged, and a power loss emptied the first again. Test: `replica_is_not_recovered_until_its_log_is_durable`.
+
+With that fixed, seeds 0 to 9,999 showed **no violation**: 2.7 million commits, 229,963 crashes, 24,784 demotions, 2,817 bad disks during a joint membership and 2,796 with two
+voters. 11 seeds ended with an unreachable bound after an overlapping restart, and 1,027 halted after overlapping wipes. Both are allowed, and as frequent as before.
+
+Each mutation was applied alone. The counts include the replica's own assertions, such as the replacement of a committed entry.
+
+| Mutation | Seeds that caught it |
+| --- | --- |
+| A follower acknowledges before its fsync | 2 of 200 |
+| The leader counts itself before its fsync | 3 of 200 |
+| Vote during recovery: ignore the bound | 43 of 200 |
+| Vote during recovery: start after one peer's answer | 49 of 200 |
+| Count an empty disk's report | 12 of 1,000 |
+| Skip the confirmation of a read | 1 of 1,000, and two unit tests |
+| Vote without comparing logs | 104 of 200 |
+| A follower commits beyond its matching prefix | 89 of 200 |
+| A joint quorum needs only the new voters | 10 of 1,000 |
+| Change one voter without joint consensus | 9 of 300 (`long-outages`) |
+| One of two voters recovers from its own disk | 37 of 300 (`long-outages`) |
+| `cluster recover` counts a survivor with an empty disk | 4 of 300 (`long-outages`) |
+| `cluster recover` elects a learner without the remaining voter | 3 of 300 (`long-outages`) |
+| Commit an earlier term's entry by counting | 0 of 1,000; a unit test catches it |
+| No fence for a restarted follower | 0 of 1,000; two unit tests catch it |
+| Never ask a dropped voter | 0 of 300; a unit test catches it |
+| One of two voters accepts the learner's report | 0 of 300, and no test. The other voter is still in every quorum, so it needs a stale membership as well |
+
+The read mutation was caught in 2% of the seeds with openraft. Why it is rarer now was not found out. A fault that pauses a leader would be the direct way to reach it.
+The two mutations of the shard in `simulation.md` were not repeated, since they do not involve Raft.
+
+## On three 4-core machines
+In `script` mode, the loop lowered the nodes' CPU by 6% (one comparison). In `checked` mode at 2,000 commits/s, its thread had 9% of the samples. That includes applying the
+commands and the TLS of outgoing batches. This crate's own functions had 1.2%.
