@@ -163,7 +163,7 @@ async fn a_corrupt_page_is_not_relocated() {
 
 #[tokio::test]
 async fn a_forced_compaction_spares_a_large_base_until_it_has_enough_garbage() {
-    let page_count = ((65 << 20) / PAGE_BYTES) as u32;
+    let page_count = ((5 << 20) / PAGE_BYTES) as u32;
     let force = CompactionPolicy { force: true, ..Default::default() };
     let mut fixture = Fixture::new(1, CacheOptions::default());
     fixture.flush_volumes(vec![write_pages(1, page_count, 0..page_count)]).await;

@@ -49,6 +49,11 @@ impl<K> CompactionTask<K> {
             if plan::estimate_garbage(layers, retention) > 0.0)
     }
 
+    /// Returns the lowest LSN of the task's input layers.
+    pub fn get_first_lsn(&self) -> Lsn {
+        self.get_input_layers().first().map_or(0, |layer| layer.first_lsn)
+    }
+
     /// Returns the highest LSN of the task's input layers.
     pub fn get_last_lsn(&self) -> Lsn {
         self.get_input_layers().last().map_or(0, Layer::get_last_lsn)

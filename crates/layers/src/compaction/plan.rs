@@ -19,8 +19,9 @@ use crate::{Layer, Manifest, ObjectId};
 #[derive(Debug, Clone)]
 pub struct CompactionPolicy {
     /// Merges each volume into one layer, and frees every object that is partly unreferenced. A
-    /// volume that already is one layer without garbage is left alone, and so is a base of 64 MiB
-    /// or more with at most 5% garbage.
+    /// volume that already is one layer without garbage is left alone, and so is a base of 4 MiB
+    /// or more with at most 5% garbage. That share is known once the newer layers are merged, so a
+    /// second plan may still select the base.
     pub force: bool,
     /// Counts all history of a layer as garbage if any of its snapshots has expired. The usual
     /// estimate is too low when one expired snapshot among many held most of the bytes.
@@ -200,7 +201,7 @@ fn select_garbage_merge(
         .map(|index| estimate_superseded_garbage(&layers[index], &layers[..index], retention))
         .collect();
     if policy.force {
-        let start = count_spared_layers(layers, &inner, superseded.iter().sum());
+        let start = count_spared_layers(layers, &inner, &superseded);
         let is_compact = layers.len() - start <= 1
             && !layers[start..].iter().any(has_expired)
             && inner[start..].iter().all(|&garbage| garbage == 0.0);
@@ -229,12 +230,14 @@ fn select_garbage_merge(
 
 /// Returns how many leading layers a forced merge leaves alone. Rewriting a large base needs as much
 /// free space again, which a few percent of garbage do not justify.
-fn count_spared_layers(layers: &[Layer], inner_garbage: &[f64], superseded_garbage: f64) -> usize {
-    const MIN_SPARED_BYTES: u64 = 64 << 20;
+fn count_spared_layers(layers: &[Layer], inner: &[f64], superseded: &[f64]) -> usize {
+    const MIN_SPARED_BYTES: u64 = 4 << 20;
     const MAX_SPARED_GARBAGE_RATIO: f64 = 0.05;
     let base = layers.iter().map(Layer::get_byte_count).enumerate().max_by_key(|(_, size)| *size);
     let Some((index, byte_count)) = base else { return 0 };
-    let garbage = inner_garbage[..=index].iter().sum::<f64>() + superseded_garbage;
+    // The newer layers may all have overwritten the same pages, so only one of them counts.
+    let garbage = inner[..=index].iter().chain(&superseded[..=index]).sum::<f64>()
+        + superseded[index + 1..].iter().copied().fold(0.0, f64::max);
     let is_spared =
         byte_count >= MIN_SPARED_BYTES && garbage <= byte_count as f64 * MAX_SPARED_GARBAGE_RATIO;
     if is_spared { index + 1 } else { 0 }

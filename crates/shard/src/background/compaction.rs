@@ -166,22 +166,32 @@ impl Shard {
 
     /// Merges the layers of a volume if that drops any garbage.
     pub(super) async fn compact_volume(&self, volume_id: VolumeId) -> Result<()> {
+        let first_lsn = self.run_forced_merge(volume_id, Lsn::MAX).await?;
+        // If the base was spared, the merged layer now tells how much of it is garbage.
+        if let Some(first_lsn) = first_lsn {
+            self.run_forced_merge(volume_id, first_lsn).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs the forced merge of a volume if it starts below `lsn_limit`, and returns its first LSN.
+    async fn run_forced_merge(&self, volume_id: VolumeId, lsn_limit: Lsn) -> Result<Option<Lsn>> {
         let state = &self.background.compaction;
         let policy = CompactionPolicy { force: true, ..self.config.compaction.clone() };
         let planned = loop {
             let plan_guard = state.plan_lock.lock().await;
             if !state.busy_lsns.lock().contains_key(&volume_id) {
                 let volume = describe_volume(self.lock_state().get_volume(volume_id)?);
-                let task = plan_compaction(&[volume], &policy).pop().filter(Task::may_drop_garbage);
+                let task = (plan_compaction(&[volume], &policy).pop())
+                    .filter(|task| task.get_first_lsn() < lsn_limit && task.may_drop_garbage());
                 break task.map(|task| (BusyVolume::mark_inputs(self, &task), task));
             }
             drop(plan_guard);
             sleep(self.get_poll_interval()).await;
         };
-        if let Some((busy_volume, task)) = planned {
-            busy_volume.run_task(task).await?;
-        }
-        Ok(())
+        let Some((busy_volume, task)) = planned else { return Ok(None) };
+        let first_lsn = task.get_first_lsn();
+        busy_volume.run_task(task).await.and(Ok(Some(first_lsn)))
     }
 
     /// Runs the short tasks of a few plans, which free the objects that merges have left sparse.

@@ -385,3 +385,30 @@ async fn the_commit_log_has_no_gap_when_only_some_layers_have_dropped_expired_re
         assert!(lsns.len() >= 5.min(model.get_lsn() as usize), "{lsns:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_requested_collection_rewrites_a_base_only_if_enough_distinct_pages_are_overwritten() {
+    const BASE_BYTES: u64 = 6 << 20;
+    let page_count = (BASE_BYTES / PAGE_BYTES as u64) as u32;
+    let changed_count = page_count * 3 / 100;
+    let mut config = create_short_retention_config();
+    // Disables garbage merges in the background.
+    config.compaction.min_garbage_bytes = u64::MAX;
+    let cluster = TestShard::start(config).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    model.commit_pages(&shard, page_count, 0..page_count).await;
+    for (stride, is_rewrite_expected) in [(0, false), (changed_count, true)] {
+        for start in (0..3).map(|round| round * stride) {
+            sleep_seconds(15).await;
+            model.commit_pages(&shard, page_count, start..start + changed_count).await;
+        }
+        sleep_seconds(15).await;
+        let previous_bytes = shard.get_statistics().compacted_bytes;
+        shard.collect_garbage_now(model.id).await.unwrap();
+        let written_bytes = shard.get_statistics().compacted_bytes - previous_bytes;
+        assert!(written_bytes > 0);
+        assert_eq!(written_bytes > BASE_BYTES / 2, is_rewrite_expected, "{written_bytes} bytes");
+        model.verify_snapshot(&shard, model.get_lsn()).await.unwrap();
+    }
+}
