@@ -2,8 +2,8 @@
 
 The reviewer had written none of `crates/script` or `core/src/script`. It read the rowid allocator and hook, the change
 tracker, the digests, the dependency keys, the settings, the time zone and the authorizer. It confirmed each suspicion with
-the command line on a local cluster, in `checked` mode with one offline device and one other writer. It did not review the
-SQLite patch for writes on partial replicas.
+the command line on a local cluster, in `checked` mode with one offline device and one other writer. It only read the
+SQLite patch for writes on partial replicas, without a finding.
 
 ## Found
 | Input | Result before the fix | Cause |

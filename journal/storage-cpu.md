@@ -78,3 +78,9 @@ the mean layer count since the previous column, and the write amplification so f
 
 Lowering the old limit was the obvious change, and is quadratic: the cheapest neighbours keep including one growing layer. The
 chosen rule costs about a quarter more writes after the first hour. The soak benchmark has not been repeated with it.
+
+## Requested collection
+`lazypage gc` on all 6,000 volumes of `morning.toml`, once their snapshots had expired, filled the stores' 7 GB of free disk. It
+rewrote every base below 64 MiB for any garbage, and judged a larger base by the sum of the pages that each newer layer
+overwrote, although those are often the same pages. It now spares bases from 4 MiB, and merges the newer layers before it judges
+the base. Small volumes, of which 40 commits overwrite more than 5%, are still rewritten. The run was not repeated.
