@@ -1,5 +1,6 @@
 //! Slow, huge and disallowed scripts on a node.
 
+mod recording;
 mod requests;
 mod tokens;
 #[cfg(target_os = "linux")]
