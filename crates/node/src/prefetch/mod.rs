@@ -5,7 +5,7 @@ mod sender;
 use std::time::{Duration, Instant};
 
 use lazypage_core::{
-    Error, PageIndex, PageSet, Result,
+    Error, PageSet, Result,
     script::Script,
     wire::{Frame, HeldPages, Prefetch},
 };
@@ -18,8 +18,6 @@ use crate::{
     sandbox::{Interruption, SqlSession, Trace},
 };
 
-/// Above this many held pages, one summary is cheaper than a version lookup for each.
-const MAX_VERSION_LOOKUPS: u64 = 4096;
 /// Held pages that are read ahead of the scripts on a cold cache.
 const MAX_PREDICTED_PAGES: usize = 256;
 /// The CPU time of a script, in addition to what it earns by reading pages. The device fetches the
@@ -126,13 +124,8 @@ async fn find_changed(view: &SnapshotView, held: &HeldPages) -> Result<HeldPages
     valid.remove_range(info.page_count..);
     if held.lsn > info.id.lsn {
         valid.clear();
-    } else if held.lsn < info.id.lsn && valid.len() > MAX_VERSION_LOOKUPS {
-        valid.0 -= view.summarize_changes(held.lsn).await?.0;
     } else if held.lsn < info.id.lsn {
-        let indexes: Vec<PageIndex> = valid.iter().collect();
-        let versions = view.get_versions(&indexes).await?;
-        let pages = indexes.into_iter().zip(versions);
-        valid = pages.filter(|(_, version)| *version <= held.lsn).map(|(index, _)| index).collect();
+        valid.0 -= view.find_changed_pages(&valid, held.lsn).await?.0;
     }
     Ok(HeldPages { lsn: held.lsn, pages: PageSet(&held.pages.0 - valid.0) })
 }
