@@ -63,6 +63,7 @@ impl Raft {
     pub(super) fn start_election(&mut self, context: &mut Context) -> Result<(), Error> {
         self.set_vote(context, Vote::new(self.vote.term + 1, context.node_id))?;
         self.election_deadline = context.now + draw_election_delay(context);
+        self.campaign_sequence = context.wal.get_written_sequence();
         self.election = Some(self.request_votes(context, self.vote.term, false));
         self.count_votes(context)
     }

@@ -85,7 +85,9 @@ impl Raft {
         target: NodeId,
         max_bytes: usize,
     ) -> Option<Request> {
-        let leader = self.leader.as_mut()?;
+        // A sole voter wins before its vote is durable, and could lead the term again after a crash.
+        let is_vote_durable = self.campaign_sequence <= context.synced_sequence;
+        let leader = self.leader.as_mut().filter(|_| is_vote_durable)?;
         let progress = leader.followers.get_mut(&target)?;
         let id = RequestId { term: self.vote.term, serial: leader.next_serial };
         leader.next_serial += 1;
@@ -106,9 +108,9 @@ impl Raft {
         id: RequestId,
         synced_end: u64,
     ) {
-        let Some(leader) = &mut self.leader else { return };
+        let is_within_log = synced_end <= self.accepted.end;
+        let Some(leader) = self.leader.as_mut().filter(|_| is_within_log) else { return };
         let Some(progress) = leader.admit_reply(self.vote.term, sender, id) else { return };
-        assert!(synced_end <= self.accepted.end, "node {sender} acknowledged an unsent entry");
         progress.handle_acknowledgement(synced_end);
         if context.read_log(|log| progress.has_sendable_entries(log)) {
             context.request_append(sender);

@@ -97,6 +97,8 @@ pub(crate) struct Raft {
     pub(super) election: Option<Ballot>,
     pub(super) pre_election: Option<Ballot>,
     pub(super) election_deadline: Instant,
+    /// The sequence number of the write of this replica's last vote for itself.
+    pub(super) campaign_sequence: u64,
     /// The node that an operator has declared lost.
     pub(super) lost_node: Option<NodeId>,
     /// A snapshot from the leader, which the caller should load.
@@ -130,6 +132,7 @@ impl Raft {
             election: None,
             pre_election: None,
             election_deadline: context.now + delay,
+            campaign_sequence: 0,
             lost_node: None,
             offered_snapshot: None,
         }

@@ -63,7 +63,7 @@ fn send_append(raft: &mut Raft, context: &mut Context, target: NodeId) -> Reques
 async fn majority_does_not_commit_an_entry_of_an_earlier_term() {
     run_leader(|raft, context| {
         let id = send_append(raft, context, 2);
-        for (synced_end, expected_end) in [(2, 0), (3, 3)] {
+        for (synced_end, expected_end) in [(2, 0), (4, 0), (3, 3)] {
             raft.handle_reply(context, 2, Reply::Appended { id, synced_end }).unwrap();
             assert_eq!(raft.get_committed_end(), expected_end);
         }
@@ -119,6 +119,20 @@ async fn one_vote_per_term_is_granted_and_only_after_its_fsync() {
             replies[0].contains("VoteGranted") && replies[1].contains("Refused"),
             "{replies:?}"
         );
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn sole_voter_sends_nothing_to_a_learner_until_its_vote_is_durable() {
+    run_follower(|raft, context| {
+        let configuration = Configuration { voter_sets: vec![[1].into()], nodes: [1, 2].into() };
+        let payload = EntryPayload::Membership(configuration);
+        raft.write_entries(context, vec![Entry { log_id: LogId::new(1, 2), payload }]);
+        raft.start_election(context).unwrap();
+        assert!(raft.is_leader() && raft.build_append(context, 2, usize::MAX).is_none());
+        sync_log(raft, context);
+        assert_eq!(send_append(raft, context, 2).term, 2);
     })
     .await;
 }
