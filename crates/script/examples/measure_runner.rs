@@ -1,20 +1,50 @@
 //! Times the runner against plain SQLite in memory, on the `job_update` mix of the field service
 //! workload. Run it with `cargo run --release -p lazypage-script --example measure_runner`.
+//!
+//! With the argument `script`, `checked` or `recording`, it runs that mode as a node does, on pooled
+//! connections, and counts allocations. To count instructions too, run that under
+//! `valgrind --tool=callgrind --toggle-collect='*run_pooled*'`.
 
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use lazypage_core::PageSize;
-use lazypage_core::script::{RowidAllocator, Script, Statement, Value};
-use lazypage_script::{Connection, ConnectionOptions, MemorySource, RunMode, Sandbox};
+use lazypage_core::script::{ReusedRowids, RowidAllocator, Script, Statement, Value};
+use lazypage_script::{
+    Connection, ConnectionOptions, ConnectionPool, MemorySource, RunMode, RunOptions, Sandbox,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rusqlite::types::Value as PlainValue;
 
 const ROW_COUNT: i64 = 100_000;
 const TRANSACTION_COUNT: usize = 30_000;
+const POOLED_TRANSACTION_COUNT: usize = 2000;
 const CACHE_BYTES: usize = 64 << 20;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+static ALLOCATION_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+struct CountingAllocator;
+
+// SAFETY: every call is passed on to the system's allocator.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATION_COUNT.fetch_add(1, Ordering::Relaxed);
+        // SAFETY: guaranteed by the caller.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: guaranteed by the caller.
+        unsafe { System.dealloc(block, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 fn get_text(value: &toml::Value) -> &str {
     value.as_str().expect("a string")
@@ -144,6 +174,20 @@ fn measure_runner(
     Ok((started_at.elapsed(), page_count, recorded))
 }
 
+/// Returns the number of allocations, including SQLite's.
+#[inline(never)]
+fn run_pooled(source: &MemorySource, scripts: &[Script], mode: RunMode) -> Result<usize> {
+    let (pool, mut allocation_count) = (ConnectionPool::new(), 0);
+    let options = RunOptions { reused_rowids: ReusedRowids::create_empty(), ..mode.into() };
+    for script in scripts {
+        let initial_count = ALLOCATION_COUNT.load(Ordering::Relaxed);
+        let execution = pool.acquire_connection(source.clone())?.run_script(script, &options)?;
+        allocation_count += ALLOCATION_COUNT.load(Ordering::Relaxed) - initial_count;
+        source.apply_pages(&execution.changes.ok_or("a job update changes pages")?)?;
+    }
+    Ok(allocation_count)
+}
+
 fn compute_mean_bytes(scripts: &[Script]) -> Result<usize> {
     Ok(postcard::to_stdvec(scripts)?.len() / scripts.len())
 }
@@ -153,12 +197,26 @@ fn main() -> Result<()> {
     let schema = &workload["schemas"]["field_service"];
     let file = build_database(schema)?;
     let mut random = StdRng::seed_from_u64(1);
+    let mode_name = std::env::args().nth(1);
+    let transaction_count =
+        if mode_name.is_some() { POOLED_TRANSACTION_COUNT } else { TRANSACTION_COUNT };
     let mut scripts: Vec<_> =
-        (0..TRANSACTION_COUNT).map(|_| generate_script(schema, &mut random)).collect();
+        (0..transaction_count).map(|_| generate_script(schema, &mut random)).collect();
     let allocator = RowidAllocator::new(1);
     scripts.iter_mut().try_for_each(|script| allocator.reserve_rowids(script))?;
     let (_, page_count, recorded) = measure_runner(&file, &scripts, RunMode::RecordChecked, true)?;
     let uploaded: Vec<_> = recorded.iter().map(Script::to_wire).collect();
+    if let Some(name) = mode_name {
+        let (scripts, mode) = match name.as_str() {
+            "script" => (&scripts, RunMode::Verify),
+            "checked" => (&uploaded, RunMode::Verify),
+            "recording" => (&scripts, RunMode::RecordChecked),
+            _ => return Err(format!("{name} is not script, checked or recording").into()),
+        };
+        let count = run_pooled(&MemorySource::new(PageSize::default(), &file), scripts, mode)?;
+        println!("allocations per transaction, {name}: {}", count / scripts.len());
+        return Ok(());
+    }
     println!("database: {} MB", file.len() / 1_000_000);
     println!("changed pages per transaction: {:.2}", page_count as f64 / scripts.len() as f64);
     for (name, scripts) in
