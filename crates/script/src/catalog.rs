@@ -106,7 +106,7 @@ fn digest_tables(
     let digest_table = |entry: &Vec<String>| {
         let sql = format!("SELECT * FROM main.{}", quote_identifier(&entry[1]));
         let prepared = session.prepare_statement(&sql)?;
-        let mut digest = ResultDigest::new(&prepared.column_tags, None, false);
+        let mut digest = ResultDigest::new(&prepared.column_tags, None, false, true);
         session.digest_rows(&prepared, &[], &mut digest)?;
         Ok(create_expectation(&entry[1], digest, &prepared.compiled.columns))
     };

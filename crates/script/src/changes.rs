@@ -5,13 +5,12 @@ use std::rc::Rc;
 
 use lazypage_core::script::write_set::find_long_integers;
 use lazypage_core::script::{
-    Conflict, ConflictKind, ReuseCheck, ReusedRowids, RowidChanges, Script, TableExpectation,
-    is_placeholder,
+    Conflict, ConflictKind, ReuseCheck, ReusedRowids, RowidChanges, Script, is_placeholder,
 };
 use lazypage_core::{Result, TableAction, TablePermissions, bail};
 
 use crate::authorizer::{Accesses, check_table_permission};
-use crate::comparison::{ComparedRowids, TableDigest};
+use crate::comparison::{ComparedRowids, Comparison, TableDigest};
 use crate::rowids::RowidAssigner;
 use crate::schema::{Schema, Table};
 use crate::sqlite::ValueRef;
@@ -65,8 +64,8 @@ pub struct VirtualUpdate<'a> {
 pub struct TrackedStatement {
     pub schema: Rc<Schema>,
     pub accesses: Rc<Accesses>,
-    /// `None` computes no digests. An empty list records from scratch.
-    pub expected_tables: Option<Vec<TableExpectation>>,
+    /// `None` computes no digests.
+    comparison: Option<Comparison>,
     pub digests: Vec<TableDigest>,
     /// Set during the run that only finds the ids that it touches, by `_rowid` shadow table.
     pub spatial_ids: Option<BTreeSet<(String, i64)>>,
@@ -78,17 +77,13 @@ pub struct TrackedStatement {
 }
 
 impl TrackedStatement {
-    pub fn new(
-        schema: Rc<Schema>,
-        accesses: Rc<Accesses>,
-        expected_tables: Option<Vec<TableExpectation>>,
-    ) -> Self {
+    pub fn new(schema: Rc<Schema>, accesses: Rc<Accesses>, comparison: Option<Comparison>) -> Self {
         let (digests, spatial_ids, unverified_tables, parent_rows) = Default::default();
         let is_direct_virtual_update = false;
         Self {
             schema,
             accesses,
-            expected_tables,
+            comparison,
             digests,
             spatial_ids,
             unverified_tables,
@@ -169,8 +164,7 @@ impl ChangeTracker {
 
     /// Returns whether [`RowImage::values`] must be filled in.
     pub fn needs_values(&self) -> bool {
-        self.recorder.is_some()
-            || self.statement.as_ref().is_some_and(|it| it.expected_tables.is_some())
+        self.recorder.is_some() || self.statement.as_ref().is_some_and(|it| it.comparison.is_some())
     }
 
     pub fn record_change(&mut self, event: RowEvent<'_>) -> Result<()> {
@@ -222,8 +216,7 @@ impl ChangeTracker {
         let is_needed = self.recorder.is_some()
             || self.reuse_check == ReuseCheck::Always
             || self.reused_rowids.has_listed_rowids();
-        let statement =
-            self.statement.as_mut().filter(|it| is_needed && it.expected_tables.is_some());
+        let statement = self.statement.as_mut().filter(|it| is_needed && it.comparison.is_some());
         let (Some(statement), Some(new)) = (statement, &event.new) else { return };
         for reference in &event.table.references {
             let value = new.get_value(reference.column);
@@ -249,7 +242,7 @@ impl ChangeTracker {
         if update.is_direct && (update.is_replace || is_command) {
             check_table_permission(self.permissions.as_ref(), TableAction::Delete, update.table)?;
         }
-        let Some(full_text) = full_text.filter(|_| statement.expected_tables.is_some()) else {
+        let Some(full_text) = full_text.filter(|_| statement.comparison.is_some()) else {
             return Ok(());
         };
         if update.is_direct && is_command && full_text.is_contentless {
@@ -273,11 +266,7 @@ impl ChangeTracker {
     /// Adds `event` to the digest of its table, if the statement has digests.
     fn compare_change(&mut self, event: &RowEvent<'_>) -> Result<()> {
         let Some(TrackedStatement {
-            expected_tables: Some(expected),
-            digests,
-            schema,
-            accesses,
-            ..
+            comparison: Some(comparison), digests, schema, accesses, ..
         }) = &mut self.statement
         else {
             return Ok(());
@@ -305,8 +294,7 @@ impl ChangeTracker {
             && matches!(old, ValueRef::Integer(rowid) if self.reused_rowids.contains(&table.name, rowid));
         let index = digests.iter().position(|digest| Rc::ptr_eq(&digest.table, table));
         let index = index.unwrap_or_else(|| {
-            let recorded = expected.iter().find(|recorded| recorded.table == table.name);
-            digests.push(TableDigest::new(table.clone(), recorded, accesses.may_revisit_rows()));
+            digests.push(TableDigest::new(table.clone(), comparison, accesses.may_revisit_rows()));
             digests.len() - 1
         });
         digests[index].add_change(event, ComparedRowids { old, new, is_reused });

@@ -10,11 +10,12 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use lazypage_core::script::TableExpectation;
+use lazypage_core::script::{ColumnTag, Expectation, TableExpectation};
 
+use crate::catalog::CATALOG_NAME;
 use crate::changes::RowEvent;
-use crate::digest::{Projection, Sample, hash_column, hash_row, match_columns};
-use crate::schema::Table;
+use crate::digest::{Projection, Sample, hash_column, hash_row};
+use crate::schema::{Schema, Table};
 use crate::sqlite::ValueRef;
 
 const INSERT_SEED: u64 = 1;
@@ -30,10 +31,36 @@ pub struct ComparedRowids {
     pub is_reused: bool,
 }
 
+/// How the changes of one statement are digested.
+pub struct Comparison {
+    /// Otherwise only the tables in `layouts` are verified, and the others are recorded.
+    verifies_all_tables: bool,
+    keeps_samples: bool,
+    /// The recorded columns of each table that may have others now.
+    layouts: Vec<(String, Vec<ColumnTag>)>,
+}
+
+impl Comparison {
+    pub fn new(expected: Option<&Expectation>, schema: &Schema, keeps_samples: bool) -> Self {
+        let is_changed = |recorded: &&TableExpectation| {
+            schema.tables_by_storage.get(&recorded.table).is_none_or(|table| {
+                !table.columns.iter().map(|column| &column.tag).eq(&recorded.columns)
+            })
+        };
+        let verifies_all_tables = expected.is_some_and(|expected| !expected.is_partial);
+        let tables = expected.iter().flat_map(|expected| &expected.tables);
+        // The entries from the catalog's on describe DDL, and are not computed from changes.
+        let tables = tables.take_while(|it| it.table != CATALOG_NAME);
+        let tables = tables.filter(|it| !verifies_all_tables || is_changed(it));
+        let layouts = tables.map(|it| (it.table.clone(), it.columns.clone())).collect();
+        Self { verifies_all_tables, keeps_samples, layouts }
+    }
+}
+
 /// The changes of one statement to one table.
 pub struct TableDigest {
     pub table: Rc<Table>,
-    expectation: TableExpectation,
+    digest: u64,
     projection: Projection,
     is_verified: bool,
     row_digest: Option<u64>,
@@ -44,26 +71,18 @@ pub struct TableDigest {
 }
 
 impl TableDigest {
-    /// Covers the columns of `recorded`, or else all.
-    pub fn new(
-        table: Rc<Table>,
-        recorded: Option<&TableExpectation>,
-        may_revisit_rows: bool,
-    ) -> Self {
+    /// Covers the recorded columns, or else all.
+    pub fn new(table: Rc<Table>, comparison: &Comparison, may_revisit_rows: bool) -> Self {
+        let layout = comparison.layouts.iter().find(|(name, _)| *name == table.name);
         let tags = table.columns.iter().map(|column| column.tag);
-        let columns = recorded.map_or_else(|| tags.clone().collect(), |it| it.columns.clone());
         Self {
-            projection: match_columns(&columns, tags),
-            expectation: TableExpectation {
-                table: table.name.clone(),
-                columns,
-                ..TableExpectation::default()
-            },
-            is_verified: recorded.is_some(),
+            projection: Projection::match_columns(layout.map(|(_, columns)| &columns[..]), tags),
+            digest: 0,
+            is_verified: comparison.verifies_all_tables || layout.is_some(),
             row_digest: None,
             has_reused_rowid: false,
             change_counts: may_revisit_rows.then(HashMap::new),
-            sample: Sample::default(),
+            sample: Sample::new(comparison.keeps_samples),
             table,
         }
     }
@@ -86,8 +105,8 @@ impl TableDigest {
                     self.table.columns[index].is_primary_key || event.is_assigned(index)
                 };
                 let columns =
-                    (0..).zip(&self.projection).filter(|(_, it)| it.is_some_and(is_compared));
-                columns.fold(seed, |hash, (position, &column)| {
+                    (0..).zip(self.projection.iter()).filter(|(_, it)| it.is_some_and(is_compared));
+                columns.fold(seed, |hash, (position, column)| {
                     let hash = hash_column(column, &old.values, hash.wrapping_add(position));
                     hash_column(column, &new.values, hash)
                 })
@@ -107,7 +126,7 @@ impl TableDigest {
             }
             (None, None) => 0,
         };
-        self.expectation.digest = self.expectation.digest.wrapping_add(hash);
+        self.digest = self.digest.wrapping_add(hash);
     }
 
     /// Returns how often the statement has changed the row before. Without that, changes that form a
@@ -132,31 +151,33 @@ impl TableDigest {
 
     /// Returns a column that was added since the recording, and whose value is not its default.
     fn find_unseen_value(&self, values: &[ValueRef<'_>]) -> Option<&str> {
+        let Projection::Matched(indexes) = &self.projection else { return None };
         let mut columns = self.table.columns.iter().zip(values).enumerate();
         let (_, (column, _)) = columns.find(|(index, (column, value))| {
-            self.is_verified
-                && !self.projection.contains(&Some(*index))
-                && !column.is_default(**value)
+            !indexes.contains(&Some(*index)) && !column.is_default(**value)
         })?;
         Some(&column.name)
     }
 
     fn add_to_sample(&mut self, label: &str, rowid: ValueRef<'_>, values: &[ValueRef<'_>]) {
-        let values = self.projection.iter().flatten().map(|&index| values[index]);
+        let values = self.projection.iter().flatten().map(|index| values[index]);
         self.sample.add_row([ValueRef::Text(label.as_bytes()), rowid].into_iter().chain(values));
     }
 
-    /// When verifying, the result has a `row_digest` only if that must be compared.
+    /// When verifying, the result has no `columns`, and a `row_digest` only if that must be compared.
     pub fn into_expectation(self) -> TableExpectation {
-        let names =
-            self.projection.iter().flatten().map(|&index| self.table.columns[index].name.as_str());
-        let labels = ["(image)", self.table.get_rowid_label()];
-        let columns = labels.into_iter().chain(names).map(str::to_owned).collect();
+        let iterate_columns =
+            || self.projection.iter().flatten().map(|index| &self.table.columns[index]);
+        let labels = ["(image)", self.table.get_rowid_label()].into_iter();
         let row_digest = self.row_digest.filter(|_| !self.is_verified || self.has_reused_rowid);
         TableExpectation {
+            table: self.table.name.clone(),
+            columns: iterate_columns().filter(|_| !self.is_verified).map(|it| it.tag).collect(),
+            digest: self.digest,
             row_digest: row_digest.map(u64::to_le_bytes),
-            sample: Some(Box::new(self.sample.into_rows(columns))),
-            ..self.expectation
+            sample: self
+                .sample
+                .into_rows(labels.chain(iterate_columns().map(|it| it.name.as_str()))),
         }
     }
 }

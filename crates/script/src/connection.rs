@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ptr::NonNull;
 
 use lazypage_core::limits::MAX_SCRIPT_BYTES;
-use lazypage_core::script::{Rows, Script, Statement, Value};
+use lazypage_core::script::{Conflict, ConflictKind, Rows, Script, Statement, Value};
 use lazypage_core::wire::VALUE_CHUNK_BYTES;
 use lazypage_core::{Error, ErrorKind, PageSet, Result, bail, error};
 use lazypage_vfs::{
@@ -95,11 +95,29 @@ impl<S: PageSource + 'static> Connection<S> {
         &mut self.get_overlay().source
     }
 
-    /// Runs `script` as one transaction.
+    /// Runs `script` as one transaction. After a conflict it runs again, to collect the differing rows.
     pub fn run_script(&mut self, script: &Script, options: &RunOptions) -> Result<Execution> {
+        use ConflictKind::{ReadTokenChanged, ResultChanged, RowsChanged};
         self.check_no_transaction()?;
+        let lacks_rows =
+            |it: &Conflict| matches!(it.kind, ResultChanged | RowsChanged | ReadTokenChanged);
+        match self.run_script_once(script, options, false) {
+            Err(error) if error.conflict.as_deref().is_some_and(lacks_rows) => {
+                self.run_script_once(script, options, true)
+            }
+            result => result,
+        }
+    }
+
+    fn run_script_once(
+        &mut self,
+        script: &Script,
+        options: &RunOptions,
+        explains_conflicts: bool,
+    ) -> Result<Execution> {
         self.run_in_environment(|connection| {
-            let mut transaction = connection.start_transaction(script, options)?;
+            let mut transaction =
+                connection.start_transaction(script, options, explains_conflicts)?;
             let mut results = Vec::new();
             for (index, statement) in script.statements.iter().enumerate() {
                 let is_last = index + 1 == script.statements.len();
@@ -133,7 +151,7 @@ impl<S: PageSource + 'static> Connection<S> {
     pub fn begin_transaction(&mut self, script: &Script, options: &RunOptions) -> Result<()> {
         self.check_no_transaction()?;
         self.run_in_environment(|connection| {
-            let mut transaction = connection.start_transaction(script, options)?;
+            let mut transaction = connection.start_transaction(script, options, true)?;
             transaction.is_interactive = true;
             for statement in &script.statements {
                 transaction.execute_statement(
@@ -331,7 +349,12 @@ impl<S: PageSource + 'static> Connection<S> {
             .replace(sandbox.map(|s| CpuMeter::start(s.max_cpu_time)));
     }
 
-    fn start_transaction(&mut self, script: &Script, options: &RunOptions) -> Result<Transaction> {
+    fn start_transaction(
+        &mut self,
+        script: &Script,
+        options: &RunOptions,
+        explains_conflicts: bool,
+    ) -> Result<Transaction> {
         let sandbox = self.sandbox.map(|default| {
             let values =
                 script.iterate_parameters().map(|value| ValueRef::from(value).get_byte_count());
@@ -349,7 +372,7 @@ impl<S: PageSource + 'static> Connection<S> {
                 self.invalidate_caches();
             }
         })?;
-        Transaction::begin(&mut self.session, script, options, sandbox)
+        Transaction::begin(&mut self.session, script, options, sandbox, explains_conflicts)
     }
 
     fn finish_transaction(&mut self, transaction: Transaction) -> Result<Execution> {

@@ -2,7 +2,7 @@
 //!
 //! Queued scripts and read tokens depend on these digests: they must never change.
 
-use lazypage_core::script::{ColumnTag, ResultExpectation, Rows};
+use lazypage_core::script::{ColumnTag, ResultExpectation, Rows, Value};
 
 use crate::sqlite::ValueRef;
 
@@ -16,20 +16,37 @@ const MAX_SAMPLE_VALUE_BYTES: usize = 1 << 10;
 const MISSING_COLUMN_SEED: u64 = 0x6D69_7373_696E_6721;
 
 /// For each recorded column, its index among the present ones.
-pub type Projection = Vec<Option<usize>>;
+pub enum Projection {
+    /// The columns are the same.
+    Identity(usize),
+    Matched(Vec<Option<usize>>),
+}
 
-/// Matches columns by name. The n-th recorded column of a name matches the n-th present one.
-pub fn match_columns(
-    recorded: &[ColumnTag],
-    present: impl Iterator<Item = ColumnTag>,
-) -> Projection {
-    let mut unmatched: Vec<Option<ColumnTag>> = present.map(Some).collect();
-    let find_column = |tag: &ColumnTag| {
-        let index = unmatched.iter().position(|candidate| candidate.as_ref() == Some(tag))?;
-        unmatched[index] = None;
-        Some(index)
-    };
-    recorded.iter().map(find_column).collect()
+impl Projection {
+    /// Matches columns by name. The n-th recorded column of a name matches the n-th present one.
+    pub fn match_columns(
+        recorded: Option<&[ColumnTag]>,
+        present: impl ExactSizeIterator<Item = ColumnTag> + Clone,
+    ) -> Self {
+        let Some(recorded) = recorded.filter(|it| !present.clone().eq(it.iter().copied())) else {
+            return Self::Identity(present.len());
+        };
+        let mut unmatched: Vec<Option<ColumnTag>> = present.map(Some).collect();
+        let find_column = |tag: &ColumnTag| {
+            let index = unmatched.iter().position(|candidate| candidate.as_ref() == Some(tag))?;
+            unmatched[index] = None;
+            Some(index)
+        };
+        Self::Matched(recorded.iter().map(find_column).collect())
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Option<usize>> {
+        let (count, indexes) = match self {
+            Self::Identity(count) => (*count, &[][..]),
+            Self::Matched(indexes) => (indexes.len(), &indexes[..]),
+        };
+        (0..count).map(|position| indexes.get(position).map_or(Some(position), |index| *index))
+    }
 }
 
 pub fn hash_column(column: Option<usize>, row: &[ValueRef<'_>], seed: u64) -> u64 {
@@ -40,7 +57,7 @@ pub fn hash_column(column: Option<usize>, row: &[ValueRef<'_>], seed: u64) -> u6
 }
 
 pub fn hash_row(projection: &Projection, row: &[ValueRef<'_>], seed: u64) -> u64 {
-    projection.iter().fold(seed, |hash, &column| hash_column(column, row, hash))
+    projection.iter().fold(seed, |hash, column| hash_column(column, row, hash))
 }
 
 /// Returns at most `limit` bytes of `text`, without splitting a character.
@@ -50,15 +67,20 @@ fn cut_text(text: &[u8], limit: usize) -> &[u8] {
 }
 
 /// The first rows of a result, in bounded memory.
-#[derive(Default)]
 pub struct Sample {
-    rows: Rows,
+    /// `None` keeps nothing.
+    rows: Option<Vec<Vec<Value>>>,
     byte_count: usize,
 }
 
 impl Sample {
+    pub fn new(is_kept: bool) -> Self {
+        Self { rows: is_kept.then(Vec::new), byte_count: 0 }
+    }
+
     pub fn add_row<'a>(&mut self, values: impl Iterator<Item = ValueRef<'a>>) {
-        if self.rows.rows.len() >= MAX_SAMPLE_ROW_COUNT || self.byte_count >= MAX_SAMPLE_BYTES {
+        let Some(rows) = &mut self.rows else { return };
+        if rows.len() >= MAX_SAMPLE_ROW_COUNT || self.byte_count >= MAX_SAMPLE_BYTES {
             return;
         }
         let copy_value = |value: ValueRef<'a>| {
@@ -72,21 +94,25 @@ impl Sample {
             self.byte_count += value.get_byte_count();
             value.to_value()
         };
-        self.rows.rows.push(values.map(copy_value).collect());
+        rows.push(values.map(copy_value).collect());
     }
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
-    pub fn into_rows(self, columns: Vec<String>) -> Rows {
-        Rows { columns, ..self.rows }
+    pub fn into_rows<'a>(self, names: impl Iterator<Item = &'a str>) -> Option<Box<Rows>> {
+        let rows = self.rows?;
+        Some(Box::new(Rows {
+            columns: names.map(str::to_owned).collect(),
+            rows,
+            ..Rows::default()
+        }))
     }
 }
 
 /// Hashes the rows of one statement.
 pub struct ResultDigest {
-    tags: Vec<ColumnTag>,
     projection: Projection,
     /// Otherwise the rows are a multiset, so that a new index, which can change an unspecified
     /// order, causes no conflict.
@@ -101,33 +127,35 @@ impl ResultDigest {
         present: &[ColumnTag],
         recorded: Option<&ResultExpectation>,
         is_ordered: bool,
+        keeps_sample: bool,
     ) -> Self {
-        let tags = recorded.map_or(present, |recorded| &recorded.columns).to_vec();
-        let projection = match_columns(&tags, present.iter().copied());
-        Self { tags, projection, is_ordered, digest: 0, sample: Sample::default() }
+        let recorded = recorded.map(|recorded| &recorded.columns[..]);
+        let projection = Projection::match_columns(recorded, present.iter().copied());
+        Self { projection, is_ordered, digest: 0, sample: Sample::new(keeps_sample) }
     }
 
     /// Covers a multiset of rows with the columns `names`.
     pub fn for_columns(names: &[&str]) -> Self {
         let tags: Vec<_> = names.iter().map(|name| ColumnTag::from_name(name)).collect();
-        Self::new(&tags, None, false)
+        Self::new(&tags, None, false, true)
     }
 
     /// Leaves out the present columns at `indexes`. Call it before the first row.
     pub fn exclude_columns(&mut self, indexes: &[usize]) {
-        let pairs = self.tags.iter().copied().zip(self.projection.iter().copied());
-        let is_kept =
-            |(_, column): &(_, Option<usize>)| column.is_none_or(|it| !indexes.contains(&it));
-        (self.tags, self.projection) = pairs.filter(is_kept).unzip();
+        let is_kept = |column: &Option<usize>| column.is_none_or(|it| !indexes.contains(&it));
+        self.projection = Projection::Matched(self.projection.iter().filter(is_kept).collect());
     }
 
     pub fn add_row(&mut self, row: &[ValueRef<'_>]) {
         let seed = if self.is_ordered { self.digest } else { 0 };
         // Without a column to compare, the rows are still counted.
-        let hash =
-            if self.projection.is_empty() { 1 } else { hash_row(&self.projection, row, seed) };
+        let hash = if self.projection.iter().len() == 0 {
+            1
+        } else {
+            hash_row(&self.projection, row, seed)
+        };
         self.digest = self.digest.wrapping_add(hash);
-        self.sample.add_row(self.projection.iter().flatten().map(|&index| row[index]));
+        self.sample.add_row(self.projection.iter().flatten().map(|index| row[index]));
     }
 
     pub fn get_digest(&self) -> u64 {
@@ -136,8 +164,12 @@ impl ResultDigest {
 
     /// `names` are those of the present columns.
     pub fn into_expectation(self, names: &[String]) -> ResultExpectation {
-        let columns = self.projection.iter().flatten().map(|&index| names[index].clone()).collect();
-        let sample = Some(Box::new(self.sample.into_rows(columns)));
-        ResultExpectation { columns: self.tags, digest: self.digest, sample }
+        let iterate_names = || self.projection.iter().flatten().map(|index| names[index].as_str());
+        let columns = iterate_names().map(ColumnTag::from_name).collect();
+        ResultExpectation {
+            columns,
+            digest: self.digest,
+            sample: self.sample.into_rows(iterate_names()),
+        }
     }
 }

@@ -40,6 +40,8 @@ pub struct Transaction {
     is_local: bool,
     /// Whether the application sends its statements one by one.
     pub is_interactive: bool,
+    /// Whether a conflict has the rows that were found. Keeping them takes most of the allocations.
+    explains_conflicts: bool,
     remaining_output_bytes: usize,
     seed: u64,
     time_ms: u64,
@@ -67,6 +69,7 @@ impl Transaction {
         script: &Script,
         options: &RunOptions,
         sandbox: Option<Sandbox>,
+        explains_conflicts: bool,
     ) -> Result<Self> {
         check_expectation_sizes(script)?;
         let tracker = ChangeTracker::new(script, options);
@@ -79,6 +82,7 @@ impl Transaction {
             is_sandboxed: sandbox.is_some(),
             is_local: sandbox.is_none() && tracker.rowids.is_native(),
             is_interactive: false,
+            explains_conflicts,
             remaining_output_bytes: sandbox.map_or(usize::MAX, |sandbox| sandbox.max_output_bytes),
             seed: script.seed,
             time_ms: script.time_ms,
@@ -102,7 +106,7 @@ impl Transaction {
             !transaction.is_local;
         session.run_command("BEGIN")?;
         if let Some(token) = &script.based_on {
-            verify_read_token(session, token)?;
+            verify_read_token(session, token, explains_conflicts)?;
         }
         session.apply_settings(script.settings);
         session.handle.set_counters(script.settings.counters);

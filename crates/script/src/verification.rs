@@ -86,12 +86,17 @@ impl Location<'_> {
 }
 
 /// Creates the digest for the rows of `statement`. The first row matters if it has `bind` names.
-pub fn create_result_digest(prepared: &PreparedStatement, statement: &Statement) -> ResultDigest {
+pub fn create_result_digest(
+    prepared: &PreparedStatement,
+    statement: &Statement,
+    keeps_sample: bool,
+) -> ResultDigest {
     let recorded = statement.expect.as_ref().and_then(|expectation| expectation.result.as_ref());
     ResultDigest::new(
         &prepared.column_tags,
         recorded,
         prepared.has_order_by || !statement.bind.is_empty(),
+        keeps_sample,
     )
 }
 
@@ -140,7 +145,11 @@ pub fn verify_changes(
 }
 
 /// Runs each query of `token` in its own environment, which it leaves in place.
-pub fn verify_read_token(session: &mut Session, token: &ReadToken) -> Result<()> {
+pub fn verify_read_token(
+    session: &mut Session,
+    token: &ReadToken,
+    keeps_samples: bool,
+) -> Result<()> {
     for (index, query) in token.queries.iter().enumerate() {
         let statement = &query.statement;
         let settings = query.settings.with(Setting::WritableSchema, false);
@@ -160,7 +169,7 @@ pub fn verify_read_token(session: &mut Session, token: &ReadToken) -> Result<()>
         }
         with_environment(|environment| environment.time_ms = Some(query.time_ms));
         session.handle.callbacks.random_state.set(query.seed);
-        let mut digest = create_result_digest(&prepared, statement);
+        let mut digest = create_result_digest(&prepared, statement, keeps_samples);
         let arguments: Vec<&Value> = statement.parameters.iter().collect();
         session.digest_rows(&prepared, &arguments, &mut digest)?;
         let location = Location { index, sql: &statement.sql };

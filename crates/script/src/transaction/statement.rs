@@ -57,7 +57,7 @@ impl Transaction {
             rows: (row_use == RowUse::Return).then(Vec::new),
             remaining_output_bytes: self.remaining_output_bytes,
             digest: (step.computes_digests || is_token_query)
-                .then(|| create_result_digest(prepared, statement)),
+                .then(|| create_result_digest(prepared, statement, step.keeps_samples)),
             placeholder_columns: (self.mode == RunMode::RecordChecked
                 && !self.is_local
                 && step.expected.is_none()
@@ -117,6 +117,7 @@ impl Transaction {
             location: Location { index: self.statement_count, sql: &statement.sql },
             expected,
             computes_digests,
+            keeps_samples: expected.is_none_or(|it| it.is_partial) || self.explains_conflicts,
             schema,
             seed: ValueRef::Integer(self.statement_count as i64).compute_hash(self.seed),
         })

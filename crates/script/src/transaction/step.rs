@@ -9,7 +9,7 @@ use lazypage_core::{Error, Result, bail, error};
 
 use crate::catalog::SchemaChange;
 use crate::changes::{TrackedStatement, contains_placeholder};
-use crate::comparison::TableDigest;
+use crate::comparison::{Comparison, TableDigest};
 use crate::digest::ResultDigest;
 use crate::lexer::Verb;
 use crate::rowids::RowidAssigner;
@@ -27,6 +27,7 @@ pub struct Step<'a> {
     /// The expectation to verify.
     pub expected: Option<&'a Expectation>,
     pub computes_digests: bool,
+    pub keeps_samples: bool,
     /// Loaded if the statement can change rows, or is recorded in `checked` mode.
     pub schema: Option<Rc<Schema>>,
     pub seed: u64,
@@ -153,12 +154,12 @@ fn begin_tracking(session: &Session, step: &Step<'_>, arguments: &[&Value]) {
             recorder.mark_incomplete();
         }
     }
-    let expected_tables = step
-        .computes_digests
-        .then(|| step.expected.map(|it| it.tables.clone()).unwrap_or_default());
-    let schema = step.schema.clone().filter(|_| step.prepared.is_write);
-    tracker.statement =
-        schema.map(|schema| TrackedStatement::new(schema, accesses.clone(), expected_tables));
+    tracker.statement = step.schema.clone().filter(|_| step.prepared.is_write).map(|schema| {
+        let comparison = step
+            .computes_digests
+            .then(|| Comparison::new(step.expected, &schema, step.keeps_samples));
+        TrackedStatement::new(schema, accesses.clone(), comparison)
+    });
 }
 
 /// The result lacks the digests of the changes.
