@@ -126,3 +126,20 @@ Recording treated `bind` values as seen by the application, although no API retu
 rowid column that an insert returns only to later statements is left out of the digest; its copies follow the server's rowid.
 On `hot.toml` in `checked` mode at half load (20 s, one run each on the shared machine), conflicts fell from 11.8% to 3.2%.
 Other changes landed between the two builds; from the mix, the 9% of writes that insert a job explain the difference.
+
+## Cost of a verification on a pooled connection
+`measure_runner MODE` runs 2,000 job updates as a node does, with an empty page cache for each. Instructions are counted by callgrind, in a
+release build. Both columns are per transaction, and each row includes the ones above it.
+
+| Change | `checked`: instructions | Allocations | `script`: instructions | Allocations |
+| --- | --- | --- | --- | --- |
+| Final rowids, with `cell_size_check` | 294,000 | 150 | 243,000 | 47 |
+| Skip the size of cells that cannot reach the end of the page | 256,000 (-13%) | 150 | 206,000 (-15%) | 47 |
+| No samples, and no copies of equal column lists; a conflict runs the script again to collect its rows | 228,000 (-11%) | 71 | 206,000 | 47 |
+
+`checked` fell from 1.21 to 1.11 times `script`. A recording takes 313,000 instructions and 200 allocations.
+The guess was that the comparison would dominate. It was `cell_size_check`, with 25%, because it visits every cell of every page that is loaded.
+Hashing the schema's pages for the pool's key took another 14% of the first row.
+
+The mix compiles no statement again. A bound LIMIT or LIKE pattern does cause that. `SQLITE_DBCONFIG_ENABLE_QPSG` would prevent it, but it also stops such a
+LIKE from using an index, so it stays off.
