@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::script::{
-    RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, tokens::tokenize,
-    write_set::VOLUME_KEY,
+    RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, is_placeholder,
+    tokens::tokenize, write_set::VOLUME_KEY,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub(crate) struct Footprint {
     pub is_unbounded: bool,
     /// It depends on every earlier write.
     pub requires_all: bool,
+    /// Whether it inserts a row of a sequential table, whose rowid only its commit decides.
+    pub has_placeholder: bool,
 }
 
 /// Returns the rowid that `change` inserts, if SQLite's own rule may have chosen it. Such a rowid
@@ -62,7 +64,10 @@ impl Footprint {
         }
         let describe_key = |key| (key, used_keys.binary_search(&key).is_ok());
         let written_keys = written_keys.into_iter().map(describe_key).collect();
-        (Self { written_keys, ..Self::default() }, used_keys)
+        let mut row_keys = script.write_set.row_changes.iter().flat_map(|change| &change.key);
+        let has_placeholder =
+            row_keys.any(|(_, value)| matches!(value, Value::Integer(it) if is_placeholder(*it)));
+        (Self { written_keys, has_placeholder, ..Self::default() }, used_keys)
     }
 
     /// Adds the writes of `script` that the runner's keys do not show.

@@ -240,6 +240,7 @@ impl OutboxEntry {
                     && self.is_recorded
                     && !self.reference.is_supplied
                     && !self.is_opaque
+                    && !self.footprint.has_placeholder
             }
         }
     }

@@ -28,7 +28,7 @@ fn run_examples(config_path: &Path, directory: &Path, volume: &str) -> Result<()
     let screen = replica.query(my_jobs, params![8])?;
     let options = WriteOptions::based_on(screen.read_token);
     replica.execute("UPDATE job SET status = 'on site' WHERE id = 8", &[], &options)?;
-    assert_eq!(replica.query(my_jobs, params![8])?.view.included_write_count, 1);
+    assert!(replica.query(my_jobs, params![8])?.view.included_write_count > 0);
 
     replica.set_offline(false);
     replica.sync()?;

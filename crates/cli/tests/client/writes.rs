@@ -180,8 +180,28 @@ fn reply_to_a_commit_keeps_the_working_set_readable() {
         device.set_offline(true);
         let result = device.query(&format_visits_query(1), &[]).unwrap();
         assert_eq!(result.rows.rows, [[Value::Integer(1)]]);
-        assert_eq!((result.view.snapshot.id.lsn, result.view.included_write_count), (2, 0));
+        // A checked write stays in the view of the older snapshot until the next sync.
+        let expected = if mode == WriteMode::Checked { (1, 1) } else { (2, 0) };
+        assert_eq!((result.view.snapshot.id.lsn, result.view.included_write_count), expected);
     }
+}
+
+#[test]
+fn reply_to_a_checked_write_has_a_sync_only_if_it_is_refused() {
+    let volume = Volume::create(JOBS_SQL);
+    let (device, other) = (volume.create_device(), volume.create_device());
+    let options = create_options(WriteMode::Checked);
+    device.read_value(&format_visits_query(1));
+    device.read_value(&format_visits_query(2));
+    other.execute(&format_increment(2), &[], &options).unwrap();
+    device.execute(&format_increment(1), &[], &options).unwrap();
+    assert_eq!(device.read_value(&format_visits_query(1)), 1.into());
+    assert_eq!(device.read_value(&format_visits_query(2)), 0.into());
+    let error = device.execute(&format_increment(2), &[], &options).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Conflict);
+    device.wait_for_own_writes();
+    device.set_offline(true);
+    assert_eq!(device.read_value(&format_visits_query(2)), 1.into());
 }
 
 #[test]

@@ -131,9 +131,15 @@ impl Device {
         let pattern = &self.read_pattern;
         let is_read_expected = pattern.has_read_since_sync && pattern.expects_read_after_write;
         let mut entries = batch.ids.iter().filter_map(|&id| self.state.find_entry(id));
-        let needs_sync = live_count > MAX_UNSYNCED_WRITE_COUNT
-            || entries.any(|entry| entry.mode != WriteMode::Script || is_read_expected);
-        needs_sync.then_some(SyncKind::Implicit)
+        // The next strict write is built on the new snapshot. A read needs it only for a write that
+        // the device cannot replay exactly.
+        let needs_snapshot = |entry: &OutboxEntry| {
+            entry.mode == WriteMode::Strict || (is_read_expected && !entry.has_exact_local_run())
+        };
+        if live_count > MAX_UNSYNCED_WRITE_COUNT || entries.clone().any(needs_snapshot) {
+            return Some(SyncKind::Implicit);
+        }
+        entries.any(|entry| entry.mode == WriteMode::Checked).then_some(SyncKind::IfRefused)
     }
 
     /// Builds the exchange of `batch`, which may be empty.
