@@ -56,6 +56,7 @@ pub(super) struct StreamState {
     /// The peer has acknowledged all that was sent, or has asked for no more.
     pub is_send_complete: bool,
     pub is_stopped: bool,
+    pub is_bulk: bool,
 }
 
 impl QuicConnection {
@@ -190,6 +191,13 @@ impl ConnectionState {
         if !std::mem::replace(&mut self.is_scheduled, true) {
             self.inbox.add_connection(self.handle);
         }
+    }
+
+    /// Returns whether a client has requests, and all of them are bulk requests.
+    pub fn is_uploading_only_bulk(&self) -> bool {
+        self.protocol.side().is_client()
+            && !self.streams.is_empty()
+            && self.streams.values().all(|stream| stream.is_bulk)
     }
 
     pub fn close_connection(&mut self) {

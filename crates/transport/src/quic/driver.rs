@@ -236,7 +236,9 @@ impl Driver {
         if is_client_hello && !transmitter.tuning.protect_client_hello {
             return;
         }
-        if has_data && path.rtt >= MIN_PROTECTED_RTT {
+        // A bulk upload is limited by bandwidth, which parity would take from it.
+        let is_bulk = state.is_uploading_only_bulk();
+        if has_data && path.rtt >= MIN_PROTECTED_RTT && !is_bulk {
             let segment_size = transmit.segment_size.unwrap_or(transmit.size);
             for datagram in transmitter.buffer[..transmit.size].chunks(segment_size) {
                 self.protector.add_datagram(datagram, now, path.rtt, path.cwnd);

@@ -55,7 +55,9 @@ impl QuicStream {
 
     /// Makes this stream's data wait for that of all other streams.
     pub fn lower_priority(&self) {
-        let _ = self.connection.state.lock().protocol.send_stream(self.id).set_priority(-1);
+        let mut state = self.connection.state.lock();
+        state.streams.entry(self.id).or_default().is_bulk = true;
+        let _ = state.protocol.send_stream(self.id).set_priority(-1);
     }
 
     /// Calls `try_operation` whenever the stream has changed, until it returns a result.

@@ -101,6 +101,8 @@ impl QuicTuning {
         config
             .ack_frequency_config(self.delay_acknowledgements.then_some(ack_frequency))
             .congestion_controller_factory(congestion)
+            // Requests are uploaded one after another, so the end of a wake wastes only one.
+            .send_fairness(!is_client)
             .initial_rtt(self.initial_rtt)
             .mtu_discovery_config(None)
             .datagram_receive_buffer_size(None)
