@@ -25,8 +25,9 @@ use crate::quic::{
     StreamInput, build_endpoint_config, get_alpn,
 };
 
-/// Longer requests gain too little from a dictionary to be compressed twice.
-const MAX_SHORTENED_REQUEST_BYTES: usize = 16 << 10;
+/// Longer requests gain too little from a dictionary to be compressed twice. One chunk of a staged
+/// value is shorter, and so omits its token.
+const MAX_SHORTENED_REQUEST_BYTES: usize = 20 << 10;
 
 pub(super) async fn connect_quic(
     address: SocketAddr,

@@ -89,7 +89,7 @@ impl QuicTuning {
             self.server_window_bytes
         });
         let congestion: Arc<dyn ControllerFactory + Send + Sync> = if self.tolerate_random_loss {
-            Arc::new(LossTolerantFactory(Arc::new(cubic)))
+            Arc::new(LossTolerantFactory { cubic: Arc::new(cubic), drains_queue: is_client })
         } else {
             Arc::new(cubic)
         };
