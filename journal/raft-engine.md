@@ -71,6 +71,9 @@ A wiped node became ready, a second disk was damaged, and a power loss emptied t
 With that fixed, seeds 0 to 9,999 showed **no violation**: 2.7 million commits, 229,963 crashes, 24,784 demotions, 2,817 bad disks during a joint membership and 2,796 with two
 voters. 11 seeds ended with an unreachable bound after an overlapping restart, and 1,027 halted after overlapping wipes. Both are allowed, and as frequent as before.
 
+A second reader then found what the simulation cannot reach, since it never has a sole voter. Such a voter won before its vote was durable, and sent its first entry to its
+learners. After a power loss it could lead that term again. Test: `sole_voter_sends_nothing_to_a_learner_until_its_vote_is_durable`. With that fixed, seeds 10,000 to 19,999 showed no violation.
+
 Each mutation was applied alone. The counts include the replica's own assertions, such as the replacement of a committed entry.
 
 | Mutation | Seeds that caught it |
