@@ -13,6 +13,7 @@ comparable. They are per four commits.
 | `morning.toml` | Every unrecorded write is recorded, and then verified | 112.6 | 4.4 | 5,510 |
 | | No recording for a single write whose device saw the head | 110.4 | 4.5 | 5,182 |
 | | No recording for pipelined writes either | 109.9 | 4.1 | 5,047 |
+| | A later build, in which a write syncs only if it is refused (with other changes) | 70.6 | 3.3 | 4,887 |
 | `tickets.toml` | A connection with an FTS5 table is closed after each use | 233.5 | 316.6 | 15,583 |
 | | It is reset and pooled | 149.7 | 44.9 | 7,311 |
 
@@ -35,9 +36,10 @@ measured by itself.
 ## Wrong guesses
 - Recording looked like the cost: 7.3% of a profile. That run had six writers with long outboxes at six times their rate. At twice their rate it is under 3 statements.
 - The syncs' 13 scripts per wake looked like too many learned variants of one query. A trace of the requests showed five syncs per wake
-  instead: every `checked` write still carried one. All rows above include those syncs.
+  instead: every `checked` write still carried one. All rows but the later build's include those syncs.
 
 ## Left open
+- The later build still runs 71 statements, where about 40 were expected. They were not traced again.
 - SQLite compiles a statement again when a parameter in `column = ?` changes to or from a small integer. That is probably the 4 compilations
   above, and they were 2% of a profile. Ignoring the value would change query plans.
 - The hash of the schema's pages, by which the pool finds a connection, was 0.9% of a profile.
