@@ -143,7 +143,7 @@ impl Engine {
             Event::Start(mut replica) => {
                 let group_id = replica.shared.group_id;
                 replica.handle_tick(&mut self.environment.get_context(group_id));
-                self.replicas.insert(group_id, replica);
+                self.replicas.insert(group_id, *replica);
                 self.changed_groups.insert(group_id);
             }
             Event::Stop(group_id) => {

@@ -200,7 +200,7 @@ impl Host {
         }
         let replica = Arc::new(SharedReplica::new(group_id, state_machine.clone(), &host.config));
         replica.settings.lock().seed_nodes = options.seed_nodes;
-        host.inbox.push_event(Event::Start(Replica::new(replica.clone())));
+        host.inbox.push_event(Event::Start(Box::new(Replica::new(replica.clone()))));
         let handle = GroupHandle { host: host.clone(), replica };
         groups.insert(group_id, handle.clone());
         Ok(Group::new(handle, state_machine))

@@ -26,7 +26,7 @@ pub(crate) struct InboundBatch {
 
 pub(crate) enum Event {
     Batch(InboundBatch),
-    Start(Replica),
+    Start(Box<Replica>),
     Stop(GroupId),
     Operation(GroupId, Operation),
 }
