@@ -20,6 +20,11 @@ use crate::{
 };
 
 impl OutboxEntry {
+    /// Returns whether the server may record a cancellation of this entry under `retry_id`.
+    pub(crate) fn may_have_cancellation(&self, retry_id: TransactionId) -> bool {
+        retry_id == self.get_id() && (self.may_be_cancelled || self.is_sent && self.is_undecided())
+    }
+
     /// Returns whether it was refused with the `SnapshotExpired` of an earlier write that had the
     /// same supplied id. This one needs no old snapshot.
     fn has_obsolete_refusal(&self) -> bool {
@@ -176,8 +181,7 @@ impl ReplicaState {
         if previous.is_live() {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
-        replacement.may_be_cancelled = new_id == id
-            && (previous.may_be_cancelled || previous.is_sent && previous.is_undecided());
+        replacement.may_be_cancelled = previous.may_have_cancellation(new_id);
         // An earlier retry of a write with the same supplied id may still be in the outbox.
         replacement.is_sent |= self.find_entry(new_id).is_some_and(|entry| entry.is_sent);
         let mut changes = vec![Change::EntryRemoved(id)];

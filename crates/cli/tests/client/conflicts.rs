@@ -407,3 +407,23 @@ fn keep_theirs_refuses_a_statement_that_deletes_other_rows() {
     device.sync().unwrap();
     assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 1.into());
 }
+
+#[test]
+fn copy_of_a_replica_is_told_committed_only_for_the_same_resolution() {
+    let edits = ["UPDATE job SET status = 'done', hours = hours + 2 WHERE id = 1"];
+    let rival_sql = "UPDATE job SET status = 'cancelled' WHERE id = 1";
+    let set_status = |status: &str| Resolution::Values(vec![("status".into(), status.into())]);
+    for mode in [WriteMode::Checked, WriteMode::Strict] {
+        let (volume, device) = run_race(SCHEMA_SQL, mode, &edits, rival_sql);
+        let resolutions =
+            [set_status("review"), set_status("review"), set_status("void"), Resolution::KeepMine];
+        let copies = resolutions.map(|resolution| {
+            let copy = volume.copy_device(&device);
+            copy.resolve_conflict(&get_only_conflict(&copy).token, &resolution).unwrap();
+            copy
+        });
+        let refusal_counts = copies.map(|copy| copy.sync().unwrap().refused.len());
+        assert_eq!(refusal_counts, [0, 0, 1, 1], "{mode:?}");
+        assert_eq!(volume.read_verified(JOB_SQL), "review,2,".into(), "{mode:?}");
+    }
+}

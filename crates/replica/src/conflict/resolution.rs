@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    ErrorKind, Lsn, Result, TransactionId, bail,
+    Digest, ErrorKind, Lsn, Result, TransactionId, bail,
     script::{ConflictKind, ReuseCheck, RowChange, RowChangeKind, Script, Value},
 };
 
@@ -143,7 +143,7 @@ impl ReplicaState {
                     Replacement::Retry if id == root_id => _ = self.requeue_entry(id, false)?,
                     Replacement::Retry => self.release_blocked_entry(id)?,
                     Replacement::Nothing => self.discard_entry(id)?,
-                    Replacement::Script(script) => self.replace_script(id, *script)?,
+                    Replacement::Script(script) => self.replace_script(id, *script, resolution)?,
                 }
             }
         }
@@ -152,9 +152,24 @@ impl ReplicaState {
 
     /// Queues `script` in place of the failed entry `id`. The replica stays at its snapshot until
     /// the statements without an expectation have been recorded there.
-    fn replace_script(&mut self, id: TransactionId, script: Script) -> Result<()> {
+    ///
+    /// Copies of a replica derive the same id. If `resolution` changes the write's values, it also
+    /// changes the digest, so that a copy is not told that another resolution is its own commit.
+    fn replace_script(
+        &mut self,
+        id: TransactionId,
+        script: Script,
+        resolution: &Resolution,
+    ) -> Result<()> {
         let (previous, reference) = (self.get_entry(id)?, self.derive_retry_reference(id, false)?);
-        let mut entry = OutboxEntry::new(reference, previous.digest, WriteMode::Checked);
+        // A cancellation in flight is recognized by the digest that it was sent with.
+        let keeps_digest =
+            *resolution == Resolution::KeepMine || previous.may_have_cancellation(reference.id);
+        let digest = match keeps_digest {
+            true => previous.digest,
+            false => Digest::hash_bytes(&[previous.digest.0, script.compute_digest().0].concat()),
+        };
+        let mut entry = OutboxEntry::new(reference, digest, WriteMode::Checked);
         (entry.has_own_guards, entry.is_background) = (true, previous.is_background);
         entry.is_sent = previous.is_sent && reference.id == id;
         entry.requires = self.list_kept_requirements(previous);
