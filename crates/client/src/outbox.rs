@@ -45,7 +45,8 @@ pub struct OutboxWrite {
     pub transaction_id: TransactionId,
     /// Its state.
     pub state: WriteState,
-    /// Why it is not `Queued`.
+    /// Why it is not `Queued`. A `Queued` write has an error if the device has withdrawn it, and
+    /// waits for a sync to confirm that. Reads do not show a write that has an error.
     pub error: Option<Error>,
     /// How it is sent.
     pub mode: WriteMode,
@@ -81,7 +82,10 @@ fn describe_entry(state: &ReplicaState, entry: &OutboxEntry) -> Option<OutboxWri
     Some(OutboxWrite {
         transaction_id: entry.get_id(),
         state: get_write_state(entry)?,
-        error: entry.get_error().cloned(),
+        error: match &entry.state {
+            EntryState::Cancelling(cause) => Some(cause.clone()),
+            _ => entry.get_error().cloned(),
+        },
         mode: entry.mode,
         script: script.as_deref().map(Script::to_wire),
         has_omitted_parameters,

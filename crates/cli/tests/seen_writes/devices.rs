@@ -182,6 +182,12 @@ impl Application<'_> {
         read_view(&copy)
     }
 
+    /// Returns whether the outbox says that reads do not show the write `id`.
+    fn is_withdrawn(&self, id: TransactionId) -> bool {
+        let outbox = self.device.list_outbox();
+        outbox.iter().any(|write| write.transaction_id == id && write.error.is_some())
+    }
+
     fn run_write(&mut self, random: &mut StdRng, write_index: usize, history: &mut History) {
         let is_offline = random.random_ratio(4, 5);
         let mode = match random.random_range(0..12) {
@@ -211,7 +217,8 @@ impl Application<'_> {
         let view_after = is_offline.then(|| self.read_local_view(uses_copy)).flatten();
         let local_changes = (view_before.zip(view_after))
             .filter(|(before, after)| before.0 == after.0)
-            .map(|(before, after)| before.1.list_changes(&after.1));
+            .map(|(before, after)| before.1.list_changes(&after.1))
+            .filter(|changes| !changes.is_empty() || !self.is_withdrawn(id));
         history.writes.push(Write {
             id,
             device_index: self.index,
