@@ -16,8 +16,8 @@ SQLite patch for writes on partial replicas, without a finding.
 | "Keep mine" on a row whose rowid was reused, before or after the conflict was shown | The new row is updated | The resolution is recorded on a later snapshot, and compares the assigned columns only |
 | A retry without force after the volume was re-created with other rows | Another row with that rowid is updated | The retry takes the new volume's LSN, after which no rowid counts as reused |
 
-The reviewer ran all inputs again after the fixes. Each is now refused, except `INSERT ... SELECT *`, which is documented: only
-the columns that the device knew are compared.
+The reviewer ran all inputs again after the fixes. Each was refused, except `INSERT ... SELECT *`. An insert is now
+checked like a delete. The cost is that queued inserts conflict after a table is rebuilt with a new column whose default is an expression.
 
 ## Tried without a finding
 A retry after a reused rowid; REPLACE and swapped rowids; generated and added columns; the column order of WITHOUT ROWID

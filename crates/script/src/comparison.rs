@@ -112,21 +112,30 @@ impl TableDigest {
                 })
             }
             (Some(old), None) => {
-                let hash = hash_row(&self.projection, &old.values, hash_rowids(DELETE_SEED));
-                // Deleting the row would discard a value that the device has never seen.
-                let label = self
-                    .find_unseen_value(&old.values)
-                    .map(|column| format!("deleted, with a value in the added column {column}"));
-                self.add_to_sample(label.as_deref().unwrap_or("deleted"), rowids.old, &old.values);
-                hash.wrapping_add(label.is_some().into())
+                self.hash_whole_row("deleted", rowids.old, &old.values, hash_rowids(DELETE_SEED))
             }
             (None, Some(new)) => {
-                self.add_to_sample("inserted", rowids.new, &new.values);
-                hash_row(&self.projection, &new.values, hash_rowids(INSERT_SEED))
+                self.hash_whole_row("inserted", rowids.new, &new.values, hash_rowids(INSERT_SEED))
             }
             (None, None) => 0,
         };
         self.digest = self.digest.wrapping_add(hash);
+    }
+
+    /// Samples an inserted or deleted row, and returns its hash. The hash differs from the recorded
+    /// one if the row has a value that the device has never seen.
+    fn hash_whole_row(
+        &mut self,
+        action: &str,
+        rowid: ValueRef<'_>,
+        values: &[ValueRef<'_>],
+        seed: u64,
+    ) -> u64 {
+        let label = self
+            .find_unseen_value(values)
+            .map(|column| format!("{action}, with a value in the added column {column}"));
+        self.add_to_sample(label.as_deref().unwrap_or(action), rowid, values);
+        hash_row(&self.projection, values, seed).wrapping_add(label.is_some().into())
     }
 
     /// Returns how often the statement has changed the row before. Without that, changes that form a

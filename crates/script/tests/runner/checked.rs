@@ -356,3 +356,31 @@ fn deletion_conflicts_only_if_an_added_column_has_a_value() {
         }
     }
 }
+
+#[test]
+fn insert_conflicts_only_if_it_copies_a_value_into_an_added_column() {
+    let copy_sql = "INSERT INTO archive SELECT * FROM job";
+    let plain_sql = "INSERT INTO archive (id, name) VALUES (1, 'a')";
+    let definitions = ["", "INTEGER NOT NULL DEFAULT 0", "REAL DEFAULT -1", "DEFAULT 'it''s'"];
+    let cases = definitions.into_iter().flat_map(|it| [(copy_sql, it), (plain_sql, it)]);
+    for (sql, definition) in cases.chain([(plain_sql, "AS (upper(name))")]) {
+        for has_value in [false, true] {
+            let mut server = Volume::create_server(
+                "CREATE TABLE job (id INTEGER PRIMARY KEY, name); INSERT INTO job VALUES (1, 'a');
+                CREATE TABLE archive (id INTEGER PRIMARY KEY, name)",
+            );
+            let mut device = server.create_device();
+            device.queue_write(sql, RunMode::RecordChecked);
+            for table in ["job", "archive"] {
+                server.query(&format!("ALTER TABLE {table} ADD COLUMN extra {definition}"));
+            }
+            if has_value && !definition.starts_with("AS") {
+                server.query("UPDATE job SET extra = 7");
+            }
+            let error = device.upload_outbox(&mut server).remove(0).err();
+            let is_conflict = has_value && sql == copy_sql;
+            let expected = is_conflict.then_some(lazypage_core::ErrorKind::Conflict);
+            assert_eq!(error.map(|error| error.kind), expected, "{sql}; {definition}");
+        }
+    }
+}
