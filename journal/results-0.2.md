@@ -43,8 +43,9 @@ Three servers on separate machines for 200 s, with power loss on one and on all,
 An earlier run also had a one-way partition, a wiped disk, and a restart while another node was dead. Its history was clean, but
 125 retries failed with `RowidTaken`, because a local collision did not release the rowid slot.
 
-`workloads_keep_every_promise_under_faults` failed once with "the outbox has no write". Nine runs of 25 s and the run above
-did not repeat it, and its cause is unknown. A guess that a repeated id depends on itself did not reproduce it.
+`workloads_keep_every_promise_under_faults` failed 4 of 56 runs with "the outbox has no write". The outbox's requirements can form
+a cycle, so a retry tried to release the write that it had just replaced. A write is now excluded from its own dependents.
+How the cycle forms is unknown: a unit test with a repeated id did not produce one.
 
 ## The property test of P8 and P9
 

@@ -194,6 +194,7 @@ impl ReplicaState {
     }
 
     /// Returns the entries that require `id` through entries for which `is_included`, in order.
+    /// The result never has `id` itself, even if the requirements form a cycle.
     fn collect_dependents(
         &self,
         id: TransactionId,
@@ -202,7 +203,10 @@ impl ReplicaState {
         let (mut dependents, mut causes) = (BTreeMap::new(), vec![id]);
         while let Some(cause) = causes.pop() {
             for entry in self.ledger.entries.iterate_dependents(cause) {
-                if is_included(entry) && dependents.insert(entry.sequence, entry).is_none() {
+                if entry.get_id() != id
+                    && is_included(entry)
+                    && dependents.insert(entry.sequence, entry).is_none()
+                {
                     causes.push(entry.get_id());
                 }
             }
