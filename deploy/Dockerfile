@@ -5,6 +5,7 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+COPY testing testing
 # A member of the Cargo workspace.
 COPY bindings/sqlite bindings/sqlite
 RUN cargo install --locked --path crates/cli --root /installed

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lazypage_core::transport::Transport;
-use lazypage_link::{BlockedPeers, Link, LinkCounters, LinkProfile};
+use lazypage_sim::link::{BlockedPeers, Link, LinkCounters, LinkProfile};
 use lazypage_transport::{ClientConfig, NativeTransport, Protocol, QuicTuning, TransportOptions};
 use support::{TestCluster, build_link_options, run_exchange};
 

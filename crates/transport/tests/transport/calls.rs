@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_core::wire::Envelope;
 use lazypage_core::{ErrorKind, error};
-use lazypage_link::{Link, LinkProfile};
+use lazypage_sim::link::{Link, LinkProfile};
 use lazypage_transport::{ClientConfig, NativeTransport, Protocol};
 
 use crate::support::*;

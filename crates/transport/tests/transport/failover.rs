@@ -8,7 +8,7 @@ use futures::StreamExt;
 use lazypage_core::error;
 use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_core::wire::Frame;
-use lazypage_link::{BlockedPeers, Link, LinkProfile};
+use lazypage_sim::link::{BlockedPeers, Link, LinkProfile};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::{NativeTransport, Protocol, SocketFactory, TransportOptions};
 use parking_lot::Mutex;

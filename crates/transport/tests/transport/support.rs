@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use lazypage_core::transport::{CallOptions, FrameStream, Transport};
 use lazypage_core::wire::{Chunk, Envelope, FetchedPage, Frame, Operation, Request, VolumeRef};
 use lazypage_core::{CompressedPage, Error, PageContent, Result};
-use lazypage_link::Link;
+use lazypage_sim::link::Link;
 use lazypage_transport::keys::{generate_keys, read_device_roots};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::server::{

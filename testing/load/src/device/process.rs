@@ -1,0 +1,363 @@
+//! One process of a device's application: its calls into the client library.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::link::Link;
+use lazypage_client::{
+    Client, Error, ErrorKind, Outcome, PendingWrite, Platform, ReadOptions, Replica,
+    ReplicaOptions, Result, Script, SnapshotInfo, Statement, SystemPlatform, TransactionId, Value,
+    WriteMode, WriteOptions, WriteResult, WriteStatus,
+};
+use lazypage_history::{ReplicaRecorder, read_clock};
+
+use super::Device;
+use super::store::{SimulatedStore, StoreImage};
+use crate::faults::messages::DeviceTransport;
+use crate::options::Mode;
+use crate::transaction::DrawnTransaction;
+use crate::workload::TransactionKind;
+
+const FIRST_BACKOFF_MS: u32 = 100;
+
+/// How a transaction is started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    /// Without the network.
+    Queue,
+    /// Sent at once, without waiting for the outcome.
+    Submit,
+    /// Run again by the library until it commits, with a reservation if need be.
+    Retry,
+}
+
+/// A blocking call.
+pub enum Call {
+    /// Serves all wakes below `wake_count`, and fetches the pages of a `read` that waits for it.
+    Sync { wake_count: usize, read: Option<Arc<DrawnTransaction>> },
+    Run {
+        step_index: usize,
+        transaction: Arc<DrawnTransaction>,
+        method: Method,
+        transaction_id: Option<TransactionId>,
+    },
+    /// Waits for the outcome of a write. `handle` is absent after a restart.
+    Wait { step_index: usize, transaction_id: TransactionId, handle: Option<Arc<PendingWrite>> },
+}
+
+/// The result of a [`Call`].
+pub enum Reply {
+    /// The sync or read has finished, or the write is acknowledged.
+    Finished {
+        attempt_count: u32,
+    },
+    /// The write is in the outbox.
+    Submitted {
+        transaction_id: TransactionId,
+        handle: Option<Arc<PendingWrite>>,
+    },
+    /// The write is neither in the outbox nor known to the cluster.
+    Missing,
+    /// The write was not applied, and is no longer in the outbox.
+    Refused(Error),
+    Failed(Error),
+}
+
+impl Reply {
+    /// Returns whether the same call may succeed later.
+    pub fn is_transient_failure(&self) -> bool {
+        matches!(self, Self::Failed(error) if error.kind.is_transient())
+    }
+}
+
+/// The system's clocks, with the wall clock off by `offset_ms`.
+struct SkewedPlatform {
+    system: SystemPlatform,
+    offset_ms: i64,
+}
+
+impl Platform for SkewedPlatform {
+    fn get_unix_time_ms(&self) -> u64 {
+        self.system.get_unix_time_ms().saturating_add_signed(self.offset_ms)
+    }
+
+    fn get_monotonic_time(&self) -> Duration {
+        self.system.get_monotonic_time()
+    }
+
+    fn generate_random_bytes(&self) -> [u8; 16] {
+        self.system.generate_random_bytes()
+    }
+}
+
+/// What a process starts from.
+#[derive(Default)]
+pub struct ProcessStart {
+    pub image: StoreImage,
+    /// The replica's name in the history, if it is not the device's own replica.
+    pub copy_name: Option<String>,
+    /// Whether `image` is a backup, which may lack later writes.
+    pub is_restored: bool,
+    pub clock_offset_ms: i64,
+}
+
+/// An open replica with its transport and store.
+pub struct Process {
+    pub client: Client,
+    pub replica: Replica,
+    pub store: SimulatedStore,
+    transport: Arc<DeviceTransport>,
+    pub mode: WriteMode,
+    max_backoff_ms: Option<u32>,
+    pub history: ReplicaRecorder,
+}
+
+/// Runs the statements of `transaction` one by one, after their delays if `has_delays`.
+fn run_statements<T>(
+    transaction: &DrawnTransaction,
+    has_delays: bool,
+    mut run_statement: impl FnMut(&Statement, &[(String, Value)]) -> Result<T>,
+) -> Result<()> {
+    for (statement, delay_ms) in transaction.script.statements.iter().zip(&transaction.delays_ms) {
+        if has_delays {
+            std::thread::sleep(Duration::from_millis(*delay_ms));
+        }
+        run_statement(statement, &transaction.script.parameters)?;
+    }
+    Ok(())
+}
+
+impl Process {
+    /// Opens the replica of `device` offline.
+    pub fn open_process(device: &Device, link: &Link, start: ProcessStart) -> anyhow::Result<Self> {
+        let environment = &device.environment;
+        let transport = environment.create_transport(link)?;
+        let transport = Arc::new(DeviceTransport::new(transport, device.calls.clone()));
+        let platform =
+            SkewedPlatform { system: SystemPlatform::default(), offset_ms: start.clock_offset_ms };
+        let client = Client::with_platform(transport.clone(), &device.token, Arc::new(platform));
+        let store = SimulatedStore::from_image(start.image, device.has_faults);
+        let volume = device.format_volume_name();
+        let replica_name = start.copy_name.as_ref().unwrap_or(&device.name);
+        let history = environment.recorder.create_replica_recorder(&volume, replica_name);
+        if start.is_restored {
+            history.record_restore();
+        }
+        let options =
+            ReplicaOptions { page_observer: history.create_page_observer(), ..Default::default() };
+        let replica = client.open_replica_in(&volume, Arc::new(store.clone()), options)?;
+        replica.set_offline(true);
+        let mode = match environment.options.get_group_mode(&device.get_group().name) {
+            Mode::Strict => WriteMode::Strict,
+            Mode::Checked => WriteMode::Checked,
+            Mode::Script => WriteMode::Script,
+        };
+        let max_backoff_ms = environment.options.variations.max_backoff_ms;
+        let process = Self { max_backoff_ms, client, replica, store, transport, mode, history };
+        process.record_snapshot();
+        Ok(process)
+    }
+
+    fn record_snapshot(&self) {
+        if self.history.is_enabled() {
+            let start = read_clock();
+            self.history.record_snapshot(start, self.replica.get_status().snapshot);
+        }
+    }
+
+    /// Syncs the replica, and returns its snapshot.
+    pub fn sync_replica(&self) -> Result<SnapshotInfo> {
+        self.sync_for_read(None)
+    }
+
+    fn sync_for_read(&self, read: Option<&DrawnTransaction>) -> Result<SnapshotInfo> {
+        let (start, script) = (read_clock(), read.map(|read| read.script.clone()));
+        let snapshot = self.replica.sync_and_prefetch(script.as_slice())?.snapshot;
+        self.history.record_sync(start, &snapshot);
+        Ok(snapshot)
+    }
+
+    fn convert_result(&self, result: WriteResult) -> Reply {
+        let finished = Reply::Finished { attempt_count: result.attempt_count };
+        let Some(transaction_id) = result.transaction_id else { return finished };
+        match result.status {
+            WriteStatus::Queued => {
+                self.history.record_queued(transaction_id);
+                return Reply::Submitted { transaction_id, handle: None };
+            }
+            WriteStatus::Committed(snapshot) => {
+                self.history.record_applied(transaction_id, Some(snapshot.lsn))
+            }
+            _ => self.history.record_applied(transaction_id, None),
+        }
+        finished
+    }
+
+    /// Returns whether the process has been killed.
+    pub fn has_crashed(&self) -> bool {
+        self.store.has_crashed()
+    }
+
+    /// Returns whether the process may use the network.
+    pub fn is_online(&self) -> bool {
+        self.transport.is_online()
+    }
+
+    /// Going offline closes the connection and fails the blocked calls.
+    pub fn set_online(&self, is_online: bool) {
+        match (self.is_online(), is_online) {
+            (false, true) => {
+                self.transport.set_online(true);
+                self.replica.set_offline(false);
+            }
+            (true, false) => {
+                self.replica.set_offline(true);
+                self.transport.set_online(false);
+            }
+            _ => {}
+        }
+    }
+
+    /// Executes `call`, and blocks until it has a result.
+    pub fn execute_call(&self, call: &Call) -> Reply {
+        let result = match call {
+            Call::Sync { read, .. } => {
+                self.sync_for_read(read.as_deref()).map(|_| Reply::Finished { attempt_count: 1 })
+            }
+            Call::Run { transaction, .. } if transaction.kind == TransactionKind::Read => {
+                self.run_read(transaction, true).map(|()| Reply::Finished { attempt_count: 1 })
+            }
+            Call::Run { transaction, method, transaction_id, .. } => {
+                self.run_write(transaction, *method, *transaction_id)
+            }
+            Call::Wait { transaction_id, handle, .. } => {
+                self.wait_for_write(*transaction_id, handle)
+            }
+        };
+        if let (Call::Wait { transaction_id, .. }, Ok(Reply::Refused(_))) = (call, &result) {
+            self.history.record_refused(*transaction_id);
+        }
+        self.record_snapshot();
+        result.unwrap_or_else(Reply::Failed)
+    }
+
+    /// Runs a read as one script, or statement by statement if the workload gives it delays.
+    pub fn run_read(&self, transaction: &DrawnTransaction, has_delays: bool) -> Result<()> {
+        if !transaction.has_delays() {
+            return self
+                .replica
+                .query_script(&transaction.script, ReadOptions::default())
+                .map(drop);
+        }
+        let mut open = self.replica.begin_read(ReadOptions::default())?;
+        run_statements(transaction, has_delays, |it, parameters| {
+            open.run_statement(it, parameters)
+        })?;
+        open.finish().map(drop)
+    }
+
+    fn run_write(
+        &self,
+        transaction: &DrawnTransaction,
+        method: Method,
+        transaction_id: Option<TransactionId>,
+    ) -> Result<Reply> {
+        let options = WriteOptions {
+            mode: Some(self.mode),
+            transaction_id,
+            // A skipped script must not block the later ones.
+            requires_earlier_writes: self.mode == WriteMode::Checked,
+            ..WriteOptions::default()
+        };
+        let pending = if transaction.has_delays() && self.mode != WriteMode::Script {
+            let mut open = self.replica.begin_write(&options)?;
+            run_statements(transaction, true, |it, parameters| open.run_statement(it, parameters))?;
+            open.submit()?
+        } else {
+            // A script is never open on the device, so its delays come first.
+            run_statements(transaction, transaction.has_delays(), |_, _| Ok(()))?;
+            match method {
+                Method::Queue => self.replica.queue_script(&transaction.script, &options)?,
+                Method::Submit => self.replica.submit_script(&transaction.script, &options)?,
+                Method::Retry => return self.run_with_retry(transaction, options),
+            }
+        };
+        Ok(match self.convert_result(pending.get_local_result()) {
+            Reply::Submitted { transaction_id, .. } => {
+                Reply::Submitted { transaction_id, handle: Some(Arc::new(pending)) }
+            }
+            reply => reply,
+        })
+    }
+
+    fn run_with_retry(
+        &self,
+        transaction: &DrawnTransaction,
+        options: WriteOptions,
+    ) -> Result<Reply> {
+        let script = &transaction.script;
+        let result = match self.max_backoff_ms.filter(|_| self.mode == WriteMode::Strict) {
+            Some(max_backoff_ms) => self.execute_with_backoff(script, &options, max_backoff_ms),
+            None => self.replica.execute_script(script, &WriteOptions { retry: true, ..options }),
+        };
+        // `wait_for_write` looks up what became of such a write.
+        let is_undecided = |error: &Error| {
+            error.kind.is_transient()
+                || matches!(error.kind, ErrorKind::Blocked | ErrorKind::SnapshotExpired)
+        };
+        result.map(|it| self.convert_result(it)).or_else(|error| {
+            match error.transaction_id.filter(|_| is_undecided(&error)) {
+                Some(transaction_id) => Ok(Reply::Submitted { transaction_id, handle: None }),
+                None => Err(error),
+            }
+        })
+    }
+
+    fn execute_with_backoff(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+        max_backoff_ms: u32,
+    ) -> Result<WriteResult> {
+        let mut bound_ms = FIRST_BACKOFF_MS.min(max_backoff_ms);
+        loop {
+            match self.replica.execute_script(script, options) {
+                Err(error) if error.kind == ErrorKind::StaleSnapshot => {}
+                result => return result,
+            }
+            std::thread::sleep(Duration::from_millis(rand::random_range(0..=bound_ms).into()));
+            bound_ms = bound_ms.saturating_mul(2).min(max_backoff_ms);
+            self.sync_replica()?;
+        }
+    }
+
+    fn wait_for_write(
+        &self,
+        id: TransactionId,
+        handle: &Option<Arc<PendingWrite>>,
+    ) -> Result<Reply> {
+        let handle = handle.clone().or_else(|| self.replica.watch_write(id).map(Arc::new));
+        let Some(handle) = handle else {
+            return Ok(match self.replica.find_outcome(id)? {
+                Some(Outcome::Refused(error)) => Reply::Refused(error),
+                Some(_) => Reply::Finished { attempt_count: 1 },
+                None => Reply::Missing,
+            });
+        };
+        // Only a second call shows whether an error is the write's outcome or the network's.
+        let result = match handle.wait() {
+            Err(error) if !handle.is_decided() => return Err(error),
+            Err(_) => handle.wait(),
+            result => result,
+        };
+        result.map(|it| self.convert_result(it)).or_else(|error| {
+            let is_in_outbox = self.replica.watch_write(id).is_some();
+            match is_in_outbox.then(|| self.replica.discard_write(id)) {
+                // A discard that a crash interrupts may be durable, so the refusal is kept.
+                Some(Err(discard_error)) if !self.has_crashed() => return Err(discard_error),
+                _ => {}
+            }
+            Ok(Reply::Refused(error))
+        })
+    }
+}
