@@ -157,6 +157,9 @@ pub struct MachineOptions {
     /// The address on which machine 0 listens for the others.
     #[arg(long, value_name = "HOST:PORT", requires = "config")]
     pub rendezvous: Option<String>,
+    /// Starts the load no earlier than this time, so that faults and profiles can be scheduled.
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at_unix_s: Option<u32>,
 }
 
 impl Variations {
@@ -211,7 +214,7 @@ impl RunOptions {
     /// Validates the options, and expands the workload with them.
     pub fn load_plan(&self) -> Result<Plan> {
         self.variations.validate_ranges()?;
-        let MachineOptions { machine_count, machine_index, rendezvous } = &self.machines;
+        let MachineOptions { machine_count, machine_index, rendezvous, .. } = &self.machines;
         ensure!(machine_index < machine_count, "--machine-index is not below --machine-count");
         ensure!(*machine_count == 1 || rendezvous.is_some(), "--machine-count needs --rendezvous");
         let mut workload = Workload::load_file(&self.workload)?;

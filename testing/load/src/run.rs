@@ -50,7 +50,7 @@ fn hash_text(text: &str) -> String {
 }
 
 fn connect_machines(options: &RunOptions, plan: &Plan) -> Result<Rendezvous> {
-    let MachineOptions { machine_count, machine_index, rendezvous } = &options.machines;
+    let MachineOptions { machine_count, machine_index, rendezvous, .. } = &options.machines;
     let Some(address) = rendezvous else { return Ok(Rendezvous::default()) };
     let fingerprint =
         hash_text(&format!("{:?}", (&plan.devices, options.mode, &options.variations)));

@@ -45,7 +45,9 @@ impl Run<'_> {
         let injector = injector.transpose()?;
 
         self.rendezvous.gather_all(())?;
-        let start_time = SystemTime::now() + START_DELAY;
+        let requested_start_s = self.options.machines.start_at_unix_s.unwrap_or(0);
+        let requested_start = UNIX_EPOCH + Duration::from_secs(requested_start_s.into());
+        let start_time = requested_start.max(SystemTime::now() + START_DELAY);
         let clock = LoadClock::new(start_time);
         self.measurements.load_start_unix_s = start_time.duration_since(UNIX_EPOCH)?.as_secs_f64();
         let (watch_sender, watch_receiver) = mpsc::channel();
