@@ -8,6 +8,7 @@
 #![recursion_limit = "256"]
 
 mod admission;
+mod assembly;
 mod blocking;
 mod clock;
 mod config;
@@ -26,8 +27,11 @@ mod serving;
 mod telemetry;
 mod topology;
 
+pub use assembly::{Forwarder, NodeParts};
+pub use clock::Clock;
 pub use config::{NodeConfig, Tuning};
 pub use lazypage_placement::NodeAddress;
-pub use routing::find_shard_id;
+pub use node::Node;
+pub use routing::{find_shard_id, serve_forwarded_request};
 pub use sandbox::{WORKER_COMMAND, run_sql_worker};
 pub use server::{bootstrap_node, force_node, run_node};

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use lazypage_layers::LayerStore;
-use lazypage_transport::{peer::PeerClient, token::TokenVerifier};
+use lazypage_transport::token::TokenVerifier;
 
 use crate::{
     admission::Admission,
+    assembly::Forwarder,
     clock::Clock,
     memory::MemoryBudget,
     sandbox::{Penalties, WorkerPool},
@@ -16,20 +17,20 @@ use crate::{
 
 /// A running node.
 pub struct Node {
-    pub id: u64,
-    pub name: String,
-    pub clock: Clock,
-    pub topology: Topology,
-    pub peers: PeerClient,
-    pub token_verifier: TokenVerifier,
-    pub admission: Arc<Admission>,
-    pub memory: Arc<MemoryBudget>,
-    pub workers: Arc<WorkerPool>,
-    pub penalties: Penalties,
-    pub sequencers: Sequencers,
-    pub layer_store: LayerStore,
+    pub(crate) id: u64,
+    pub(crate) name: String,
+    pub(crate) clock: Clock,
+    pub(crate) topology: Topology,
+    pub(crate) forwarder: Arc<dyn Forwarder>,
+    pub(crate) token_verifier: TokenVerifier,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) memory: Arc<MemoryBudget>,
+    pub(crate) workers: Arc<WorkerPool>,
+    pub(crate) penalties: Penalties,
+    pub(crate) sequencers: Sequencers,
+    pub(crate) layer_store: LayerStore,
     /// Has one more owner for each request in flight.
-    pub request_tracker: Arc<()>,
+    pub(crate) request_tracker: Arc<()>,
 }
 
 impl Node {

@@ -16,7 +16,7 @@ use lazypage_core::{
 };
 use lazypage_shard::Shard;
 use lazypage_transport::{
-    peer::{Responder, Service},
+    peer::Responder,
     server::{DeviceRequest, FrameSink, RequestContext, RequestHandler},
 };
 use serde::{Deserialize, Serialize};
@@ -143,14 +143,15 @@ async fn forward_request(
     sink: &FrameSink,
 ) -> Result<bool> {
     let lane = u8::from(request.encoded.len() > MAX_URGENT_REQUEST_BYTES);
-    let channel = node.peers.get_channel(&leader.peer_address, Service::Forward, lane);
     let AuthorizedRequest { is_first_request, token, .. } = request;
     let header =
         ForwardHeader { shard_id, is_first_request: *is_first_request, token: token.clone() };
     let mut message = postcard::to_stdvec(&header)
         .map_err(|error| error!(Internal, "cannot encode a forwarded request: {error}"))?;
     message.extend_from_slice(&request.encoded);
-    let Ok(mut replies) = channel.start_call(message.into()) else { return Ok(false) };
+    let Ok(mut replies) = node.forwarder.forward_message(leader, lane, message.into()) else {
+        return Ok(false);
+    };
     metrics::counter!("lazypage_forwarded_requests_total").increment(1);
     let initial_leader = node.topology.find_leader(shard_id);
     let (mut has_relayed, mut received_at) = (false, Instant::now());
@@ -189,28 +190,30 @@ async fn forward_request(
 }
 
 /// Serves a request that another node forwarded.
-pub async fn handle_forwarded_request(node: Arc<Node>, message: Bytes, mut responder: Responder) {
+pub async fn serve_forwarded_request(node: &Node, message: Bytes, sink: FrameSink) {
     let Ok((header, encoded)) = postcard::take_from_bytes(&message) else { return };
     let ForwardHeader { shard_id, is_first_request, token } = header;
     let encoded = message.slice_ref(encoded);
+    let request = decode_envelope(&encoded).and_then(|envelope| {
+        let request = DeviceRequest { envelope: Envelope { token, ..envelope }, encoded };
+        authorize_request(node, request, is_first_request)
+    });
+    match request {
+        Ok(request) => {
+            let _backlog = node.admission.track_backlog(&request.request);
+            if let Some(shard) = find_serving_shard(node, shard_id, &request.request) {
+                serve_request(node, &shard, request, &sink).await;
+            }
+        }
+        Err(error) => send_last_frame(&sink, Err(error)).await,
+    }
+}
+
+/// Serves a forwarded request, and relays its reply to `responder`.
+pub async fn handle_forwarded_request(node: Arc<Node>, message: Bytes, mut responder: Responder) {
     let _in_flight = node.track_request();
     let (sink, mut frames) = FrameSink::create_channel();
-    let serve = async {
-        let sink = sink;
-        let request = decode_envelope(&encoded).and_then(|envelope| {
-            let request = DeviceRequest { envelope: Envelope { token, ..envelope }, encoded };
-            authorize_request(&node, request, is_first_request)
-        });
-        match request {
-            Ok(request) => {
-                let _backlog = node.admission.track_backlog(&request.request);
-                if let Some(shard) = find_serving_shard(&node, shard_id, &request.request) {
-                    serve_request(&node, &shard, request, &sink).await;
-                }
-            }
-            Err(error) => send_last_frame(&sink, Err(error)).await,
-        }
-    };
+    let serve = serve_forwarded_request(&node, message, sink);
     let relay = async move {
         let cancellation = responder.wait_for_cancellation();
         tokio::pin!(cancellation);

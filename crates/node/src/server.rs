@@ -4,15 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use bytes::Bytes;
-use futures::{FutureExt, future::OptionFuture};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream::BoxStream};
 use lazypage_consensus::{ConsensusThread, FileDisk, GroupId, Host, HostConfig};
 use lazypage_layers::{CacheOptions, LayerStore};
-use lazypage_placement::{Directory, METADATA_GROUP_ID, Placement, bootstrap_cluster};
+use lazypage_placement::{Directory, METADATA_GROUP_ID, bootstrap_cluster};
 use lazypage_shard::{Ownership, ShardConfig, WallClock, encode_forced_recovery_command};
 use lazypage_store::{ObjectStorageConfig, open_object_storage, serve_monitoring};
 use lazypage_transport::{
     keys::PeerIdentity,
-    peer::{PeerClient, PeerServer, Responder, Service},
+    peer::{PeerClient, PeerError, PeerServer, Responder, Service},
     server::{DeviceServer, DeviceServerConfig},
     token::TokenVerifier,
 };
@@ -23,25 +23,19 @@ use object_store::{
 use tokio::{net::TcpListener, runtime::Handle, time::sleep};
 
 use crate::{
-    NodeConfig,
-    admission::Admission,
+    NodeAddress, NodeConfig,
+    assembly::{ENCODED_REQUEST_DIVISOR, Forwarder, NodeParts},
     clock::Clock,
-    memory::MemoryBudget,
     node::Node,
     operations::cluster::{check_readiness, run_storage_monitor},
     routing::handle_forwarded_request,
     runtimes::{get_background_runtime, get_peer_runtime},
-    sandbox::{WORKER_MEMORY_BYTES, WorkerPool},
-    telemetry::update_gauges,
-    topology::{LocalShards, PeerNetwork, Topology, create_peer_handler},
+    topology::{PeerNetwork, create_peer_handler, read_busy_time},
 };
 
 /// How long a stopping node waits for the requests that it has accepted.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-const PERMITS_PER_CORE: usize = 64;
 const MIN_REQUEST_MEMORY_BYTES: usize = 512 << 20;
-/// The part of `request_memory_bytes` for the encoded form of requests.
-const ENCODED_REQUEST_DIVISOR: usize = 8;
 
 /// The Raft host of a node, and what it needs to reach the others.
 struct Consensus {
@@ -151,7 +145,7 @@ pub async fn run_node(
     tokio::select! {
         () = shutdown => {}
         error = host.wait_for_failure() => return Err(error.into()),
-        () = run_maintenance(&node) => {}
+        () = node.run_maintenance() => {}
         () = run_storage_monitor(&node) => {}
         Some(()) = OptionFuture::from(monitoring) => {}
         Some(()) = OptionFuture::from(follow_clock_offset(&config, &node.clock)) => {}
@@ -164,8 +158,7 @@ pub async fn run_node(
     };
     let _ = tokio::time::timeout(DRAIN_TIMEOUT, drain).await;
     drop(device_server);
-    node.topology.placement.stop();
-    node.topology.list_shards().iter().for_each(|shard| shard.stop_background_tasks());
+    node.stop_services();
     host.shutdown().await;
     Ok(())
 }
@@ -178,9 +171,6 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         "request_memory_bytes is {}, below the minimum of {MIN_REQUEST_MEMORY_BYTES}",
         tuning.request_memory_bytes
     );
-    let name = (directory.get_address(config.id))
-        .with_context(|| format!("`nodes` has no entry with id {}", config.id))?
-        .name;
     let object_store = open_object_store(config)?;
     let cache_directory = config.data_dir.join("cache");
     std::fs::create_dir_all(&cache_directory)?;
@@ -214,47 +204,36 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         wall_clock: WallClock(Arc::new(move || shard_clock.read_time_ms())),
         ..ShardConfig::default()
     };
-    let local = Arc::new(LocalShards {
-        host: host.clone(),
-        object_store,
-        layer_store: layer_store.clone(),
-        config: shard_config,
-        shards: Default::default(),
-    });
-    let network = PeerNetwork {
+    let control_network = Arc::new(PeerNetwork {
         peers: peers.clone(),
         directory: directory.clone(),
         service: Service::Control,
-    };
-    let placement = Placement::start(
+    });
+    let parts = NodeParts {
         host,
-        directory.clone(),
-        Arc::new(network),
-        local.clone(),
-        tuning.placement.clone(),
-    )?;
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let budget_bytes = tuning.request_memory_bytes;
-    let worker_count = budget_bytes / 2 / WORKER_MEMORY_BYTES;
-    let decoded_bytes =
-        budget_bytes - worker_count * WORKER_MEMORY_BYTES - budget_bytes / ENCODED_REQUEST_DIVISOR;
-    Ok(Node {
-        id: config.id,
-        name,
-        clock,
-        topology: Topology { directory, placement, local, leader_hints: Default::default() },
-        peers,
-        token_verifier: TokenVerifier::load(&config.key_dir).context("cannot load token keys")?,
-        admission: Admission::new(
-            tuning.max_running_requests.unwrap_or(PERMITS_PER_CORE * core_count.max(4)),
-        ),
-        memory: MemoryBudget::new(decoded_bytes),
-        workers: WorkerPool::new(worker_count),
-        penalties: Default::default(),
-        sequencers: Default::default(),
+        directory,
+        control_network,
+        forwarder: Arc::new(peers),
+        object_store,
         layer_store,
-        request_tracker: Arc::default(),
-    })
+        shard_config,
+        token_verifier: TokenVerifier::load(&config.key_dir).context("cannot load token keys")?,
+        clock,
+        read_busy_time,
+    };
+    Node::assemble(parts, tuning)
+}
+
+impl Forwarder for PeerClient {
+    fn forward_message(
+        &self,
+        target: &NodeAddress,
+        lane: u8,
+        message: Bytes,
+    ) -> Result<BoxStream<'static, Result<Bytes, PeerError>>, PeerError> {
+        let channel = self.get_channel(&target.peer_address, Service::Forward, lane);
+        Ok(channel.start_call(message)?.boxed())
+    }
 }
 
 fn open_object_store(config: &NodeConfig) -> anyhow::Result<Arc<dyn ObjectStore>> {
@@ -291,18 +270,6 @@ fn register_peer_handlers(server: &PeerServer, node: &Arc<Node>) {
         runtime.spawn(handle_forwarded_request(node.clone(), message, responder));
     };
     server.register_handler(Service::Forward, Arc::new(handle_forward));
-}
-
-async fn run_maintenance(node: &Node) {
-    let mut interval = tokio::time::interval(Duration::from_secs(1));
-    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    loop {
-        interval.tick().await;
-        node.sequencers.run_maintenance();
-        node.workers.run_maintenance();
-        node.token_verifier.reload_keys();
-        update_gauges(node);
-    }
 }
 
 fn follow_clock_offset(config: &NodeConfig, clock: &Clock) -> Option<impl Future<Output = ()>> {

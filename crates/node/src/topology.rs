@@ -20,6 +20,8 @@ use tokio::time::Instant;
 
 mod processor_time;
 
+pub use processor_time::read_busy_time;
+
 /// The interval between queries for a shard's leader, and their timeout.
 const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -60,6 +62,7 @@ pub struct LocalShards {
     pub layer_store: LayerStore,
     pub config: ShardConfig,
     pub shards: RwLock<HashMap<GroupId, Shard>>,
+    pub read_busy_time: fn() -> Duration,
 }
 
 impl ShardHost for LocalShards {
@@ -83,7 +86,7 @@ impl ShardHost for LocalShards {
     }
 
     fn read_busy_time(&self) -> Duration {
-        processor_time::read_busy_time()
+        (self.read_busy_time)()
     }
 }
 

@@ -18,10 +18,16 @@ pub trait Platform: Send + Sync {
         u128::from_le_bytes(self.generate_random_bytes()) as u64
     }
 
-    /// On wasm, suspends the current call until [`Self::wake_waiters`], or for at most `timeout`.
-    /// Other targets block on a condition variable instead.
+    /// Returns whether the platform schedules the calls, as on wasm and in the seeded simulation.
+    /// The driver then starts no thread, and blocks only in [`Self::wait_for_wakeup`].
+    fn is_cooperative(&self) -> bool {
+        cfg!(target_family = "wasm")
+    }
+
+    /// If cooperative, suspends the current call until [`Self::wake_waiters`], or for at most
+    /// `timeout`.
     fn wait_for_wakeup(&self, _timeout: Duration) {}
 
-    /// On wasm, resumes every call that is in [`Self::wait_for_wakeup`].
+    /// If cooperative, resumes every call that is in [`Self::wait_for_wakeup`].
     fn wake_waiters(&self) {}
 }

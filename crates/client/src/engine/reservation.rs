@@ -94,7 +94,7 @@ impl Engine {
             }
         };
         let write = || write(Ticket { number, reserve: None });
-        let result = if cfg!(target_family = "wasm") {
+        let result = if self.client.platform.is_cooperative() {
             write()
         } else {
             std::thread::scope(|scope| {

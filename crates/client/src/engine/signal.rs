@@ -7,7 +7,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::Platform;
 
 pub(super) struct Signal {
-    /// wasm32 has one thread and cannot block on a condition variable, so the platform waits.
+    /// A cooperative platform does the waiting itself, without `condition`.
     platform: Arc<dyn Platform>,
     generation: Mutex<u64>,
     condition: Condvar,
@@ -24,7 +24,7 @@ impl Signal {
 
     pub fn notify_waiters(&self) {
         *self.generation.lock() += 1;
-        if cfg!(target_family = "wasm") {
+        if self.platform.is_cooperative() {
             self.platform.wake_waiters();
         } else {
             self.condition.notify_all();
@@ -37,7 +37,7 @@ impl Signal {
         if *current != generation {
             return;
         }
-        if cfg!(target_family = "wasm") {
+        if self.platform.is_cooperative() {
             drop(current);
             self.platform.wait_for_wakeup(timeout);
         } else {

@@ -1,7 +1,10 @@
 //! A node's handle of one worker process.
 
 use std::{
-    os::{fd::OwnedFd, unix::process::ExitStatusExt},
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::process::ExitStatusExt,
+    },
     path::PathBuf,
     process::Stdio,
     time::Duration,
@@ -12,6 +15,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::UnixStream,
     process::{Child, Command},
+    runtime::{Handle, RuntimeFlavor},
     time::timeout,
 };
 
@@ -82,6 +86,9 @@ impl Worker {
     }
 
     async fn exchange_bytes(&mut self, message: Vec<u8>) -> std::io::Result<Vec<u8>> {
+        if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+            return self.exchange_bytes_blocking(&message);
+        }
         self.socket.write_all(&message).await?;
         drop(message);
         let length = self.socket.read_u32_le().await? as usize;
@@ -91,5 +98,18 @@ impl Worker {
         let mut body = vec![0; length];
         self.socket.read_exact(&mut body).await?;
         Ok(body)
+    }
+
+    /// For the seeded simulation, whose clock must not advance while the process works.
+    fn exchange_bytes_blocking(&mut self, message: &[u8]) -> std::io::Result<Vec<u8>> {
+        use std::io::{Read, Write};
+        let descriptor = self.socket.get_ref().as_fd().try_clone_to_owned()?;
+        let mut socket = std::os::unix::net::UnixStream::from(descriptor);
+        socket.set_nonblocking(false)?;
+        socket.write_all(message)?;
+        let mut length = [0; 4];
+        socket.read_exact(&mut length)?;
+        let mut body = vec![0; u32::from_le_bytes(length) as usize];
+        socket.read_exact(&mut body).map(|()| body)
     }
 }
