@@ -138,7 +138,7 @@ impl Replica {
         loop {
             let state = self.engine.lock_current().state.find_entry(id).map(|e| e.state.clone());
             let operation =
-                Operation::FindOutcome(WriteRef { id, created_lsn: None, is_supplied: true });
+                Operation::FindOutcome(WriteRef { id, created_lsn: None, is_supplied: true }, None);
             let known_refusal = match &state {
                 Some(EntryState::Refused { error, .. }) => {
                     Some((id, Outcome::Refused(error.clone())))

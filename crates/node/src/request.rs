@@ -102,7 +102,7 @@ pub fn get_operation_name(request: &Request) -> &'static str {
         | Operation::ListStagedChunks { .. }
         | Operation::StageValue(_)
         | Operation::ListStagedValues(_) => "stage",
-        Operation::FindOutcome(_) => "find_outcome",
+        Operation::FindOutcome(..) => "find_outcome",
         Operation::Subscribe => "subscribe",
         Operation::Admin(_) => "admin",
     }
@@ -127,7 +127,7 @@ fn get_required_access(operation: &Operation) -> Access {
         Operation::StageValue(_) | Operation::ListStagedValues(_) => Access::Submit,
         Operation::Fetch { .. }
         | Operation::Changes { .. }
-        | Operation::FindOutcome(_)
+        | Operation::FindOutcome(..)
         | Operation::Subscribe
         | Operation::Admin(Info | Log { .. } | ListSnapshots) => Access::Read,
         Operation::Admin(_) => Access::Admin,

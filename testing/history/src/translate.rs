@@ -36,7 +36,7 @@ pub(crate) fn translate_request(operation: &Operation) -> Request {
             let key = (chunk.transaction_id, chunk.base_lsn, chunk.index);
             request.chunk = Some(Chunk { key, pages: pages.collect() });
         }
-        Operation::FindOutcome(reference) => request.lookup_id = Some(reference.id),
+        Operation::FindOutcome(reference, _) => request.lookup_id = Some(reference.id),
         Operation::Admin(VolumeAdminOperation::Info) => request.target = Target::Head,
         Operation::Admin(VolumeAdminOperation::Delete { .. } | VolumeAdminOperation::Purge) => {
             request.is_deletion = true;

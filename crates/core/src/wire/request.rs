@@ -59,7 +59,8 @@ pub enum Operation {
         base_lsn: Lsn,
     },
     /// A linearizable lookup: one `Outcome`, or no frame if none is recorded so far.
-    FindOutcome(WriteRef),
+    /// With a digest, a record that has another digest is answered with `TransactionIdReused`.
+    FindOutcome(WriteRef, Option<Digest>),
     /// One `Head` now and one whenever the head has moved, coalesced. Takes no lease.
     Subscribe,
     Admin(VolumeAdminOperation),

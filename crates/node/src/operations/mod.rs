@@ -104,12 +104,14 @@ pub async fn run_operation(
             let chunks = shard.list_staged_chunks(volume_id, transaction_id, base_lsn)?;
             sink.send_frame(&Frame::StagedChunks(chunks)).await
         }
-        Operation::FindOutcome(reference) => {
+        Operation::FindOutcome(reference, digest) => {
             let volume_id = context.resolve_linearizably(volume).await?;
             let Some(record) = shard.find_outcome(volume_id, reference).await?.record else {
                 return Ok(());
             };
-            let outcome = context.redact_record(record).outcome;
+            let record = context.redact_record(record);
+            let digest = digest.unwrap_or(record.digest);
+            let outcome = lazypage_sequencer::rules::answer_duplicate(record, digest);
             sink.send_frame(&Frame::Outcome { id: reference.id, outcome }).await
         }
         Operation::StageValue(chunk) => {

@@ -45,7 +45,7 @@ impl Device {
         let call = LookupCall { id: entry.get_id(), purpose, outcome: None };
         // A lookup below the record floor must not fail: nothing is applied after it either way.
         let reference = WriteRef { created_lsn: None, ..entry.reference };
-        self.register_call(CallState::Lookup(call), Operation::FindOutcome(reference), false)
+        self.register_call(CallState::Lookup(call), Operation::FindOutcome(reference, None), false)
     }
 
     /// Looks up a write that keeps failing, and that a complete sync waits for.

@@ -102,7 +102,7 @@ impl Server {
                     spliced.build_pages(&content, create_snapshot(1).page_size).unwrap(),
                 )
             }
-            Operation::FindOutcome(reference) => {
+            Operation::FindOutcome(reference, _) => {
                 let outcome = self.outcomes.get(&reference.id).cloned();
                 outcome
                     .map(|outcome| Frame::Outcome { id: reference.id, outcome })
