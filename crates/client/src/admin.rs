@@ -12,17 +12,18 @@ mod volumes;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::executor::{block_on, block_on_stream};
+use futures::{
+    executor::{block_on, block_on_stream},
+    future::{Either, select},
+};
 use lazypage_core::{
     Error, ErrorKind, Outcome, Result, SnapshotId, TransactionId, error,
     transport::{CallOptions, Transport},
     wire::{Envelope, Frame, Operation, Request, VolumeRef},
 };
+use lazypage_replica::Backoff;
 pub use pages::ChangeSummary;
 pub use transfer::Progress;
-
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A handle for stateless calls. Cloning it shares the transport.
 #[derive(Clone)]
@@ -43,7 +44,7 @@ impl Admin {
     fn send_request(&self, request: Request, is_bulk: bool) -> Result<Vec<Frame>> {
         let envelope = Envelope { token: self.token.clone(), request };
         let mut deadline = self.transport.sleep(self.timeout);
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut backoff = Backoff::default();
         loop {
             let options = CallOptions { timeout: self.timeout, is_bulk };
             let frames = block_on_stream(self.transport.start_call(envelope.clone(), options));
@@ -52,14 +53,10 @@ impl Admin {
                 Err(error) if ErrorKind::is_transient(error.kind) => error,
                 result => return result,
             };
-            let requested_delay = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
-            let backoff = self.transport.sleep(retry_delay.max(requested_delay));
-            if let futures::future::Either::Left(_) =
-                block_on(futures::future::select(&mut deadline, backoff))
-            {
+            let delay = self.transport.sleep(backoff.choose_delay(&error, rand::random()));
+            if let Either::Left(_) = block_on(select(&mut deadline, delay)) {
                 return Err(error);
             }
-            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
         }
     }
 

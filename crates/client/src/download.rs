@@ -91,8 +91,10 @@ impl PageReader {
                     .by_ref()
                     .take(BATCH_BYTES / snapshot.page_size.as_usize())
                     .collect();
-                let request = engine.lock().state.start_page_fetch(snapshot, batch.iter());
-                batches.push_back((batch, engine.start_fetch(&self.view, request, is_bulk)?));
+                let fetch = engine.start_fetches(|state, start_call| {
+                    Fetch::start_by_index(state, snapshot, batch.iter(), is_bulk, start_call)
+                })?;
+                batches.push_back((batch, fetch));
             }
             let Some((batch, fetch)) = batches.pop_front() else { return Ok(true) };
             if let Some(mut fetch) = fetch {

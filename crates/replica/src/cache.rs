@@ -143,6 +143,11 @@ impl PageCache {
         self.page_file.truncate(0)
     }
 
+    /// Returns the size limit in bytes, apart from pinned pages.
+    pub(crate) fn get_byte_limit(&self) -> u64 {
+        self.byte_limit
+    }
+
     /// Returns the number of page versions that fit, apart from pinned ones.
     pub fn get_capacity(&self) -> usize {
         (self.byte_limit / self.state.get_page_bytes() as u64).clamp(1, u32::MAX.into()) as usize

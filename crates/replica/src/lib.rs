@@ -12,6 +12,7 @@ mod dependencies;
 mod device;
 mod entries;
 mod entry;
+mod fetch;
 mod journal;
 mod ledger;
 mod memory_store;
@@ -19,7 +20,6 @@ mod outbox;
 mod overlay;
 mod page_write;
 mod platform;
-mod read_ahead;
 mod read_tokens;
 mod reclaim;
 mod retry;
@@ -42,11 +42,14 @@ pub use device::{
     Call, CallId, Device, SyncId, SyncOutcome, Task, Ticket, TicketStatus, describe_offline,
 };
 pub use entry::{EntryState, OutboxEntry, UploadProgress, WriteMode, derive_retry_id};
+pub use fetch::{
+    Fetch, FetchPlanner, MAX_QUERY_PARAMETER_BYTES, MAX_REPLIES_PER_MISS, Miss, ReadAhead,
+    StartCall, create_prefetch_script, shorten_script, shorten_statement,
+};
 pub use memory_store::MemoryStore;
 pub use overlay::{Overlay, SpillFile};
 pub use page_write::PageWrite;
 pub use platform::Platform;
-pub use read_ahead::ReadAhead;
 pub use state::{ReplicaState, SnapshotHold};
 pub use store::{DeviceFile, DeviceStore, FILE_NAMES};
 pub use sync::SyncAttempt;

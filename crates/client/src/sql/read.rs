@@ -6,13 +6,14 @@ use lazypage_core::{
     ErrorKind, Result,
     script::{ReadToken, Rows, Script, Value},
 };
+use lazypage_replica::create_prefetch_script;
 use lazypage_script::RunOptions;
 
 use super::{
     parse_script,
     session::{Session, normalize_script},
 };
-use crate::{Replica, Statistics, ViewInfo, reader::create_prefetch_script, view::View};
+use crate::{Replica, Statistics, ViewInfo, view::View};
 
 /// Settings of one read.
 #[derive(Clone, Copy, Debug, Default)]

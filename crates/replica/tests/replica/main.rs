@@ -1,5 +1,6 @@
 //! Tests of the replica's logic, with frames built by hand.
 
+mod fetch;
 mod outbox;
 mod server;
 mod simulation;

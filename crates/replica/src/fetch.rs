@@ -1,0 +1,224 @@
+//! Decides what a transaction fetches when it misses a page.
+//!
+//! The first miss of a script asks the server to run it, so one round trip brings all its pages.
+//! Other misses fetch by index, with read-ahead. The type parameter `S` is the driver's handle of a
+//! reply, which cancels the call when it is dropped.
+
+mod read_ahead;
+mod script;
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use lazypage_core::{
+    PageIndex, PageSet,
+    script::Script,
+    wire::{Operation, Prefetch, SnapshotInfo},
+};
+
+pub use self::{
+    read_ahead::ReadAhead,
+    script::{
+        MAX_QUERY_PARAMETER_BYTES, create_prefetch_script, shorten_script, shorten_statement,
+    },
+};
+use crate::{PageTransfer, ReplicaState};
+
+/// The replies after which a miss fails. A reply lacks the page if it is truncated, or has a delta
+/// whose base was evicted.
+pub const MAX_REPLIES_PER_MISS: usize = 2 * MAX_FETCH_COUNT;
+/// The first limit on the reply to a script. It grows if the script's pages are not sequential.
+const INITIAL_QUERY_BYTE_LIMIT: u32 = 1 << 20;
+const MAX_WINDOW_BYTES: usize = 8 << 20;
+/// From this size on, the next window is requested while the current one is read.
+const MIN_PIPELINED_PAGE_COUNT: usize = 128;
+const MAX_FETCH_COUNT: usize = 4;
+/// After this many single-page fetches, a script whose reply was truncated is sent again.
+const MAX_SCATTERED_MISS_COUNT: u32 = 2;
+
+/// A reply that is being received.
+#[derive(Debug)]
+pub struct Fetch<S> {
+    pub stream: S,
+    pub transfer: PageTransfer,
+    /// Absent for a fetch by query.
+    range: Option<Range<PageIndex>>,
+    has_successor: bool,
+}
+
+/// Starts a call. The flag is [`lazypage_core::transport::CallOptions::is_bulk`].
+pub type StartCall<'a, S> = &'a mut dyn FnMut(Operation, bool) -> S;
+
+impl<S> Fetch<S> {
+    fn start(
+        snapshot: SnapshotInfo,
+        (prefetch, transfer): (Prefetch, PageTransfer),
+        is_bulk: bool,
+        start_call: StartCall<S>,
+    ) -> Self {
+        let stream = start_call(Operation::Fetch { lsn: Some(snapshot.id.lsn), prefetch }, is_bulk);
+        Self { stream, transfer, range: None, has_successor: false }
+    }
+
+    /// Starts a fetch of `pages`, unless all are resident at `snapshot`.
+    pub fn start_by_index(
+        state: &mut ReplicaState,
+        snapshot: SnapshotInfo,
+        pages: impl IntoIterator<Item = PageIndex>,
+        is_bulk: bool,
+        start_call: StartCall<S>,
+    ) -> Option<Self> {
+        let request = state.start_page_fetch(snapshot, pages);
+        (!request.0.pages.is_empty()).then(|| Self::start(snapshot, request, is_bulk, start_call))
+    }
+}
+
+/// A page that a transaction needs, and what the transaction has done so far.
+#[derive(Clone, Copy, Debug)]
+pub struct Miss<'a> {
+    pub index: PageIndex,
+    /// The pages of the snapshot that it has read.
+    pub touched: &'a PageSet,
+    /// The number of leading live entries that the server runs before the script.
+    pub prelude_count: usize,
+    /// Whether the script is pinned.
+    pub is_pinned: bool,
+}
+
+/// The script that is running, while the server can still be asked for its pages.
+#[derive(Debug)]
+struct Query {
+    script: Arc<Script>,
+    byte_limit: u32,
+    /// Single-page fetches to make before the script is sent again.
+    delay_miss_count: u32,
+}
+
+/// The fetches of one transaction.
+#[derive(Debug)]
+pub struct FetchPlanner<S> {
+    snapshot: SnapshotInfo,
+    query: Option<Query>,
+    /// The last argument of `describe_query`, so that its prefetch does not start again.
+    described_script: Option<Arc<Script>>,
+    fetches: VecDeque<Fetch<S>>,
+    read_ahead: ReadAhead,
+}
+
+impl<S> FetchPlanner<S> {
+    /// Creates the planner of a transaction that reads `snapshot`.
+    pub fn new(snapshot: SnapshotInfo) -> Self {
+        let (query, described_script, fetches, read_ahead) = Default::default();
+        Self { snapshot, query, described_script, fetches, read_ahead }
+    }
+
+    /// Declares the script that causes the following reads.
+    pub fn set_query(&mut self, script: Arc<Script>) {
+        let byte_limit = INITIAL_QUERY_BYTE_LIMIT;
+        self.query = Some(Query { script, byte_limit, delay_miss_count: 0 });
+        self.fetches.retain(|fetch| fetch.range.is_some());
+    }
+
+    /// Like [`Self::set_query`], for a caller that declares its script again at every miss.
+    pub fn describe_query(&mut self, script: Arc<Script>) {
+        if self.described_script.as_ref() != Some(&script) {
+            self.described_script = Some(script.clone());
+            self.set_query(script);
+        }
+    }
+
+    /// Returns a fetch that should have the page of `miss`, or `None` if that page is resident. The
+    /// driver passes the fetch back to [`Self::keep_fetch`] or [`Self::finish_fetch`].
+    pub fn take_fetch(
+        &mut self,
+        state: &mut ReplicaState,
+        miss: Miss,
+        start_call: StartCall<S>,
+    ) -> Option<Fetch<S>> {
+        let covers = |it: &Fetch<S>| it.range.as_ref().is_none_or(|it| it.contains(&miss.index));
+        let mut fetch = match self.fetches.iter().position(covers) {
+            Some(position) => self.fetches.remove(position),
+            None => self.start_fetch(state, miss, start_call),
+        }?;
+        if let Some(range) = fetch.range.clone().filter(|it| it.len() >= MIN_PIPELINED_PAGE_COUNT)
+            && !std::mem::replace(&mut fetch.has_successor, true)
+            && let Some(successor) =
+                self.start_range_fetch(state, Miss { index: range.end, ..miss }, start_call)
+        {
+            self.keep_fetch(successor);
+        }
+        Some(fetch)
+    }
+
+    /// Keeps a fetch whose reply may have further pages.
+    pub fn keep_fetch(&mut self, fetch: Fetch<S>) {
+        self.fetches.truncate(MAX_FETCH_COUNT - 1);
+        self.fetches.push_front(fetch);
+    }
+
+    /// Ends a fetch whose complete reply lacks the missed page.
+    pub fn finish_fetch(&mut self, Fetch { range, transfer, .. }: Fetch<S>) {
+        if range.is_none() {
+            let is_worth_repeating = transfer.is_truncated && transfer.received.len() > 1;
+            self.query = self.query.take().filter(|_| is_worth_repeating).map(|query| Query {
+                byte_limit: query.byte_limit.saturating_mul(4),
+                delay_miss_count: MAX_SCATTERED_MISS_COUNT,
+                ..query
+            });
+        }
+    }
+
+    fn start_fetch(
+        &mut self,
+        state: &mut ReplicaState,
+        miss: Miss,
+        start_call: StartCall<S>,
+    ) -> Option<Fetch<S>> {
+        let Some(query) = self.query.as_ref().filter(|query| query.delay_miss_count == 0) else {
+            let fetch = self.start_range_fetch(state, miss, start_call);
+            let is_scattered = fetch.iter().flat_map(|it| &it.range).all(|it| it.len() == 1);
+            if let Some(query) = &mut self.query {
+                query.delay_miss_count = match is_scattered {
+                    true => query.delay_miss_count - 1,
+                    false => MAX_SCATTERED_MISS_COUNT,
+                };
+            }
+            return fetch;
+        };
+        let Some(script) = create_prefetch_script(&query.script) else {
+            self.query = None;
+            return self.start_range_fetch(state, miss, start_call);
+        };
+        let (mut prefetch, transfer) =
+            state.start_query_fetch(self.snapshot, miss.index, script, miss.touched);
+        // The server counts compressed bytes.
+        let byte_limit = (get_read_ahead_bytes(state) / 2).clamp(1, query.byte_limit as usize);
+        prefetch.byte_limit = Some(byte_limit as u32);
+        prefetch.pinned_script_count = miss.is_pinned.into();
+        // A long outbox is not uploaded for the sake of a prefetch.
+        if miss.prelude_count > 0 {
+            let prelude = state.collect_prelude(None).into_iter().flatten();
+            prefetch.prelude = prelude.take(miss.prelude_count).map(|it| it.1.to_wire()).collect();
+        }
+        Some(Fetch::start(self.snapshot, (prefetch, transfer), false, start_call))
+    }
+
+    fn start_range_fetch(
+        &mut self,
+        state: &mut ReplicaState,
+        Miss { index, touched, .. }: Miss,
+        start_call: StartCall<S>,
+    ) -> Option<Fetch<S>> {
+        let byte_limit = get_read_ahead_bytes(state).min(MAX_WINDOW_BYTES);
+        let page_limit = byte_limit / self.snapshot.page_size.as_usize();
+        self.read_ahead.record_pages_read(index, touched);
+        let range = self.read_ahead.choose_range(index, page_limit as u32);
+        let is_bulk = range.len() >= MIN_PIPELINED_PAGE_COUNT;
+        let fetch = Fetch::start_by_index(state, self.snapshot, range.clone(), is_bulk, start_call);
+        fetch.map(|fetch| Fetch { range: Some(range), ..fetch })
+    }
+}
+
+/// Returns the most bytes to fetch ahead, so that they are not evicted before they are read.
+fn get_read_ahead_bytes(state: &ReplicaState) -> usize {
+    usize::try_from(state.cache.get_byte_limit() / 4).unwrap_or(usize::MAX)
+}
