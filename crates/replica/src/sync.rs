@@ -129,6 +129,7 @@ impl ReplicaState {
             },
             only_if_refused: false,
             slot_owner: None,
+            is_replayable: false,
         };
         let attempt = SyncAttempt {
             lease_id,

@@ -208,6 +208,9 @@ pub struct SyncRequest {
     /// A random id of this copy of the replica. If the token permits writes, `RowidSlot` follows
     /// `Snapshot`. The same id gets the same slot.
     pub slot_owner: Option<u64>,
+    /// The request was sent in a first flight, which anyone may repeat. The sync then fails with
+    /// `Unavailable` if `lease_id` already holds another snapshot. Only the transport sets it.
+    pub is_replayable: bool,
 }
 
 /// Asks for pages: `Revalidated`, then any `Pages`, `ScriptFailed` and `Truncated`.
