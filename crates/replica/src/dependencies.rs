@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::script::{
-    RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, is_placeholder,
-    tokens::tokenize, write_set::VOLUME_KEY,
+    RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, tokens::tokenize,
+    write_set::VOLUME_KEY,
 };
 use serde::{Deserialize, Serialize};
 
@@ -64,9 +64,7 @@ impl Footprint {
         }
         let describe_key = |key| (key, used_keys.binary_search(&key).is_ok());
         let written_keys = written_keys.into_iter().map(describe_key).collect();
-        let mut row_keys = script.write_set.row_changes.iter().flat_map(|change| &change.key);
-        let has_placeholder =
-            row_keys.any(|(_, value)| matches!(value, Value::Integer(it) if is_placeholder(*it)));
+        let has_placeholder = script.write_set.has_placeholder;
         (Self { written_keys, has_placeholder, ..Self::default() }, used_keys)
     }
 

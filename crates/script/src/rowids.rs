@@ -208,6 +208,11 @@ impl RowidAssigner {
         self.sequential_rowids.get(&table.root_page)?.get(&rowid).copied()
     }
 
+    /// Returns whether this transaction has assigned a rowid in a sequential table.
+    pub fn has_sequential_rowid(&self) -> bool {
+        self.sequential_count > 0
+    }
+
     /// Returns whether this transaction gave the placeholder `rowid` to a row of any table.
     pub fn is_own_placeholder(&self, rowid: i64) -> bool {
         self.sequential_rowids.values().any(|rowids| rowids.contains_key(&rowid))

@@ -141,7 +141,9 @@ impl Transaction {
         if let Some((script, recorder)) = self.recorded_script.as_mut().zip(tracker.recorder) {
             script.rowids = tracker.rowids.get_source();
             script.time_zone = session.handle.callbacks.local_time.borrow_mut().complete_zone();
-            *script.write_set = recorder.into_write_set(script.list_reserved_keys());
+            let has_placeholder = tracker.rowids.has_sequential_rowid();
+            *script.write_set =
+                recorder.into_write_set(script.list_reserved_keys(), has_placeholder);
         }
         Ok(Execution {
             rows: Rows {

@@ -273,7 +273,7 @@ impl WriteSetRecorder {
     }
 
     /// `reserved_keys` are those of the script's own rowids.
-    pub fn into_write_set(mut self, reserved_keys: Vec<u64>) -> WriteSet {
+    pub fn into_write_set(mut self, reserved_keys: Vec<u64>, has_placeholder: bool) -> WriteSet {
         // The keys of a large write are incomplete, so it uses every row of its tables.
         if self.change_counts.values().any(|count| *count >= MAX_KEYED_CHANGE_COUNT) {
             self.used_keys.extend(self.table_keys.iter().copied().map(compute_any_row_key));
@@ -285,6 +285,7 @@ impl WriteSetRecorder {
             used_keys: sort_keys(self.used_keys),
             row_changes: self.row_changes,
             has_all_row_changes: !self.lacks_row_changes,
+            has_placeholder,
         }
     }
 }

@@ -182,3 +182,36 @@ fn other_column_of_the_last_row_merges_unless_its_rowid_was_reused() {
         assert_eq!(volume.read_verified(&format_visits_query(2000)), (visit_count as i64).into());
     }
 }
+
+#[test]
+fn acknowledged_write_shows_no_placeholder_however_it_inserted_the_row() {
+    let schema = "CREATE TABLE lazypage_sequential_table (name TEXT PRIMARY KEY);
+        INSERT INTO lazypage_sequential_table VALUES ('event'), ('keyed'), ('search');
+        CREATE TABLE event (id INTEGER PRIMARY KEY, text);
+        CREATE TABLE keyed (text TEXT PRIMARY KEY);
+        CREATE VIRTUAL TABLE search USING fts5 (text);
+        CREATE VIEW event_view AS SELECT text FROM event;
+        CREATE TRIGGER insert_event INSTEAD OF INSERT ON event_view
+        BEGIN INSERT INTO event (text) VALUES (new.text); END;
+        CREATE TRIGGER log_visit AFTER UPDATE OF visits ON job
+        BEGIN INSERT INTO event (text) VALUES ('visit'); END";
+    let volume = Volume::create(&format!("{JOBS_SQL} {schema}"));
+    for (table, sql) in [
+        ("event", "UPDATE job SET visits = visits + 1 WHERE id = 1"),
+        ("event", "INSERT INTO event_view VALUES ('view')"),
+        ("event", "INSERT INTO event (text) SELECT status FROM job"),
+        ("keyed", "INSERT INTO keyed VALUES (hex(randomblob(8)))"),
+        ("search", "INSERT INTO search VALUES ('word')"),
+    ] {
+        for mode in QUEUED_MODES {
+            for is_resident in [true, false] {
+                let device = volume.create_device();
+                let device = if is_resident { device.download_all() } else { device };
+                device.execute(sql, &[], &create_options(mode)).unwrap();
+                let query = format!("SELECT min(rowid) || ' to ' || max(rowid) FROM {table}");
+                let actual = device.read_value(&query);
+                assert_eq!(actual, volume.read_verified(&query), "{mode:?} {is_resident} {sql}");
+            }
+        }
+    }
+}

@@ -35,6 +35,8 @@ pub struct WriteSet {
     pub row_changes: Vec<RowChange>,
     /// False if `row_changes` exceeded its limit, or if a statement wrote something else.
     pub has_all_row_changes: bool,
+    /// Whether a row of a sequential table has received a placeholder, also through a trigger.
+    pub has_placeholder: bool,
 }
 
 impl WriteSet {
