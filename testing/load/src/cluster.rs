@@ -53,6 +53,14 @@ fn apply_tuning(config: &mut toml::Value, setting: &str) -> Result<()> {
 }
 
 impl OwnCluster {
+    /// Wraps `cluster`, without proxies.
+    pub fn new(cluster: LocalCluster) -> Self {
+        let processes = cluster.list_processes();
+        let create_gates = |_| processes.iter().map(|_| watch::Sender::new(true)).collect();
+        let gates = processes.iter().map(create_gates).collect();
+        Self { cluster, processes, gates, proxies: Vec::new(), proxy_runtime: None }
+    }
+
     /// Creates the cluster in `directory`, or opens it if databases are reused, and starts it.
     pub fn start_cluster(
         directory: &Path,
@@ -74,15 +82,12 @@ impl OwnCluster {
                 directory.display()
             ),
         };
-        let processes = cluster.list_processes();
-        if processes.iter().any(|process| process.pid.is_some()) {
+        if cluster.list_processes().iter().any(|process| process.pid.is_some()) {
             // Dropping the handle would kill the other run's servers.
             std::mem::forget(cluster);
             bail!("the cluster in {} is in use", directory.display());
         }
-        let create_gates = |_| processes.iter().map(|_| watch::Sender::new(true)).collect();
-        let gates = processes.iter().map(create_gates).collect();
-        let mut own = Self { cluster, processes, gates, proxies: Vec::new(), proxy_runtime: None };
+        let mut own = Self::new(cluster);
         own.write_configs(&options.variations.tuning, has_proxies)?;
         if options.variations.process_fault_interval_s.is_some() {
             for (index, name) in own.cluster.list_names(Role::Node).iter().enumerate() {

@@ -129,8 +129,8 @@ impl<'a> Injector<'a> {
         *last_index
     }
 
-    /// Returns `None` for a fault that affects nothing.
-    fn inject_fault(&self, fault: &Fault, clock: LoadClock) -> Result<Option<FaultReport>> {
+    /// Applies `fault` now, and undoes it after its duration. Returns `None` if it affects nothing.
+    pub fn inject_fault(&self, fault: &Fault, clock: LoadClock) -> Result<Option<FaultReport>> {
         let index = self.resolve_target(fault.target);
         let (cluster, process) = (&self.own.cluster, &self.own.processes[index]);
         let routes = self.list_routes(index, fault.action)?;
@@ -139,7 +139,12 @@ impl<'a> Injector<'a> {
         if is_partition && routes.is_empty() {
             return Ok(None);
         }
-        let _lock = (!is_partition).then(|| self.process_locks[index].lock());
+        let locked_indexes = match fault.action {
+            _ if is_partition => 0..0,
+            Action::KillAll => 0..self.process_locks.len(),
+            _ => index..index + 1,
+        };
+        let _locks: Vec<_> = self.process_locks[locked_indexes].iter().map(Mutex::lock).collect();
         if !is_partition && cluster.get_process(&process.name)?.pid.is_none() {
             // It has crashed, which `watch_servers` reports.
             return Ok(None);
@@ -152,6 +157,11 @@ impl<'a> Injector<'a> {
         };
         let apply_and_undo = || match fault.action {
             Action::Kill => self.kill_and_save_disk(index).and_then(|()| restart_at_end()),
+            Action::KillAll => {
+                cluster.kill_all()?;
+                wait_for_end();
+                cluster.start_all()
+            }
             Action::Wipe => cluster.wipe_process(&process.name).and_then(|()| restart_at_end()),
             Action::Rollback => {
                 cluster.kill_process(&process.name)?;

@@ -23,6 +23,8 @@ pub enum Direction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Kill,
+    /// Kills every node and store, whatever the target.
+    KillAll,
     Pause,
     /// Kills it, and deletes its data.
     Wipe,

@@ -161,9 +161,9 @@ pub fn run_stress(options: &Options) -> Result<Report> {
     let (cluster, config) = match &options.config {
         Some(path) => (None, ClientConfig::load(path)?),
         None => {
-            let cluster = start_cluster(&directory.join("cluster"), options.node_count)?;
-            let config = ClientConfig::load(&cluster.layout().client_config_file())?;
-            (Some(cluster), config)
+            let own = start_cluster(&directory.join("cluster"), options.node_count)?;
+            let config = ClientConfig::load(&own.cluster.layout().client_config_file())?;
+            (Some(own), config)
         }
     };
     let context = Context {
