@@ -23,6 +23,16 @@ pub struct CallOptions {
     pub timeout: Duration,
     /// A large transfer or long wait: never hedged, and sent after other calls' bytes.
     pub is_bulk: bool,
+    /// How much of the reply the caller will wait for, if that may exceed 3 KB. A node sends a new
+    /// connection at most three times what it has received, so the first request is then repeated.
+    pub expected_reply_bytes: u32,
+}
+
+impl CallOptions {
+    /// Returns the options of an interactive call with a short reply.
+    pub const fn new(timeout: Duration) -> Self {
+        Self { timeout, is_bulk: false, expected_reply_bytes: 0 }
+    }
 }
 
 /// Totals since the transport was created.
@@ -46,6 +56,21 @@ pub trait Transport: Send + Sync {
 
     /// Returns the traffic so far.
     fn get_counters(&self) -> TrafficCounters;
+
+    /// Returns the round-trip time without queueing, as of the latest connection, if it is known.
+    fn get_round_trip_time(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Returns what makes the next connection faster, for [`Self::import_hints`] after a restart.
+    /// The bytes hold no secret, and change about once a day.
+    fn export_hints(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Adopts a result of [`Self::export_hints`], unless it is invalid, outdated or from another
+    /// cluster.
+    fn import_hints(&self, _hints: &[u8]) {}
 }
 
 /// A wrapper that observes or alters the calls of another transport. It is a [`Transport`] whose
@@ -73,5 +98,17 @@ impl<T: Interceptor> Transport for T {
 
     fn get_counters(&self) -> TrafficCounters {
         self.get_inner().get_counters()
+    }
+
+    fn get_round_trip_time(&self) -> Option<Duration> {
+        self.get_inner().get_round_trip_time()
+    }
+
+    fn export_hints(&self) -> Vec<u8> {
+        self.get_inner().export_hints()
+    }
+
+    fn import_hints(&self, hints: &[u8]) {
+        self.get_inner().import_hints(hints);
     }
 }

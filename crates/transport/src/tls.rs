@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
-use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{AlertDescription, RootCertStore};
 
 /// The name in the certificate that nodes present to devices. It does not depend on the address,
 /// so a proxy or load balancer needs no certificate of its own.
@@ -14,6 +14,9 @@ pub const DEVICE_SERVER_NAME: &str = "lazypage";
 /// The name in the certificate that servers present to each other.
 #[cfg(feature = "server")]
 pub(crate) const PEER_SERVER_NAME: &str = "lazypage-peer";
+
+/// The alert with which a node refuses an HTTPS connection before its handshake.
+pub(crate) const REFUSAL_ALERT: AlertDescription = AlertDescription::UserCanceled;
 
 /// The cryptography of device connections. AES-128 comes first because its Finished messages are
 /// shortest. Without `post_quantum`, a client offers no ML-KEM key share, so that its first flight

@@ -98,6 +98,10 @@ pub(super) fn build_certificate_error(cause: impl std::fmt::Display) -> lazypage
     )
 }
 
+pub(super) fn build_refusal_error() -> lazypage_core::Error {
+    error!(Overloaded, "the node refused the connection")
+}
+
 pub(super) fn build_version_error() -> lazypage_core::Error {
     let version = lazypage_core::wire::PROTOCOL_VERSION;
     error!(

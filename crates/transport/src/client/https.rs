@@ -23,11 +23,11 @@ use tokio_rustls::TlsConnector;
 
 use super::ByteCounters;
 use super::connection::{
-    Connection, EncodedRequest, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
-    build_version_error, convert_network_error,
+    Connection, EncodedRequest, ReplyEvent, ReplyEvents, build_certificate_error,
+    build_refusal_error, build_tls_config, build_version_error, convert_network_error,
 };
 use super::proxy::Tunnel;
-use crate::tls::{DEVICE_SERVER_NAME, parse_server_name};
+use crate::tls::{DEVICE_SERVER_NAME, REFUSAL_ALERT, parse_server_name};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -83,6 +83,7 @@ pub(super) async fn connect_https(
 fn convert_handshake_error(error: io::Error) -> Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(_)) => build_certificate_error(error),
+        Some(rustls::Error::AlertReceived(REFUSAL_ALERT)) => build_refusal_error(),
         _ => convert_network_error(error),
     }
 }

@@ -137,6 +137,10 @@ impl Transport for NativeTransport {
         self.pool.close_connections();
     }
 
+    fn get_round_trip_time(&self) -> Option<Duration> {
+        self.pool.get_rtt()
+    }
+
     fn get_counters(&self) -> TrafficCounters {
         TrafficCounters {
             bytes_down: self.pool.counters.received.load(Relaxed),

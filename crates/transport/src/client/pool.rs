@@ -39,7 +39,7 @@ const IDLE_PERIOD: Duration = Duration::from_secs(30);
 const HANDSHAKE_HEDGE_MARGIN: Duration = Duration::from_millis(200);
 
 /// The mean `retry_after` of the first refused connection. It triples with each further refusal.
-const MIN_REFUSAL_DELAY: Duration = Duration::from_secs(1);
+const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(300);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(9);
 
 /// One way to reach one node.
@@ -116,6 +116,11 @@ impl ConnectionPool {
 
     pub fn get_endpoint_count(&self) -> usize {
         self.endpoints.len()
+    }
+
+    /// Returns the round-trip time of the latest handshake.
+    pub fn get_rtt(&self) -> Option<Duration> {
+        self.state.lock().last_rtt
     }
 
     pub fn close_connections(&self) {
@@ -294,7 +299,8 @@ impl ConnectionPool {
         }
     }
 
-    /// If `error` is a refusal, adds a `retry_after` to it, and selects another node for the retry.
+    /// If `error` is a refusal, adds a random `retry_after` to it. The retry goes to the same node,
+    /// because another one would only forward it to the same leader.
     fn record_refusal(&self, target: Target, error: Error) -> Error {
         if error.kind != ErrorKind::Overloaded {
             return error;
@@ -303,10 +309,9 @@ impl ConnectionPool {
         let mean_delay = state
             .refusal
             .map_or(MIN_REFUSAL_DELAY, |(_, delay)| (3 * delay).min(MAX_REFUSAL_DELAY));
-        let delay = mean_delay.mul_f64(rand::random_range(0.6..1.4));
+        let delay = mean_delay.mul_f64(rand::random_range(0.5..1.5));
         state.refusal = Some((Instant::now() + delay, mean_delay));
-        state.current_endpoint_index = (target.endpoint_index + 1) % self.endpoints.len();
-        state.routing_hints.retain(|_, index| *index != target.endpoint_index);
+        state.current_endpoint_index = target.endpoint_index;
         Error::overloaded(error.message, delay + Duration::from_millis(1))
     }
 

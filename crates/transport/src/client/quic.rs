@@ -16,8 +16,8 @@ use quinn_proto::{ConnectionError, RandomConnectionIdGenerator, TransportErrorCo
 use rustls::{AlertDescription, RootCertStore};
 
 use super::connection::{
-    Connection, EncodedRequest, ReplyEvent, ReplyEvents, build_certificate_error, build_tls_config,
-    build_version_error, convert_network_error,
+    Connection, EncodedRequest, ReplyEvent, ReplyEvents, build_certificate_error,
+    build_refusal_error, build_tls_config, build_version_error, convert_network_error,
 };
 use super::{ByteCounters, TransportOptions};
 use crate::quic::{
@@ -72,7 +72,7 @@ fn convert_handshake_error(error: ConnectionError) -> Error {
         ConnectionError::ConnectionClosed(close)
             if close.error_code == TransportErrorCode::CONNECTION_REFUSED =>
         {
-            lazypage_core::error!(Overloaded, "the node refused the connection")
+            build_refusal_error()
         }
         ConnectionError::TransportError(cause)
             if cause.reason.contains("invalid peer certificate") =>

@@ -23,6 +23,9 @@ const MAX_SEGMENTS_PER_TRANSMIT: usize = 32;
 const AMPLIFICATION_LIMIT: u64 = 3;
 /// A server abandons a longer handshake, even if the client keeps sending.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server ends a connection whose client has not responded to data for this long, which cancels
+/// its requests.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const FULL_SOCKET_DELAY: Duration = Duration::from_millis(1);
 const MAX_STEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -83,6 +86,9 @@ pub(super) struct Driver {
     silence: SilenceDetector,
     /// Frames sent so far whose loss would delay the peer. Other datagrams get no parity.
     data_frame_count: u64,
+    /// When a server sent the first data after the latest datagram that it received.
+    unanswered_time: Option<Instant>,
+    has_new_stream: bool,
 }
 
 impl Driver {
@@ -96,7 +102,14 @@ impl Driver {
             protector: FlightProtector::default(),
             silence: SilenceDetector::default(),
             data_frame_count: 0,
+            unanswered_time: None,
+            has_new_stream: false,
         }
+    }
+
+    /// Returns whether the peer has opened a stream since the previous call.
+    pub fn take_has_new_stream(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_stream)
     }
 
     /// Does all pending work. Returns the next deadline, or `None` when the connection has ended.
@@ -119,7 +132,8 @@ impl Driver {
         state.dispatch_events(now, transmitter.tuning.coalesce_first_request);
         let has_completed_handshake =
             self.handshake_deadline.take_if(|_| state.is_established).is_some();
-        if self.handshake_deadline.is_some_and(|deadline| deadline <= now) {
+        self.unanswered_time.take_if(|time| state.receive_time > Some(*time));
+        if self.get_close_deadline(&state).is_some_and(|deadline| deadline <= now) {
             state.close_connection();
         }
         let silence_deadline = self.check_silence(&mut state, now);
@@ -140,12 +154,13 @@ impl Driver {
             state.hold_deadline,
             self.protector.get_deadline(),
             silence_deadline,
-            self.handshake_deadline,
+            self.get_close_deadline(&state),
             self.blocked_transmit.as_ref().map(|_| now + FULL_SOCKET_DELAY),
         ];
         let stream_ids: Vec<_> =
             std::iter::from_fn(|| handler.as_ref().and_then(|_| state.accept_stream())).collect();
         drop(state);
+        self.has_new_stream |= !stream_ids.is_empty();
         if let Some(handler) = handler {
             if has_completed_handshake {
                 handler.handle_handshake();
@@ -156,6 +171,13 @@ impl Driver {
         }
         let deadline = deadlines.into_iter().flatten().min().unwrap_or(now + MAX_STEP_INTERVAL);
         (!is_closed).then_some(deadline)
+    }
+
+    /// Returns when a server gives up on its client.
+    fn get_close_deadline(&self, state: &ConnectionState) -> Option<Instant> {
+        let unanswered_time = self.unanswered_time.filter(|_| !state.streams.is_empty());
+        let acknowledgement_deadline = unanswered_time.map(|time| time + ACKNOWLEDGEMENT_TIMEOUT);
+        acknowledgement_deadline.into_iter().chain(self.handshake_deadline).min()
     }
 
     /// Probes and then ends a client's connection that is silent. Returns the next deadline.
@@ -231,6 +253,9 @@ impl Driver {
         let data_frame_count = statistics.frame_tx.stream + statistics.frame_tx.crypto;
         let has_data =
             std::mem::replace(&mut self.data_frame_count, data_frame_count) < data_frame_count;
+        if has_data && state.protocol.side().is_server() {
+            self.unanswered_time.get_or_insert(now);
+        }
         let path = statistics.path;
         let is_client_hello = !state.is_established && state.protocol.side().is_client();
         if is_client_hello && !transmitter.tuning.protect_client_hello {

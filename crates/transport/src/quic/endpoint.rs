@@ -45,9 +45,12 @@ pub(crate) enum Admission {
     Refuse,
 }
 
+/// Takes a connection attempt, and for how long the socket has had a backlog.
+type AdmitConnection = Box<dyn Fn(&Incoming, Duration) -> Admission + Send>;
+
 /// What only a server's endpoint has.
 pub(crate) struct Listener {
-    pub admit_connection: Box<dyn Fn(&Incoming) -> Admission + Send>,
+    pub admit_connection: AdmitConnection,
     /// The inboxes of all endpoints on this port, by the index in their connection ids.
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub endpoint_index: usize,
@@ -67,6 +70,8 @@ pub(crate) struct QuicEndpoint {
     /// The `deadline` of each route.
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     tick: TickController,
+    /// Since when every read of the socket has returned datagrams, or was overdue.
+    backlog_start_time: Option<Instant>,
 }
 
 struct Route {
@@ -97,6 +102,7 @@ impl QuicEndpoint {
             routes: Vec::new(),
             handles_by_address: HashMap::new(),
             timers: BTreeSet::new(),
+            backlog_start_time: None,
         }
     }
 
@@ -145,7 +151,13 @@ impl QuicEndpoint {
         for (metadata, datagram) in work.datagrams.drain(..) {
             self.handle_datagram(start_time, &metadata, &datagram, &mut work.handles);
         }
+        // A tick that has not elapsed yet is no backlog.
+        self.backlog_start_time.take_if(|time| *time > start_time);
+        self.backlog_start_time.get_or_insert(start_time);
         let mut has_more_work = self.receive_datagrams(context, &mut work.handles)?;
+        if !has_more_work {
+            self.backlog_start_time = tick.map(|tick| Instant::now() + tick);
+        }
 
         let now = Instant::now();
         while let Some(&(deadline, handle)) = self.timers.first()
@@ -190,6 +202,9 @@ impl QuicEndpoint {
         };
         let deadline =
             route.driver.run_step(&mut self.transmitter, route.handler.as_mut(), handle_event);
+        if route.driver.take_has_new_stream() {
+            self.tick.count_connection(&mut route.counted_window);
+        }
         let deadline = deadline.filter(|_| !is_drained);
         if deadline != route.deadline {
             if let Some(previous_deadline) = std::mem::replace(&mut route.deadline, deadline) {

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_millis(500);
-/// With this many connections that receive a datagram in one window, the tick is at its maximum.
+/// With this many connections that start a request in one window, the tick is at its maximum.
 const FULL_CONNECTION_COUNT: u32 = 320;
 /// The resolution of the runtime's timers. A shorter tick is none.
 const MIN_TICK: Duration = Duration::from_millis(1);
@@ -23,7 +23,7 @@ impl TickController {
         Self { max_tick, window_start: now, active_connection_count: 0, tick: None }
     }
 
-    /// Counts a connection that has received a datagram, once per window. `counted_window` is that
+    /// Counts a connection that has started a request, once per window. `counted_window` is that
     /// connection's record of this.
     pub fn count_connection(&mut self, counted_window: &mut Option<Instant>) {
         if counted_window.replace(self.window_start) != Some(self.window_start) {

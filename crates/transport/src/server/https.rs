@@ -17,7 +17,7 @@ use hyper::server::conn::{http1, http2};
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use lazypage_core::Result;
-use tokio::io::BufReader;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -26,8 +26,10 @@ use super::request::{RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload
 use super::session::Session;
 use super::{FrameSink, RequestContext};
 use crate::listener::accept_connections;
+use crate::tls::REFUSAL_ALERT;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_STREAMS: u32 = 64;
@@ -60,6 +62,9 @@ async fn serve_connection(
     service: Arc<RequestService>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    if !service.handler.admit_connection(Duration::ZERO) {
+        return timeout(REFUSAL_TIMEOUT, refuse_connection(socket)).await?;
+    }
     let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
@@ -86,6 +91,16 @@ async fn serve_connection(
         builder.timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), http_service).await
     };
     result.map_err(io::Error::other)
+}
+
+/// Sends a fatal TLS alert. Then reads until the client closes the connection, because closing it
+/// with unread data would reset it and could discard the alert.
+async fn refuse_connection(mut socket: TcpStream) -> io::Result<()> {
+    // The record's type, version and length, and the alert's level.
+    socket.write_all(&[21, 3, 3, 0, 2, 2, REFUSAL_ALERT.into()]).await?;
+    socket.shutdown().await?;
+    tokio::io::copy(&mut socket.take(READ_BUFFER_BYTES as u64), &mut tokio::io::sink()).await?;
+    Ok(())
 }
 
 async fn route_request(

@@ -82,7 +82,9 @@ impl QuicServer {
             let protocol = quinn_proto::Endpoint::new(config.into(), server_config, false, None);
             let server = self.clone();
             let listener = Listener {
-                admit_connection: Box::new(move |incoming| server.admit_connection(incoming)),
+                admit_connection: Box::new(move |incoming, receive_delay| {
+                    server.admit_connection(incoming, receive_delay)
+                }),
                 inboxes: inboxes.clone(),
                 endpoint_index,
             };
@@ -91,14 +93,16 @@ impl QuicServer {
         sockets.into_iter().enumerate().map(create_endpoint).collect()
     }
 
-    fn admit_connection(&self, incoming: &Incoming) -> Admission {
+    fn admit_connection(&self, incoming: &Incoming, receive_delay: Duration) -> Admission {
         if self.handshake_permits.available_permits() < self.retry_threshold && incoming.may_retry()
         {
             return Admission::Retry;
         }
         let id_hash = self.hasher.hash_one(incoming.orig_dst_cid());
         let refused_id = &self.refused_ids[id_hash as usize % REMEMBERED_REFUSAL_COUNT];
-        if refused_id.load(Relaxed) == id_hash || !self.service.handler.admit_connection() {
+        if refused_id.load(Relaxed) == id_hash
+            || !self.service.handler.admit_connection(receive_delay)
+        {
             refused_id.store(id_hash, Relaxed);
             return Admission::Refuse;
         }

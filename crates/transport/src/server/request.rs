@@ -51,9 +51,10 @@ impl DeviceRequest {
 /// Answers the requests of devices.
 #[async_trait]
 pub trait RequestHandler: Send + Sync + 'static {
-    /// Returns whether a QUIC handshake may start. A refusal costs far less than a handshake, and
-    /// the client reports it as `Overloaded`.
-    fn admit_connection(&self) -> bool {
+    /// Returns whether a QUIC or TLS handshake may start. A refusal costs far less than a handshake,
+    /// and the client reports it as `Overloaded`. `receive_delay` is how long the UDP socket has had
+    /// a backlog, beyond its tick; it is zero for HTTPS.
+    fn admit_connection(&self, _receive_delay: Duration) -> bool {
         true
     }
 

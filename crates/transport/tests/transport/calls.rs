@@ -14,7 +14,7 @@ use lazypage_transport::{ClientConfig, NativeTransport, Protocol};
 use crate::support::*;
 
 const PROTOCOLS: [Protocol; 2] = [Protocol::Quic, Protocol::Https];
-const BULK: CallOptions = CallOptions { timeout: LONG_TIMEOUT, is_bulk: true };
+const BULK: CallOptions = CallOptions { is_bulk: true, ..CallOptions::new(LONG_TIMEOUT) };
 
 async fn start_single_node(protocol: Protocol) -> (TestCluster, NativeTransport) {
     let cluster = TestCluster::start(1).await;
@@ -96,7 +96,7 @@ async fn silent_or_unavailable_node_causes_a_timeout() {
     for behavior in [Behavior::Ignore, Behavior::Fail(error!(Unavailable, "no leader"))] {
         let (cluster, transport) = start_single_node(Protocol::Auto).await;
         *cluster.handlers[0].behavior.lock() = behavior;
-        let options = CallOptions { timeout: Duration::from_millis(300), is_bulk: false };
+        let options = CallOptions::new(Duration::from_millis(300));
         let reply = verify_reply(transport.start_call(build_envelope(1, 1), options), 1).await;
         assert_eq!(reply.unwrap_err().kind, ErrorKind::Unavailable);
     }

@@ -163,7 +163,7 @@ async fn call_new_server(key_directory: &Path, ca: &str, protocol: Protocol) -> 
     let config = ClientConfig { endpoints, ca: ca.to_owned(), protocol, ..ClientConfig::default() };
     let transport = NativeTransport::new(&config)?;
     // An unverified certificate is retried until the timeout.
-    let options = CallOptions { timeout: Duration::from_secs(5), is_bulk: false };
+    let options = CallOptions::new(Duration::from_secs(5));
     verify_reply(transport.start_call(build_envelope(1, 1), options), 1).await
 }
 

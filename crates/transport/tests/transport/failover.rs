@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use futures::StreamExt;
-use lazypage_core::error;
 use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_core::wire::Frame;
+use lazypage_core::{ErrorKind, error};
 use lazypage_sim::link::{BlockedPeers, Link, LinkProfile};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::{NativeTransport, Protocol, SocketFactory, TransportOptions};
@@ -57,7 +57,7 @@ async fn next_call_avoids_a_node_that_became_unavailable_during_its_reply() {
         // Two calls suffice, unless a slow handshake with the other node is hedged to the leader.
         let mut frame_counts = Vec::new();
         for _ in 0..10 {
-            let options = CallOptions { timeout: LONG_TIMEOUT, is_bulk: false };
+            let options = CallOptions::new(LONG_TIMEOUT);
             frame_counts.push(transport.start_call(build_envelope(1, 0), options).count().await);
         }
         assert!(frame_counts.contains(&0), "the unavailable node answered every call");
@@ -137,6 +137,30 @@ async fn client_that_stays_connected_moves_to_the_hinted_node() {
         }
     };
     tokio::time::timeout(LONG_TIMEOUT, run_calls).await.expect("the hint was not followed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_connection_is_overloaded_and_its_retry_goes_to_the_same_node() {
+    for protocol in [Protocol::Quic, Protocol::Https] {
+        let cluster = TestCluster::start(3).await;
+        let set_refusal = |is_refusing| {
+            cluster.handlers.iter().for_each(|it| it.refuses_connections.store(is_refusing, SeqCst))
+        };
+        set_refusal(true);
+        let options = TransportOptions { connect_hedge_delay: LONG_TIMEOUT, ..Default::default() };
+        let transport =
+            NativeTransport::with_options(&cluster.build_config(protocol), options).unwrap();
+        let error = run_exchange(&transport, 1, 1).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+        set_refusal(false);
+        tokio::time::sleep(std::time::Duration::from_millis(error.retry_after_ms.unwrap().into()))
+            .await;
+        run_exchange(&transport, 1, 1).await.unwrap();
+        let mut counts: Vec<_> =
+            cluster.handlers.iter().map(|it| it.connection_count.load(SeqCst)).collect();
+        counts.sort();
+        assert_eq!(counts, [0, 0, 2]);
+    }
 }
 
 struct RecordingFactory {

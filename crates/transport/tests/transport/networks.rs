@@ -93,7 +93,7 @@ async fn reply_in_progress_survives_nat_rebindings() {
     let transport = NativeTransport::new(&config).unwrap();
     // A reply cannot move to another connection, and is too long to be buffered.
     let frame_count = 128;
-    let options = CallOptions { timeout: LONG_TIMEOUT, is_bulk: true };
+    let options = CallOptions { is_bulk: true, ..CallOptions::new(LONG_TIMEOUT) };
     let mut frames = transport.start_call(build_envelope(1, frame_count * FRAME_BYTES), options);
     for index in 0..frame_count {
         frames.next().await.unwrap().unwrap();
@@ -149,7 +149,7 @@ async fn https_goes_through_a_proxy_whose_refusal_is_not_a_token_error() {
     };
     run_exchange(&create_transport("user:secret"), 1000, 100_000).await.unwrap();
 
-    let options = CallOptions { timeout: Duration::from_secs(5), is_bulk: false };
+    let options = CallOptions::new(Duration::from_secs(5));
     let transport = create_transport("user:wrong");
     let error = verify_reply(transport.start_call(build_envelope(1, 1), options), 1).await;
     let error = error.unwrap_err();

@@ -1,7 +1,7 @@
 //! Device servers with a scripted handler, shared with the benchmarks in `examples/`.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -53,6 +53,8 @@ pub enum Behavior {
 #[derive(Default)]
 pub struct ScriptedHandler {
     pub behavior: Mutex<Behavior>,
+    pub refuses_connections: AtomicBool,
+    pub connection_count: AtomicUsize,
     pub started_count: AtomicUsize,
     pub finished_count: AtomicUsize,
     pub sent_bytes: AtomicUsize,
@@ -62,6 +64,11 @@ pub struct ScriptedHandler {
 
 #[async_trait]
 impl RequestHandler for ScriptedHandler {
+    fn admit_connection(&self, _receive_delay: Duration) -> bool {
+        self.connection_count.fetch_add(1, SeqCst);
+        !self.refuses_connections.load(SeqCst)
+    }
+
     async fn handle_request(
         &self,
         request: DeviceRequest,
@@ -158,7 +165,7 @@ pub async fn run_exchange(
     upload_bytes: usize,
     reply_bytes: usize,
 ) -> Result<()> {
-    let options = CallOptions { timeout: LONG_TIMEOUT, is_bulk: false };
+    let options = CallOptions::new(LONG_TIMEOUT);
     verify_reply(
         transport.start_call(build_envelope(upload_bytes, reply_bytes), options),
         reply_bytes,

@@ -123,7 +123,6 @@ impl QuicEndpoint {
                         route.driver.connection.receive_datagram(event, datagram, now)
                 {
                     handles.push(handle);
-                    self.tick.count_connection(&mut route.counted_window);
                     if may_have_parity {
                         route.decoder.add_datagram(datagram);
                     }
@@ -151,7 +150,9 @@ impl QuicEndpoint {
         datagram: &[u8],
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        let admission = self.listener.as_ref().map(|it| (it.admit_connection)(&incoming));
+        let receive_delay = now.saturating_duration_since(self.backlog_start_time.unwrap_or(now));
+        let admission =
+            self.listener.as_ref().map(|it| (it.admit_connection)(&incoming, receive_delay));
         match admission.unwrap_or(Admission::Refuse) {
             Admission::Refuse => Some(self.protocol.refuse(incoming, buffer)),
             Admission::Retry => Some(match self.protocol.retry(incoming, buffer) {
