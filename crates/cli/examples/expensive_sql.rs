@@ -75,7 +75,7 @@ impl Device {
         };
         let volume = VolumeRef { name: self.volume_name.clone(), id: None };
         let request = Request::Volume { volume, operation };
-        let options = CallOptions { timeout: Duration::from_secs(30), is_bulk: false };
+        let options = CallOptions::new(Duration::from_secs(30));
         let frames =
             self.transport.start_call(Envelope { token: self.token.clone(), request }, options);
         frames

@@ -46,7 +46,7 @@ impl Admin {
         let mut deadline = self.transport.sleep(self.timeout);
         let mut backoff = Backoff::default();
         loop {
-            let options = CallOptions { timeout: self.timeout, is_bulk };
+            let options = CallOptions { is_bulk, ..CallOptions::new(self.timeout) };
             let frames = block_on_stream(self.transport.start_call(envelope.clone(), options));
             let result = frames.map(|frame| frame.and_then(reject_undecided)).collect();
             let error: Error = match result {

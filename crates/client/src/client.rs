@@ -127,8 +127,9 @@ impl Client {
         let (token, current_token) = (self.get_token(), self.token.clone());
         let request = Request::Volume { volume, operation };
         let envelope = Envelope { token: token.to_string(), request };
-        let stream =
-            self.transport.start_call(envelope, CallOptions { timeout: self.timeout, is_bulk });
+        let stream = self
+            .transport
+            .start_call(envelope, CallOptions { is_bulk, ..CallOptions::new(self.timeout) });
         let convert_error = move |error: Error| match error.kind {
             // A call that was in flight during a refresh needs only to be sent again.
             ErrorKind::TokenExpired if current_token.lock().text != token => {

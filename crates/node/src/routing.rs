@@ -55,7 +55,7 @@ pub fn find_shard_id(volume_name: &str, shard_count: u32) -> u32 {
 
 #[async_trait]
 impl RequestHandler for Node {
-    fn admit_connection(&self) -> bool {
+    fn admit_connection(&self, _receive_delay: Duration) -> bool {
         self.admission.admit_connection()
     }
 

@@ -112,7 +112,7 @@ impl Connection {
         let volume = VolumeRef { name: name.to_owned(), id: None };
         let request = Request::Volume { volume, operation };
         let envelope = Envelope { token: self.token.clone(), request };
-        let options = CallOptions { timeout: CALL_TIMEOUT, is_bulk: false };
+        let options = CallOptions::new(CALL_TIMEOUT);
         self.transport.start_call(envelope, options).try_collect().await
     }
 }

@@ -93,7 +93,7 @@ impl DatabaseContext<'_> {
                 operation: Operation::Exchange(exchange),
             };
             let envelope = Envelope { token: self.connection.token.clone(), request };
-            let options = CallOptions { timeout: UNTIMED_TIMEOUT, is_bulk: true };
+            let options = CallOptions { is_bulk: true, ..CallOptions::new(UNTIMED_TIMEOUT) };
             for frame in block_on_stream(self.connection.transport.start_call(envelope, options)) {
                 let next_id = writes.get(outcomes.len()).map(|write| write.reference.id);
                 match frame {

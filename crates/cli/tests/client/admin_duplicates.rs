@@ -74,7 +74,7 @@ impl RecordedAdmin {
     fn send_request(&self, request: Request) -> Result<(), ErrorKind> {
         let token = self.volume.cluster.get_client_config().unwrap().token;
         let envelope = Envelope { token, request };
-        let options = CallOptions { timeout: TIMEOUT, is_bulk: false };
+        let options = CallOptions::new(TIMEOUT);
         let frames = self.link.start_call(envelope, options).try_collect::<Vec<_>>();
         futures::executor::block_on(frames).map(drop).map_err(|error| error.kind)
     }

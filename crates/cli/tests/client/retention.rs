@@ -37,8 +37,7 @@ fn delayed_sync_requests_leave_no_lease_after_their_release() {
         let volume = VolumeRef { name: volume.name.clone(), id: None };
         let envelope =
             Envelope { token: token.clone(), request: Request::Volume { volume, operation } };
-        let frames =
-            device.link.start_call(envelope, CallOptions { timeout: TIMEOUT, is_bulk: false });
+        let frames = device.link.start_call(envelope, CallOptions::new(TIMEOUT));
         let frames: Vec<_> = futures::executor::block_on(frames.try_collect()).unwrap();
         assert!(frames.iter().any(|frame| matches!(frame, Frame::Snapshot(_))));
     }

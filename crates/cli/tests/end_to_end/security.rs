@@ -105,7 +105,7 @@ fn request_with_an_invalid_token_is_refused_before_it_is_decoded() {
             (&config.token, ErrorKind::LimitExceeded),
         ] {
             let envelope = Envelope { token: token.to_owned(), request: request.clone() };
-            let options = CallOptions { timeout: Duration::from_secs(60), is_bulk: false };
+            let options = CallOptions::new(Duration::from_secs(60));
             let reply = block_on_stream(transport.start_call(envelope, options)).next();
             assert_eq!(reply.unwrap().unwrap_err().kind, expected_kind, "{protocol:?}");
         }

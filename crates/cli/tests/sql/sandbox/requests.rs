@@ -51,7 +51,7 @@ impl Connection {
     pub fn start_call(&self, operation: Operation) -> FrameStream {
         let volume = VolumeRef { name: self.volume_name.clone(), id: None };
         let request = Request::Volume { volume, operation };
-        let options = CallOptions { timeout: Duration::from_secs(60), is_bulk: false };
+        let options = CallOptions::new(Duration::from_secs(60));
         self.transport.start_call(Envelope { token: self.token.clone(), request }, options)
     }
 
