@@ -56,3 +56,29 @@ new flush or compaction rule: the sweep frees it like any other. The cost is tha
 `leased_snapshots_survive_constant_collection_and_faults` failed for 2 of 161 seeds, with more bytes stored than 1.25 times
 those referenced. A put that had returned an error created its object after the last sweep, and an idle shard sweeps no more.
 A sweep is now repeated 5 s after the start of a term or a background error. Seeds 0 to 599 then passed.
+
+## A copy of the nodes' disks
+A copy has the cluster id, so it passed the owner check. It elects a higher term, so its watermark covers every object of the
+original. In `copied_nodes.rs` without the fence, one `gc` on the copy deleted the original's checkpoint and layers. It could not
+overwrite an object, since puts are conditional.
+
+| Option | Verdict |
+| --- | --- |
+| Record the machine id, inode or address of each disk | A clone of a VM in another network has the same ones. |
+| Each term claims a numbered record per shard | Safe, but the copy always wins, since it holds the newer term. |
+| A process challenges the running process with its node id | A copy of a node that is down passes, and may lead. |
+| The cluster renews a token in storage every few seconds | It needs the same wait at a restart, and constant puts. |
+| A start id in the metadata, and markers in storage | Chosen. The header of `ownership/starts.rs` has the rules. |
+
+Only a running original can tell a copy from a restart, so a restart of all nodes must wait. Only checkpoints wait: a copy's
+layers have names that the original refuses to overwrite and later sweeps. The markers use no compare-and-swap, because a get on
+`lazypage store` may return the losing copy of two simultaneous puts.
+
+Not closed: a copy that keeps the original's peer addresses talks to the original's nodes. And a copy that loads a checkpoint
+just before the original replaces it, and is accepted because the original then dies within 2 s, refers to swept objects.
+
+## Revocations
+They were only in the metadata group. Putting them into each shard's checkpoint would not cover a forced or restored group, and
+would lose the last 30 s. A numbered log would need the compare-and-swap above. So each revocation is one object with a random
+name, and a node refuses the union of those and its topology. Nodes list them at their start and after each operator's change.
+The backup scripts carry them to another site.

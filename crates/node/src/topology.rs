@@ -181,7 +181,9 @@ impl Topology {
 
     /// Returns whether the tokens of `device` are refused.
     pub fn is_device_revoked(&self, device: &str) -> bool {
+        let ownership = self.local.config.ownership.as_ref();
         self.directory.is_device_revoked(device)
+            || ownership.is_some_and(|it| it.get_revocations().contains_device(device))
     }
 
     /// Commits the revocation of `device`. Other nodes learn it with their next heartbeat.

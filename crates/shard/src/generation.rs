@@ -27,9 +27,10 @@ impl Shard {
         Ok(self.names.reserve_names(self.ensure_generation(term).await?.current, term))
     }
 
-    /// Fails once this node knows that a later cluster has taken over the object storage.
+    /// Fails once this node knows that a later cluster, or a copy of this one, has taken over the object storage.
     pub(crate) fn check_fence(&self) -> Result<()> {
         let ownership = self.config.ownership.as_ref();
+        ownership.map_or(Ok(()), |it| it.check_copy_fence())?;
         if let Some(foreign_generation) = ownership.and_then(|it| it.get_foreign_generation())
             && self
                 .lock_state()
@@ -49,6 +50,14 @@ impl Shard {
     pub(crate) async fn confirm_storage_owner(&self) -> Result<()> {
         match &self.config.ownership {
             Some(ownership) => ownership.confirm_owner().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Returns once this process may store checkpoints. The shard must have a generation.
+    pub(crate) async fn confirm_storage_writer(&self) -> Result<()> {
+        match &self.config.ownership {
+            Some(ownership) => ownership.confirm_writer().await,
             None => Ok(()),
         }
     }

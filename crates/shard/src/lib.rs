@@ -34,6 +34,7 @@ mod ownership;
 mod pages;
 mod rebuild;
 mod records;
+mod revocations;
 mod shard;
 mod staging;
 mod state;
@@ -48,8 +49,9 @@ pub use command::encode_forced_recovery_command;
 pub use config::{ShardConfig, WallClock};
 pub use lazypage_layers::RawPage;
 pub use machine::ShardMachine;
-pub use ownership::{ClusterId, Ownership};
+pub use ownership::{ClusterId, ClusterMetadata, Ownership};
 pub use records::MAX_RECORDED_ROWS_BYTES;
+pub use revocations::StoredRevocations;
 pub use shard::{Pending, Shard};
 pub use staging::StagedPages;
 pub use state::{

@@ -110,6 +110,8 @@ pub enum DeviceCommand {
     Revoke { device: String },
     /// Accept the tokens of a revoked device again
     Restore { device: String },
+    /// List the revoked devices
+    ListRevoked,
 }
 
 pub fn run_volume_command(admin: &Admin, command: VolumeCommand) -> Result<Report> {
@@ -214,6 +216,11 @@ pub fn run_lease_command(admin: &Admin, command: LeaseCommand) -> Result<Report>
 
 pub fn run_device_command(admin: &Admin, command: DeviceCommand) -> Result<Report> {
     let (device, verb) = match &command {
+        DeviceCommand::ListRevoked => {
+            let devices = admin.list_revoked_devices()?;
+            let devices = devices.iter().map(|device| json!({ "device": device })).collect();
+            return Ok(Report::from_list("devices", devices, &["device"]));
+        }
         DeviceCommand::Revoke { device } => {
             admin.revoke_device(device).map(|()| (device, "revoked"))?
         }

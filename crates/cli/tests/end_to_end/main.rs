@@ -7,6 +7,7 @@ mod garbage_collection;
 
 mod cluster_commands;
 mod conformance;
+mod copied_nodes;
 mod deletion;
 mod documentation;
 mod import_export;
@@ -17,6 +18,7 @@ mod outbox_conversion;
 mod raw_pages;
 mod rebuild;
 mod restored_servers;
+mod revocations;
 mod s3;
 mod security;
 mod sql_commands;

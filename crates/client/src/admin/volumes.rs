@@ -211,6 +211,20 @@ impl Admin {
         self.manage_cluster(operation).map(drop)
     }
 
+    /// Lists the names of the revoked devices, in order.
+    pub fn list_revoked_devices(&self) -> Result<Vec<String>> {
+        let mut devices = Vec::new();
+        for frame in self.manage_cluster(ClusterOperation::ListRevokedDevices)? {
+            if let Frame::Admin(AdminReply::Json(json)) = frame {
+                let batch: Vec<String> = serde_json::from_str(&json).map_err(|cause| {
+                    lazypage_core::error!(Internal, "the list of devices is invalid: {cause}")
+                })?;
+                devices.extend(batch);
+            }
+        }
+        Ok(devices)
+    }
+
     /// Returns the nodes, shards, leaders, lag, hot volumes and storage, as JSON.
     pub fn get_cluster_status(&self) -> Result<String> {
         self.manage_cluster(ClusterOperation::Status).and_then(read_json)

@@ -87,6 +87,8 @@ pub enum ClusterOperation {
     Rebuild(RebuildOptions),
     /// Replies with any number of `DeletedVolumes`.
     ListDeletedVolumes,
+    /// Replies with any number of `Json`, each an array of device names.
+    ListRevokedDevices,
 }
 
 /// How a rebuild treats the objects of the lost cluster.

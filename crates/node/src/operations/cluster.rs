@@ -7,16 +7,21 @@ use lazypage_core::{
     Result, error,
     wire::{AdminReply, ClusterOperation, Frame, FrameDecoder, VolumeInfo},
 };
-use lazypage_placement::ShardHost;
-use lazypage_shard::{Ownership, Shard};
+use lazypage_placement::{Change, ShardHost};
+use lazypage_shard::Shard;
 use lazypage_transport::server::FrameSink;
 use serde_json::{Value, json};
+
+mod ownership;
+
+use ownership::{list_revoked_devices, run_ownership_monitor, store_revocation_state, take_over_storage};
 
 use super::Context;
 use crate::{node::Node, request::AuthorizedRequest, routing::route_request};
 
 const SHARDS_IN_FLIGHT: usize = 32;
 const VOLUMES_PER_FRAME: usize = 1000;
+const DEVICES_PER_FRAME: usize = 1000;
 /// A status report describes a shard that is slower than this as unavailable.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const HOT_VOLUME_COUNT: usize = 10;
@@ -33,10 +38,20 @@ pub async fn run_cluster_operation(
 ) -> Result<()> {
     match operation {
         ClusterOperation::ChangeTopology { transaction_id, json } => {
-            return node.topology.change_topology(*transaction_id, json).await;
+            node.topology.change_topology(*transaction_id, json).await?;
+            if let Ok(Change::RestoreDevice(device)) = serde_json::from_str(json) {
+                store_revocation_state(node, &device).await?;
+            }
+            return Ok(());
         }
         ClusterOperation::RevokeDevice { transaction_id, device } => {
             node.topology.revoke_device(*transaction_id, device).await?
+        }
+        ClusterOperation::ListRevokedDevices => {
+            for devices in list_revoked_devices(node).await?.chunks(DEVICES_PER_FRAME) {
+                send_json(sink, json!(devices)).await?;
+            }
+            return Ok(());
         }
         ClusterOperation::Status => {
             return send_json(sink, collect_status(node, request).await?).await;
@@ -54,25 +69,16 @@ pub async fn run_cluster_operation(
             sink.send_frame(&Frame::Admin(reply)).await?;
         }
     }
-    if let ClusterOperation::TakeOverStorage { force } = operation {
-        get_ownership(node).take_over_storage(*force).await?;
+    match operation {
+        ClusterOperation::TakeOverStorage { force } => take_over_storage(node, *force).await,
+        ClusterOperation::RevokeDevice { device, .. } => store_revocation_state(node, device).await,
+        _ => Ok(()),
     }
-    Ok(())
-}
-
-fn get_ownership(node: &Node) -> &Ownership {
-    node.topology.local.config.ownership.as_ref().expect("a node's shards have an ownership")
 }
 
 /// Probes object storage, follows its owner and throttles compaction, until it is dropped.
 pub async fn run_storage_monitor(node: &Node) {
-    let mut topology = node.topology.directory.watch_topology();
-    let cluster_id = async move {
-        let cluster_id =
-            topology.wait_for(|it| it.cluster_id.is_some()).await.ok().and_then(|it| it.cluster_id);
-        cluster_id.expect("the directory outlives the node")
-    };
-    tokio::join!(get_ownership(node).run_monitor(cluster_id), throttle_compaction(node));
+    tokio::join!(run_ownership_monitor(node), throttle_compaction(node));
 }
 
 async fn throttle_compaction(node: &Node) {
@@ -128,10 +134,12 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
         }
         ClusterOperation::TakeOverStorage { .. } => shard.check_takeover().await,
         ClusterOperation::Rebuild(options) => {
+            // No volume is adopted before its leader knows the revoked devices.
+            ownership::get_ownership(node).get_revocations().load_devices().await?;
             send_json(sink, json!(shard.rebuild_from_object_storage(*options).await?)).await
         }
         ClusterOperation::Status => send_json(sink, describe_shard(context)).await,
-        ClusterOperation::ChangeTopology { .. } => Ok(()),
+        ClusterOperation::ChangeTopology { .. } | ClusterOperation::ListRevokedDevices => Ok(()),
     }
 }
 

@@ -22,6 +22,7 @@ impl Shard {
                 break generation.current;
             }
         };
+        while self.finish_step("start", self.confirm_storage_writer().await).await.is_none() {}
         let mut tracker = ChangeTracker::default();
         let periods = StaggeredPeriods::new(self.id, Instant::now(), config.checkpoint_interval);
         let (mut previous_time, mut previous_bytes) = (Instant::now(), 0);
@@ -58,6 +59,7 @@ impl Shard {
         let _checkpoint_guard = self.background.checkpoint_lock.lock().await;
         let term = self.get_serving_term()?;
         let generation = self.ensure_generation(term).await?;
+        self.confirm_storage_writer().await?;
         self.flush_tails(u64::MAX).await?;
         let watermark = self.names.get_watermark(generation.current, term);
         self.propose_in_term(term, Operation::AdvanceWatermark(watermark)).await?;

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::Result;
 use lazypage_layers::ObjectId;
 use object_store::{ObjectMeta, ObjectStore, path::Path};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Shard,
@@ -56,19 +56,21 @@ impl CheckpointSummary {
 impl Shard {
     pub(super) async fn run_sweep_loop(&self) {
         let mut committed = self.background.committed_checkpoint.subscribe();
-        if self.lock_state().header.generation.is_some() {
-            // Claims the objects of release 0.1.0 before the first checkpoint. Each sweep repeats it.
-            _ = self.confirm_storage_owner().await;
-        }
+        let count_errors = || self.background.counters.lock().background_error_count;
+        let (start_time, start_error_count) = (Instant::now(), count_errors());
         let mut previous_error_count = None;
         while committed.changed().await.is_ok() {
+            if start_time.elapsed() >= LATE_PUT_DELAY {
+                // This sweep sees the late puts of earlier leaders.
+                previous_error_count.get_or_insert(start_error_count);
+            }
             let Some(checkpoint) = committed.borrow_and_update().clone() else { continue };
             if self.finish_step("sweep", self.sweep_objects(&checkpoint).await).await.is_none() {
                 committed.mark_changed();
             }
             // Listings are the cost of a sweep, so frequent checkpoints share one.
             sleep(self.config.idle_delay).await;
-            let error_count = Some(self.background.counters.lock().background_error_count);
+            let error_count = Some(count_errors());
             if previous_error_count != error_count {
                 // An idle shard writes no further checkpoint, so this sweep is repeated.
                 let delay = LATE_PUT_DELAY.saturating_sub(self.config.idle_delay);

@@ -1,9 +1,9 @@
 //! Two clusters on one object storage.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{ErrorKind::*, wire::RebuildOptions};
-use lazypage_shard::ShardConfig;
+use lazypage_shard::{Ownership, ShardConfig};
 use object_store::ObjectStoreExt;
 
 use crate::support::*;
@@ -52,7 +52,8 @@ async fn a_drill_on_the_storage_of_a_running_cluster_changes_nothing() {
     let shard = owner.restart_all_nodes().await;
     model.commit_pages(&shard, 50, [0]).await;
     model.verify_snapshot(&shard, 2).await.unwrap();
-    assert_eq!(owner.store.list_objects("owners").await.len(), 1);
+    let count_objects = async |prefix| owner.store.list_objects(prefix).await.len();
+    assert_eq!(count_objects("owners").await - count_objects("owners/starts").await, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,4 +100,42 @@ async fn storage_without_an_owner_record_is_adopted_only_by_its_own_cluster() {
     model.commit_pages(&shard, 4, [0]).await;
     shard.collect_garbage_now(model.id).await.unwrap();
     model.verify_snapshot(&shard, 2).await.unwrap();
+}
+
+/// Starts one node of a copy of `owner`'s disks, without shards.
+fn start_copied_node(owner: &TestShard) -> Ownership {
+    let copy = Ownership::new(Arc::new(owner.store.clone()), owner.config.shard_count);
+    let (monitored, metadata) = (copy.clone(), owner.metadata.create_copy());
+    tokio::spawn(async move { monitored.run_monitor(metadata).await });
+    copy
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_is_refused_while_restarted_nodes_are_accepted_and_markers_expire() {
+    let (mut owner, mut model, _) = start_owner_and_newcomer().await;
+    for node_id in [1, 2, 3, 1] {
+        assert_error(start_copied_node(&owner).acquire_revocations().await, Unavailable);
+        owner.restart_node(node_id).await;
+        sleep_seconds(10).await;
+        let shard = owner.wait_for_any_leader().await;
+        model.commit_pages(&shard, 50, [0]).await;
+        shard.collect_garbage_now(model.id).await.unwrap();
+    }
+    sleep_seconds(70).await;
+    assert_eq!(owner.store.list_objects("owners/starts").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_did_not_answer_a_copy_deletes_nothing_afterwards() {
+    let (owner, mut model, _) = start_owner_and_newcomer().await;
+    owner.ownerships.values().for_each(|(_, monitor)| monitor.abort());
+    start_copied_node(&owner).acquire_revocations().await.unwrap();
+
+    let (shard, layers) = (owner.wait_for_leader().await, owner.store.list_objects("layers").await);
+    model.commit_pages(&shard, 50, 0..50).await;
+    sleep_seconds(2).await;
+    assert_error(shard.collect_garbage_now(model.id).await, Unavailable);
+    assert_error(shard.read_barrier().await, Unavailable);
+    let remaining_layers = owner.store.list_objects("layers").await;
+    assert!(layers.iter().all(|layer| remaining_layers.contains(layer)));
 }

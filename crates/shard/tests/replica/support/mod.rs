@@ -2,13 +2,13 @@
 
 mod model;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
 
 use lazypage_consensus::{GroupOptions, HostConfig, NodeId, testing::TestCluster};
 use lazypage_core::{ErrorKind, Result, wire::RebuildOptions};
 use lazypage_layers::{CacheOptions, LayerStore};
 pub use lazypage_shard::testing::FaultyStore;
-use lazypage_shard::{ClusterId, Ownership, RebuildReport, Shard, ShardConfig};
+use lazypage_shard::{ClusterId, ClusterMetadata, Ownership, RebuildReport, Shard, ShardConfig};
 pub use model::*;
 use tokio::{task::AbortHandle, time::sleep};
 
@@ -28,13 +28,42 @@ pub fn assert_error<T>(result: Result<T>, expected: ErrorKind) {
     assert_eq!(result.map(drop).map_err(|error| error.kind), Err(expected));
 }
 
+/// Stands in for the metadata group.
+pub struct TestMetadata {
+    cluster_id: ClusterId,
+    ids: parking_lot::Mutex<BTreeSet<u64>>,
+}
+
+impl TestMetadata {
+    /// Returns the metadata of a copy of the cluster's disks.
+    pub fn create_copy(&self) -> Arc<Self> {
+        Arc::new(Self { cluster_id: self.cluster_id, ids: self.ids.lock().clone().into() })
+    }
+}
+
+#[async_trait::async_trait]
+impl ClusterMetadata for TestMetadata {
+    async fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    async fn commit_id(&self, id: u64) -> Result<()> {
+        self.ids.lock().insert(id);
+        Ok(())
+    }
+
+    fn contains_id(&self, id: u64) -> bool {
+        self.ids.lock().contains(&id)
+    }
+}
+
 pub struct TestShard {
     pub cluster: TestCluster,
     pub store: FaultyStore,
     /// The settings of nodes that start from now on.
     pub config: ShardConfig,
     pub replicas: BTreeMap<NodeId, Shard>,
-    cluster_id: ClusterId,
+    pub metadata: Arc<TestMetadata>,
     /// Each running node's view of the storage's owner, and its monitor.
     pub ownerships: BTreeMap<NodeId, (Ownership, AbortHandle)>,
 }
@@ -47,8 +76,9 @@ impl TestShard {
     pub async fn start_on_store(config: ShardConfig, store: FaultyStore, seed: u64) -> Self {
         let cluster = TestCluster::start_with_config(3, HostConfig::default(), seed).await;
         let (replicas, ownerships) = Default::default();
+        let metadata = Arc::new(TestMetadata { cluster_id: rand::random(), ids: Default::default() });
         let mut shard =
-            Self { cluster, store, config, replicas, ownerships, cluster_id: rand::random() };
+            Self { cluster, store, config, replicas, ownerships, metadata };
         let node_ids = shard.cluster.list_node_ids();
         for &node_id in &node_ids {
             shard
@@ -72,9 +102,9 @@ impl TestShard {
         let options = GroupOptions { seed_nodes: self.cluster.list_node_ids() };
         let host = self.cluster.get_host(node_id);
         let ownership = Ownership::new(store.clone(), self.config.shard_count);
-        let (monitored, cluster_id) = (ownership.clone(), self.cluster_id);
+        let (monitored, metadata) = (ownership.clone(), self.metadata.clone());
         let monitor =
-            tokio::spawn(async move { monitored.run_monitor(async { cluster_id }).await });
+            tokio::spawn(async move { monitored.run_monitor(metadata).await });
         self.ownerships.insert(node_id, (ownership.clone(), monitor.abort_handle()));
         let config = ShardConfig { ownership: Some(ownership), ..self.config.clone() };
         let replica = Shard::open(&host, SHARD_ID, options, store, layer_store, config);

@@ -10,7 +10,9 @@
 //!
 //! A running owner answers each *challenge* object, so that a takeover of it needs `force`.
 
-use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
+mod starts;
+
+use std::{collections::BTreeSet, fmt, sync::{Arc, OnceLock}, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -19,12 +21,14 @@ use lazypage_layers::{ObjectId, create_object};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+pub use starts::ClusterMetadata;
 use tokio::{
     sync::SetOnce,
     time::{sleep, timeout},
 };
 
 use crate::{
+    StoredRevocations,
     checkpoint::{CheckpointId, convert_storage_error},
     faults::FaultTracker,
     format::{append_value, decode_value, split_version},
@@ -83,6 +87,13 @@ struct Shared {
     store: Arc<dyn ObjectStore>,
     shard_count: u32,
     cluster_id: SetOnce<ClusterId>,
+    metadata: SetOnce<Arc<dyn ClusterMetadata>>,
+    /// The result of this process's first read of the owner.
+    first_owner: OnceLock<Option<OwnerRecord>>,
+    start: Mutex<starts::StartState>,
+    /// Lets the shards of a node share one confirmation of its start.
+    start_lock: tokio::sync::Mutex<()>,
+    revocations: StoredRevocations,
     /// The highest-numbered record that this node has read.
     owner: Mutex<Option<OwnerRecord>>,
     /// Lets the shards of a node share one claim.
@@ -100,9 +111,14 @@ impl Ownership {
     /// Creates the view. Its claims wait until [`Self::run_monitor`] runs.
     pub fn new(store: Arc<dyn ObjectStore>, shard_count: u32) -> Self {
         Self(Arc::new(Shared {
+            revocations: StoredRevocations::new(store.clone()),
             store,
             shard_count,
             cluster_id: SetOnce::new(),
+            metadata: SetOnce::new(),
+            first_owner: OnceLock::new(),
+            start: Mutex::default(),
+            start_lock: Default::default(),
             owner: Mutex::default(),
             claim_lock: Default::default(),
             probe: Mutex::default(),
@@ -110,16 +126,24 @@ impl Ownership {
     }
 
     /// Probes object storage, follows its owner and answers challenges, until it is dropped.
-    pub async fn run_monitor(&self, cluster_id: impl Future<Output = ClusterId>) {
+    pub async fn run_monitor(&self, metadata: Arc<dyn ClusterMetadata>) {
+        _ = self.0.metadata.set(metadata.clone());
         let follow_owner = async {
-            _ = self.0.cluster_id.set(cluster_id.await);
+            _ = self.0.cluster_id.set(metadata.get_cluster_id().await);
             loop {
                 // `lazypage store` cannot list for a while after one store has died.
                 _ = timeout(POLL_TIMEOUT, self.answer_challenges()).await;
                 sleep(POLL_INTERVAL).await;
             }
         };
-        tokio::join!(follow_owner, self.run_probe_loop());
+        // A node that leads no shard must be accepted too, so that it answers start requests.
+        let confirm_start = async {
+            while self.confirm_start().await.is_err() && self.check_copy_fence().is_ok() {
+                let has_read_owner = self.0.first_owner.get().is_some();
+                sleep(if has_read_owner { POLL_INTERVAL } else { STARTUP_POLL_INTERVAL }).await;
+            }
+        };
+        tokio::join!(follow_owner, confirm_start, self.run_probe_loop());
     }
 
     async fn run_probe_loop(&self) {
@@ -165,13 +189,40 @@ impl Ownership {
     /// has a generation may call it: storage without an owner was then written by this cluster
     /// under release 0.1.0, and is claimed.
     pub(crate) async fn confirm_owner(&self) -> Result<()> {
-        self.read_or_claim_owner(true).await.map(drop)
+        self.confirm_writer().await?;
+        let (owner, paths) = self.read_owner().await?;
+        let owner = owner.ok_or_else(create_foreign_error)?;
+        self.check_owner(owner).await?;
+        self.review_starts(owner, &paths).await
+    }
+
+    /// Returns once this process may store checkpoints. After the first success it makes no
+    /// request. The condition of [`Self::confirm_owner`] applies.
+    pub(crate) async fn confirm_writer(&self) -> Result<()> {
+        if self.0.owner.lock().is_none() {
+            self.read_or_claim_owner(true).await?;
+        }
+        self.confirm_start().await
+    }
+
+    /// Returns the revocations in object storage for a change. Fails unless the storage is this
+    /// cluster's own.
+    pub async fn acquire_revocations(&self) -> Result<&StoredRevocations> {
+        self.acquire_generation().await?;
+        self.confirm_start().await?;
+        Ok(&self.0.revocations)
+    }
+
+    /// Returns the revocations in object storage for reading.
+    pub fn get_revocations(&self) -> &StoredRevocations {
+        &self.0.revocations
     }
 
     /// Reads the owner now, and returns it with the paths under `owners/`.
     async fn read_owner(&self) -> Result<(Option<OwnerRecord>, BTreeSet<Path>)> {
         let paths = self.list_paths("owners").await?;
         let Some(number) = paths.iter().filter_map(parse_record_number).max() else {
+            self.0.first_owner.get_or_init(|| None);
             return Ok((None, paths));
         };
         let object = self.0.store.get(&get_record_path(number)).await;
@@ -179,6 +230,7 @@ impl Ownership {
         let bytes = bytes.map_err(convert_storage_error)?;
         let owner: OwnerRecord =
             decode_value(FORMAT_NAME, split_version(FORMAT_NAME, RECORD_VERSION, &bytes)?.1)?;
+        self.0.first_owner.get_or_init(|| Some(owner));
         let mut known_owner = self.0.owner.lock();
         if known_owner.is_none_or(|known| known.number <= owner.number) {
             *known_owner = Some(owner);
@@ -208,13 +260,18 @@ impl Ownership {
     }
 
     async fn answer_challenges(&self) -> Result<()> {
+        let is_accepted = self.is_accepted();
         let (Some(owner), paths) = self.read_owner().await? else { return Ok(()) };
         self.check_owner(owner).await?;
+        self.check_copy_fence()?;
         for challenge in paths.iter().filter(|it| it.as_ref().starts_with("owners/challenges/")) {
             let answer = get_answer_path(challenge);
             if !paths.contains(&answer) {
                 self.create_marker(&answer).await?;
             }
+        }
+        if is_accepted {
+            self.review_starts(owner, &paths).await?;
         }
         Ok(())
     }

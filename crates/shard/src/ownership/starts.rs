@@ -1,0 +1,231 @@
+//! Tells a cluster from a copy of its nodes' disks, which has the same cluster id.
+//!
+//! Each node process commits a random *start id* to its cluster's metadata. A start id that is
+//! absent from a node's current metadata therefore belongs to another copy. A process stores no
+//! checkpoint, and so deletes no object, until it has created its `accepted` marker:
+//!
+//! 1. It notes the existing `accepted` markers, its predecessors, and creates `requested`.
+//! 2. Each accepted process answers with `approved` if it knows the start id, and else `refused`.
+//! 3. It creates `accepted` after an approval, or after [`CHALLENGE_TIMEOUT`] without an answer.
+//!    After a refusal it is fenced.
+//!
+//! Invariant: a process is fenced once it lists an `accepted` marker that is neither a predecessor
+//! nor in its metadata, and each sweep lists the markers. So at most one copy deletes objects,
+//! whatever the timing. The answers only ensure that this is the copy that was running first.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use lazypage_core::{Error, Result, bail, error};
+use object_store::{ObjectStoreExt, path::Path};
+use tokio::time::{Instant, sleep};
+
+use super::{CHALLENGE_TIMEOUT, ClusterId, OwnerRecord, Ownership};
+
+const MARKER_PREFIX: &str = "owners/starts/";
+const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Requests and answers are deleted once they have been listed for this long.
+const MARKER_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The replicated metadata of the node's cluster.
+#[async_trait]
+pub trait ClusterMetadata: Send + Sync {
+    /// Waits until the cluster has an id, and returns it.
+    async fn get_cluster_id(&self) -> ClusterId;
+    /// Commits `id`. Afterwards, [`Self::contains_id`] reflects every earlier commit.
+    async fn commit_id(&self, id: u64) -> Result<()>;
+    /// Returns whether this node knows that `id` was committed recently.
+    fn contains_id(&self, id: u64) -> bool;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Requested,
+    Approved,
+    Refused,
+    Accepted,
+}
+
+impl Stage {
+    const ALL: [Self; 4] = [Self::Requested, Self::Approved, Self::Refused, Self::Accepted];
+
+    fn get_name(self) -> &'static str {
+        ["requested", "approved", "refused", "accepted"][self as usize]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Marker {
+    generation: u32,
+    start_id: u64,
+    stage: Stage,
+}
+
+impl Marker {
+    fn to_path(self) -> Path {
+        let Self { generation, start_id, stage } = self;
+        format!("{MARKER_PREFIX}{generation:08x}-{start_id:016x}-{}", stage.get_name()).into()
+    }
+
+    fn parse_path(path: &Path) -> Option<Self> {
+        let mut parts = path.as_ref().strip_prefix(MARKER_PREFIX)?.split('-');
+        let generation = u32::from_str_radix(parts.next()?, 16).ok()?;
+        let start_id = u64::from_str_radix(parts.next()?, 16).ok()?;
+        let name = parts.next()?;
+        let stage = Stage::ALL.into_iter().find(|stage| stage.get_name() == name)?;
+        Some(Self { generation, start_id, stage })
+    }
+
+    fn with_stage(self, stage: Stage) -> Self {
+        Self { stage, ..self }
+    }
+}
+
+fn parse_markers(paths: &BTreeSet<Path>) -> BTreeSet<Marker> {
+    paths.iter().filter_map(Marker::parse_path).collect()
+}
+
+/// What a process knows of its own start and of those of others.
+#[derive(Debug, Default)]
+pub(super) struct StartState {
+    is_accepted: bool,
+    is_fenced: bool,
+    /// The predecessors, and the start ids that were found in the metadata.
+    harmless_ids: BTreeSet<u64>,
+    /// When each request and answer was first listed.
+    listing_times: BTreeMap<Marker, Instant>,
+}
+
+fn create_copy_error() -> Error {
+    error!(
+        Unavailable,
+        "another cluster that has a copy of this cluster's disks uses its object storage; stop \
+         this cluster"
+    )
+}
+
+impl Ownership {
+    /// Fails once this node knows that another copy of its cluster uses the object storage.
+    pub(crate) fn check_copy_fence(&self) -> Result<()> {
+        if self.0.start.lock().is_fenced { Err(create_copy_error()) } else { Ok(()) }
+    }
+
+    pub(super) fn is_accepted(&self) -> bool {
+        self.0.start.lock().is_accepted
+    }
+
+    fn fence_process(&self) -> Error {
+        let error = create_copy_error();
+        if !std::mem::replace(&mut self.0.start.lock().is_fenced, true) {
+            tracing::error!(%error);
+        }
+        error
+    }
+
+    /// Returns once this process may store checkpoints and delete objects, which can take
+    /// [`CHALLENGE_TIMEOUT`] after a restart of all nodes.
+    pub(crate) async fn confirm_start(&self) -> Result<()> {
+        let _start_guard = self.0.start_lock.lock().await;
+        self.check_copy_fence()?;
+        if self.is_accepted() {
+            return Ok(());
+        }
+        let (owner, paths) = self.read_owner().await?;
+        let owner = owner.ok_or_else(super::create_foreign_error)?;
+        let generation = self.check_owner(owner).await?;
+        let mut predecessors = parse_markers(&paths);
+        predecessors.retain(|marker| marker.stage == Stage::Accepted);
+        let request = Marker { generation, start_id: rand::random(), stage: Stage::Requested };
+        self.0.metadata.wait().await.commit_id(request.start_id).await?;
+        // No copy can have used an owner record that is younger than this process.
+        if self.0.first_owner.get() == Some(&Some(owner)) {
+            self.request_approval(request).await?;
+        }
+        self.create_marker(&request.with_stage(Stage::Accepted).to_path()).await?;
+        {
+            let mut start = self.0.start.lock();
+            start.harmless_ids.extend(predecessors.iter().map(|marker| marker.start_id));
+            start.harmless_ids.insert(request.start_id);
+            start.is_accepted = true;
+        }
+        // The new marker fences every process that those markers fenced.
+        self.delete_markers(predecessors).await;
+        Ok(())
+    }
+
+    /// Succeeds if a running process approves `request`, or if none answers.
+    async fn request_approval(&self, request: Marker) -> Result<()> {
+        self.create_marker(&request.to_path()).await?;
+        let deadline = Instant::now() + CHALLENGE_TIMEOUT;
+        loop {
+            sleep(ANSWER_POLL_INTERVAL).await;
+            let is_last_listing = Instant::now() >= deadline;
+            let markers = parse_markers(&self.list_paths("owners").await?);
+            if markers.contains(&request.with_stage(Stage::Refused)) {
+                return Err(self.fence_process());
+            }
+            if !markers.contains(&request) {
+                bail!(Unavailable, "the start request {} has expired", request.to_path());
+            }
+            if is_last_listing || markers.contains(&request.with_stage(Stage::Approved)) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// On an accepted process, answers the requests among `paths`, which were listed after the
+    /// acceptance. Fails if they show that another copy has taken over.
+    pub(super) async fn review_starts(
+        &self,
+        owner: OwnerRecord,
+        paths: &BTreeSet<Path>,
+    ) -> Result<()> {
+        let markers = parse_markers(paths);
+        let is_unanswered = |request: &Marker| {
+            Stage::ALL[1..].iter().all(|&stage| !markers.contains(&request.with_stage(stage)))
+        };
+        let current = markers.iter().filter(|marker| marker.generation == owner.generation);
+        for marker in current.clone().filter(|marker| marker.stage == Stage::Accepted) {
+            let is_harmless = self.0.start.lock().harmless_ids.contains(&marker.start_id);
+            if !is_harmless && !self.is_own_start(marker.start_id).await? {
+                return Err(self.fence_process());
+            }
+            self.0.start.lock().harmless_ids.insert(marker.start_id);
+        }
+        for request in current.filter(|it| it.stage == Stage::Requested && is_unanswered(it)) {
+            let is_own = self.is_own_start(request.start_id).await?;
+            let stage = if is_own { Stage::Approved } else { Stage::Refused };
+            self.create_marker(&request.with_stage(stage).to_path()).await?;
+        }
+        self.delete_markers(self.select_expired_markers(&markers)).await;
+        Ok(())
+    }
+
+    async fn is_own_start(&self, start_id: u64) -> Result<bool> {
+        let metadata = self.0.metadata.wait().await;
+        if !metadata.contains_id(start_id) {
+            metadata.commit_id(rand::random()).await?;
+        }
+        Ok(metadata.contains_id(start_id))
+    }
+
+    /// The result has a request before its answer, so that a refusal outlives its request.
+    fn select_expired_markers(&self, markers: &BTreeSet<Marker>) -> BTreeSet<Marker> {
+        let (now, times) = (Instant::now(), &mut self.0.start.lock().listing_times);
+        times.retain(|marker, _| markers.contains(marker));
+        let temporary = markers.iter().copied().filter(|marker| marker.stage != Stage::Accepted);
+        temporary.filter(|&it| now - *times.entry(it).or_insert(now) >= MARKER_LIFETIME).collect()
+    }
+
+    /// Stops at the first failure. A later call deletes the remaining markers.
+    async fn delete_markers(&self, markers: BTreeSet<Marker>) {
+        for marker in markers {
+            if self.0.store.delete(&marker.to_path()).await.is_err() {
+                return;
+            }
+        }
+    }
+}
