@@ -115,6 +115,8 @@ pub(crate) enum Operation {
     Deduplicated(TransactionId, VolumeId, VolumeOperation),
     /// Names the pages that followers should keep in their caches. It changes no state.
     ReportHotPages(HotPages),
+    /// As `Volume` for a `TakeLease`, but refused if the lease holds another snapshot.
+    ReplayableLease(VolumeId, VolumeOperation),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

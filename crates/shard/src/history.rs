@@ -10,7 +10,7 @@ use lazypage_core::{
 };
 
 use crate::{
-    Pending, Shard, SnapshotView,
+    LeaseRequest, Pending, Shard, SnapshotView,
     command::{Operation, VolumeOperation},
     shard::convert_to_millis,
 };
@@ -45,12 +45,26 @@ impl Shard {
         released: Vec<LeaseId>,
         slot_owner: Option<u64>,
     ) -> Pending<(SnapshotView, Option<u32>)> {
+        let request = LeaseRequest { device, lease_id, released, slot_owner, is_replayable: false };
+        self.request_lease(volume_id, request)
+    }
+
+    /// Like [`Self::take_lease`], and returns the rowid slot of the request's `slot_owner`.
+    pub fn request_lease(
+        &self,
+        volume_id: VolumeId,
+        request: LeaseRequest<'_>,
+    ) -> Pending<(SnapshotView, Option<u32>)> {
+        let LeaseRequest { device, lease_id, released, slot_owner, is_replayable } = request;
         let duration_ms = convert_to_millis(self.config.lease_duration);
         let proposal = check_released(&released).map(|()| {
             let device = device.to_owned();
             let operation =
                 VolumeOperation::TakeLease { lease_id, device, duration_ms, released, slot_owner };
-            self.propose_operation(Operation::Volume(volume_id, operation))
+            self.propose_operation(match is_replayable {
+                true => Operation::ReplayableLease(volume_id, operation),
+                false => Operation::Volume(volume_id, operation),
+            })
         });
         let shard = self.clone();
         Box::pin(async move {

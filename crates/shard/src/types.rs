@@ -180,3 +180,19 @@ pub struct RebuiltVolume {
     /// The recovered head.
     pub lsn: Lsn,
 }
+
+/// The arguments of [`crate::Shard::request_lease`].
+#[derive(Clone, Debug, Default)]
+pub struct LeaseRequest<'a> {
+    /// The device name of the token.
+    pub device: &'a str,
+    /// The id under which the head is held.
+    pub lease_id: lazypage_core::LeaseId,
+    /// Leases that the same command releases.
+    pub released: Vec<lazypage_core::LeaseId>,
+    /// It keeps its rowid slot for as long as it repeats the request within the lease duration.
+    pub slot_owner: Option<u64>,
+    /// Anyone may repeat the request. It has no effect, and fails with `Unavailable`, if `lease_id`
+    /// already holds another snapshot.
+    pub is_replayable: bool,
+}

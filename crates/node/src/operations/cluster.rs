@@ -14,7 +14,9 @@ use serde_json::{Value, json};
 
 mod ownership;
 
-use ownership::{list_revoked_devices, run_ownership_monitor, store_revocation_state, take_over_storage};
+use ownership::{
+    list_revoked_devices, run_ownership_monitor, store_revocation_state, take_over_storage,
+};
 
 use super::Context;
 use crate::{node::Node, request::AuthorizedRequest, routing::route_request};

@@ -12,7 +12,12 @@
 
 mod starts;
 
-use std::{collections::BTreeSet, fmt, sync::{Arc, OnceLock}, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fmt,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};

@@ -235,6 +235,13 @@ impl ShardState {
             Operation::Volume(id, operation) => {
                 return self.apply_to_volume(id, operation).map(Some);
             }
+            Operation::ReplayableLease(id, operation) => {
+                if let VolumeOperation::TakeLease { lease_id, .. } = operation {
+                    let volume = self.get_volume(id)?;
+                    volume.retention.check_no_other_hold(lease_id, volume.head.snapshot.id.lsn)?;
+                }
+                return self.apply_to_volume(id, operation).map(Some);
+            }
             Operation::Deduplicated(transaction_id, id, operation) => {
                 self.apply_once(transaction_id, |state| {
                     state.apply_to_volume(id, operation).map(drop)

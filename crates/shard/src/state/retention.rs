@@ -175,6 +175,15 @@ impl Retention {
         Ok(())
     }
 
+    /// Fails with `Unavailable` if `lease_id` holds a snapshot other than `lsn`.
+    pub fn check_no_other_hold(&self, lease_id: LeaseId, lsn: Lsn) -> Result<()> {
+        let mut holds = self.leases.range((lease_id, 0)..=(lease_id, Lsn::MAX));
+        if let Some(((_, held_lsn), _)) = holds.find(|((_, held_lsn), _)| *held_lsn != lsn) {
+            bail!(Unavailable, "the replayable lease {lease_id} already holds LSN {held_lsn}");
+        }
+        Ok(())
+    }
+
     /// Removes every hold of `lease_id`.
     pub fn release_lease(&mut self, lease_id: LeaseId) {
         let holds = self.leases.range((lease_id, 0)..=(lease_id, Lsn::MAX));

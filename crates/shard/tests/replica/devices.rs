@@ -56,3 +56,24 @@ async fn a_slot_is_not_given_twice_after_a_restart_or_a_rebuild_that_loses_it() 
         4
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replayed_lease_holds_no_second_snapshot() {
+    let cluster = TestShard::start(Default::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    let request = lazypage_shard::LeaseRequest {
+        device: "tablet",
+        lease_id: 7,
+        is_replayable: true,
+        ..Default::default()
+    };
+    for _ in 0..2 {
+        shard.request_lease(model.id, request.clone()).await.unwrap();
+    }
+    model.commit_pages(&shard, 1, [0]).await;
+    let replay = shard.request_lease(model.id, request).await;
+    assert_error(replay, lazypage_core::ErrorKind::Unavailable);
+    let leases = shard.list_leases(model.id).await.unwrap();
+    assert_eq!(leases.iter().map(|lease| lease.lsn).collect::<Vec<_>>(), [0]);
+}

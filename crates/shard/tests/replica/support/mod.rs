@@ -2,7 +2,11 @@
 
 mod model;
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use lazypage_consensus::{GroupOptions, HostConfig, NodeId, testing::TestCluster};
 use lazypage_core::{ErrorKind, Result, wire::RebuildOptions};
@@ -76,9 +80,9 @@ impl TestShard {
     pub async fn start_on_store(config: ShardConfig, store: FaultyStore, seed: u64) -> Self {
         let cluster = TestCluster::start_with_config(3, HostConfig::default(), seed).await;
         let (replicas, ownerships) = Default::default();
-        let metadata = Arc::new(TestMetadata { cluster_id: rand::random(), ids: Default::default() });
-        let mut shard =
-            Self { cluster, store, config, replicas, ownerships, metadata };
+        let metadata =
+            Arc::new(TestMetadata { cluster_id: rand::random(), ids: Default::default() });
+        let mut shard = Self { cluster, store, config, replicas, ownerships, metadata };
         let node_ids = shard.cluster.list_node_ids();
         for &node_id in &node_ids {
             shard
@@ -103,8 +107,7 @@ impl TestShard {
         let host = self.cluster.get_host(node_id);
         let ownership = Ownership::new(store.clone(), self.config.shard_count);
         let (monitored, metadata) = (ownership.clone(), self.metadata.clone());
-        let monitor =
-            tokio::spawn(async move { monitored.run_monitor(metadata).await });
+        let monitor = tokio::spawn(async move { monitored.run_monitor(metadata).await });
         self.ownerships.insert(node_id, (ownership.clone(), monitor.abort_handle()));
         let config = ShardConfig { ownership: Some(ownership), ..self.config.clone() };
         let replica = Shard::open(&host, SHARD_ID, options, store, layer_store, config);
