@@ -8,7 +8,7 @@ import os
 import random
 import time
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING, ClassVar, Literal
+from typing import TYPE_CHECKING, ClassVar, Literal, cast
 
 from database import Parameters, Row, Transaction
 
@@ -56,7 +56,7 @@ class LazypageClient(Client):
     def __init__(self, directory: str, variant: str, settings: Mapping[str, str]) -> None:
         import lazypage
 
-        self.mode: Literal["strict", "script"] = "strict" if variant == "strict" else "script"
+        self.mode = cast(Literal["strict", "checked", "script"], variant)
         self.read_token: str | None = None
         client = lazypage.Client(settings["config"], timeout=120)
         self.replica = client.open_replica("field", directory)

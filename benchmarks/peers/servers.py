@@ -127,7 +127,7 @@ class Service(abc.ABC):
 
 class LazypageService(Service):
     system = "lazypage"
-    wake_variants: ClassVar = ["script", "strict"]
+    wake_variants: ClassVar = ["checked", "script", "strict"]
     hot_variant = history_variant = "script"
 
     def publish_database(self) -> None:

@@ -106,7 +106,7 @@ def draw_bar(axes: Axes, label: str, values: Sequence[float], text: str) -> None
 
 
 def draw_wake_case(axes: Axes, rows: list[Row]) -> None:
-    """Draws both modes of lazypage, and each peer's variant with the lowest median."""
+    """Draws each mode of lazypage, and each peer's variant with the lowest median."""
     times_by_label = defaultdict(list)
     for system_rows in group_rows(rows, "system").values():
         for variant_rows in group_rows(system_rows, "variant").values():
