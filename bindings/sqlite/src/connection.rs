@@ -1,19 +1,26 @@
 //! The settings of the application's connection, for the functions that run SQL apart from it.
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 use std::time::Duration;
 
-use lazypage_client::{ConnectionSettings, Script};
+use lazypage_client::{ConnectionSettings, Script, UnknownCounters};
 use lazypage_core::{
     Result, bail,
-    script::{Counters, Setting, tokens::tokenize},
+    script::{Counters, Setting, parse_pragma_boolean},
 };
+use parking_lot::Mutex;
 
 use crate::HOST;
 
 const SQLITE_ROW: c_int = 100;
 const SQLITE_DBCONFIG_ENABLE_FKEY: c_int = 1002;
+/// The options of `sqlite3_db_config` that a script always runs with.
+const REQUIRED_OPTIONS: [(c_int, &str); 2] =
+    [(1003, "SQLITE_DBCONFIG_ENABLE_TRIGGER"), (1015, "SQLITE_DBCONFIG_ENABLE_VIEW")];
+/// The default before SQLite 3.45, which is the lower one.
+const DEFAULT_MAX_PAGE_COUNT: i64 = 1_073_741_823;
 
 /// Finds a temporary object that could change what a statement on the volume does.
 const TEMPORARY_OBJECTS_SQL: &str = "
@@ -26,12 +33,69 @@ pub struct ConnectionState {
     /// The `sqlite3` whose main database the volume is. Null for an attached database.
     pub db: AtomicPtr<c_void>,
     /// SQLite's default is off, and lazypage's is on.
-    pub has_set_foreign_keys: AtomicBool,
+    has_set_foreign_keys: AtomicBool,
+    /// The pragmas that are set to a value which a script cannot run with.
+    unsupported_pragmas: Mutex<BTreeSet<String>>,
     /// The URI parameter.
     pub user_version: Option<i32>,
 }
 
+/// Returns whether a script behaves as if the pragma `name` had `value`. Returns `None` if the
+/// assignment changes nothing, if it travels with a script, or if it cannot change a result.
+fn is_script_value(name: &str, value: &str) -> Option<bool> {
+    match name {
+        "max_page_count" => match value.parse::<i64>() {
+            Ok(..=0) => None,
+            count => Some(count.is_ok_and(|count| count >= DEFAULT_MAX_PAGE_COUNT)),
+        },
+        "secure_delete" if value.eq_ignore_ascii_case("fast") => Some(false),
+        "secure_delete" | "count_changes" | "full_column_names" => {
+            Some(!parse_pragma_boolean(value))
+        }
+        "short_column_names" => Some(parse_pragma_boolean(value)),
+        _ => None,
+    }
+}
+
 impl ConnectionState {
+    /// Creates the state of a connection with the URI parameter `user_version`.
+    pub fn new(user_version: Option<i32>) -> Self {
+        Self { user_version, ..Self::default() }
+    }
+
+    /// Notes that the connection sets the pragma `name` to `value`.
+    pub fn observe_pragma(&self, name: &str, value: &str) {
+        let name = name.to_ascii_lowercase();
+        self.has_set_foreign_keys.fetch_or(name == "foreign_keys", Ordering::Relaxed);
+        match is_script_value(&name, value) {
+            Some(true) => _ = self.unsupported_pragmas.lock().remove(&name),
+            Some(false) => _ = self.unsupported_pragmas.lock().insert(name),
+            None => {}
+        }
+    }
+
+    /// Fails if the connection has a setting that a script would ignore.
+    ///
+    /// # Safety
+    /// As for [`Self::read_settings`].
+    pub unsafe fn check_unsupported_settings(&self, is_write: bool) -> Result<()> {
+        let pragmas = self.unsupported_pragmas.lock();
+        if let Some(name) = pragmas.iter().find(|name| is_write || name.ends_with("column_names")) {
+            bail!(
+                SqlError,
+                "the script would ignore PRAGMA {name} of this connection; set it back to its \
+                 default, or use plain SQL"
+            );
+        }
+        for (option, name) in REQUIRED_OPTIONS {
+            // SAFETY: guaranteed by the caller.
+            if !unsafe { self.is_option_enabled(option) } {
+                bail!(SqlError, "the script would ignore that {name} is off on this connection");
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the connection's settings that can change the result of a statement.
     ///
     /// # Safety
@@ -80,14 +144,19 @@ impl ConnectionState {
     /// # Safety
     /// Called from a file method of this connection's volume.
     pub unsafe fn enforces_foreign_keys(&self) -> bool {
-        let (db, mut is_enforced) = (self.db.load(Ordering::Relaxed), c_int::from(true));
+        // SAFETY: guaranteed by the caller.
+        unsafe { self.is_option_enabled(SQLITE_DBCONFIG_ENABLE_FKEY) }
+    }
+
+    /// # Safety
+    /// Called from a SQL function or a file method of this connection.
+    unsafe fn is_option_enabled(&self, option: c_int) -> bool {
+        let (db, mut is_enabled) = (self.db.load(Ordering::Relaxed), c_int::from(true));
         if !db.is_null() {
             // SAFETY: `db` is open, and the value -1 changes nothing.
-            unsafe {
-                (HOST.wait().db_config)(db, SQLITE_DBCONFIG_ENABLE_FKEY, -1, &raw mut is_enforced)
-            };
+            unsafe { (HOST.wait().db_config)(db, option, -1, &raw mut is_enabled) };
         }
-        is_enforced != 0
+        is_enabled != 0
     }
 
     /// # Safety
@@ -117,38 +186,16 @@ impl ConnectionState {
     }
 }
 
-/// Returns whether a statement of `script` has the keyword INSERT or REPLACE.
-pub fn may_insert(script: &Script) -> bool {
-    script.statements.iter().any(|statement| has_keyword(&statement.sql, &["INSERT", "REPLACE"]))
+/// Returns whether a statement of `script` is an INSERT.
+pub fn has_insert(script: &Script) -> bool {
+    let mut counters = UnknownCounters::default();
+    counters.handle_script(script);
+    counters.is_rowid_unknown
 }
 
-fn has_keyword(sql: &str, keywords: &[&str]) -> bool {
-    tokenize(sql).any(|token| keywords.iter().any(|keyword| token.is_keyword(keyword)))
-}
-
-/// Fails if `script` reads a counter before it has set it, and `settings` lack that counter.
-/// They never have `changes()`, because a script cannot update it on the connection.
-pub fn check_counter_use(script: &Script, settings: &ConnectionSettings) -> Result<()> {
-    let (mut has_rowid, mut has_changes) = (settings.get_counters().last_insert_rowid != 0, false);
-    for sql in script.statements.iter().map(|statement| &statement.sql) {
-        let counters = [
-            ("last_insert_rowid", has_rowid),
-            ("changes", has_changes),
-            ("total_changes", has_changes),
-        ];
-        for (name, _) in counters.into_iter().filter(|(_, is_known)| !is_known) {
-            let tokens: Vec<_> = tokenize(sql).collect();
-            let mut calls = tokens.windows(3).filter(|it| it[1].text == "(" && it[2].text == ")");
-            // In a trigger, a view or a default value, the function runs later.
-            if calls.any(|call| call[0].is_keyword(name)) && !tokens[0].is_keyword("CREATE") {
-                bail!(
-                    Unsupported,
-                    "{name}() has no value here; put the earlier write in this script"
-                );
-            }
-        }
-        has_rowid |= has_keyword(sql, &["INSERT", "REPLACE"]);
-        has_changes |= has_keyword(sql, &["INSERT", "REPLACE", "UPDATE", "DELETE"]);
-    }
-    Ok(())
+/// Returns the counters that `settings` lack. They never have `changes()` and `total_changes()`,
+/// because a script cannot update those on the connection.
+pub fn find_unknown_counters(settings: &ConnectionSettings) -> UnknownCounters {
+    let is_rowid_unknown = settings.get_counters().last_insert_rowid == 0;
+    UnknownCounters { is_rowid_unknown, is_change_count_unknown: true, is_total_unknown: true }
 }

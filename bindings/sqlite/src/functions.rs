@@ -11,7 +11,7 @@ use lazypage_vfs::with_environment;
 use serde_json::{Value as Json, json};
 
 use crate::HOST;
-use crate::connection::{check_counter_use, may_insert};
+use crate::connection::{find_unknown_counters, has_insert};
 use crate::host::Host;
 use crate::registry::{SharedReplica, find_open_file, parse_boolean, set_connection};
 
@@ -69,6 +69,14 @@ impl Call {
         Ok(shared.replica.with_settings(unsafe { connection.read_settings() }?))
     }
 
+    /// Fails if `script` depends on state of the calling connection that `replica` lacks.
+    fn check_script(&self, replica: &Replica, script: &Script, is_write: bool) -> Result<()> {
+        let connection = find_open_file(self.name_address)?.1;
+        // SAFETY: SQLite is inside a function of this connection.
+        unsafe { connection.check_unsupported_settings(is_write) }?;
+        find_unknown_counters(replica.get_settings()).check_script(script)
+    }
+
     /// Runs `write` once no other connection has a write transaction open.
     fn run_locked(&self, write: impl FnOnce(&Replica) -> Result<Json>) -> Result<Json> {
         let (shared, connection) = find_open_file(self.name_address)?;
@@ -88,11 +96,11 @@ impl Call {
         let (script, options) = (self.parse_script_argument()?, self.parse_write_options()?);
         let connection = find_open_file(self.name_address)?.1;
         self.run_locked(|replica| {
-            check_counter_use(&script, replica.get_settings())?;
+            self.check_script(replica, &script, true)?;
             let result = write(replica, &script, &options);
             // A write that timed out stays queued, so its insert may yet commit.
             let may_commit = result.as_ref().err().is_none_or(|error| error.kind.is_transient());
-            if may_commit && may_insert(&script) {
+            if may_commit && has_insert(&script) {
                 let rowid = result.as_ref().map_or(0, |result| result.rows.last_insert_rowid);
                 // SAFETY: SQLite is inside a function of this connection.
                 unsafe { connection.set_last_insert_rowid(rowid) };
@@ -145,7 +153,7 @@ fn queue_script(call: &Call) -> Result<Json> {
 
 fn query_script(call: &Call) -> Result<Json> {
     let (replica, script) = (call.configure_replica()?, call.parse_script_argument()?);
-    check_counter_use(&script, replica.get_settings())?;
+    call.check_script(&replica, &script, false)?;
     Ok(json::convert_query_result(&replica.query_script(&script, Default::default())?))
 }
 

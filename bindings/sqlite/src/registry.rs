@@ -81,7 +81,7 @@ impl Registration {
             }
         };
         let name_address = request.get_name_address();
-        let connection = Arc::new(ConnectionState { user_version, ..ConnectionState::default() });
+        let connection = Arc::new(ConnectionState::new(user_version));
         open_files.insert(name_address, (shared.clone(), connection.clone()));
         Ok(Self { name_address, connection, shared: Some(shared) })
     }

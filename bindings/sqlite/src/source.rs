@@ -244,10 +244,8 @@ impl PageSource for ReplicaSource {
         self.write_guard = None;
     }
 
-    fn observe_pragma(&mut self, name: &str) {
-        if name.eq_ignore_ascii_case("foreign_keys") {
-            self.registration.connection.has_set_foreign_keys.store(true, Ordering::Relaxed);
-        }
+    fn observe_pragma(&mut self, name: &str, value: &str) {
+        self.registration.connection.observe_pragma(name, value);
     }
 
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {

@@ -58,6 +58,23 @@ class ScriptTest(unittest.TestCase):
             CREATE TEMP TRIGGER guard BEFORE DELETE ON child BEGIN SELECT raise(FAIL, 'no'); END""")
         self.assert_refused("temporary", "submit", "DELETE FROM child")
 
+    def test_pragma_that_a_script_would_ignore_refuses_it_until_it_is_reset(self) -> None:
+        sql = "INSERT INTO child VALUES (1)"
+        for name, value, default in [
+            ("max_page_count", 10, 2**32 - 2),
+            ("main.Secure_Delete", "FAST", 0),
+            ("count_changes", "ON", "OFF"),
+            ("short_column_names", 0, 1),
+        ]:
+            self.connection.execute(f"PRAGMA {name} = {value}")
+            for function in ["submit", "queue"]:
+                self.assert_refused(name.lower().removeprefix("main."), function, sql)
+            self.connection.execute(f"PRAGMA {name} = {default}")
+            call_function(self.connection, "submit", sql)
+        self.connection.execute("PRAGMA max_page_count = 10")
+        result = call_function(self.connection, "query", "SELECT count(*) FROM child")
+        self.assertEqual(result["rows"], [[6]])
+
     def test_old_application_is_stopped(self) -> None:
         run_lazypage("volume", "require-user-version", self.volume.name, 5)
         self.connection = self.volume.connect("old", "&user_version=4")

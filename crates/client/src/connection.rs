@@ -10,7 +10,7 @@ mod execution;
 mod read_set;
 mod syntax;
 
-use counters::UnknownCounters;
+pub use counters::UnknownCounters;
 use lazypage_core::{
     Result, bail, error,
     script::{Counters, Rows, Script, Statement},

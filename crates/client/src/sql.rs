@@ -10,9 +10,11 @@ mod settings;
 mod transaction;
 mod write;
 
+pub use crate::connection::UnknownCounters;
 pub use lazypage_core::script::Counters;
 use lazypage_core::script::{Script, Statement, Value};
 pub use lazypage_script::{Aggregate, Collation, UserFunction};
+pub(crate) use pragma::{DEFER_FOREIGN_KEYS, Pragma};
 pub use read::{QueryResult, ReadOptions};
 pub(crate) use session::ConnectionPool;
 pub use settings::ConnectionSettings;

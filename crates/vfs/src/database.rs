@@ -41,6 +41,9 @@ pub struct Database<S: PageSource + ?Sized> {
     known_pages: PageSet,
     write_state: WriteState,
     announces_page_size: bool,
+    /// Selects the pragmas whose values the owner keeps. SQLite fails to read them, since its own
+    /// values are not the application's.
+    pub is_owner_pragma: Box<dyn Fn(&str) -> bool + Send>,
     pub partial: PartialState,
     pub source: S,
 }
@@ -57,6 +60,7 @@ impl<S: PageSource> Database<S> {
             known_pages: PageSet::default(),
             write_state: WriteState::Idle,
             announces_page_size: true,
+            is_owner_pragma: Box::new(|_| false),
             partial: PartialState::default(),
             source,
         }

@@ -10,7 +10,7 @@ use lazypage_core::{Error, ErrorKind, Result, error};
 
 use crate::ffi::{self, File, IoMethods};
 use crate::partial::control_partial_writes;
-use crate::pragma::intercept_pragma;
+use crate::pragma::{create_owner_pragma_error, intercept_pragma};
 use crate::spill::TemporaryFile;
 use crate::{Database, DatabaseHandle, PageSource, SqliteFunctions, with_environment};
 
@@ -214,13 +214,19 @@ unsafe fn answer_pragma(
     database: &mut Database<dyn PageSource>,
     functions: &SqliteFunctions,
 ) -> c_int {
-    if arguments[2].is_null() {
-        return ffi::NOTFOUND;
-    }
-    // SAFETY: both are NUL-terminated strings.
-    let [name, value] = [1, 2].map(|i| unsafe { CStr::from_ptr(arguments[i]) }.to_string_lossy());
-    database.source.observe_pragma(&name);
-    let (code, text) = match intercept_pragma(&name, &value, database.get_page_size()) {
+    // SAFETY: each is null or a NUL-terminated string.
+    let [name, value] = [arguments[1], arguments[2]]
+        .map(|text| (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy()));
+    let name = name.unwrap_or_default();
+    let answer = match value {
+        Some(value) => {
+            database.source.observe_pragma(&name, &value);
+            intercept_pragma(&name, &value, database.get_page_size())
+        }
+        None if (database.is_owner_pragma)(&name) => Err(create_owner_pragma_error(&name)),
+        None => Ok(None),
+    };
+    let (code, text) = match answer {
         Ok(None) => return ffi::NOTFOUND,
         Ok(Some(result)) => (ffi::OK, result.to_owned()),
         Err(error) => (ffi::ERROR, error.message),

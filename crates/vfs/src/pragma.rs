@@ -10,6 +10,10 @@ pub fn create_page_size_error(page_size: usize) -> Error {
     )
 }
 
+pub fn create_owner_pragma_error(name: &str) -> Error {
+    error!(SqlError, "the value of PRAGMA {name} is not available to this statement")
+}
+
 /// Returns the pragma's result, or `None` to let SQLite run it.
 pub fn intercept_pragma(name: &str, value: &str, page_size: usize) -> Result<Option<&'static str>> {
     let value = value.to_ascii_lowercase();

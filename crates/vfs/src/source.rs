@@ -41,7 +41,7 @@ pub trait PageSource: Send {
     fn end_write(&mut self) {}
 
     /// Called before SQLite compiles a pragma `name` that has a value.
-    fn observe_pragma(&mut self, _name: &str) {}
+    fn observe_pragma(&mut self, _name: &str, _value: &str) {}
 
     /// Commits `pages` on the snapshot, and returns the version of the result, which `read_page`
     /// serves from then on. `lazypage-script` never calls this: it returns the pages instead.

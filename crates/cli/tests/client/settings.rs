@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use lazypage_client::{
-    Aggregate, ConnectionSettings, ErrorKind, Result, UserFunction, Value, WriteMode,
+    Aggregate, Connection, ConnectionOptions, ConnectionSettings, ErrorKind, Parameters, Result,
+    UserFunction, Value, WriteMode,
 };
 
 use crate::support::*;
@@ -34,6 +35,8 @@ fn pragmas_are_read_back_as_in_plain_sqlite() {
         ("busy_timeout", "= 250"),
         ("journal_mode", "= TRUNCATE"),
         ("query_only", "= true"),
+        ("automatic_index", "== 0"),
+        ("analysis_limit", "= 400"),
     ] {
         for sql in [format!("PRAGMA {name} {assignment}"), format!("PRAGMA {name}")] {
             let mut statement = plain.prepare(&sql).unwrap();
@@ -69,6 +72,63 @@ fn pragmas_apply_to_their_handle_alone_in_every_mode() {
         device.execute(sql, &[(id + 1).into()], &options).unwrap();
     }
     assert_eq!(volume.read_verified("SELECT group_concat(parent_id) FROM child"), "1,3,5".into());
+}
+
+#[test]
+fn every_form_that_sets_a_pragma_in_plain_sqlite_applies_or_fails() {
+    let volume = Volume::create(FAMILY_SQL);
+    let device = volume.create_device();
+    for (name, value) in [("foreign_keys", 0), ("query_only", 1), ("defer_foreign_keys", 1)] {
+        for sql in [
+            format!("EXPLAIN PRAGMA {name} = {value}"),
+            format!("explain query plan PRAGMA main.{name}({value})"),
+            format!("PRAGMA temp.{name} = {value}"),
+            format!("PRAGMA {name} == {value}"),
+            format!("PRAGMA {name} = {value}.0"),
+        ] {
+            for (mode, has_written) in MODES.into_iter().zip([false, true, false]) {
+                let write_options = create_options(mode);
+                let options = ConnectionOptions { write_options, ..Default::default() };
+                let mut connection = Connection::new(device.replica.clone(), options);
+                if has_written {
+                    connection.execute_batch("BEGIN; DELETE FROM child").unwrap();
+                }
+                match connection.execute_batch(&sql) {
+                    Err(error) => assert_eq!(error.kind, ErrorKind::SqlError, "{sql}"),
+                    Ok(()) => {
+                        let query = format!("PRAGMA {name}");
+                        let result = connection.execute(&query, Parameters::default()).unwrap();
+                        assert_eq!(result.rows.rows, [[Value::Integer(value)]], "{sql}");
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn pragma_that_the_client_keeps_is_never_read_with_another_value() {
+    let volume = Volume::create(&format!(
+        "{FAMILY_SQL} CREATE VIEW tuning AS SELECT * FROM pragma_cache_size"
+    ));
+    let pragmas = ["PRAGMA cache_size = 123", "PRAGMA journal_mode = PERSIST"];
+    let device = volume.create_device().with_settings(create_settings(&pragmas));
+    for (sql, expected) in [
+        ("PRAGMA cache_size", Value::from(123)),
+        ("PRAGMA journal_mode", "persist".into()),
+        ("SELECT 1; PRAGMA automatic_index = 0; PRAGMA automatic_index", 0.into()),
+    ] {
+        assert_eq!(device.query(sql, &[]).unwrap().rows.rows, [[expected]], "{sql}");
+    }
+    let mut reading = device.begin_read(Default::default()).unwrap();
+    assert_eq!(reading.query("PRAGMA cache_size", &[]).unwrap().rows, [[Value::from(123)]]);
+    for source in ["pragma_cache_size", "pragma_cache_spill()", "pragma_journal_mode", "tuning"] {
+        let query = format!("SELECT * FROM {source}");
+        assert_eq!(device.query(&query, &[]).unwrap_err().kind, ErrorKind::SqlError, "{source}");
+        let sql = format!("INSERT INTO parent (name) {query}");
+        let error = device.execute(&sql, &[], &create_options(WriteMode::Strict)).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::SqlError, "{source}");
+    }
 }
 
 struct Product(i64);

@@ -7,13 +7,15 @@ use lazypage_core::{
 };
 use lazypage_script::{Verb, find_verb};
 
-use super::syntax::StatementKind;
-
-#[derive(Default)]
-pub(super) struct UnknownCounters {
+/// The counters of a connection that have no value.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UnknownCounters {
+    /// For `last_insert_rowid()`.
     pub is_rowid_unknown: bool,
-    is_change_count_unknown: bool,
-    is_total_unknown: bool,
+    /// For `changes()`.
+    pub is_change_count_unknown: bool,
+    /// For `total_changes()`.
+    pub is_total_unknown: bool,
 }
 
 impl UnknownCounters {
@@ -27,27 +29,41 @@ impl UnknownCounters {
         }
     }
 
-    /// Notes a statement that sets counters for the later ones of its transaction.
-    pub fn handle_statement(&mut self, kind: &StatementKind) {
-        self.is_rowid_unknown &= *kind != StatementKind::Insert;
-        self.is_change_count_unknown &= *kind == StatementKind::OtherWrite;
+    /// Notes the statement `sql`, which sets counters for the later ones of its transaction.
+    pub(super) fn handle_statement(&mut self, sql: &str) {
+        let verb = find_verb(sql);
+        self.is_rowid_unknown &= verb != Verb::Insert;
+        self.is_change_count_unknown &= !matches!(verb, Verb::Insert | Verb::UpdateOrDelete);
+    }
+
+    /// Fails if `script` reads an unknown counter before one of its statements has set it.
+    pub fn check_script(mut self, script: &Script) -> Result<()> {
+        for statement in &script.statements {
+            self.check_statement(&statement.sql)?;
+            self.handle_statement(&statement.sql);
+        }
+        Ok(())
     }
 
     /// Fails if `sql` calls the function of an unknown counter.
-    pub fn check_statement(&self, sql: &str) -> Result<()> {
+    pub(super) fn check_statement(&self, sql: &str) -> Result<()> {
+        // In a trigger, a view or a default value, the function runs later.
+        let mut words = tokenize(sql).take_while(|token| token.text != "(");
+        let is_definition = words.next().is_some_and(|token| token.is_keyword("CREATE"))
+            && !(words.any(|it| it.is_keyword("TABLE")) && words.any(|it| it.is_keyword("AS")));
         let functions = [
             ("last_insert_rowid", self.is_rowid_unknown),
             ("changes", self.is_change_count_unknown),
             ("total_changes", self.is_total_unknown),
         ];
-        for (name, _) in functions.into_iter().filter(|(_, is_unknown)| *is_unknown) {
+        for (name, _) in functions.into_iter().filter(|it| it.1 && !is_definition) {
             let mut tokens = tokenize(sql);
             while tokens.any(|token| token.is_keyword(name)) {
                 if ["(", ")"].iter().all(|text| tokens.next().is_some_and(|it| it.text == *text)) {
                     bail!(
                         Unsupported,
-                        "{name}() is not known, because an earlier write did not run on the device; \
-                         put both statements in one transaction"
+                        "{name}() has no value, because the earlier write ran apart from this \
+                         statement; put both in one transaction"
                     );
                 }
             }

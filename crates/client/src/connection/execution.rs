@@ -6,7 +6,7 @@ use lazypage_core::{
 };
 
 use super::{Connection, Phase, StatementResult, syntax::StatementKind};
-use crate::ReadOptions;
+use crate::{ReadOptions, sql::DEFER_FOREIGN_KEYS};
 
 const DEFERRAL_QUERY: &str = "PRAGMA defer_foreign_keys";
 const FOREIGN_KEYS_QUERY: &str = "PRAGMA foreign_keys";
@@ -18,7 +18,7 @@ impl Connection {
         has_argument: bool,
         statement: Statement,
     ) -> Result<StatementResult> {
-        if name == "defer_foreign_keys" && !self.has_written() {
+        if name == DEFER_FOREIGN_KEYS && !self.has_written() {
             let earlier = self.transaction.deferral_pragma.iter().cloned();
             let script =
                 build_script(earlier.chain([statement.clone(), Statement::new(DEFERRAL_QUERY)]));
@@ -29,7 +29,7 @@ impl Connection {
             self.transaction.deferral_pragma = Some(statement);
             return Ok(StatementResult::default());
         }
-        if name == "defer_foreign_keys" && has_argument {
+        if name == DEFER_FOREIGN_KEYS && has_argument {
             return self.forward_statement(statement).map(Into::into);
         }
         let mut settings = self.replica.get_settings().clone();
@@ -101,6 +101,8 @@ impl Connection {
         statement: Statement,
     ) -> Result<StatementResult> {
         let is_autocommit = self.is_autocommit();
+        let mut unknown_counters = self.unknown_counters;
+        unknown_counters.handle_statement(&statement.sql);
         if is_autocommit && self.is_buffered() {
             return self.run_single_write(kind, statement);
         }
@@ -127,7 +129,7 @@ impl Connection {
         let changes_rows = *kind != StatementKind::OtherWrite;
         self.transaction.has_changed_rows |= changes_rows;
         result.is_insert = *kind == StatementKind::Insert;
-        self.unknown_counters.handle_statement(kind);
+        self.unknown_counters = unknown_counters;
         if let Phase::Writing(writing) = &mut self.transaction.phase {
             result.changed_row_count = changes_rows.then(|| writing.get_changed_row_count());
             result.last_insert_rowid = result.is_insert.then(|| writing.get_last_insert_rowid());

@@ -12,6 +12,8 @@ use lazypage_core::{
 };
 use lazypage_script::{Verb, find_verb, may_write};
 
+use crate::sql::Pragma;
+
 /// SQLite's default `SQLITE_MAX_VARIABLE_NUMBER`.
 const MAX_PARAMETER_COUNT: usize = 32_766;
 
@@ -42,6 +44,7 @@ pub(super) enum StatementKind {
 
 /// Classifies `sql`. Transaction control never reaches SQLite, so its syntax is checked here.
 pub(super) fn classify_statement(sql: &str) -> Result<StatementKind> {
+    let pragma = Pragma::parse(sql)?;
     let mut parser = Parser(sql);
     let kind = if parser.accept_keyword("BEGIN") {
         let is_immediate = !parser.accept_keyword("DEFERRED")
@@ -64,15 +67,11 @@ pub(super) fn classify_statement(sql: &str) -> Result<StatementKind> {
     } else if parser.accept_keyword("RELEASE") {
         parser.accept_keyword("SAVEPOINT");
         StatementKind::Release(parser.parse_name()?)
-    } else if parser.accept_keyword("PRAGMA") {
-        let mut name = parser.parse_name()?;
-        if parser.accept_keyword(".") {
-            name = parser.parse_name()?;
-        }
+    } else if let Some(Pragma { name, argument }) = pragma {
         return Ok(match may_write(sql) {
             true if name == "auto_vacuum" => StatementKind::SetAutoVacuum,
             true => StatementKind::OtherWrite,
-            false => StatementKind::Pragma { name, has_argument: parser.peek_token().is_some() },
+            false => StatementKind::Pragma { name, has_argument: argument.is_some() },
         });
     } else {
         return Ok(match find_verb(sql) {
@@ -215,7 +214,7 @@ mod tests {
 
     #[test]
     fn transaction_control_is_parsed_as_in_sqlite() {
-        use StatementKind::*;
+        use StatementKind::{Pragma, *};
         for (sql, expected) in [
             ("begin /* a */ deferred transaction", Some(Begin { is_immediate: false })),
             ("BEGIN EXCLUSIVE TRANSACTION name", Some(Begin { is_immediate: true })),

@@ -255,6 +255,7 @@ impl Replica {
             return self.open_session(view, may_fetch);
         }
         let mut session = Session::open(&self.engine, view, may_fetch)?;
+        session.hide_pragmas(&self.settings);
         session.allow_partial_writes();
         Ok(session)
     }

@@ -1,39 +1,57 @@
 //! Parses pragmas, and lists those that belong to a connection and not to the database.
 
 use lazypage_core::{
-    Result, error,
-    script::{Value, tokens::tokenize},
+    Result, bail, error,
+    script::{Setting, Value, is_tuning_pragma, tokens::tokenize},
 };
 
 /// A pragma statement. Both parts are in lowercase, without quotes.
 #[derive(Debug, PartialEq)]
-pub(super) struct Pragma {
+pub(crate) struct Pragma {
     pub name: String,
     pub argument: Option<String>,
 }
 
 impl Pragma {
     /// Returns `None` unless `sql` is one pragma of the main database.
-    pub fn parse(sql: &str) -> Option<Self> {
-        let mut tokens = tokenize(sql);
-        tokens.next().filter(|token| token.is_keyword("PRAGMA"))?;
-        let tokens: Vec<&str> = tokens.map(|token| token.text).collect();
-        let unquote = |text: &str| text.trim_matches(['"', '\'', '`', '[', ']']).to_lowercase();
-        let mut tokens = tokens.strip_suffix(&[";"]).unwrap_or(&tokens);
-        if let [schema, ".", rest @ ..] = tokens
-            && unquote(schema) == "main"
-        {
-            tokens = rest;
-        }
-        let (name, argument) = match tokens {
-            [name] => (name, None),
-            [name, "=", argument @ ..] | [name, "(", argument @ .., ")"] => match argument {
-                [_] | ["-" | "+", _] => (name, Some(unquote(&argument.concat()))),
-                _ => return None,
-            },
-            _ => return None,
+    ///
+    /// Fails for any other statement with which SQLite would set a pragma of the connection, such as
+    /// an EXPLAIN. That would last only as long as the call.
+    pub fn parse(sql: &str) -> Result<Option<Self>> {
+        let is_prefix = |text: &&str| {
+            ["EXPLAIN", "QUERY", "PLAN"].iter().any(|keyword| keyword.eq_ignore_ascii_case(text))
         };
-        Some(Self { name: unquote(name), argument })
+        let mut tokens =
+            tokenize(sql).map(|token| token.text).skip_while(|it| *it == ";").peekable();
+        let is_explain = std::iter::from_fn(|| tokens.next_if(is_prefix)).count() > 0;
+        if !tokens.next().is_some_and(|text| text.eq_ignore_ascii_case("PRAGMA")) {
+            return Ok(None);
+        }
+        let tokens: Vec<&str> = tokens.collect();
+        let unquote = |text: &str| text.trim_matches(['"', '\'', '`', '[', ']']).to_lowercase();
+        let (is_main, name, rest) = match tokens.strip_suffix(&[";"]).unwrap_or(&tokens) {
+            [schema, ".", name, rest @ ..] => (unquote(schema) == "main", unquote(name), rest),
+            [name, rest @ ..] => (true, unquote(name), rest),
+            [] => return Ok(None),
+        };
+        let argument = match rest {
+            ["=", "=", value @ ..] | ["=", value @ ..] | ["(", value @ .., ")"]
+                if matches!(value, [_] | ["-" | "+", _]) =>
+            {
+                Some(unquote(&value.concat()))
+            }
+            _ => None,
+        };
+        if is_main && !is_explain && (rest.is_empty() || argument.is_some()) {
+            return Ok(Some(Self { name, argument }));
+        }
+        let is_connection_state = Setting::from_pragma(&name).is_some()
+            || is_client_pragma(&name)
+            || name == DEFER_FOREIGN_KEYS;
+        if is_connection_state && !rest.is_empty() {
+            bail!(SqlError, "this form cannot set a pragma; use PRAGMA {name} = VALUE");
+        }
+        Ok(None)
     }
 }
 
@@ -94,13 +112,22 @@ const fn define(name: &'static str, domain: Domain, default: i64, is_echoed: boo
 }
 
 pub(super) const QUERY_ONLY: &str = "query_only";
+pub(crate) const DEFER_FOREIGN_KEYS: &str = "defer_foreign_keys";
+
+/// Returns whether SQLite never receives the application's value of the pragma `name`.
+pub(super) fn is_client_pragma(name: &str) -> bool {
+    is_tuning_pragma(name) || CLIENT_PRAGMAS.iter().any(|it| it.name.eq_ignore_ascii_case(name))
+}
 
 /// Except for `query_only`, these tune files and locks that a replica does not have. No value
 /// changes a result, and a queued write is durable with each of them.
 pub(super) const CLIENT_PRAGMAS: &[ClientPragma] = &[
     define(QUERY_ONLY, Domain::Boolean, 0, false),
+    define("analysis_limit", Domain::Integer, 0, true),
+    define("automatic_index", Domain::Boolean, 1, false),
     define("busy_timeout", Domain::Integer, 0, true),
     define("cache_size", Domain::Integer, -2000, false),
+    define("cell_size_check", Domain::Boolean, 0, false),
     define("checkpoint_fullfsync", Domain::Boolean, 0, false),
     define("fullfsync", Domain::Boolean, 0, false),
     define(

@@ -13,6 +13,7 @@ use lazypage_script::{
 };
 use parking_lot::Mutex;
 
+use super::ConnectionSettings;
 use crate::{
     Replica,
     engine::Engine,
@@ -142,6 +143,7 @@ impl Session {
                 connection
             }
         };
+        connection.hide_pragmas(|_| false);
         let has_unknown_pages = view.progress.is_partial;
         *connection.get_partial_state() = PartialState { has_unknown_pages, ..Default::default() };
         connection.get_source_mut().reader = Some(PageReader::new(engine.clone(), view, may_fetch));
@@ -152,6 +154,11 @@ impl Session {
     pub fn add_definitions(&mut self, definitions: &UserDefinitions) -> Result<()> {
         self.is_reusable = false;
         self.get_connection().install_definitions(definitions)
+    }
+
+    /// Makes a statement fail if it would read a pragma with another value than that of `settings`.
+    pub fn hide_pragmas(&mut self, settings: &ConnectionSettings) {
+        self.get_connection().hide_pragmas(settings.select_changed_pragmas());
     }
 
     pub fn get_connection(&mut self) -> &mut Connection<Source> {
@@ -271,6 +278,9 @@ impl Replica {
     /// Opens a session that has the functions and collations of this handle.
     pub(super) fn open_session(&self, view: View, may_fetch: bool) -> Result<Session> {
         let definitions = self.settings.definitions.as_ref();
-        Session::open_with_definitions(&self.engine, view, may_fetch, definitions)
+        let mut session =
+            Session::open_with_definitions(&self.engine, view, may_fetch, definitions)?;
+        session.hide_pragmas(&self.settings);
+        Ok(session)
     }
 }

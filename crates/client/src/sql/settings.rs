@@ -7,12 +7,12 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use lazypage_core::{
     Access, Result, bail,
-    script::{Counters, Rows, Script, Setting, Settings, Statement},
+    script::{Counters, Rows, Script, Setting, Settings, Statement, Value},
 };
 use lazypage_replica::WriteMode;
 use lazypage_script::{Collation, UserDefinitions, UserFunction};
 
-use super::pragma::{CLIENT_PRAGMAS, Domain, Pragma, QUERY_ONLY};
+use super::pragma::{CLIENT_PRAGMAS, Domain, Pragma, QUERY_ONLY, is_client_pragma};
 use crate::Replica;
 
 /// Pragmas, functions and collations, as one SQLite connection would hold them. It is cheap to
@@ -33,7 +33,13 @@ impl ConnectionSettings {
     /// Sets or reads a pragma of the connection, and returns the rows that SQLite would.
     /// Returns `None` if `sql` is any other statement.
     pub fn run_pragma(&mut self, sql: &str) -> Result<Option<Rows>> {
-        Pragma::parse(sql).map_or(Ok(None), |pragma| self.apply_pragma(pragma))
+        Pragma::parse(sql)?.map_or(Ok(None), |pragma| self.apply_pragma(pragma))
+    }
+
+    /// Like [`Self::run_pragma`], for the pragmas that do not travel with a script.
+    pub(super) fn run_client_pragma(&mut self, sql: &str) -> Result<Option<Rows>> {
+        let pragma = Pragma::parse(sql)?.filter(|pragma| is_client_pragma(&pragma.name));
+        pragma.map_or(Ok(None), |pragma| self.apply_pragma(pragma))
     }
 
     pub(super) fn apply_pragma(&mut self, pragma: Pragma) -> Result<Option<Rows>> {
@@ -54,7 +60,8 @@ impl ConnectionSettings {
         };
         let mut rows = Rows::default();
         if is_echoed || pragma.argument.is_none() {
-            (rows.columns, rows.rows) = (vec![pragma.name], vec![vec![value]]);
+            let column = if pragma.name == "busy_timeout" { "timeout".into() } else { pragma.name };
+            (rows.columns, rows.rows) = (vec![column], vec![vec![value]]);
         }
         Ok(Some(rows))
     }
@@ -123,6 +130,29 @@ impl ConnectionSettings {
         }
     }
 
+    /// Returns whether a name is that of a client pragma whose value may not be SQLite's default.
+    pub(super) fn select_changed_pragmas(&self) -> impl Fn(&str) -> bool + Send + use<> {
+        let pragmas = self.pragmas.clone();
+        move |name| match CLIENT_PRAGMAS.iter().find(|it| it.name.eq_ignore_ascii_case(name)) {
+            Some(known) => pragmas.get(known.name).is_some_and(|value| *value != known.default),
+            None => is_client_pragma(name),
+        }
+    }
+
+    /// Replaces each statement of `script` that returns the value of a client pragma by a SELECT.
+    fn substitute_pragma_values(&mut self, script: &mut Cow<'_, Script>) -> Result<()> {
+        for index in 0..script.statements.len() {
+            let rows = self.run_client_pragma(&script.statements[index].sql)?.unwrap_or_default();
+            if let (Some(column), Some(row)) = (rows.columns.first(), rows.rows.first()) {
+                script.to_mut().statements[index].sql = match &row[0] {
+                    Value::Text(keyword) => format!("SELECT '{keyword}' AS {column}"),
+                    number => format!("SELECT {number} AS {column}"),
+                };
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if `PRAGMA query_only` is on.
     pub(super) fn check_writable(&self) -> Result<()> {
         if self.pragmas.get(QUERY_ONLY) == Some(&1) {
@@ -168,14 +198,15 @@ impl Replica {
         }
     }
 
-    /// Moves the pragmas that `script` begins with into the settings of a new handle.
+    /// Moves the pragmas that `script` begins with into the settings of a new handle, and puts the
+    /// values of the client's pragmas in place of the statements that read them.
     pub(super) fn extract_settings<'a>(
         &self,
         script: &'a Script,
     ) -> Result<(Self, Cow<'a, Script>)> {
         let (mut replica, mut pragma_count) = (self.clone(), 0);
         while let Some(statement) = script.statements.get(pragma_count)
-            && let Some(pragma) = Pragma::parse(&statement.sql).filter(|it| it.argument.is_some())
+            && let Some(pragma) = Pragma::parse(&statement.sql)?.filter(|it| it.argument.is_some())
             && replica.settings.apply_pragma(pragma)?.is_some()
         {
             pragma_count += 1;
@@ -191,6 +222,7 @@ impl Replica {
             }
             script.to_mut().statements.drain(..pragma_count);
         }
+        replica.settings.substitute_pragma_values(&mut script)?;
         Ok((replica, script))
     }
 }

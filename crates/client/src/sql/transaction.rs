@@ -77,7 +77,7 @@ impl OpenTransaction {
 }
 
 /// Queries that all see the same snapshot, whatever syncs and writes happen meanwhile.
-pub struct ReadTransaction(OpenTransaction);
+pub struct ReadTransaction(OpenTransaction, ConnectionSettings);
 
 /// Statements that commit together. Dropping it rolls them back.
 ///
@@ -100,7 +100,8 @@ impl Replica {
     pub fn begin_read(&self, options: ReadOptions) -> Result<ReadTransaction> {
         let session = self.open_read_session(options)?;
         let script = self.pin_script_environment(&Script::default());
-        OpenTransaction::begin(session, script, create_read_options()).map(ReadTransaction)
+        let open = OpenTransaction::begin(session, script, create_read_options())?;
+        Ok(ReadTransaction(open, self.settings.clone()))
     }
 
     /// Begins a write transaction in `strict` or `checked` mode.
@@ -143,7 +144,13 @@ impl ReadTransaction {
         statement: &Statement,
         named: &[(String, Value)],
     ) -> Result<Rows> {
-        Ok(self.0.run_statement(statement, named)?.rows)
+        match self.1.run_client_pragma(&statement.sql)? {
+            Some(rows) => {
+                self.0.session.hide_pragmas(&self.1);
+                Ok(rows)
+            }
+            None => Ok(self.0.run_statement(statement, named)?.rows),
+        }
     }
 
     /// Returns the snapshot and the queued writes that the transaction sees.
@@ -174,11 +181,12 @@ impl WriteTransaction {
         let settings = &mut self.replica.settings;
         self.changed_row_count = 0;
         // A pragma that can change a result is a statement of the script.
-        if let Some(pragma) = Pragma::parse(&statement.sql) {
+        if let Some(pragma) = Pragma::parse(&statement.sql)? {
             let is_in_script = Setting::from_pragma(&pragma.name).is_some();
             if is_in_script && pragma.argument.is_some() {
                 settings.clone().apply_pragma(pragma)?;
             } else if let Some(rows) = settings.apply_pragma(pragma)? {
+                self.open.session.hide_pragmas(settings);
                 return Ok(rows);
             }
         }
@@ -229,6 +237,7 @@ impl WriteTransaction {
             self.open.session.add_definitions(definitions)?;
         }
         settings.script_settings = self.replica.settings.script_settings;
+        self.open.session.hide_pragmas(&settings);
         self.replica.settings = settings;
         Ok(())
     }

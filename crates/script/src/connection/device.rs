@@ -25,6 +25,12 @@ impl<S: PageSource + 'static> Connection<S> {
         })
     }
 
+    /// Makes a statement fail if it reads a pragma whose name `is_owner_pragma` selects, also through
+    /// a table-valued function or a view.
+    pub fn hide_pragmas(&mut self, is_owner_pragma: impl Fn(&str) -> bool + Send + 'static) {
+        self.get_database().is_owner_pragma = Box::new(is_owner_pragma);
+    }
+
     /// Returns the settings and results of partial writes.
     pub fn get_partial_state(&mut self) -> &mut PartialState {
         &mut self.get_database().partial
