@@ -276,7 +276,7 @@ impl ReplicaState {
     /// Returns the error of `entry` if it is refused, and does not wait for another failed entry.
     fn find_conflict_error<'a>(&self, entry: &'a OutboxEntry) -> Option<&'a Error> {
         let EntryState::Refused { error, .. } = &entry.state else { return None };
-        let mut requirements = entry.requires.iter().filter_map(|&id| self.find_entry(id));
+        let mut requirements = self.iterate_requirements(entry);
         let is_waiting = entry.is_blocked() && requirements.any(|it| it.get_error().is_some());
         (!is_waiting).then_some(error)
     }

@@ -4,8 +4,11 @@
 //! the keys, from the cells and ids of a recording. Requirements are transitive, so a search stops
 //! at the first entry that depends on the rest.
 
+mod graph;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use graph::Requirements;
 use lazypage_core::script::{
     RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, tokens::tokenize,
     write_set::VOLUME_KEY,
@@ -44,7 +47,7 @@ fn compute_name_key(name: &str) -> u64 {
 }
 
 /// Returns a key for each word in the queries and subqueries of `script`. They name its tables.
-pub(crate) fn list_queried_names(script: &Script) -> Vec<u64> {
+fn list_queried_names(script: &Script) -> Vec<u64> {
     let token_queries = script.based_on.iter().flat_map(|token| &token.queries);
     let statements = token_queries.map(|query| &query.statement).chain(&script.statements);
     let queries =

@@ -42,8 +42,8 @@ pub(crate) struct Index {
     pub unrecorded: BTreeSet<u64>,
     /// The queued entries that have values to stage, foreground ones first.
     pub with_values: BTreeSet<(bool, u64)>,
-    /// The id of a required entry, and the sequence of one that requires it.
-    dependents: BTreeSet<(TransactionId, u64)>,
+    /// The sequences of a required entry, and of one that requires it.
+    dependents: BTreeSet<(u64, u64)>,
     pub dependencies: DependencyIndex,
     /// The sums of [`OutboxEntry::count_memory_bytes`] and of the extents in the file `outbox`.
     pub memory_bytes: u64,
@@ -97,7 +97,7 @@ impl Index {
 
     fn account_entry(&mut self, entry: &OutboxEntry, is_added: bool) {
         self.account_state(entry, is_added);
-        for &required in &entry.requires {
+        for required in entry.requirements.iterate_sequences() {
             set_membership(&mut self.dependents, (required, entry.sequence), is_added);
         }
         if is_added {
@@ -155,9 +155,13 @@ impl Entries {
         self.entries.get(self.index.sequences.get(&id)?)
     }
 
-    /// Returns the entries that name `id` as a requirement.
-    pub fn iterate_dependents(&self, id: TransactionId) -> impl Iterator<Item = &OutboxEntry> {
-        let dependents = self.index.dependents.range((id, 0)..=(id, u64::MAX));
+    pub fn find_by_sequence(&self, sequence: u64) -> Option<&OutboxEntry> {
+        self.entries.get(&sequence)
+    }
+
+    /// Returns the entries that name `sequence` as a requirement.
+    pub fn iterate_dependents(&self, sequence: u64) -> impl Iterator<Item = &OutboxEntry> {
+        let dependents = self.index.dependents.range((sequence, 0)..=(sequence, u64::MAX));
         dependents.map(|(_, sequence)| &self.entries[sequence])
     }
 
@@ -181,6 +185,19 @@ impl Entries {
         if let Some(entry) = sequence.and_then(|sequence| self.entries.remove(&sequence)) {
             self.index.account_entry(&entry, false);
             self.version = self.version.wrapping_add(entry.is_live().into());
+        }
+    }
+
+    /// Gives the entries with `sequences` the next ones, in order.
+    pub fn move_entries_to_end(&mut self, sequences: BTreeSet<u64>) {
+        let mut new_sequences = BTreeMap::new();
+        for sequence in sequences {
+            let Some(mut entry) = self.entries.get(&sequence).cloned() else { continue };
+            entry.sequence = self.get_next_sequence();
+            entry.requirements =
+                entry.requirements.renumber_sequences(entry.sequence, &new_sequences);
+            new_sequences.insert(sequence, entry.sequence);
+            self.insert_entry(entry);
         }
     }
 

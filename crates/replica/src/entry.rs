@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     PageWrite,
-    dependencies::Footprint,
+    dependencies::{Footprint, Requirements},
+    retry::VoidRowid,
     script_file::{Extent, StoredScript},
 };
 
@@ -63,9 +64,9 @@ pub struct UploadProgress {
 pub struct OutboxEntry {
     /// The id, and where the server starts to search for it.
     pub reference: WriteRef,
-    /// Ascending in the order of the outbox, from 1. It is assigned when the entry is queued.
+    /// Ascending in the order of the outbox, from 1. Each retry gets a new one.
     pub sequence: u64,
-    /// The same for every attempt.
+    /// The same for every attempt with the same SQL.
     pub digest: Digest,
     /// How it is sent.
     pub mode: WriteMode,
@@ -81,7 +82,7 @@ pub struct OutboxEntry {
     /// Whether later entries that do not depend on it may be sent first.
     pub is_background: bool,
     /// The earlier entries without which this one must not be applied.
-    pub requires: Vec<TransactionId>,
+    pub(crate) requirements: Requirements,
     /// Whether a request may have carried it.
     pub is_sent: bool,
     /// Its outcome so far.
@@ -93,9 +94,12 @@ pub struct OutboxEntry {
     /// Whether reads must treat it as a write that cannot run on the device. Either the snapshot may
     /// already include it, or release 0.1.0 has sent it and its commit may have other rowids.
     pub is_opaque: bool,
-    /// Whether it names a row that a discarded write inserted, or a provisional rowid of release
-    /// 0.1.0. Only force applies it.
-    pub(crate) names_void_rowid: bool,
+    /// Set if it names a row that a discarded write inserted, or a provisional rowid of release 0.1.0.
+    pub(crate) void_rowid: Option<VoidRowid>,
+    /// Whether it replaces a failed entry. Another copy of the replica may have forced that one.
+    pub(crate) is_retry: bool,
+    /// Whether the last request for its id had another digest.
+    pub(crate) has_obsolete_request: bool,
     /// Whether it was queued again while its cancellation may have been on its way.
     pub(crate) may_be_cancelled: bool,
     /// Whether it resolves a conflict. Its SQL then checks the values that the conflict showed.
@@ -136,13 +140,15 @@ impl OutboxEntry {
             has_lost_recording: false,
             requires_earlier_writes: false,
             is_background: false,
-            requires: Vec::new(),
+            requirements: Requirements::default(),
             is_sent: false,
             state: EntryState::Queued,
             is_reported: false,
             byte_count: 0,
             is_opaque: false,
-            names_void_rowid: false,
+            void_rowid: None,
+            is_retry: false,
+            has_obsolete_request: false,
             may_be_cancelled: false,
             has_own_guards: false,
             staged_bytes: 0,
@@ -228,8 +234,8 @@ impl OutboxEntry {
         self.mode == WriteMode::Checked && !self.is_recorded
     }
 
-    /// Returns whether its commit has exactly the changes of its run on the device. A supplied id
-    /// may have been committed by another run.
+    /// Returns whether its commit has exactly the changes of its run on the device. A supplied id,
+    /// or that of a retry, may have been committed by another run.
     pub fn has_exact_local_run(&self) -> bool {
         match &self.pages {
             Some(pages) => {
@@ -239,6 +245,7 @@ impl OutboxEntry {
                 self.mode == WriteMode::Checked
                     && self.is_recorded
                     && !self.reference.is_supplied
+                    && !self.is_retry
                     && !self.is_opaque
                     && !self.footprint.has_placeholder
             }

@@ -4,7 +4,7 @@
 //! queued write or a new snapshot, is durable first. One that the server can repeat, such as an
 //! outcome, is applied even if it cannot be stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     LeaseId, Lsn, Result, TransactionId, bail,
@@ -75,6 +75,8 @@ pub(crate) enum Change {
     },
     RowidsAllocated(RowidAllocator),
     TokenSucceeded(Successor),
+    /// The entries with these sequences move to the end of the outbox.
+    EntriesMoved(BTreeSet<u64>),
 }
 
 impl Content {
@@ -115,7 +117,10 @@ impl Content {
                 }
                 self.entries.insert_entry(*entry);
             }
-            Change::EntrySent(id) => self.entries.update_entry(id, |entry| entry.is_sent = true),
+            Change::EntrySent(id) => self.entries.update_entry(id, |entry| {
+                (entry.is_sent, entry.has_obsolete_request) = (true, false);
+            }),
+            Change::EntriesMoved(sequences) => self.entries.move_entries_to_end(sequences),
             Change::EntryReported(id) => self.entries.update_entry(id, |it| it.is_reported = true),
             Change::EntryStaged(id, byte_count) => {
                 self.entries.update_entry(id, |entry| entry.staged_bytes = byte_count);

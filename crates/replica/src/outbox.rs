@@ -17,10 +17,7 @@ use lazypage_core::{
 
 use crate::{
     EntryState, OutboxEntry, PageWrite, ReplicaState, UploadProgress, WriteMode,
-    dependencies::{Footprint, list_queried_names},
-    entry::is_rowid_collision,
-    ledger::Change,
-    read_tokens::list_successor_changes,
+    entry::is_rowid_collision, ledger::Change, read_tokens::list_successor_changes,
     script_file::Extent,
 };
 
@@ -133,31 +130,7 @@ impl ReplicaState {
         seen_ids: &[TransactionId],
     ) -> Result<()> {
         let script = entry.new_script.take();
-        let footprint = script.as_deref().map(|it| Footprint::from_script(it, entry.is_recorded));
-        let mut used_keys;
-        (entry.footprint, used_keys) = footprint.unwrap_or_default();
-        entry.footprint.is_unbounded |= entry.pages.is_some() && !entry.is_recorded;
-        entry.footprint.requires_all |= entry.requires_earlier_writes || entry.pages.is_some();
-        let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
-        if let Some(script) = &script {
-            let has_background_upload = index.with_values.range((true, 0)..).next().is_some();
-            used_keys.extend(
-                has_background_upload.then(|| list_queried_names(script)).into_iter().flatten(),
-            );
-            entry.footprint.add_unkeyed_writes(script, entry.is_background);
-        }
-        let is_visible = |sequence| {
-            let earlier = entries.get_entry(sequence);
-            earlier.is_queued() || seen_ids.contains(&earlier.get_id())
-        };
-        let required = index.dependencies.find_requirements(
-            entry.sequence,
-            (&entry.footprint, &used_keys),
-            is_visible,
-        );
-        entry.requires.extend(entries.select_entries(required.iter()).map(OutboxEntry::get_id));
-        entry.requires.sort_unstable();
-        entry.requires.dedup();
+        self.derive_requirements(entry, script.as_deref(), seen_ids);
         if let Some(script) = script {
             let is_uploaded = entry.pages.is_none();
             let (stored, byte_count) = self.script_file.store_script(script, is_uploaded)?;
@@ -191,23 +164,6 @@ impl ReplicaState {
         pages.splice_values(values, &self.get_spill_file())
     }
 
-    /// Returns the failed entries whose rowids the new `entry` may name. Until the application is
-    /// told that an insert has failed, it takes the rowid to be valid.
-    fn list_unreported_requirements(&self, entry: &OutboxEntry) -> Vec<TransactionId> {
-        let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
-        let mut required = index.unreported_collisions.clone();
-        if index.live.len() < entries.get_count() {
-            let is_unreported = |sequence| {
-                let earlier = entries.get_entry(sequence);
-                !earlier.is_live() && !earlier.is_reported
-            };
-            let named_keys =
-                entry.new_script.as_deref().map(Script::list_named_keys).unwrap_or_default();
-            required.extend(index.dependencies.find_writers(u64::MAX, &named_keys, is_unreported));
-        }
-        entries.select_entries(required.iter()).map(OutboxEntry::get_id).collect()
-    }
-
     /// Stores `entry` durably, last. It depends on the queued entries whose changes it uses.
     pub fn enqueue_entry(&mut self, mut entry: OutboxEntry) -> Result<()> {
         if self.find_entry(entry.get_id()).is_some() {
@@ -220,20 +176,20 @@ impl ReplicaState {
         if let Some(script) = entry.new_script.as_ref().filter(|_| !entry.is_recorded) {
             script.check_placeholders()?;
         }
-        entry.requires = self.list_unreported_requirements(&entry);
+        entry.sequence = entries.get_next_sequence();
+        self.require_unreported_failures(&mut entry);
         self.reserve_rowids(&mut entry)?;
-        self.append_entry(entry, Vec::new())
+        self.store_new_entry(entry, Vec::new())
     }
 
-    /// Stores `entry` durably and last, together with `changes`.
-    pub(crate) fn append_entry(
+    /// Stores `entry`, which has its sequence, durably and together with `changes`.
+    pub(crate) fn store_new_entry(
         &mut self,
         mut entry: OutboxEntry,
         mut changes: Vec<Change>,
     ) -> Result<()> {
         // The id may have been chosen before the first sync.
         entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
-        entry.sequence = self.ledger.entries.get_next_sequence();
         if let Some(script) = &entry.new_script {
             let allocator = &self.ledger.rowid_slot.allocator;
             allocator.advance_past_script(script);
@@ -253,21 +209,25 @@ impl ReplicaState {
         self.ledger.commit_changes(changes)
     }
 
-    fn block_if_requirement_failed(&self, entry: &mut OutboxEntry) {
-        let has_failed = |id| self.find_entry(id).is_some_and(|required| !required.is_live());
-        if let Some(cause) = entry.requires.iter().find(|id| entry.is_queued() && has_failed(**id))
-        {
-            entry.state = EntryState::Cancelling(describe_blocking(*cause));
+    /// Stores `script` as the first recording of `id`. Any later one is ignored.
+    pub fn amend_script(&mut self, id: TransactionId, script: Script) {
+        self.store_first_recording(id, script, &[]);
+    }
+
+    /// Like [`Self::amend_script`], for the server's recording of the last request for `id`.
+    /// `seen_ids` are the entries that it ran on.
+    pub(crate) fn store_recording(
+        &mut self,
+        id: TransactionId,
+        script: Script,
+        seen_ids: &[TransactionId],
+    ) {
+        if self.find_entry(id).is_some_and(|entry| !entry.has_obsolete_request) {
+            self.store_first_recording(id, script, seen_ids);
         }
     }
 
-    /// Stores `script` as the first recording of `id`. Any later one is ignored.
-    pub fn amend_script(&mut self, id: TransactionId, script: Script) {
-        self.store_recording(id, script, &[]);
-    }
-
-    /// Like [`Self::amend_script`]. `seen_ids` are the entries that the recording ran on.
-    pub(crate) fn store_recording(
+    fn store_first_recording(
         &mut self,
         id: TransactionId,
         script: Script,
@@ -299,6 +259,9 @@ impl ReplicaState {
             {
                 cause.clone()
             }
+            _ if error.kind == ErrorKind::TransactionIdReused && !entry.reference.is_supplied => {
+                describe_other_version(entry)
+            }
             _ => match self.load_script_skeleton(entry) {
                 Ok(Some(script)) => script.explain_conflict(error),
                 _ => error,
@@ -310,6 +273,12 @@ impl ReplicaState {
     /// Applies the server's final answer for `id`.
     pub fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
         let Some(entry) = self.find_entry(id).filter(|entry| entry.is_undecided()) else { return };
+        let outcome = match outcome {
+            Outcome::Committed { .. } | Outcome::Unchanged { .. } if entry.has_obsolete_request => {
+                Outcome::Refused(describe_other_version(entry))
+            }
+            outcome => outcome,
+        };
         let (state, outcome) = match outcome {
             Outcome::Committed { snapshot, ref rows } => {
                 self.get_rowid_allocator().advance_past_rowid(rows.last_insert_rowid);
@@ -343,15 +312,17 @@ impl ReplicaState {
         let (error, is_discarded) = (error.clone(), entry.state == EntryState::Discarding);
         if is_rowid_collision(&error) {
             // Any later entry may name its rowids.
-            self.block_entries_after(id, |_| true);
+            self.require_in_later_entries(id, |_| true);
             self.ledger.append_change(Change::SlotOwnerChosen(None));
         }
         self.block_lost_recordings_after(id);
-        self.ledger.append_change(match is_discarded {
-            true => Change::EntryRemoved(id),
-            false => Change::EntryDecided(id, state),
-        });
+        if !is_discarded {
+            self.ledger.append_change(Change::EntryDecided(id, state));
+        }
         self.cancel_dependents(id);
+        if is_discarded {
+            self.ledger.append_change(Change::EntryRemoved(id));
+        }
         self.outcomes.push((id, Outcome::Refused(error)));
     }
 
@@ -359,20 +330,9 @@ impl ReplicaState {
     fn block_lost_recordings_after(&mut self, id: TransactionId) {
         let has_unrecorded = !self.ledger.entries.get_index().unrecorded.is_empty();
         if has_unrecorded && self.find_entry(id).is_some_and(OutboxEntry::is_live) {
-            self.block_entries_after(id, |entry| {
+            self.require_in_later_entries(id, |entry| {
                 entry.has_lost_recording && entry.needs_recording()
             });
-        }
-    }
-
-    /// Makes the later undecided entries for which `is_included` require `id`.
-    fn block_entries_after(&mut self, id: TransactionId, is_included: fn(&OutboxEntry) -> bool) {
-        let sequence = self.find_entry(id).map_or(u64::MAX, |entry| entry.sequence);
-        let later =
-            self.iterate_undecided_entries().filter(|it| it.sequence > sequence && is_included(it));
-        for mut entry in later.cloned().collect::<Vec<_>>() {
-            entry.requires.extend((!entry.requires.contains(&id)).then_some(id));
-            self.ledger.append_change(Change::EntryStored(Box::new(entry)));
         }
     }
 
@@ -385,20 +345,6 @@ impl ReplicaState {
             self.cancel_dependents(id);
         }
         is_queued
-    }
-
-    /// Cancels the queued entries that require `id`, transitively.
-    pub(crate) fn cancel_dependents(&mut self, id: TransactionId) {
-        let mut failed_ids = vec![id];
-        while let Some(cause) = failed_ids.pop() {
-            let dependents = self.ledger.entries.iterate_dependents(cause);
-            let queued = dependents.filter(|entry| entry.is_queued()).map(OutboxEntry::get_id);
-            for id in queued.collect::<Vec<_>>() {
-                let state = EntryState::Cancelling(describe_blocking(cause));
-                self.ledger.append_change(Change::EntryDecided(id, state));
-                failed_ids.push(id);
-            }
-        }
     }
 
     /// Records that the application has been told of the failed entries for which `is_included`.
@@ -449,6 +395,11 @@ impl ReplicaState {
     }
 }
 
-fn describe_blocking(cause: TransactionId) -> Error {
-    error!(Blocked, "this write depends on write {cause}, which did not succeed")
+/// Describes the refusal of `entry` because its id has the record of another digest.
+fn describe_other_version(entry: &OutboxEntry) -> Error {
+    let cause = "another copy of the replica has resolved this write in another way";
+    match entry.may_be_cancelled {
+        true => error!(TransactionIdReused, "{cause}, or it was cancelled before its resolution"),
+        false => error!(TransactionIdReused, "{cause}"),
+    }
 }

@@ -1,30 +1,23 @@
 //! Queues failed entries again.
 //!
-//! Invariant: a retry keeps its id unless the server has recorded a refusal for it. Then the new id
-//! is derived from the old one, so two copies of a replica that both retry apply the write once.
+//! Invariants:
+//! - A retry keeps its id unless the server has recorded a refusal for it. Then the new id is derived
+//!   from the old one, so two copies of a replica that both retry apply the write once.
+//! - A retry keeps its digest only if it keeps its SQL. A copy that has resolved a conflict in another
+//!   way is therefore refused, and not told that its own resolution has committed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+mod void_rowids;
+
+use std::sync::Arc;
 
 use lazypage_core::{
-    ErrorKind, Result, TransactionId, bail, error,
-    script::{ReuseCheck, Script, Value, tokens::tokenize, write_set::VOLUME_KEY},
-    wire::WriteRef,
+    Error, ErrorKind, Result, TransactionId, bail, script::ReuseCheck, wire::WriteRef,
 };
+pub(crate) use void_rowids::{VoidRowid, collect_integers};
 
-use crate::{
-    EntryState, OutboxEntry, ReplicaState, WriteMode, dependencies::find_native_rowid,
-    derive_retry_id, ledger::Change,
-};
+use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, derive_retry_id, ledger::Change};
 
 impl OutboxEntry {
-    /// Returns whether the server may record a cancellation of this entry under `retry_id`.
-    pub(crate) fn may_have_cancellation(&self, retry_id: TransactionId) -> bool {
-        retry_id == self.get_id() && (self.may_be_cancelled || self.is_sent && self.is_undecided())
-    }
-
     /// Returns whether it was refused with the `SnapshotExpired` of an earlier write that had the
     /// same supplied id. This one needs no old snapshot.
     fn has_obsolete_refusal(&self) -> bool {
@@ -32,18 +25,6 @@ impl OutboxEntry {
             && self.get_error().is_some_and(|error| error.kind == ErrorKind::SnapshotExpired)
             && !self.lacks_expectations()
     }
-}
-
-/// Iterates over the integer literals and parameters of the statements from `first_index` on.
-fn iterate_integers(script: &Script, first_index: usize) -> impl Iterator<Item = i64> {
-    script.statements.iter().skip(first_index).flat_map(|statement| {
-        let named = statement.named_parameters.iter().chain(&script.parameters).map(|it| &it.1);
-        let parameters = statement.parameters.iter().chain(named).filter_map(|value| match value {
-            Value::Integer(integer) => Some(*integer),
-            _ => None,
-        });
-        tokenize(&statement.sql).filter_map(|token| token.text.parse().ok()).chain(parameters)
-    })
 }
 
 impl ReplicaState {
@@ -69,56 +50,6 @@ impl ReplicaState {
         Ok(reference)
     }
 
-    /// Removes the expectations of `script`, which belongs to `id`. A `strict` write keeps them
-    /// if a later statement may name a rowid that it inserts, which would then mean another row.
-    fn clear_expectations(&self, id: TransactionId, script: &mut Script) -> Result<()> {
-        let changes = script.write_set.row_changes.iter();
-        let inserts: Vec<_> = changes
-            .filter_map(|it| Some((it.statement_index as usize, find_native_rowid(script, it)?)))
-            .collect();
-        let mut named_integers = BTreeSet::new();
-        for dependent in
-            self.collect_dependents(id, |_| true).into_iter().filter(|_| !inserts.is_empty())
-        {
-            let blocked = self.load_script_skeleton(dependent)?.unwrap_or_default();
-            named_integers.extend(iterate_integers(&blocked, 0));
-        }
-        let first_index = inserts.first().map_or(0, |(index, _)| index + 1);
-        named_integers.extend(iterate_integers(script, first_index));
-        match inserts.iter().any(|(_, rowid)| named_integers.contains(rowid)) {
-            true => script.based_on = None,
-            false => script.clear_expectations(),
-        }
-        Ok(())
-    }
-
-    /// Returns the changes that must accompany the removal of the unapplied entry `id`. They keep a
-    /// retry from applying a dependent that names a row which `id` inserts.
-    pub(crate) fn void_rowids_of(&self, id: TransactionId) -> Result<Vec<Change>> {
-        let dependents = self.collect_dependents(id, |entry| entry.get_commit().is_none());
-        let Some(entry) = self.find_entry(id).filter(|_| !dependents.is_empty()) else {
-            return Ok(Vec::new());
-        };
-        let script = self.load_script_skeleton(entry)?.unwrap_or_default();
-        let changes = script.write_set.row_changes.iter();
-        let native_rowids: BTreeSet<_> =
-            changes.filter_map(|it| find_native_rowid(&script, it)).collect();
-        let written_keys = script.write_set.written_keys.iter().copied();
-        let mut keys: BTreeSet<_> = written_keys.chain(script.list_reserved_keys()).collect();
-        keys.remove(&VOLUME_KEY);
-        let mut changes = Vec::new();
-        for dependent in dependents {
-            let named = self.load_script_skeleton(dependent)?.unwrap_or_default();
-            if named.list_named_keys().iter().any(|key| keys.contains(key))
-                || iterate_integers(&named, 0).any(|integer| native_rowids.contains(&integer))
-            {
-                let voided = OutboxEntry { names_void_rowid: true, ..dependent.clone() };
-                changes.push(Change::EntryStored(Box::new(voided)));
-            }
-        }
-        Ok(changes)
-    }
-
     fn build_retry(&self, id: TransactionId, is_forced: bool) -> Result<OutboxEntry> {
         let entry = self.get_entry(id)?;
         let mut retry = OutboxEntry {
@@ -128,17 +59,23 @@ impl ReplicaState {
             new_script: self.load_script(entry)?,
             ..entry.clone()
         };
-        retry.is_sent &= retry.get_id() == id;
         retry.is_opaque |= matches!(entry.state, EntryState::Unknown(_));
         retry.is_opaque &= retry.get_id() == id;
         if is_forced {
-            let Some(script) = &mut retry.new_script else {
+            let Some(script) = retry.new_script.as_mut().map(Arc::make_mut) else {
                 bail!(InvalidArgument, "write {id} is raw pages and has no SQL");
             };
-            self.clear_expectations(id, Arc::make_mut(script))?;
+            if self.names_reassignable_rowid(entry)? {
+                let cause = VoidRowid::Reassignable.describe_refusal().message;
+                return Err(Error::new(ErrorKind::InvalidArgument, cause).with_transaction_id(id));
+            }
+            // Without its expectations, a `strict` insert would get another rowid.
+            match self.is_native_rowid_named(id, script)? {
+                true => script.based_on = None,
+                false => script.clear_expectations(),
+            }
             (retry.mode, retry.pages, retry.is_recorded) = (WriteMode::Script, None, false);
-            (retry.requires_earlier_writes, retry.names_void_rowid) = (false, false);
-            retry.requires.retain(|&id| self.find_entry(id).is_some_and(OutboxEntry::is_live));
+            (retry.requires_earlier_writes, retry.void_rowid) = (false, None);
             return Ok(retry);
         }
         if let Some(script) = &mut retry.new_script
@@ -147,90 +84,63 @@ impl ReplicaState {
             // It was recorded on another volume, whose rowids mean nothing in this one.
             Arc::make_mut(script).reuse_check = ReuseCheck::Always;
         }
-        if entry.names_void_rowid {
-            let error = error!(
-                Conflict,
-                "this write names a row that was never inserted: force it or discard it"
-            );
-            retry.state = EntryState::Cancelling(error);
+        if let Some(void_rowid) = entry.void_rowid {
+            retry.state = EntryState::Cancelling(void_rowid.describe_refusal());
         } else if entry.mode == WriteMode::Strict && entry.is_recorded {
             (retry.mode, retry.pages) = (WriteMode::Checked, None);
         } else if entry.lacks_expectations() && !entry.has_own_guards {
             // Recording now would take the expectations from a snapshot that nobody has seen.
             bail!(InvalidArgument, "write {id} has no expectations: force it or discard it");
         }
-        retry.requires = self.list_kept_requirements(entry);
         Ok(retry)
     }
 
-    /// Returns the requirements of `entry` that the application has not discarded.
-    pub(crate) fn list_kept_requirements(&self, entry: &OutboxEntry) -> Vec<TransactionId> {
-        let requirements = entry.requires.iter().filter_map(|&id| self.find_entry(id));
-        let kept = requirements.filter(|required| required.state != EntryState::Discarding);
-        kept.map(OutboxEntry::get_id).collect()
-    }
-
-    /// Durably removes the failed entry `id`, and queues `replacement` last. The entries that
-    /// required `id` then require `replacement`.
+    /// Durably stores `replacement` with the sequence of the failed entry `id`, which
+    /// [`Self::move_entries_to_end`] has moved. With `is_forced`, it requires no failed entry.
     pub(crate) fn replace_entry(
         &mut self,
         id: TransactionId,
         mut replacement: OutboxEntry,
+        is_forced: bool,
     ) -> Result<()> {
         let (previous, new_id) = (self.get_entry(id)?, replacement.get_id());
-        if previous.is_live() {
-            bail!(InvalidArgument, "write {id} has not been refused");
-        }
-        replacement.may_be_cancelled = previous.may_have_cancellation(new_id);
+        assert!(
+            self.iterate_live_entries_after(previous.sequence - 1).next().is_none(),
+            "write {id} is live, or precedes a live entry"
+        );
+        let is_kept: fn(&OutboxEntry) -> bool = match is_forced {
+            true => OutboxEntry::is_live,
+            false => |required| required.state != EntryState::Discarding,
+        };
+        self.inherit_requirements(&mut replacement, previous, is_kept);
         // An earlier retry of a write with the same supplied id may still be in the outbox.
-        replacement.is_sent |= self.find_entry(new_id).is_some_and(|entry| entry.is_sent);
-        let mut changes = vec![Change::EntryRemoved(id)];
-        for mut dependent in self.ledger.entries.iterate_dependents(id).cloned() {
-            dependent.requires.retain(|required| ![id, new_id].contains(required));
-            dependent.requires.push(new_id);
-            changes.push(Change::EntryStored(Box::new(dependent)));
+        let namesake = self.find_entry(new_id);
+        if namesake.is_some_and(OutboxEntry::is_queued) {
+            bail!(InvalidArgument, "the retry {new_id} of write {id} is already queued");
         }
-        self.append_entry(replacement, changes)
-    }
-
-    /// Returns the entries that require `id` through entries for which `is_included`, in order.
-    /// The result never has `id` itself, even if the requirements form a cycle.
-    fn collect_dependents(
-        &self,
-        id: TransactionId,
-        is_included: fn(&OutboxEntry) -> bool,
-    ) -> Vec<&OutboxEntry> {
-        let (mut dependents, mut causes) = (BTreeMap::new(), vec![id]);
-        while let Some(cause) = causes.pop() {
-            for entry in self.ledger.entries.iterate_dependents(cause) {
-                if entry.get_id() != id
-                    && is_included(entry)
-                    && dependents.insert(entry.sequence, entry).is_none()
-                {
-                    causes.push(entry.get_id());
-                }
-            }
-        }
-        dependents.into_values().collect()
+        let mut changes = if new_id == id { Vec::new() } else { self.void_rowids_of(new_id)? };
+        changes.push(Change::EntryRemoved(id));
+        replacement.is_retry = true;
+        replacement.is_sent = namesake.is_some_and(|entry| entry.is_sent);
+        replacement.may_be_cancelled =
+            namesake.is_some_and(|it| it.may_be_cancelled || it.is_sent && it.is_undecided());
+        replacement.has_obsolete_request =
+            namesake.is_some_and(|it| it.has_obsolete_request || it.digest != replacement.digest);
+        self.store_new_entry(replacement, changes)
     }
 
     /// Returns the entries that are blocked by `id`, transitively, in order.
     pub fn list_blocked_ids(&self, id: TransactionId) -> Vec<TransactionId> {
-        self.collect_dependents(id, OutboxEntry::is_blocked)
-            .into_iter()
-            .map(OutboxEntry::get_id)
-            .collect()
+        let blocked = self.collect_dependents(&[id], OutboxEntry::is_blocked);
+        blocked.into_iter().map(OutboxEntry::get_id).collect()
     }
 
-    /// Queues one failed or blocked entry again, last, and returns its id.
-    pub(crate) fn requeue_entry(
-        &mut self,
-        id: TransactionId,
-        is_forced: bool,
-    ) -> Result<TransactionId> {
+    /// Queues the failed entry `id` again, last, and returns its id.
+    fn requeue_entry(&mut self, id: TransactionId, is_forced: bool) -> Result<TransactionId> {
         let retry = self.build_retry(id, is_forced)?;
         let retry_id = retry.get_id();
-        self.replace_entry(id, retry)?;
+        self.move_entries_to_end(&[id]);
+        self.replace_entry(id, retry, is_forced)?;
         Ok(retry_id)
     }
 
@@ -248,16 +158,23 @@ impl ReplicaState {
         Ok(retry_id)
     }
 
-    /// Queues the blocked entry `id` again, unless it can only be forced or is still blocked.
+    /// Queues the failed entry `id` again with its expectations. It has been moved.
+    pub(crate) fn retry_moved_entry(&mut self, id: TransactionId) -> Result<()> {
+        self.replace_entry(id, self.build_retry(id, false)?, false)
+    }
+
+    /// Like [`Self::retry_moved_entry`], unless `id` can only be forced or is still blocked.
     pub(crate) fn release_blocked_entry(&mut self, id: TransactionId) -> Result<()> {
         let is_obstacle = |required: &OutboxEntry| {
             !required.is_live() && required.state != EntryState::Discarding
         };
-        let mut requirements = self.get_entry(id)?.requires.iter();
-        if requirements.any(|&required| self.find_entry(required).is_some_and(is_obstacle)) {
+        let is_releasable = |entry: &OutboxEntry| {
+            entry.is_blocked() && !self.iterate_requirements(entry).any(is_obstacle)
+        };
+        if !self.find_entry(id).is_some_and(is_releasable) {
             return Ok(());
         }
-        match self.requeue_entry(id, false) {
+        match self.retry_moved_entry(id) {
             Err(error) if error.kind != ErrorKind::InvalidArgument => Err(error),
             _ => Ok(()),
         }

@@ -74,7 +74,7 @@ impl ReplicaState {
     /// Returns the next step.
     pub(crate) fn plan_upload(&self, status: &UploadStatus) -> UploadStep {
         let (mut earlier, mut batch) = (Vec::new(), Vec::<&OutboxEntry>::new());
-        let mut overtaken_ids = HashSet::new();
+        let mut overtaken = HashSet::new();
         let (mut byte_count, mut obstacle) = (0, None);
         for entry in self.iterate_undecided_entries() {
             if status.in_flight.contains(&entry.get_id()) {
@@ -87,13 +87,13 @@ impl ReplicaState {
             let lacks_values = entry.get_staged_extent().is_some() && !(status.has_values)(entry);
             let is_waiting = lacks_values
                 || (entry.is_queued()
-                    && entry.requires.iter().any(|it| overtaken_ids.contains(it)));
+                    && entry.requirements.iterate_sequences().any(|it| overtaken.contains(&it)));
             if is_waiting {
                 obstacle = Some(UploadStep::WaitForValues);
                 if !entry.is_background {
                     break;
                 }
-                overtaken_ids.insert(entry.get_id());
+                overtaken.insert(entry.sequence);
                 continue;
             }
             if let Some(pages) = entry.pages.clone().filter(|_| entry.has_staged_pages())
@@ -117,7 +117,7 @@ impl ReplicaState {
             batch.push(entry);
         }
         let Some((record_indexes, record_prelude)) =
-            self.plan_inline_recording(&batch, !overtaken_ids.is_empty(), status)
+            self.plan_inline_recording(&batch, !overtaken.is_empty(), status)
         else {
             return UploadStep::Record;
         };
@@ -210,7 +210,7 @@ impl ReplicaState {
             (None, None, Some(script)) => self.script_file.build_body(script)?,
             (None, None, None) => WriteBody::Script(Box::default()),
         };
-        let requires = entry.requires.iter().filter_map(|&id| self.find_entry(id)).filter(|it| {
+        let requires = self.iterate_requirements(entry).filter(|it| {
             // The base of a strict write already says which strict writes precede it.
             let is_chained = entry.pages.is_some() && it.pages.is_some();
             entry.is_queued() && it.is_undecided() && !is_chained
@@ -225,7 +225,8 @@ impl ReplicaState {
         let (mut marks, mut writes) = (Vec::new(), Vec::new());
         for &id in &batch.ids {
             let entry = self.get_entry(id)?;
-            marks.extend((!entry.is_sent).then_some(Change::EntrySent(id)));
+            let is_marked = entry.is_sent && !entry.has_obsolete_request;
+            marks.extend((!is_marked).then_some(Change::EntrySent(id)));
             let write = match self.build_write(entry) {
                 Err(error) if error.kind == lazypage_core::ErrorKind::Corrupt => {
                     self.cancel_entry(id, error);

@@ -6,10 +6,10 @@
 //! - Any other loses its expectations, which hid those rowids. It is recorded again on the same
 //!   snapshot.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use lazypage_core::{
-    Digest, LeaseId, Lsn, Result, SnapshotId, TransactionId, error,
+    Digest, LeaseId, Lsn, Result, SnapshotId, TransactionId, error, script,
     version1::{Error, RowidRange, Script},
     wire::{SnapshotInfo, WriteRef},
 };
@@ -18,6 +18,7 @@ use serde::Deserialize;
 use crate::{
     EntryState, OutboxEntry, ReplicaState, VolumeIdentity, WriteMode, ledger,
     page_write::PageWriteVersion1,
+    retry::{VoidRowid, collect_integers},
 };
 
 #[derive(Deserialize)]
@@ -92,17 +93,69 @@ impl From<State> for EntryState {
     }
 }
 
+/// What a script of release 0.1.0 says about provisional rowids.
+struct RowidUse {
+    /// The rowids of its inserts that the application has seen.
+    seen_ranges: Vec<RowidRange>,
+    /// Whether the application may have seen a value that was computed from them.
+    has_derived_values: bool,
+    /// Whether it names the rowid of an insert that was discarded, or that received another one.
+    has_failing_guard: bool,
+    required_ids: Vec<TransactionId>,
+}
+
+type RowidUses = BTreeMap<TransactionId, RowidUse>;
+
+/// Returns whether the statements from `first_index` on contain a member of `ranges`.
+fn contains_rowid(script: &script::Script, first_index: usize, ranges: &[RowidRange]) -> bool {
+    let integers = LazyCell::new(|| collect_integers(script, first_index));
+    ranges.iter().any(|range| {
+        integers.range(range.first..).next().is_some_and(|integer| *integer <= range.last)
+    })
+}
+
+/// Marks each uncommitted entry that has shown a provisional rowid, or that may name one.
+fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
+    for (id, own) in uses {
+        let is_uncommitted =
+            |id| content.entries.find_entry(id).filter(|it| it.get_commit().is_none());
+        let Some(script) = is_uncommitted(*id).and_then(|entry| entry.new_script.as_deref()) else {
+            continue;
+        };
+        let required_ids = own.required_ids.iter().filter(|&&id| is_uncommitted(id).is_some());
+        let names_required_rowid = required_ids.filter_map(|id| uses.get(id)).any(|required| {
+            required.has_derived_values || contains_rowid(script, 0, &required.seen_ranges)
+        });
+        // The first statement precedes every rowid that its own write has shown.
+        let names_rowid = own.has_failing_guard
+            || names_required_rowid
+            || contains_rowid(script, 1, &own.seen_ranges);
+        let void_rowid = (names_rowid.then_some(VoidRowid::Reassignable))
+            .or((!own.seen_ranges.is_empty()).then_some(VoidRowid::Unused));
+        content.entries.update_entry(*id, |entry| entry.void_rowid = void_rowid);
+    }
+}
+
 /// Adds `entry`, with its script not yet stored.
-fn add_entry(content: &mut ledger::Content, entry: Entry) {
+fn add_entry(content: &mut ledger::Content, uses: &mut RowidUses, entry: Entry) {
     let mut converted = OutboxEntry::new(entry.reference, entry.digest, entry.mode);
     let existing = content.entries.find_entry(entry.reference.id);
     converted.sequence = existing.map_or(content.entries.get_next_sequence(), |it| it.sequence);
     converted.pages = entry.pages.map(|pages| Arc::new(pages.into()));
-    converted.requires = entry.requires.iter().map(|required| required.id).collect();
+    // The dependents of a forced write preceded it. Their retry derives that requirement again.
+    let required = entry.requires.iter().filter_map(|it| content.entries.find_entry(it.id));
+    let earlier = required.map(|it| it.sequence).filter(|&it| it < converted.sequence);
+    converted.requirements.add_sequences(converted.sequence, earlier);
     (converted.is_sent, converted.is_reported) = (entry.is_sent, entry.is_reported);
     converted.state = entry.state.into();
     if let Some(script) = entry.script {
-        converted.names_void_rowid = script.has_seen_rowids() || script.uses_seen_rowids();
+        let rowid_use = RowidUse {
+            seen_ranges: script.rowids.pinned.clone(),
+            has_derived_values: script.write_set.is_unbounded && !script.rowids.pinned.is_empty(),
+            has_failing_guard: script.has_failing_guard(),
+            required_ids: entry.requires.iter().map(|required| required.id).collect(),
+        };
+        uses.insert(entry.reference.id, rowid_use);
         converted.is_opaque = !script.rowids.inserted.is_empty() || !entry.is_recorded;
         converted.has_lost_recording = entry.is_recorded;
         converted.set_script(Arc::new(script.into()));
@@ -123,7 +176,8 @@ pub(crate) fn convert_content(checkpoint: Content, records: Vec<Vec<Change>>) ->
         pins: checkpoint.pins.into_iter().map(|(name, pin)| (name, pin.into())).collect(),
         ..ledger::Content::default()
     };
-    checkpoint.entries.into_iter().for_each(|entry| add_entry(&mut content, entry));
+    let mut uses = RowidUses::new();
+    checkpoint.entries.into_iter().for_each(|entry| add_entry(&mut content, &mut uses, entry));
     for change in records.into_iter().flatten() {
         let change = match change {
             Change::Bound(identity) => ledger::Change::Bound(identity),
@@ -140,13 +194,14 @@ pub(crate) fn convert_content(checkpoint: Content, records: Vec<Vec<Change>>) ->
                 ledger::Change::Pinned(name, pin.map(|pin| Box::new((*pin).into())))
             }
             Change::EntryStored(entry) => {
-                add_entry(&mut content, *entry);
+                add_entry(&mut content, &mut uses, *entry);
                 continue;
             }
             Change::RowidsReassigned(_) | Change::ReassignmentsReported => continue,
         };
         content.apply_change(change);
     }
+    mark_void_rowids(&mut content, &uses);
     content
 }
 
@@ -158,16 +213,14 @@ impl ReplicaState {
         for id in ids {
             let mut entry = self.get_entry(id)?.clone();
             let is_sent = entry.is_sent;
-            let is_void = |required: &TransactionId| {
-                self.find_entry(*required).is_some_and(|it| it.names_void_rowid && !it.is_live())
-            };
             // Pages commit with the rowids that they were built with.
             let is_script = entry.pages.is_none();
-            entry.names_void_rowid |= entry.requires.iter().any(is_void);
             entry.is_opaque &= is_sent && is_script;
             let is_outdated = entry.reference.created_lsn < self.get_lsn();
             let refusal = match entry.lacks_expectations() && is_outdated {
-                _ if entry.names_void_rowid => Some("it has a provisional rowid that was shown"),
+                _ if entry.void_rowid.is_some() => {
+                    Some("it has a provisional rowid that was shown")
+                }
                 true => Some("the replica has left the snapshot that it was made on"),
                 false => None,
             };
@@ -180,6 +233,7 @@ impl ReplicaState {
             self.reserve_rowids(&mut entry)?;
             self.complete_entry(&mut entry, &[])?;
             entry.is_sent = is_sent;
+            self.block_if_requirement_failed(&mut entry);
             self.ledger.apply_in_memory(ledger::Change::EntryStored(Box::new(entry)));
         }
         self.ledger.sync()

@@ -4,8 +4,9 @@ use lazypage_client::{
     ColumnConflict, ErrorKind, Resolution, Value, WriteConflict, WriteMode, WriteOptions,
     WriteState, params,
 };
+use lazypage_core::wire::Operation;
 
-use crate::support::*;
+use crate::{link::Fault, support::*};
 
 const SCHEMA_SQL: &str = "
     CREATE TABLE job (id INTEGER PRIMARY KEY, status TEXT, hours INTEGER, note TEXT);
@@ -336,6 +337,8 @@ fn strict_insert_whose_rowid_is_taken_never_gives_its_child_to_another_row() {
     ];
     let rival_sql = "INSERT INTO job (status) VALUES ('theirs')";
     let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Strict, &edits, rival_sql);
+    let error = device.force_write(device.list_outbox()[1].transaction_id).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::InvalidArgument);
     for _ in 0..2 {
         device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
         device.sync().unwrap();
@@ -426,4 +429,49 @@ fn copy_of_a_replica_is_told_committed_only_for_the_same_resolution() {
         assert_eq!(refusal_counts, [0, 0, 1, 1], "{mode:?}");
         assert_eq!(volume.read_verified(JOB_SQL), "review,2,".into(), "{mode:?}");
     }
+}
+
+#[test]
+fn dependent_that_is_being_cancelled_is_told_committed_only_for_its_own_resolution() {
+    // The edits fill more than one exchange.
+    let format_edit = |index| {
+        format!("UPDATE job SET status = '{index}' WHERE id = 1 /* {} */", "x".repeat(9000))
+    };
+    let edits: Vec<_> = (0..9).map(format_edit).collect();
+    let edits: Vec<_> = edits.iter().map(String::as_str).collect();
+    let rival_sql = "UPDATE job SET status = 'cancelled' WHERE id = 1";
+    let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &edits, rival_sql);
+    let id = device.retry_write(get_only_conflict(&device).transaction_id).unwrap();
+    device.link.set_policy(move |operation| match operation {
+        Operation::Exchange(exchange) if exchange.writes[0].reference.id == id => Fault::None,
+        _ => Fault::BlackHole,
+    });
+    device.watch_write(id).unwrap().wait().unwrap_err();
+    assert_eq!(device.list_states().last(), Some(&WriteState::Queued));
+
+    let [first, second] = ["review", "void"].map(|status| {
+        let copy = volume.copy_device(&device);
+        let resolution = Resolution::Values(vec![("status".into(), status.into())]);
+        copy.resolve_conflict(&get_only_conflict(&copy).token, &resolution).unwrap();
+        copy
+    });
+    // The servers have refused the edits of the first exchange under their ids.
+    while !first.sync().unwrap().refused.is_empty() {
+        first.retry_write(first.list_conflicts().unwrap()[0].transaction_id).unwrap();
+    }
+    assert_eq!(second.sync().unwrap().committed, []);
+    assert_eq!(volume.read_verified(JOB_SQL), "review,0,".into());
+}
+
+#[test]
+fn copy_that_keeps_mine_is_not_told_that_a_forced_write_is_its_own() {
+    let edits = ["UPDATE job SET hours = hours + 2 WHERE id = 1"];
+    let (volume, device) =
+        run_race(SCHEMA_SQL, WriteMode::Checked, &edits, "UPDATE job SET hours = 5");
+    let (copy, conflict) = (volume.copy_device(&device), get_only_conflict(&device));
+    device.force_write(conflict.transaction_id).unwrap();
+    device.sync().unwrap();
+    copy.resolve_conflict(&conflict.token, &Resolution::KeepMine).unwrap();
+    assert_eq!(copy.sync().unwrap().committed, []);
+    assert_eq!(volume.read_verified(JOB_SQL), "open,7,".into());
 }

@@ -206,7 +206,8 @@ fn rowid_that_the_application_saw_never_means_another_row() {
 }
 
 #[test]
-fn write_that_names_the_rowid_of_a_discarded_insert_is_applied_only_by_force() {
+fn write_that_names_the_rowid_of_a_discarded_insert_is_applied_only_by_force_and_if_that_is_final()
+{
     for (insert_mode, note_mode) in MODES.into_iter().flat_map(|it| MODES.map(|other| (it, other)))
     {
         if note_mode == WriteMode::Strict && insert_mode != WriteMode::Strict {
@@ -223,8 +224,11 @@ fn write_that_names_the_rowid_of_a_discarded_insert_is_applied_only_by_force() {
         let note_id = device.sync().unwrap().refused[0].transaction_id;
         let note_id = device.retry_write(note_id).unwrap();
         assert_eq!(device.sync().unwrap().committed, [], "{insert_mode:?}, {note_mode:?}");
-        device.force_write(note_id).unwrap();
-        assert_eq!(device.sync().unwrap().committed.len(), 1);
+        // The next insert gets the rowid of a strict one.
+        let is_final = insert_mode != WriteMode::Strict;
+        let error_kind = device.force_write(note_id).err().map(|error| error.kind);
+        assert_eq!(error_kind, (!is_final).then_some(ErrorKind::InvalidArgument));
+        assert_eq!(device.sync().unwrap().committed.len(), usize::from(is_final));
     }
 }
 

@@ -49,6 +49,15 @@ fn each_write_commits_once_or_is_refused_with_its_sql() {
         );
         cli.run(&retry);
         cli.run(&format!("sync v --replica {replica}")).expect_error(5, "Conflict");
+        // Another row has the provisional rowid that it stores.
+        let outbox = cli.run_ok(&format!("outbox list v --replica {replica}"));
+        let id = outbox["transactions"][2]["transaction_id"].as_str().unwrap();
+        let force = format!("outbox retry v {id} --force --replica {replica}");
+        cli.run(&force).expect_error(1, "InvalidArgument");
+        let conflicts = cli.run_ok(&format!("outbox conflicts v --replica {replica}"));
+        let token = conflicts["conflicts"].as_array().unwrap().last().unwrap()["token"].as_str();
+        cli.run(&format!("outbox resolve v {} --keep mine --replica {replica}", token.unwrap()));
+        cli.run(&format!("sync v --replica {replica}")).expect_error(5, "Conflict");
 
         let read_rows =
             |flags, sql| cli.run_sql("v", replica, flags, sql).expect_success()["rows"].take();

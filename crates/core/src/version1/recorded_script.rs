@@ -94,14 +94,11 @@ pub struct ReadToken {
 }
 
 impl Script {
-    /// Returns whether the application has seen a provisional rowid of this script.
-    pub fn has_seen_rowids(&self) -> bool {
-        !self.rowids.pinned.is_empty()
-    }
-
-    /// Returns whether this script names a provisional rowid of an earlier one.
-    pub fn uses_seen_rowids(&self) -> bool {
-        self.statements.iter().any(|statement| !statement.rowid_guards.is_empty())
+    /// Returns whether it names the provisional rowid of an insert that was discarded, or that
+    /// received another rowid. Its guard then has a digest that no row has.
+    pub fn has_failing_guard(&self) -> bool {
+        let mut guards = self.statements.iter().flat_map(|statement| &statement.rowid_guards);
+        guards.any(|guard| guard.expected.digest == [u8::MAX; 8])
     }
 }
 

@@ -109,7 +109,7 @@ impl ReplicaState {
         let is_affected = accepted.is_some()
             || queries.any(|query| rewriter.is_failed_query(query))
             || changes.iter().any(|change| rewriter.changes_conflicting_row(change));
-        let has_checks = (entry.is_recorded || entry.has_own_guards) && !entry.names_void_rowid;
+        let has_checks = (entry.is_recorded || entry.has_own_guards) && entry.void_rowid.is_none();
         let Some(script) = self.load_script(entry)?.filter(|_| is_affected && has_checks) else {
             return Ok(Replacement::Retry);
         };
@@ -134,13 +134,16 @@ impl ReplicaState {
         }
         // The first pass changes nothing, so that a write that cannot be rewritten has no effect.
         for is_applied in [false, true] {
+            if is_applied {
+                self.move_entries_to_end(&[root_id]);
+            }
             let mut rewriter =
                 Rewriter { resolution, rows: conflict.rows.clone(), failed_query: None };
             let mut discarded_changes = Vec::new();
             for &id in [&root_id].into_iter().chain(&conflict.blocked_ids) {
                 match self.build_replacement(id, conflict, &mut rewriter, &mut discarded_changes)? {
                     _ if !is_applied => {}
-                    Replacement::Retry if id == root_id => _ = self.requeue_entry(id, false)?,
+                    Replacement::Retry if id == root_id => self.retry_moved_entry(id)?,
                     Replacement::Retry => self.release_blocked_entry(id)?,
                     Replacement::Nothing => self.discard_entry(id)?,
                     Replacement::Script(script) => self.replace_script(id, *script, resolution)?,
@@ -152,9 +155,6 @@ impl ReplicaState {
 
     /// Queues `script` in place of the failed entry `id`. The replica stays at its snapshot until
     /// the statements without an expectation have been recorded there.
-    ///
-    /// Copies of a replica derive the same id. If `resolution` changes the write's values, it also
-    /// changes the digest, so that a copy is not told that another resolution is its own commit.
     fn replace_script(
         &mut self,
         id: TransactionId,
@@ -162,18 +162,15 @@ impl ReplicaState {
         resolution: &Resolution,
     ) -> Result<()> {
         let (previous, reference) = (self.get_entry(id)?, self.derive_retry_reference(id, false)?);
-        // A cancellation in flight is recognized by the digest that it was sent with.
-        let keeps_digest =
-            *resolution == Resolution::KeepMine || previous.may_have_cancellation(reference.id);
-        let digest = match keeps_digest {
-            true => previous.digest,
-            false => Digest::hash_bytes(&[previous.digest.0, script.compute_digest().0].concat()),
+        // The guards of "keep mine" differ between copies that were shown other values.
+        let resolved = match resolution {
+            Resolution::KeepMine => Digest::default(),
+            _ => script.compute_digest(),
         };
+        let digest = Digest::hash_bytes(&[previous.digest.0, resolved.0].concat());
         let mut entry = OutboxEntry::new(reference, digest, WriteMode::Checked);
         (entry.has_own_guards, entry.is_background) = (true, previous.is_background);
-        entry.is_sent = previous.is_sent && reference.id == id;
-        entry.requires = self.list_kept_requirements(previous);
         entry.set_script(Arc::new(Script { reuse_check: ReuseCheck::RefuseListed, ..script }));
-        self.replace_entry(id, entry)
+        self.replace_entry(id, entry, false)
     }
 }

@@ -1,7 +1,7 @@
 //! Outcome lookups, for writes that cannot be decided and must not keep the replica from moving.
 
 use lazypage_core::{
-    Lsn, Outcome, Result, TransactionId, error,
+    Digest, Lsn, Outcome, Result, TransactionId, error,
     wire::{Frame, Operation, WriteRef},
 };
 
@@ -21,6 +21,7 @@ enum Purpose {
 
 pub(super) struct LookupCall {
     id: TransactionId,
+    digest: Digest,
     purpose: Purpose,
     outcome: Option<Outcome>,
 }
@@ -42,10 +43,14 @@ impl Device {
     }
 
     fn register_lookup(&mut self, entry: &OutboxEntry, purpose: Purpose) -> Call {
-        let call = LookupCall { id: entry.get_id(), purpose, outcome: None };
+        let call = LookupCall { id: entry.get_id(), digest: entry.digest, purpose, outcome: None };
         // A lookup below the record floor must not fail: nothing is applied after it either way.
         let reference = WriteRef { created_lsn: None, ..entry.reference };
-        self.register_call(CallState::Lookup(call), Operation::FindOutcome(reference, None), false)
+        self.register_call(
+            CallState::Lookup(call),
+            Operation::FindOutcome(reference, Some(entry.digest)),
+            false,
+        )
     }
 
     /// Looks up a write that keeps failing, and that a complete sync waits for.
@@ -72,15 +77,16 @@ impl Device {
         Some(self.register_lookup(&entry, Purpose::Refusal))
     }
 
-    pub(super) fn finish_lookup(&mut self, LookupCall { id, purpose, outcome }: LookupCall) {
-        let Some(entry) = self.state.find_entry(id).filter(|entry| entry.is_undecided()) else {
+    pub(super) fn finish_lookup(&mut self, call: LookupCall) {
+        let LookupCall { id, digest, purpose, outcome } = call;
+        let Some(entry) =
+            self.state.find_entry(id).filter(|it| it.is_undecided() && it.digest == digest)
+        else {
             return;
         };
-        // Only an exchange compares digests, and a supplied id may belong to another write.
-        let is_own = !entry.reference.is_supplied;
-        let is_possibly_applied = entry.is_sent || outcome.is_some();
+        let is_possibly_applied = entry.is_sent;
         match (outcome, purpose) {
-            (Some(outcome), _) if is_own && !self.in_flight.contains(&id) => {
+            (Some(outcome), _) if !self.in_flight.contains(&id) => {
                 self.apply_outcome(id, outcome);
             }
             (None, Purpose::Exclusion(lsn)) => {

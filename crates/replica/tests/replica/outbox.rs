@@ -3,7 +3,7 @@
 use lazypage_core::{
     ErrorKind, Outcome, TransactionId, error,
     limits::MAX_REQUIRED_WRITES,
-    script::{Conflict, ConflictKind, RowidSequence, Script},
+    script::{Conflict, ConflictKind, RowidSequence, Script, write_set::VOLUME_KEY},
     wire::Frame,
 };
 use lazypage_replica::{MemoryStore, ReplicaState, WriteMode, derive_retry_id};
@@ -31,7 +31,11 @@ fn list_error_kinds(state: &ReplicaState) -> Vec<Option<ErrorKind>> {
 }
 
 fn list_requirements(state: &ReplicaState, number: u8) -> Vec<TransactionId> {
-    state.find_entry(create_id(number)).unwrap().requires.clone()
+    list_requirements_of(state, create_id(number))
+}
+
+fn list_requirements_of(state: &ReplicaState, id: TransactionId) -> Vec<TransactionId> {
+    state.iterate_requirements(state.find_entry(id).unwrap()).map(|it| it.get_id()).collect()
 }
 
 #[test]
@@ -72,7 +76,7 @@ fn retry_derives_the_ids_of_recorded_refusals_and_brings_blocked_entries_along()
         let id = state.retry_entry(create_id(1), false).unwrap();
         assert_eq!(id, derive_retry_id(create_id(1)));
         assert_eq!(list_ids(state), [create_id(2), id, dependent_id]);
-        assert_eq!(state.find_entry(dependent_id).unwrap().requires, [id]);
+        assert_eq!(list_requirements_of(state, dependent_id), [id]);
         assert_eq!(driver.list_next_cancellations(), [None; 3]);
     }
 }
@@ -82,7 +86,7 @@ fn forced_retry_leaves_dependent_entries_cancelled() {
     let mut driver = create_driver(&MemoryStore::default());
     refuse_entry(&mut driver.device.state, create_id(1));
     let id = driver.device.state.retry_entry(create_id(1), true).unwrap();
-    assert_eq!(driver.list_next_cancellations(), [None, Some(ErrorKind::Blocked), None]);
+    assert_eq!(driver.list_next_cancellations(), [None, None, Some(ErrorKind::Blocked)]);
     assert_eq!(driver.device.state.find_entry(id).unwrap().mode, WriteMode::Script);
 }
 
@@ -223,4 +227,38 @@ fn taken_rowid_blocks_all_later_entries_until_it_is_reported_and_changes_the_slo
         (state.get_live_entry_count(), state.get_rowid_allocator().get_slot()),
         (1, Some(8))
     );
+}
+
+#[test]
+fn write_that_reuses_the_id_of_a_discarded_one_is_not_required_by_its_dependents() {
+    let create_insert = |number| create_entry(number, VOLUME_KEY);
+    let mut driver = Driver::create(&MemoryStore::default(), [1, 2].map(create_insert));
+    let state = &mut driver.device.state;
+    refuse_entry(state, create_id(1));
+    state.discard_entry(create_id(1)).unwrap();
+    // It may name a rowid of entry 2, whose failure has not been reported.
+    state.enqueue_entry(create_insert(1)).unwrap();
+    assert_eq!(list_requirements(state, 1), [create_id(2)]);
+    assert_eq!(list_requirements(state, 2), []);
+}
+
+#[test]
+fn no_prefix_of_the_journal_has_a_live_dependent_of_a_failed_entry() {
+    for is_discarded in [false, true] {
+        let store = MemoryStore::default();
+        let mut state = create_driver(&store).device.state;
+        let earlier_files = store.copy_files();
+        match is_discarded {
+            true => state.discard_entry(create_id(1)).unwrap(),
+            false => refuse_entry(&mut state, create_id(1)),
+        }
+        let mut files = store.copy_files();
+        let name = files.keys().find(|name| files[*name] != earlier_files[*name]).unwrap().clone();
+        while files[&name].len() >= earlier_files[&name].len() {
+            let state = open_state(&MemoryStore::from_files(files.clone()));
+            let is_live = |number| state.find_entry(create_id(number)).unwrap().is_live();
+            assert_eq!(is_live(1), is_live(3), "a journal of {} bytes", files[&name].len());
+            files.get_mut(&name).unwrap().pop();
+        }
+    }
 }
