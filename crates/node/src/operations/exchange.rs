@@ -8,7 +8,7 @@ use lazypage_core::{
     wire::{Exchange, Frame, Reserve, SyncRequest},
 };
 use lazypage_sequencer::ReservationRequest;
-use lazypage_shard::SnapshotView;
+use lazypage_shard::{LeaseRequest, SnapshotView};
 
 pub use super::outbox::send_outcomes;
 use super::{
@@ -95,7 +95,9 @@ pub async fn run_exchange(
     let lease = sync.as_ref().map(|sync| {
         let released = std::mem::take(&mut released_leases);
         let slot_owner = sync.slot_owner.filter(|_| context.claims.access >= Access::Submit);
-        shard.take_lease_with_slot(volume_id, device, sync.lease_id, released, slot_owner)
+        let SyncRequest { lease_id, is_replayable, .. } = *sync;
+        let request = LeaseRequest { device, lease_id, released, slot_owner, is_replayable };
+        shard.request_lease(volume_id, request)
     });
     let release = start_release(context, volume_id, released_leases);
     send_outcomes(context, decisions, &mut recordings).await?;
