@@ -101,6 +101,9 @@ impl LocalCluster {
         let mut command = Command::new(self.get_binary()?);
         command.arg(process.role.as_str()).arg("--config").arg(self.layout().config_file(name));
         command.current_dir(self.layout().root()).env_remove("LAZYPAGE_TOKEN");
+        if let Some(hooks) = &self.test_hooks {
+            command.env(lazypage_node::TEST_HOOKS_VARIABLE, hooks.get_directory());
+        }
         let pid = spawn_server(command, &process.log_file, self.is_detached())?;
         let identity = ProcessIdentity::from_pid(pid).ok_or_else(|| self.describe_exit(name))?;
         let result = identity.write_pid_file(&self.layout().pid_file(name));

@@ -26,7 +26,7 @@ pub use control::ProcessStatus;
 pub use credentials::{AdminSettings, build_claims, issue_token, write_admin_config};
 pub use deployment::{Deployment, Machine, Role, read_toml_file};
 pub use layout::Layout;
-pub use lazypage_node::{NodeConfig, Tuning};
+pub use lazypage_node::{NodeConfig, TestHooks, Tuning};
 pub use lazypage_store::{ObjectStorageConfig, S3Config, StoreConfig, StoreTuning};
 pub use local::{LocalCluster, bootstrap_node, find_lazypage_binary};
 pub use options::ClusterOptions;

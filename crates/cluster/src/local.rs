@@ -40,6 +40,8 @@ pub struct LocalCluster {
     layout: Layout,
     deployment: Mutex<Deployment>,
     binary: Option<PathBuf>,
+    /// For the processes that start from now on. Its directory must be an absolute path.
+    pub test_hooks: Option<crate::TestHooks>,
     is_detached: bool,
     port_allocator: Mutex<PortAllocator>,
     temporary_directory: Option<TempDir>,
@@ -113,6 +115,7 @@ impl LocalCluster {
             layout,
             deployment: Mutex::new(deployment),
             binary: options.binary,
+            test_hooks: None,
             is_detached: options.is_detached,
             port_allocator: Mutex::default(),
             temporary_directory: None,

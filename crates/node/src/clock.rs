@@ -1,7 +1,6 @@
 //! The node's wall clock. It decides token expiry and displayed times, never which bytes are read.
 
 use std::{
-    path::Path,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering},
@@ -27,9 +26,8 @@ impl Clock {
         SystemTime::UNIX_EPOCH + Duration::from_millis(self.read_time_ms())
     }
 
-    /// Sets the offset to the signed milliseconds in `file`, or to zero if it has none.
-    pub fn load_offset(&self, file: &Path) {
-        let offset = std::fs::read_to_string(file).ok().and_then(|text| text.trim().parse().ok());
-        self.offset_ms.store(offset.unwrap_or(0), Ordering::Relaxed);
+    /// Sets the offset from the system clock.
+    pub fn set_offset(&self, offset_ms: i64) {
+        self.offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 }

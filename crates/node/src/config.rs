@@ -6,7 +6,7 @@ use lazypage_placement::{NodeAddress, PlacementConfig};
 use lazypage_shard::ShardConfig;
 use lazypage_store::ObjectStorageConfig;
 use lazypage_transport::server::BrowserCertificate;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// The settings of one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,17 +64,20 @@ pub struct Tuning {
     pub request_memory_bytes: usize,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
-    /// Added to each object storage request, to emulate S3 in benchmarks.
-    #[serde(with = "humantime_serde")]
-    pub object_storage_delay: Duration,
-    /// Background compaction starts no task while this file exists. It serves to measure the cost
-    /// of compaction (journal/results-storage.md). Reads slow down as layers accumulate.
-    pub compaction_pause_file: Option<PathBuf>,
-    /// For fault tests: a file whose signed milliseconds are added to the wall clock.
-    pub clock_offset_file: Option<PathBuf>,
+    /// Release 0.1.0 wrote this key, as `0s`, into every file that it generated.
+    #[doc(hidden)]
+    #[serde(skip_serializing, deserialize_with = "accept_zero_delay")]
+    pub object_storage_delay: (),
     /// Presented to browsers, which do not trust the cluster's own authority.
     pub browser_certificate: Option<BrowserCertificate>,
     pub placement: PlacementConfig,
+}
+
+fn accept_zero_delay<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    match humantime_serde::deserialize(deserializer)? {
+        Duration::ZERO => Ok(()),
+        _ => Err(de::Error::custom("object_storage_delay is no longer a setting: remove it")),
+    }
 }
 
 impl Default for Tuning {
@@ -91,14 +94,29 @@ impl Default for Tuning {
             checkpoint_interval: shard.checkpoint_interval,
             max_backlog_bytes: shard.max_backlog_bytes,
             max_running_requests: None,
-            compaction_pause_file: None,
-            clock_offset_file: None,
             browser_certificate: None,
             placement: PlacementConfig::default(),
             request_memory_bytes: 1536 << 20,
             memory_cache_bytes: 2 << 30,
             disk_cache_bytes: 2 << 30,
-            object_storage_delay: Duration::ZERO,
+            object_storage_delay: (),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn test_hooks_are_refused_except_the_default_that_release_0_1_0_wrote() {
+        let tuning: Tuning = from_value(json!({"object_storage_delay": "0s"})).unwrap();
+        assert_eq!(json!(tuning).get("object_storage_delay"), None);
+        for key in ["object_storage_delay", "compaction_pause_file", "clock_offset_file"] {
+            let error = from_value::<Tuning>(json!({key: "30ms"})).unwrap_err();
+            assert!(error.to_string().contains(key), "{error}");
         }
     }
 }

@@ -25,6 +25,7 @@ mod sequencer;
 mod server;
 mod serving;
 mod telemetry;
+mod test_hooks;
 mod topology;
 
 pub use assembly::{Forwarder, NodeParts};
@@ -35,3 +36,4 @@ pub use node::Node;
 pub use routing::{find_shard_id, serve_forwarded_request};
 pub use sandbox::{WORKER_COMMAND, run_sql_worker};
 pub use server::{bootstrap_node, force_node, run_node};
+pub use test_hooks::{TEST_HOOKS_VARIABLE, TestHooks};

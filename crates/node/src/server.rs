@@ -30,6 +30,7 @@ use crate::{
     operations::cluster::{check_readiness, run_storage_monitor},
     routing::handle_forwarded_request,
     runtimes::{get_background_runtime, get_peer_runtime},
+    test_hooks::TestHooks,
     topology::{PeerNetwork, create_peer_handler, read_busy_time},
 };
 
@@ -125,7 +126,9 @@ pub async fn run_node(
         .await?
         .with_context(|| format!("cannot listen on peer_listen {}", config.peer_listen))?;
     let host = consensus.host.clone();
-    let node = Arc::new(start_node(&config, consensus)?);
+    let hooks = TestHooks::from_environment();
+    let node = Arc::new(start_node(&config, consensus, hooks.as_ref())?);
+    let clock_offsets = hooks.as_ref().map(|hooks| follow_clock_offset(hooks, &node));
     register_peer_handlers(&peer_server, &node);
     let device_config = DeviceServerConfig {
         node_id: config.id,
@@ -148,7 +151,7 @@ pub async fn run_node(
         () = node.run_maintenance() => {}
         () = run_storage_monitor(&node) => {}
         Some(()) = OptionFuture::from(monitoring) => {}
-        Some(()) = OptionFuture::from(follow_clock_offset(&config, &node.clock)) => {}
+        Some(()) = OptionFuture::from(clock_offsets) => {}
     }
     host.release_leadership().await;
     let drain = async {
@@ -163,7 +166,11 @@ pub async fn run_node(
     Ok(())
 }
 
-fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node> {
+fn start_node(
+    config: &NodeConfig,
+    consensus: Consensus,
+    hooks: Option<&TestHooks>,
+) -> anyhow::Result<Node> {
     let Consensus { peers, directory, host, .. } = consensus;
     let (tuning, clock) = (&config.tuning, Clock::default());
     anyhow::ensure!(
@@ -171,7 +178,8 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         "request_memory_bytes is {}, below the minimum of {MIN_REQUEST_MEMORY_BYTES}",
         tuning.request_memory_bytes
     );
-    let object_store = open_object_store(config)?;
+    let storage_delay = hooks.map_or(Duration::ZERO, TestHooks::read_storage_delay);
+    let object_store = open_object_store(config, storage_delay)?;
     let cache_directory = config.data_dir.join("cache");
     std::fs::create_dir_all(&cache_directory)?;
     let cache_options = CacheOptions {
@@ -179,7 +187,7 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         disk_directory: (tuning.disk_cache_bytes > 0).then_some(cache_directory),
         disk_bytes: tuning.disk_cache_bytes,
         ..match config.object_storage {
-            ObjectStorageConfig::Store { .. } if tuning.object_storage_delay.is_zero() => {
+            ObjectStorageConfig::Store { .. } if storage_delay.is_zero() => {
                 CacheOptions::for_low_latency()
             }
             _ => CacheOptions::default(),
@@ -195,7 +203,7 @@ fn start_node(config: &NodeConfig, consensus: Consensus) -> anyhow::Result<Node>
         lease_duration: tuning.lease,
         hourly_retention: tuning.hourly_retention,
         min_outcome_retention: tuning.outcome_retention,
-        compaction_pause_file: tuning.compaction_pause_file.clone(),
+        compaction_pause_file: hooks.map(TestHooks::get_compaction_pause_file),
         flush_bytes: tuning.flush_bytes,
         flush_interval: tuning.flush_interval,
         checkpoint_interval: tuning.checkpoint_interval,
@@ -236,9 +244,8 @@ impl Forwarder for PeerClient {
     }
 }
 
-fn open_object_store(config: &NodeConfig) -> anyhow::Result<Arc<dyn ObjectStore>> {
+fn open_object_store(config: &NodeConfig, delay: Duration) -> anyhow::Result<Arc<dyn ObjectStore>> {
     let store = open_object_storage(&config.object_storage, &config.key_dir)?;
-    let delay = config.tuning.object_storage_delay;
     if delay.is_zero() {
         return Ok(store);
     }
@@ -272,12 +279,9 @@ fn register_peer_handlers(server: &PeerServer, node: &Arc<Node>) {
     server.register_handler(Service::Forward, Arc::new(handle_forward));
 }
 
-fn follow_clock_offset(config: &NodeConfig, clock: &Clock) -> Option<impl Future<Output = ()>> {
-    let file = config.tuning.clock_offset_file.as_ref()?;
-    Some(async move {
-        loop {
-            clock.load_offset(file);
-            sleep(Duration::from_millis(100)).await;
-        }
-    })
+async fn follow_clock_offset(hooks: &TestHooks, node: &Node) {
+    loop {
+        node.clock.set_offset(hooks.read_clock_offset_ms(node.id));
+        sleep(Duration::from_millis(100)).await;
+    }
 }

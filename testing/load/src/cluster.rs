@@ -5,10 +5,12 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use lazypage_cluster::{ClusterOptions, LocalCluster, ProcessStatus, Role, read_toml_file};
+use lazypage_cluster::{
+    ClusterOptions, LocalCluster, NodeConfig, ProcessStatus, Role, TestHooks, read_toml_file,
+};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
@@ -89,14 +91,11 @@ impl OwnCluster {
         }
         let mut own = Self::new(cluster);
         own.write_configs(&options.variations.tuning, has_proxies)?;
-        if options.variations.process_fault_interval_s.is_some() {
-            for (index, name) in own.cluster.list_names(Role::Node).iter().enumerate() {
-                own.set_clock_offset(index, 0)?;
-                let path = Some(own.get_clock_file(index));
-                own.cluster
-                    .edit_node_config(name, |config| config.tuning.clock_offset_file = path)?;
-            }
+        let hook_directory = std::path::absolute(directory.join("test-hooks"))?;
+        if hook_directory.exists() {
+            fs::remove_dir_all(&hook_directory)?;
         }
+        own.cluster.test_hooks = Some(TestHooks::new(hook_directory));
         own.cluster.start_all()?;
         Ok(own)
     }
@@ -167,23 +166,21 @@ impl OwnCluster {
         Ok(Some((Ipv4Addr::LOCALHOST, port).into()))
     }
 
-    fn get_clock_file(&self, index: usize) -> PathBuf {
-        self.cluster.layout().config_file(&self.processes[index].name).with_extension("clock")
+    fn get_test_hooks(&self) -> Result<&TestHooks> {
+        self.cluster.test_hooks.as_ref().context("the cluster was started without test hooks")
     }
 
-    /// Makes process `index` add `offset_s` to its wall clock.
+    /// Makes process `index`, which is a node, add `offset_s` to its wall clock.
     pub fn set_clock_offset(&self, index: usize, offset_s: i64) -> Result<()> {
-        let path = self.get_clock_file(index);
-        let temporary_path = path.with_extension("clock-new");
-        fs::write(&temporary_path, (offset_s * 1000).to_string())?;
-        Ok(fs::rename(temporary_path, path)?)
+        let path = self.cluster.layout().config_file(&self.processes[index].name);
+        let node_id = read_toml_file::<NodeConfig>(&path)?.id;
+        Ok(self.get_test_hooks()?.set_clock_offset(node_id, offset_s * 1000)?)
     }
 
     /// Restarts the nodes, with `object_storage_delay_ms`, and without their disk caches if
     /// `clears_caches`. A restart always empties the caches in memory.
     pub fn restart_nodes(&self, object_storage_delay_ms: u64, clears_caches: bool) -> Result<()> {
-        let delay = std::time::Duration::from_millis(object_storage_delay_ms);
-        self.cluster.edit_node_configs(|config| config.tuning.object_storage_delay = delay)?;
+        self.get_test_hooks()?.set_storage_delay(object_storage_delay_ms)?;
         for process in self.processes.iter().filter(|process| process.role == Role::Node) {
             self.cluster.kill_process(&process.name)?;
             if clears_caches {
