@@ -66,7 +66,7 @@ pub struct Rows {
     pub last_insert_rowid: i64,
     /// Whether `rows` was left out, because the outcome record that answered a retry is bounded.
     pub is_truncated: bool,
-    /// The declared type of each column. Empty unless the statement ran on this device.
+    /// The declared type of each column. Empty if a server ran the statement as part of a write.
     #[serde(skip)]
     pub declared_types: Vec<Option<String>>,
 }

@@ -18,7 +18,6 @@ pub struct CompiledStatement {
     pub columns: Vec<String>,
     /// The name of each parameter, without its prefix character.
     pub parameter_names: Vec<Option<String>>,
-    /// Empty in the sandbox.
     pub declared_types: Vec<Option<String>>,
     pub is_read_only: bool,
     pub is_explain: bool,
@@ -30,7 +29,6 @@ impl CompiledStatement {
         let Ok(length) = c_int::try_from(sql.len()) else {
             bail!(LimitExceeded, "a statement of {} bytes is too long", sql.len());
         };
-        let is_sandboxed = handle.callbacks.authorizer.borrow().is_sandboxed;
         let (mut raw, mut tail) = (std::ptr::null_mut(), sql.as_ptr());
         // SAFETY: `sql` has `length` bytes, and `tail` points into it. Every function below accepts
         // a null statement, and the indexes are in range.
@@ -56,7 +54,7 @@ impl CompiledStatement {
                 parameter_names: (1..=ffi::bind_parameter_count(raw))
                     .map(get_parameter_name)
                     .collect(),
-                declared_types: (columns.filter(|_| !is_sandboxed))
+                declared_types: columns
                     .map(|i| read_c_string(ffi::column_decltype(raw, i)).map(Into::into))
                     .collect(),
                 is_read_only: ffi::stmt_readonly(raw) != 0 || is_explain,

@@ -252,10 +252,13 @@ impl Transaction {
             self.variables.bind_values(&statement.bind, values)?;
         }
         self.remaining_output_bytes = sink.remaining_output_bytes;
+        // A server returns them only for a read, since outcome records do not store them.
+        let has_types = !self.is_sandboxed || self.read_token.is_some();
+        let declared_types = if has_types { &prepared.compiled.declared_types[..] } else { &[] };
         let create_rows = |rows| Rows {
             columns: prepared.compiled.columns.clone(),
             rows,
-            declared_types: prepared.compiled.declared_types.clone(),
+            declared_types: declared_types.to_vec(),
             ..Rows::default()
         };
         Ok(StatementOutput {
