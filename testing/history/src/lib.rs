@@ -16,7 +16,7 @@ mod recorder;
 mod report;
 mod translate;
 
-pub use auditor::Auditor;
+pub use auditor::{Auditor, VolumeReader};
 pub use check::{check_events, check_history};
 pub use file::read_events;
 pub use recorder::{Recorder, ReplicaRecorder, read_clock};

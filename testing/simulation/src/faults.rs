@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 use tokio::time::sleep;
 
+use crate::device::network::NetworkConditions;
 use crate::world::World;
 
 mod outages;
@@ -51,7 +52,7 @@ impl FaultModel {
 
 pub struct FaultInjector {
     world: Arc<World>,
-    model: FaultModel,
+    pub model: FaultModel,
     /// The node whose disk last went bad, until every node has been seen to be recovered.
     damaged_node: Option<NodeId>,
     /// Whether the disk of `damaged_node` was wiped, which its node can detect.
@@ -221,6 +222,11 @@ impl FaultInjector {
         let max_storage_delay = choose_duration([0, 10, 50, 400]);
         let storage_error_probability = choose_probability(0.3);
         tracing::info!(?link, ?max_storage_delay, storage_error_probability, "changing conditions");
+        *self.world.device_conditions.lock() = NetworkConditions {
+            max_delay: choose_duration([2, 20, 20, 200]),
+            loss_probability: choose_probability(0.08),
+            duplication_probability: choose_probability(0.5).max(0.05),
+        };
         self.world.network.set_conditions(link);
         self.world.storage.set_faults(storage_error_probability, max_storage_delay);
         for disk in self.world.disks.values() {
@@ -245,12 +251,18 @@ impl FaultInjector {
         });
     }
 
+    /// Heals the network, and starts every node.
+    pub async fn end_outages(&mut self) {
+        self.heal_network();
+        self.world.start_stopped_nodes().await;
+    }
+
     /// Ends every fault.
     pub async fn end_faults(&mut self) {
-        self.heal_network();
+        *self.world.device_conditions.lock() = NetworkConditions::default();
         self.world.network.set_conditions(LinkConditions::default());
         self.world.storage.set_faults(0.0, Duration::ZERO);
         self.world.disks.values().for_each(|disk| disk.set_max_sync_delay(Duration::ZERO));
-        self.world.start_stopped_nodes().await;
+        self.end_outages().await;
     }
 }

@@ -1,16 +1,21 @@
-//! A seeded simulation of consensus, placement and shards under faults.
+//! A seeded simulation of devices, nodes, consensus, placement and shards under faults.
 //!
-//! The real code runs on one thread with a simulated clock, network, disks and object storage.
-//! Each seed runs in its own process, whose only source of randomness is the seed, so a failing
-//! seed reproduces with the same binary. A violation is a panic.
+//! The real code runs on one thread at a time, with a simulated clock, network, disks and object
+//! storage. Each seed runs in its own process, whose only source of randomness is the seed, so a
+//! failing seed reproduces with the same binary. A violation is a panic.
 
 #![recursion_limit = "256"]
 
-mod client;
+mod clock;
+mod device;
 mod entropy;
 mod faults;
-mod model;
+mod keys;
 mod node;
+mod page_workload;
+mod run;
+mod scheduler;
+mod sql_workload;
 mod world;
 
 use std::collections::BTreeMap;
@@ -21,10 +26,12 @@ use clap::{Parser, ValueEnum};
 use parking_lot::Mutex;
 
 use crate::faults::FaultModel;
+use crate::run::WorkloadKind;
 
-static START_TIME: std::sync::OnceLock<tokio::time::Instant> = std::sync::OnceLock::new();
+/// A seed takes seconds. One that takes this many is in a loop, and is killed by `SIGALRM`.
+const SEED_TIMEOUT_S: u32 = 300;
 
-/// Runs lazypage's replication and storage logic under simulated faults, and checks its promises.
+/// Runs lazypage's clients and servers under simulated faults, and checks its promises.
 #[derive(Parser)]
 struct Arguments {
     /// Runs one seed in this process. Set RUST_LOG=info to see its events.
@@ -42,37 +49,54 @@ struct Arguments {
     /// When a disk may go bad. By default, each seed draws a model.
     #[arg(long)]
     fault_model: Option<FaultModel>,
+    /// What the clients do. By default, each seed draws a workload.
+    #[arg(long)]
+    workload: Option<WorkloadKind>,
 }
 
 fn main() -> ExitCode {
+    if std::env::args_os().nth(1).is_some_and(|it| it == lazypage_node::WORKER_COMMAND) {
+        let Err(_) = lazypage_node::run_sql_worker();
+        return ExitCode::FAILURE;
+    }
     let arguments = Arguments::parse();
     match arguments.seed {
-        Some(seed) => run_seed(seed, arguments.fault_model),
+        Some(seed) => run_seed(seed, &arguments),
         None => run_seeds(&arguments),
     }
 }
 
 /// Prints one `name value` line per counter.
-fn run_seed(seed: u64, fault_model: Option<FaultModel>) -> ExitCode {
+fn run_seed(seed: u64, arguments: &Arguments) -> ExitCode {
+    let &Arguments { workload, fault_model, .. } = arguments;
+    // SAFETY: the call only sets a timer of this process.
+    unsafe { libc::alarm(SEED_TIMEOUT_S) };
     initialize_logging();
+    let temporary_directory = tempfile::tempdir().expect("a temporary directory");
+    let directory = temporary_directory.path().to_owned();
+    keys::create_token_key(&directory);
     entropy::set_seed(seed);
     // Tokio would otherwise catch the panic of a background task.
-    let report_panic = std::panic::take_hook();
+    let (report_panic, removed_directory) = (std::panic::take_hook(), directory.clone());
     std::panic::set_hook(Box::new(move |info| {
         report_panic(info);
+        let _ = std::fs::remove_dir_all(&removed_directory);
         std::process::exit(1);
     }));
-    let counters = std::thread::spawn(move || {
+    let counters = std::thread::Builder::new().stack_size(16 << 20).spawn(move || {
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        let runtime = builder.enable_time().start_paused(true).build().expect("runtime");
+        // Only SQL workers need I/O.
+        builder.enable_all().start_paused(true).on_thread_unpark(clock::follow_runtime_clock);
+        let runtime = builder.build().expect("a runtime");
         let counters = runtime.block_on(async {
-            START_TIME.get_or_init(tokio::time::Instant::now);
-            world::run_world(fault_model).await
+            clock::start_clock();
+            run::run_simulation(directory, workload, fault_model).await
         });
         std::mem::forget(runtime);
         counters
     });
-    for (name, value) in counters.join().expect("a panic exits the process") {
+    for (name, value) in counters.expect("a new thread").join().expect("a panic exits the process")
+    {
         println!("{name} {value}");
     }
     ExitCode::SUCCESS
@@ -85,8 +109,7 @@ fn initialize_logging() {
     use tracing_subscriber::{filter::Targets, prelude::*};
 
     fn format_time(writer: &mut Writer<'_>) -> std::fmt::Result {
-        let start_time = *START_TIME.get().ok_or(std::fmt::Error)?;
-        write!(writer, "{:8.3}", start_time.elapsed().as_secs_f64())
+        write!(writer, "{:8.3}", clock::get_elapsed_time().as_secs_f64())
     }
     let filter = std::env::var("RUST_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
     let layer = fmt::layer().with_timer(format_time as fn(&mut Writer<'_>) -> _).with_ansi(false);
@@ -111,12 +134,15 @@ fn run_seeds(arguments: &Arguments) -> ExitCode {
             if let Some(model) = arguments.fault_model.and_then(|it| it.to_possible_value()) {
                 command.args(["--fault-model", model.get_name()]);
             }
+            if let Some(workload) = arguments.workload.and_then(|it| it.to_possible_value()) {
+                command.args(["--workload", workload.get_name()]);
+            }
             let output = command.output().expect("a child process");
             if !output.status.success() {
                 failure_count.fetch_add(1, Ordering::Relaxed);
                 let message = String::from_utf8_lossy(&output.stderr);
                 let lines: Vec<_> = message.trim().lines().take(2).collect();
-                println!("--seed {seed} failed: {}", lines.join(" "));
+                println!("--seed {seed} failed ({}): {:.600}", output.status, lines.join(" "));
             }
             for line in String::from_utf8_lossy(&output.stdout).lines() {
                 if let Some((name, value)) = line.split_once(' ')

@@ -1,20 +1,19 @@
-//! One simulated process: a Raft host, the placement service and shard replicas.
+//! One simulated process: a Raft host, and the real node on simulated networks and storage.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lazypage_consensus::{
-    BoxError, GroupHandle, GroupId, GroupOptions, Host, HostConfig, Network, NodeId,
-};
+use futures::{FutureExt, StreamExt, stream, stream::BoxStream};
+use lazypage_consensus::{BoxError, GroupId, Host, HostConfig, Network, NodeId};
 use lazypage_layers::{CacheOptions, LayerStore};
-use lazypage_placement::{Directory, Placement, ShardHost, bootstrap_cluster};
-use lazypage_shard::{Shard, ShardConfig};
+use lazypage_node::{Forwarder, NodeParts, Tuning, serve_forwarded_request};
+use lazypage_placement::{Directory, NodeAddress, Placement, bootstrap_cluster};
+use lazypage_shard::Shard;
+use lazypage_transport::{peer::PeerError, server::FrameSink, token::TokenVerifier};
 use object_store::ObjectStore;
-use parking_lot::Mutex;
-use rand::random_range;
+use rand::{random_bool, random_range};
 use tokio::sync::watch;
 
 use crate::world::World;
@@ -23,53 +22,69 @@ pub struct Node {
     pub host: Host,
     pub placement: Placement,
     pub directory: Arc<Directory>,
-    shards: Arc<Shards>,
+    pub server: lazypage_node::Node,
     is_crashed: watch::Sender<bool>,
 }
 
-struct Shards {
-    host: Host,
-    storage: Arc<dyn ObjectStore>,
-    layer_store: LayerStore,
-    config: ShardConfig,
-    by_id: Mutex<BTreeMap<GroupId, Shard>>,
-}
-
-impl ShardHost for Shards {
-    fn start_shard(&self, id: GroupId, options: GroupOptions) -> Result<GroupHandle, BoxError> {
-        let (storage, layer_store) = (self.storage.clone(), self.layer_store.clone());
-        let shard =
-            Shard::open(&self.host, id, options, storage, layer_store, self.config.clone())?;
-        self.by_id.lock().insert(id, shard.clone());
-        Ok(shard.get_group().get_handle())
-    }
-
-    fn stop_shard(&self, id: GroupId) {
-        self.by_id.lock().remove(&id).inspect(|shard| shard.stop_background_tasks());
-    }
-
-    fn read_busy_time(&self) -> Duration {
-        Duration::ZERO
-    }
-}
-
-/// Carries placement requests, subject to the partitions of the Raft network.
-struct ControlNetwork {
+/// Carries placement requests and forwarded ones, subject to the partitions of the Raft network.
+#[derive(Clone)]
+struct PeerNetwork {
     world: Weak<World>,
     node_id: NodeId,
 }
 
-#[async_trait]
-impl Network for ControlNetwork {
-    async fn send_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
-        let world = self.world.upgrade().ok_or("the simulation has ended")?;
+impl PeerNetwork {
+    /// Waits for the delay of a message, or for ever if its link is blocked.
+    async fn carry_message(&self, source: NodeId, target: NodeId) -> Option<Arc<World>> {
+        let world = self.world.upgrade()?;
         tokio::time::sleep(Duration::from_millis(random_range(0..5))).await;
-        if world.network.is_link_blocked(self.node_id, target) {
+        if world.network.is_link_blocked(source, target) {
             return std::future::pending().await;
         }
-        let node = world.get_node(target).ok_or("the connection was refused")?;
+        Some(world)
+    }
+
+    async fn connect_to(&self, target: NodeId) -> Option<Arc<Node>> {
+        self.carry_message(self.node_id, target).await?.get_node(target)
+    }
+}
+
+#[async_trait]
+impl Network for PeerNetwork {
+    async fn send_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
+        let node = self.connect_to(target).await.ok_or("the connection was refused")?;
         let reply = node.run_until_crash(node.placement.handle_request(request)).await;
         Ok(reply.ok_or("the connection was reset")??)
+    }
+}
+
+impl Forwarder for PeerNetwork {
+    fn forward_message(
+        &self,
+        target: &NodeAddress,
+        _lane: u8,
+        message: Bytes,
+    ) -> Result<BoxStream<'static, Result<Bytes, PeerError>>, PeerError> {
+        let (network, target) = (self.clone(), target.id);
+        let start_call = async move {
+            let Some(node) = network.connect_to(target).await else {
+                return stream::iter([Err(PeerError::NotSent("the node is down".into()))]).boxed();
+            };
+            let (sink, frames) = FrameSink::create_channel();
+            let call = tokio::spawn(async move {
+                node.run_until_crash(serve_forwarded_request(&node.server, message, sink)).await
+            });
+            let frames =
+                stream::unfold((frames, network), move |(mut frames, network)| async move {
+                    let bytes = frames.recv().await?;
+                    network.carry_message(target, network.node_id).await?;
+                    Some((Ok(bytes), (frames, network)))
+                });
+            let failure =
+                call.map(|it| it.ok().flatten().is_none().then_some(Err(PeerError::Aborted)));
+            frames.chain(failure.map(stream::iter).flatten_stream()).boxed()
+        };
+        Ok(start_call.flatten_stream().boxed())
     }
 }
 
@@ -83,7 +98,11 @@ impl Node {
         let config = HostConfig {
             // Timers that differ between nodes stand for clock drift and pauses: a slow leader
             // still serves after a fast follower has replaced it.
-            heartbeat_interval: Duration::from_millis(random_range(60..=180)),
+            heartbeat_interval: Duration::from_millis(if random_bool(0.15) {
+                random_range(180..400)
+            } else {
+                random_range(60..=180)
+            }),
             segment_bytes: random_range(2_000..50_000),
             ..Default::default()
         };
@@ -96,24 +115,38 @@ impl Node {
         }
         let storage: Arc<dyn ObjectStore> = Arc::new(world.storage.clone());
         let cache = CacheOptions { memory_bytes: 1 << random_range(10..22), ..Default::default() };
-        let shards = Arc::new(Shards {
-            host: host.clone(),
-            layer_store: LayerStore::open(storage.clone(), cache).expect("a cache in memory"),
-            storage,
-            config: world.shard_config.clone(),
-            by_id: Mutex::default(),
-        });
         world.network.attach_host(host.clone());
-        let network = Arc::new(ControlNetwork { world: Arc::downgrade(world), node_id });
-        let config = world.placement_config.clone();
-        let placement =
-            Placement::start(host.clone(), directory.clone(), network, shards.clone(), config)
-                .expect("the node has an address");
-        Self { host, placement, directory, shards, is_crashed: watch::Sender::new(false) }
+        let network = Arc::new(PeerNetwork { world: Arc::downgrade(world), node_id });
+        let parts = NodeParts {
+            host: host.clone(),
+            directory: directory.clone(),
+            control_network: network.clone(),
+            forwarder: network,
+            layer_store: LayerStore::open(storage.clone(), cache).expect("a cache in memory"),
+            object_store: storage,
+            shard_config: world.shard_config.clone(),
+            token_verifier: TokenVerifier::load(&world.directory).expect("the key exists"),
+            clock: Default::default(),
+            read_busy_time: || Duration::ZERO,
+        };
+        let tuning = Tuning { placement: world.placement_config.clone(), ..Tuning::default() };
+        let server =
+            lazypage_node::Node::assemble(parts, &tuning).expect("the node has an address");
+        let placement = server.get_placement().clone();
+        Self { host, placement, directory, server, is_crashed: watch::Sender::new(false) }
     }
 
     pub fn get_shard(&self, shard_id: GroupId) -> Option<Shard> {
-        self.shards.by_id.lock().get(&shard_id).cloned()
+        self.server.get_shard(shard_id)
+    }
+
+    /// Runs the node's periodic work, until its host fails.
+    pub async fn run_until_failure(&self) -> impl std::fmt::Display + use<> {
+        tokio::select! {
+            biased;
+            error = self.host.wait_for_failure() => error,
+            () = self.server.run_maintenance() => unreachable!("the maintenance never ends"),
+        }
     }
 
     /// Returns the output of `operation`, unless the node crashes first.
@@ -129,9 +162,6 @@ impl Node {
     /// Stops everything but the host, without waiting.
     pub fn stop_services(&self) {
         self.is_crashed.send_replace(true);
-        self.placement.stop();
-        std::mem::take(&mut *self.shards.by_id.lock())
-            .values()
-            .for_each(Shard::stop_background_tasks);
+        self.server.stop_services();
     }
 }

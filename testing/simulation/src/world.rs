@@ -1,40 +1,35 @@
-//! One run: a cluster, clients and faults, and then a final check of everything acknowledged.
+//! The simulated cluster: its nodes, disks, networks and object storage, and the counters of a run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lazypage_consensus::testing::{DiskImage, MemoryDisk, MemoryNetwork};
 use lazypage_consensus::{GroupId, MIN_VOTER_COUNT, Membership, NodeId, RecoveryBlocker};
-use lazypage_core::{PageSize, Result, VolumeId, bail};
+use lazypage_core::{Result, bail};
 use lazypage_layers::CompactionPolicy;
 use lazypage_placement::{Directory, METADATA_GROUP_ID, NodeAddress, PlacementConfig};
 use lazypage_shard::testing::FaultyStore;
 use lazypage_shard::{Shard, ShardConfig, WallClock};
 use parking_lot::Mutex;
 use rand::{random, random_range};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Client, PAGE_BYTES};
-use crate::faults::{FaultInjector, FaultModel};
-use crate::model::VolumeModel;
+use crate::clock::START_UNIX_TIME;
+use crate::device::network::NetworkConditions;
 use crate::node::Node;
 
 /// The counter that identifies a run's history.
 pub const HISTORY_HASH: &str = "history_hash";
-const FAULT_DURATION: Duration = Duration::from_secs(40);
 /// How long the cluster may take to become available after the faults end.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub struct Volume {
-    pub shard_id: GroupId,
-    pub id: VolumeId,
-    pub model: Mutex<VolumeModel>,
-}
-
 pub struct World {
+    /// Holds the token key and the history.
+    pub directory: PathBuf,
+    pub device_conditions: Mutex<NetworkConditions>,
     pub network: MemoryNetwork,
     pub disks: BTreeMap<NodeId, MemoryDisk>,
     pub storage: FaultyStore,
@@ -71,17 +66,31 @@ fn draw_shard_config(start_time: Instant) -> ShardConfig {
             min_garbage_bytes: 0,
             ..Default::default()
         },
-        wall_clock: WallClock(Arc::new(move || start_time.elapsed().as_millis() as u64)),
+        wall_clock: WallClock(Arc::new(move || {
+            (START_UNIX_TIME + start_time.elapsed()).as_millis() as u64
+        })),
         ..Default::default()
     }
 }
 
 impl World {
-    fn new() -> Self {
+    /// Starts a new cluster. `directory` has the token key.
+    pub async fn start(directory: PathBuf) -> Arc<Self> {
+        let world = Arc::new(Self::new(directory));
+        for &node_id in world.disks.keys() {
+            world.launch_node(node_id, node_id <= world.founding_nodes.len() as NodeId).await;
+        }
+        tokio::spawn(world.clone().monitor_leaders());
+        world
+    }
+
+    fn new(directory: PathBuf) -> Self {
         let (start_time, node_count) = (Instant::now(), random_range(3..=5));
         let dead_node_timeout = Duration::from_secs(random_range(3..10));
         let demotion_timeout = Duration::from_millis(random_range(500..3000));
         Self {
+            directory,
+            device_conditions: Mutex::default(),
             network: MemoryNetwork::new(random()),
             disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
             storage: FaultyStore::new(random()),
@@ -108,9 +117,13 @@ impl World {
         self.add_to_counter(name, 1);
     }
 
-    /// Counts an event, and adds its value and time to the history hash.
-    pub fn record_history(&self, name: &'static str, value: u64) {
-        self.count_event(name);
+    pub fn get_counters(&self) -> BTreeMap<&'static str, u64> {
+        self.counters.lock().clone()
+    }
+
+    /// Counts `count` events, and adds `value` and the time to the history hash.
+    pub fn record_history(&self, name: &'static str, count: u64, value: u64) {
+        self.add_to_counter(name, count);
         let mut counters = self.counters.lock();
         let (hash, mut hasher) = (counters.entry(HISTORY_HASH).or_default(), DefaultHasher::new());
         (*hash, name, value, self.start_time.elapsed()).hash(&mut hasher);
@@ -119,6 +132,10 @@ impl World {
 
     pub fn get_node(&self, node_id: NodeId) -> Option<Arc<Node>> {
         self.nodes.lock().get(&node_id).cloned()
+    }
+
+    pub fn choose_node_id(&self) -> NodeId {
+        random_range(1..=self.disks.len() as NodeId)
     }
 
     pub fn list_replicas(&self, shard_id: GroupId) -> Vec<(Arc<Node>, Shard)> {
@@ -170,7 +187,7 @@ impl World {
         self.nodes.lock().insert(node_id, node.clone());
         let world = self.clone();
         tokio::spawn(async move {
-            if let Some(error) = node.run_until_crash(node.host.wait_for_failure()).await {
+            if let Some(error) = node.run_until_crash(node.run_until_failure()).await {
                 let is_injected = world.failing_disks.lock().contains(&node_id);
                 assert!(is_injected, "node {node_id} failed: {error}");
                 world.crash_nodes([node_id]).await;
@@ -256,7 +273,7 @@ impl World {
         }
     }
 
-    fn has_unreachable_bound(&self) -> bool {
+    pub fn has_unreachable_bound(&self) -> bool {
         let nodes = self.nodes.lock();
         let mut reports = nodes.values().flat_map(|it| it.placement.list_local_replicas());
         reports.any(|(_, it)| {
@@ -264,7 +281,7 @@ impl World {
         })
     }
 
-    fn get_leader(&self, shard_id: GroupId) -> Result<Shard> {
+    pub fn get_leader(&self, shard_id: GroupId) -> Result<Shard> {
         let mut shards = self.list_replicas(shard_id).into_iter().map(|(_, shard)| shard);
         let Some(leader) = shards.find(|shard| shard.get_status().is_serving) else {
             bail!(Unavailable, "shard {shard_id} has no leader");
@@ -272,33 +289,25 @@ impl World {
         Ok(leader)
     }
 
-    async fn create_volume(&self, shard_id: GroupId, id: VolumeId) -> Result<Arc<Volume>> {
-        let shard = self.get_leader(shard_id)?;
-        shard.create_volume(&id.to_string(), id, PageSize::new(PAGE_BYTES as u32)?, false).await?;
-        let model = Mutex::new(VolumeModel::new(shard.get_head(id)?.snapshot.id));
-        Ok(Arc::new(Volume { shard_id, id, model }))
-    }
-
-    /// Reads the head, every lease and every outcome record from every replica.
-    async fn check_final_state(&self, clients: &[(GroupId, Arc<Client>)]) -> Result<()> {
+    /// Fails unless every replica has recovered, none is moving, and every shard has a leader.
+    pub fn check_recovery(&self) -> Result<()> {
         let is_settled = |node: &Arc<Node>| node.directory.get_topology().is_settled();
         if !self.is_recovered_except(None) || !self.nodes.lock().values().all(is_settled) {
             bail!(Unavailable, "a replica is recovering or moving");
         }
-        for (shard_id, client) in clients {
-            let leader = self.get_leader(*shard_id)?;
-            client.read_leased_snapshots(&leader).await?;
-            client.sync_head(&leader, true).await?;
-            client.check_outcomes(&leader).await?;
-            for (_, shard) in self.list_replicas(*shard_id) {
-                client.read_leased_snapshots(&shard).await?;
-            }
+        (0..self.shard_config.shard_count).try_for_each(|id| self.get_leader(id).map(drop))
+    }
+
+    pub fn log_state(&self) {
+        for (node_id, node) in &*self.nodes.lock() {
+            let (topology, replicas) =
+                (node.directory.get_topology(), node.placement.list_local_replicas());
+            tracing::info!(node_id, topology.version, ?topology.groups, ?replicas, "final state");
         }
-        Ok(())
     }
 }
 
-async fn retry_operation<T>(operation: impl AsyncFn() -> Result<T>) -> Result<T> {
+pub async fn retry_operation<T>(operation: impl AsyncFn() -> Result<T>) -> Result<T> {
     let deadline = Instant::now() + RECOVERY_TIMEOUT;
     loop {
         match operation().await {
@@ -306,60 +315,4 @@ async fn retry_operation<T>(operation: impl AsyncFn() -> Result<T>) -> Result<T>
             result => return result,
         }
     }
-}
-
-/// Runs one simulation, whose randomness the process's seed determines, and returns its counters.
-pub async fn run_world(model: Option<FaultModel>) -> BTreeMap<&'static str, u64> {
-    let world = Arc::new(World::new());
-    for &node_id in world.disks.keys() {
-        world.launch_node(node_id, node_id <= world.founding_nodes.len() as NodeId).await;
-    }
-    tokio::spawn(world.clone().monitor_leaders());
-
-    let (mut clients, mut client_tasks) = (Vec::new(), JoinSet::new());
-    for volume_index in 0..2 {
-        let (shard_id, id) = (volume_index % world.shard_config.shard_count, VolumeId(random()));
-        let volume = retry_operation(async || world.create_volume(shard_id, id).await).await;
-        let volume = volume.expect("a new cluster is available");
-        // The slowest client keeps old snapshots leased through many compactions.
-        for max_think_ms in [150, 400, 6000] {
-            let name = format!("device{max_think_ms}");
-            let client = Arc::new(Client::new(world.clone(), volume.clone(), name));
-            client_tasks.spawn(client.clone().run_operations(Duration::from_millis(max_think_ms)));
-            clients.push((shard_id, client));
-        }
-    }
-
-    let model = model.unwrap_or_else(FaultModel::draw_model);
-    let mut injector = FaultInjector::new(world.clone(), model);
-    injector.change_conditions();
-    let end_time = Instant::now() + FAULT_DURATION;
-    while Instant::now() < end_time {
-        injector.inject_fault().await;
-    }
-    client_tasks.shutdown().await;
-    // Restarting empties the caches, so the final reads prove that the objects exist.
-    world.crash_nodes(world.disks.keys().copied()).await;
-    injector.end_faults().await;
-    match retry_operation(async || world.check_final_state(&clients).await).await {
-        Ok(()) => world.count_event("final_checks"),
-        Err(_) if model == FaultModel::OverlappingWipes => {
-            world.count_event("halts_after_overlapping_wipes")
-        }
-        Err(_) if model == FaultModel::OverlappingRestarts && world.has_unreachable_bound() => {
-            world.count_event("halts_after_overlapping_restarts")
-        }
-        Err(_) if model == FaultModel::LongOutages && world.has_unreachable_bound() => {
-            world.count_event("halts_after_long_outages")
-        }
-        Err(error) => {
-            for (node_id, node) in &*world.nodes.lock() {
-                let (topology, replicas) =
-                    (node.directory.get_topology(), node.placement.list_local_replicas());
-                tracing::info!(node_id, topology.version, ?topology.groups, ?replicas, "final state");
-            }
-            panic!("the cluster did not recover: {error}")
-        }
-    }
-    world.counters.lock().clone()
 }

@@ -11,10 +11,17 @@ fn run_simulation(arguments: &[&str], log_filter: &str) -> String {
     report
 }
 
+fn assert_counters(report: &str, names: &[&str]) {
+    for name in names {
+        let value = report.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+        assert!(value > Some(0u64), "no {name} in:\n{report}");
+    }
+}
+
 #[test]
 fn seeds_show_no_violation_and_exercise_every_fault() {
-    let report = run_simulation(&["--seed-count", "60"], "off");
-    for name in [
+    let report = run_simulation(&["--workload", "pages", "--seed-count", "60"], "off");
+    let names = [
         "commits",
         "syncs",
         "compactions",
@@ -32,17 +39,50 @@ fn seeds_show_no_violation_and_exercise_every_fault() {
         "disk_failures",
         "overlapping_restarts",
         "final_checks",
-    ] {
-        let value = report.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
-        assert!(value > Some(0u64), "no {name} in:\n{report}");
-    }
+        "syncs_on_deposed_leaders",
+    ];
+    assert_counters(&report, &names);
+}
+
+#[test]
+fn sql_seeds_show_no_violation_and_exercise_every_device_fault() {
+    let report = run_simulation(&["--workload", "sql", "--seed-count", "24"], "off");
+    let names = [
+        "audited_commits",
+        "hash_verified_commits",
+        "strict_commits",
+        "script_commits",
+        "forced_commits",
+        "resolved_commits",
+        "abandoned_writes",
+        "commits_with_read_tokens",
+        "commits_of_copied_writes",
+        "compared_queries",
+        "compared_views_with_own_writes",
+        "compared_conflict_rows",
+        "compared_resolved_rows",
+        "local_runs_compared_on_partial_caches",
+        "device_crashes",
+        "device_restores",
+        "lost_device_messages",
+        "duplicated_requests",
+        "leased_reads",
+        "power_losses",
+        "demotions",
+        "final_checks",
+    ];
+    assert_counters(&report, &names);
 }
 
 #[test]
 #[cfg(target_os = "linux")]
 fn seed_determines_the_history() {
-    let reports = [("1", "off"), ("2", "off"), ("1", "off"), ("2", "info")]
-        .map(|(seed, log_filter)| run_simulation(&["--seed", seed], log_filter));
-    assert_ne!(reports[0], reports[1]);
-    assert_eq!(reports[..2], reports[2..]);
+    for workload in ["pages", "sql"] {
+        let reports =
+            [("1", "off"), ("2", "off"), ("1", "off"), ("2", "debug")].map(|(seed, filter)| {
+                run_simulation(&["--workload", workload, "--seed", seed], filter)
+            });
+        assert_ne!(reports[0], reports[1]);
+        assert_eq!(reports[..2], reports[2..]);
+    }
 }

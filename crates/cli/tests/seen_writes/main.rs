@@ -1,40 +1,16 @@
-//! P8 and P9 as a seeded property test: three devices, generated schemas and statements, on a
-//! running cluster.
-//!
-//! - Each accepted `checked` write changes exactly the rows and values that it changed on its device.
-//! - After each commit, the volume equals a serial run of the accepted writes in plain SQLite.
-//! - Each write is committed once, or was reported as refused.
+//! P3 and P7 to P9 as a seeded property test on a running cluster: four devices for each generated
+//! schema. `testing/sql-checker` has the generator and the checks.
 //!
 //! `LAZYPAGE_FIRST_SEED` and `LAZYPAGE_SEED_COUNT` select the seeds.
 
-#[path = "../client/link.rs"]
-#[allow(dead_code, reason = "shared with the client's tests")]
-mod link;
-#[path = "../client/support.rs"]
-#[allow(dead_code, reason = "shared with the client's tests")]
-mod support;
+use std::time::Duration;
 
-mod audit;
-mod content;
-mod devices;
-mod schema;
-mod statements;
+use lazypage_cluster::{ClusterOptions, LocalCluster};
+use lazypage_history::Recorder;
+use lazypage_sql_checker::{ClusterRun, check_volumes};
 
-use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::{
-        Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
-
-use lazypage_cluster::ClusterOptions;
-use rand::{SeedableRng, rngs::StdRng};
-
-use audit::Coverage;
-use support::{Volume, start_cluster};
-
-const THREAD_COUNT: usize = 8;
+const THREAD_COUNT: usize = 4;
+const STEP_COUNT: usize = 50;
 
 fn read_variable(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().unwrap())
@@ -44,36 +20,29 @@ fn read_variable(name: &str, default: u64) -> u64 {
 fn accepted_writes_equal_their_local_runs_and_a_serial_run() {
     let first_seed = read_variable("LAZYPAGE_FIRST_SEED", 0);
     let seeds = first_seed..first_seed + read_variable("LAZYPAGE_SEED_COUNT", 32);
-    let cluster = start_cluster(ClusterOptions::for_tests());
-    let (next_seed, results) =
-        (AtomicU64::new(first_seed), Mutex::new((Coverage::default(), vec![])));
-    let run_seed = |seed| {
-        let mut random = StdRng::seed_from_u64(seed);
-        let schema = schema::generate_schema(&mut random);
-        let volume = Volume::create_on(cluster.clone(), &schema.render_for_device());
-        let history = devices::run_devices(&volume, &mut random);
-        audit::audit_history(&volume, &schema, &history)
+    let binary = Some(env!("CARGO_BIN_EXE_lazypage").into());
+    let mut options = ClusterOptions { binary, ..ClusterOptions::for_tests() };
+    options.tuning.placement.balance_load = false;
+    let cluster = LocalCluster::start_temporary(options).unwrap();
+    let run = ClusterRun {
+        config: cluster.get_client_config().unwrap(),
+        recorder: Recorder::default(),
+        replica_directory: None,
+        has_faults: false,
+        step_count: STEP_COUNT,
+        duration: Duration::ZERO,
     };
-    std::thread::scope(|scope| {
-        for _ in 0..THREAD_COUNT {
-            scope.spawn(|| {
-                let next_seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Relaxed));
-                for seed in next_seeds.take_while(|seed| seeds.contains(seed)) {
-                    match catch_unwind(AssertUnwindSafe(|| run_seed(seed))) {
-                        Ok(coverage) => results.lock().unwrap().0.add_coverage(&coverage),
-                        Err(_) => {
-                            eprintln!("seed {seed} failed");
-                            results.lock().unwrap().1.push(seed);
-                        }
-                    }
-                }
-            });
-        }
-    });
-    let (coverage, failed_seeds) = results.into_inner().unwrap();
+    let (coverage, failed_seeds) = check_volumes(&run, "volume", seeds.clone(), THREAD_COUNT);
     eprintln!("{coverage:#?}");
     assert!(failed_seeds.is_empty(), "these seeds failed: {failed_seeds:?}");
+    // Refusals or missing pages must not have made the checks vacuous.
+    assert_eq!(coverage["audited_commits"], coverage["sql_commits"]);
     if seeds.count() >= 32 {
-        coverage.assert_complete();
+        assert!(coverage.values().all(|count| *count > 0));
+        assert!(coverage["sql_commits"] > coverage["writes"] / 2);
+        for name in ["local_runs_compared_on_whole_volumes", "local_runs_compared_on_pinned_tables"]
+        {
+            assert!(coverage[name] > coverage["writes"] / 12);
+        }
     }
 }

@@ -21,13 +21,15 @@ pub const RENAMED_PART_TABLE: &str = "renamed_part";
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Content {
     pub rows: BTreeMap<RowKey, Row>,
-    /// The current name of `part`, and the names of its columns.
+    /// The current name of `part`.
     pub part_table: String,
-    pub part_columns: Vec<String>,
+    /// The names of the values in each table's rows.
+    pub columns: BTreeMap<&'static str, Vec<String>>,
 }
 
 /// The old and the new values of a row.
 pub type Change = (Option<Row>, Option<Row>);
+pub type Changes = BTreeMap<RowKey, Change>;
 
 /// Returns a query for each table. None uses an index, so pinning them leaves indexes remote.
 pub fn list_table_queries(part_table: &str) -> [(&'static str, String); 8] {
@@ -54,7 +56,7 @@ impl Content {
         let mut content = Self { part_table, ..Self::default() };
         for (table, sql) in list_table_queries(&content.part_table) {
             let (columns, rows) = run_query(&sql)?;
-            content.part_columns = columns[1..].to_vec();
+            content.columns.insert(table, columns[1..].to_vec());
             for mut row in rows {
                 let id = match row.remove(0) {
                     Value::Integer(rowid) => RowId::Rowid(rowid),
@@ -67,6 +69,22 @@ impl Content {
         Ok(content)
     }
 
+    /// Applies the values that `changes` alter, and keeps the other values of their rows.
+    pub fn apply_changes(&mut self, changes: &Changes) {
+        for (key, change) in changes {
+            match (change, self.rows.get_mut(key)) {
+                ((Some(old), Some(new)), Some(row)) => {
+                    row.resize(row.len().max(new.len()), Value::Null);
+                    for index in list_changed_columns(old, new) {
+                        row[index] = new.get(index).cloned().unwrap_or(Value::Null);
+                    }
+                }
+                ((_, Some(new)), _) => _ = self.rows.insert(key.clone(), new.clone()),
+                ((_, None), _) => _ = self.rows.remove(key),
+            }
+        }
+    }
+
     pub fn list_rowids(&self, table: &str) -> Vec<i64> {
         let get_rowid = |(name, id): &RowKey| match id {
             RowId::Rowid(rowid) if *name == table => Some(*rowid),
@@ -76,7 +94,7 @@ impl Content {
     }
 
     /// Returns the rows that differ in `later`. An added column that holds NULL is no difference.
-    pub fn list_changes(&self, later: &Self) -> BTreeMap<RowKey, Change> {
+    pub fn list_changes(&self, later: &Self) -> Changes {
         let get_row = |content: &Self, key: &RowKey| {
             let mut row = content.rows.get(key)?.clone();
             while key.0 == "part" && row.len() > 3 && row.last() == Some(&Value::Null) {
@@ -91,6 +109,11 @@ impl Content {
             .filter(|(_, (old, new))| old != new)
             .collect()
     }
+}
+
+/// Returns the indexes at which two versions of a row differ.
+pub fn list_changed_columns(old: &Row, new: &Row) -> Vec<usize> {
+    (0..old.len().max(new.len())).filter(|index| old.get(*index) != new.get(*index)).collect()
 }
 
 /// Reduces an update to the columns that it changed: another device may have changed the others.

@@ -15,8 +15,9 @@ use rand::seq::IndexedRandom;
 use rand::{random, random_bool, random_range};
 use tokio::time::{sleep, timeout};
 
-use crate::model::{Image, Proposal};
-use crate::world::{Volume, World};
+use super::Volume;
+use super::model::{Image, Proposal};
+use crate::world::World;
 
 pub const PAGE_BYTES: usize = 512;
 const MAX_PAGE_COUNT: usize = 16;
@@ -52,7 +53,7 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(world: Arc<World>, volume: Arc<Volume>, name: String) -> Self {
+    pub(super) fn new(world: Arc<World>, volume: Arc<Volume>, name: String) -> Self {
         Self { world, volume, name, leases: Mutex::default() }
     }
 
@@ -78,6 +79,24 @@ impl Client {
             if !matches!(result, Ok(Some(Ok(())))) {
                 self.world.count_event("failed_operations");
             }
+        }
+    }
+
+    /// Whenever two replicas both serve as the leader, commits on the newer one, and then syncs on
+    /// the other. Random operations rarely fall into that period in this order.
+    pub async fn probe_deposed_leaders(self: Arc<Self>) {
+        loop {
+            sleep(Duration::from_millis(10)).await;
+            let mut leaders = self.world.list_replicas(self.volume.shard_id);
+            leaders.retain(|(_, shard)| shard.get_status().is_serving);
+            leaders.sort_by_key(|(_, shard)| shard.get_status().term);
+            let [(old_node, old_shard), .., (new_node, new_shard)] = &leaders[..] else { continue };
+            let probe = async {
+                new_node.run_until_crash(self.write_pages(new_shard)).await?.ok()?;
+                self.world.count_event("syncs_on_deposed_leaders");
+                old_node.run_until_crash(self.sync_head(old_shard, false)).await
+            };
+            let _ = timeout(Duration::from_secs(1), probe).await;
         }
     }
 
@@ -119,7 +138,7 @@ impl Client {
         for (id, pending) in pending_writes {
             pending.await?;
             self.volume.model.lock().observe_snapshot(id);
-            self.world.record_history("commits", id.lsn);
+            self.world.record_history("commits", 1, id.lsn);
         }
         Ok(())
     }
@@ -140,7 +159,7 @@ impl Client {
         assert!(id.lsn >= known_lsn, "P1, P4: a sync returned LSN {} after {known_lsn}", id.lsn);
         self.volume.model.lock().observe_snapshot(id);
         self.leases.lock().extend(is_leased.then_some((lease_id, id)));
-        self.world.record_history("syncs", id.lsn);
+        self.world.record_history("syncs", 1, id.lsn);
         self.check_snapshot(&view, id).await.map(|()| id)
     }
 
@@ -182,7 +201,7 @@ impl Client {
                 "P3: page {index} is not in the summary"
             );
         }
-        self.world.record_history("snapshot_reads", id.lsn);
+        self.world.record_history("snapshot_reads", 1, id.lsn);
         Ok(())
     }
 

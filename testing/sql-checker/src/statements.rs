@@ -29,6 +29,24 @@ pub fn generate_write(random: &mut StdRng, view: &Content, write_index: usize) -
     statements.into_iter().map(Template).collect()
 }
 
+/// Returns a query whose rows have a defined order.
+pub fn generate_query(random: &mut StdRng, view: &Content) -> String {
+    let mut generator = Generator { random, view, write_index: 0, statement_index: 0 };
+    let (value, job, customer) = (
+        generator.draw_small_value(),
+        generator.draw_rowid("job"),
+        generator.draw_rowid("customer"),
+    );
+    match random.random_range(0..7) {
+        0 | 1 => format!("SELECT status, hours FROM job WHERE id = {job}"),
+        2 => format!("SELECT id, code, name FROM open_job WHERE hours = {value} ORDER BY id"),
+        3 => format!("SELECT rowid, body FROM memo WHERE memo MATCH 'word{value}' ORDER BY 1"),
+        4 => format!("SELECT count(*), sum(hours) FROM job WHERE customer_id = {customer}"),
+        5 => format!("SELECT rowid, text FROM note WHERE job_id = {job} ORDER BY rowid"),
+        _ => format!("SELECT name, price FROM customer WHERE id = {customer}"),
+    }
+}
+
 struct Generator<'a> {
     random: &'a mut StdRng,
     view: &'a Content,
@@ -58,7 +76,7 @@ impl Generator<'_> {
     }
 
     fn generate_schema_change(&mut self) -> String {
-        let Content { part_table: table, part_columns: columns, .. } = self.view;
+        let (table, columns) = (&self.view.part_table, &self.view.columns["part"]);
         let get_other = |name: &str, [first, second]: [&'static str; 2]| {
             if name == first { second } else { first }
         };
@@ -110,7 +128,7 @@ impl Generator<'_> {
         let (customer, job, note) =
             (self.draw_rowid("customer"), self.draw_rowid("job"), self.draw_rowid("note"));
         let (part, memo) = (self.draw_rowid("part"), self.draw_rowid("memo"));
-        let (part_table, label) = (&self.view.part_table, &self.view.part_columns[2]);
+        let (part_table, label) = (&self.view.part_table, &self.view.columns["part"][2]);
         let source_tag = format!("'m{}.{}.' || id", self.write_index, self.statement_index);
         let status = ["open", "done", "paused"].choose(self.random).unwrap();
         let insert_job = |customer_sql: &str| {

@@ -1,0 +1,52 @@
+//! Makes every clock of this process show the simulated time.
+//!
+//! `std::time` and SQLite's CPU limit read the C library's `clock_gettime`, so this program defines
+//! that function. Until [`start_clock`] it returns the real time, as in SQL workers.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The Unix time at which a run starts.
+pub const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+static START_TIME: OnceLock<Instant> = OnceLock::new();
+static ELAPSED_NS: AtomicU64 = AtomicU64::new(0);
+
+/// Must be called on the paused runtime.
+pub fn start_clock() {
+    START_TIME.get_or_init(Instant::now);
+}
+
+/// Follows the runtime's clock, which advances only while the runtime is parked.
+pub fn follow_runtime_clock() {
+    let elapsed = START_TIME.get().map(Instant::elapsed).unwrap_or_default();
+    ELAPSED_NS.fetch_max(elapsed.as_nanos() as u64, Relaxed);
+}
+
+pub fn get_elapsed_time() -> Duration {
+    Duration::from_nanos(ELAPSED_NS.load(Relaxed))
+}
+
+/// Each call advances the time by 1 ns, so that a history orders the events of one instant.
+///
+/// # Safety
+/// `output` must be valid for a write.
+#[cfg(target_os = "linux")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_gettime(
+    clock_id: libc::clockid_t,
+    output: *mut libc::timespec,
+) -> libc::c_int {
+    if START_TIME.get().is_none() {
+        // SAFETY: the caller's arguments are passed on.
+        return unsafe { libc::syscall(libc::SYS_clock_gettime, clock_id, output) } as libc::c_int;
+    }
+    let time = START_UNIX_TIME + Duration::from_nanos(ELAPSED_NS.fetch_add(1, Relaxed));
+    let time = libc::timespec { tv_sec: time.as_secs() as _, tv_nsec: time.subsec_nanos() as _ };
+    // SAFETY: the caller guarantees it.
+    unsafe { output.write(time) };
+    0
+}

@@ -1,0 +1,200 @@
+//! The network between a device and the nodes. It delays, loses and duplicates requests, and cuts
+//! replies. Like the real transport, it fails over until the first frame.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::{FutureExt, StreamExt, future::BoxFuture};
+use lazypage_consensus::NodeId;
+use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
+use lazypage_core::wire::{Envelope, Frame, FrameDecoder, decode_envelope, encode_envelope};
+use lazypage_core::{ErrorKind, Result, bail, error};
+use lazypage_transport::server::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
+use parking_lot::Mutex;
+use rand::{random_bool, random_range};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Power;
+use crate::world::World;
+
+/// An attempt without a first frame is left running after this long, and another one starts.
+const HEDGE_DELAY: Duration = Duration::from_millis(1500);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Longer than an outage, so that a duplicate may reach another leader, after its retries.
+pub const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NetworkConditions {
+    /// Of each message.
+    pub max_delay: Duration,
+    /// Of a request, and of the rest of a reply after each frame.
+    pub loss_probability: f64,
+    pub duplication_probability: f64,
+}
+
+#[derive(Clone)]
+pub struct DeviceTransport {
+    world: Arc<World>,
+    runtime: Handle,
+    /// Without it, this is the observer's transport, which has no faults.
+    power: Option<Arc<Power>>,
+    last_node_id: Arc<Mutex<NodeId>>,
+}
+
+/// Passes a request to a node, if that runs. Dropping the receiver cancels the call.
+pub fn deliver_request(world: &World, node_id: NodeId, encoded: Bytes) -> Receiver<Bytes> {
+    let (sink, frames) = FrameSink::create_channel();
+    if let Some(node) = world.get_node(node_id) {
+        let envelope = decode_envelope(&encoded).expect("a valid request");
+        let (remote_address, is_first_request) = (([127, 0, 0, 1], 0).into(), random_bool(0.2));
+        let context = RequestContext { remote_address, is_first_request, rtt: None };
+        tokio::spawn(async move {
+            let request = DeviceRequest { envelope, encoded };
+            node.run_until_crash(node.server.handle_request(request, context, sink)).await
+        });
+    }
+    frames
+}
+
+impl DeviceTransport {
+    pub fn new(world: Arc<World>, power: Option<Arc<Power>>) -> Self {
+        let last_node_id = Arc::new(Mutex::new(world.choose_node_id()));
+        Self { world, runtime: Handle::current(), power, last_node_id }
+    }
+
+    fn get_conditions(&self) -> NetworkConditions {
+        self.power.as_ref().map(|_| *self.world.device_conditions.lock()).unwrap_or_default()
+    }
+
+    fn take_step(&self) -> bool {
+        self.power.as_ref().is_none_or(|power| power.take_step())
+    }
+
+    /// Waits for the delay of one message, and returns whether it arrives.
+    async fn carry_message(&self) -> bool {
+        let NetworkConditions { max_delay, loss_probability, .. } = self.get_conditions();
+        sleep(random_range(Duration::ZERO..=max_delay)).await;
+        let is_lost = random_bool(loss_probability);
+        is_lost.then(|| self.world.count_event("lost_device_messages"));
+        !is_lost
+    }
+
+    fn send_duplicate(&self, encoded: Bytes) {
+        let world = self.world.clone();
+        world.count_event("duplicated_requests");
+        tokio::spawn(async move {
+            let max_delay = if random_bool(0.5) { RETRY_DELAY } else { MAX_DUPLICATE_DELAY };
+            sleep(random_range(Duration::ZERO..max_delay)).await;
+            discard_reply(deliver_request(&world, world.choose_node_id(), encoded)).await;
+        });
+    }
+
+    /// Relays one node's reply. Returns whether it is complete, or else has yielded nothing.
+    async fn run_attempt(
+        &self,
+        encoded: Bytes,
+        options: &CallOptions,
+        output: &UnboundedSender<Result<Frame>>,
+    ) -> Result<bool> {
+        if !self.carry_message().await {
+            return Ok(false);
+        }
+        if random_bool(self.get_conditions().duplication_probability) {
+            self.send_duplicate(encoded.clone());
+        }
+        let mut reply = deliver_request(&self.world, *self.last_node_id.lock(), encoded);
+        let (mut decoder, mut has_yielded) = (FrameDecoder::default(), false);
+        let mut hedge_time = Instant::now() + HEDGE_DELAY;
+        loop {
+            let Some(frame) = decoder.take_frame()? else {
+                let may_hedge = !has_yielded && !options.is_bulk;
+                let time_limit =
+                    if may_hedge { hedge_time - Instant::now() } else { options.timeout };
+                match timeout(time_limit, reply.recv()).await {
+                    Ok(Some(bytes)) if self.carry_message().await => decoder.push_bytes(&bytes),
+                    _ => break,
+                }
+                continue;
+            };
+            match frame {
+                Frame::Done => return Ok(true),
+                Frame::Error(error) if error.kind == ErrorKind::Unavailable && !has_yielded => {
+                    break;
+                }
+                Frame::Error(error) => return Err(error),
+                Frame::Progress => hedge_time = Instant::now() + HEDGE_DELAY,
+                Frame::Route { .. } | Frame::KeepAlive => {}
+                frame => {
+                    has_yielded = true;
+                    if !self.take_step() || output.unbounded_send(Ok(frame)).is_err() {
+                        break;
+                    }
+                }
+            }
+            if output.is_closed() {
+                break;
+            }
+        }
+        // The node may not learn that the device has left.
+        if random_bool(0.5) {
+            tokio::spawn(discard_reply(reply));
+        }
+        if has_yielded {
+            bail!(Unavailable, "the reply was cut");
+        }
+        Ok(false)
+    }
+
+    async fn run_call(
+        &self,
+        encoded: Bytes,
+        options: CallOptions,
+        output: &UnboundedSender<Result<Frame>>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + options.timeout;
+        while !self.run_attempt(encoded.clone(), &options, output).await? {
+            *self.last_node_id.lock() = self.world.choose_node_id();
+            sleep(RETRY_DELAY).await;
+            if Instant::now() >= deadline || output.is_closed() || !self.take_step() {
+                bail!(Unavailable, "no node has answered");
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn discard_reply(mut reply: Receiver<Bytes>) {
+    let _ = timeout(MAX_DUPLICATE_DELAY, async { while reply.recv().await.is_some() {} }).await;
+}
+
+impl Transport for DeviceTransport {
+    fn start_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
+        let (output, frames) = unbounded();
+        if !self.take_step() {
+            return futures::stream::iter([Err(error!(Unavailable, "the device has crashed"))])
+                .boxed();
+        }
+        let (transport, encoded) = (self.clone(), encode_envelope(&envelope));
+        self.runtime.spawn(async move {
+            let result = async { transport.run_call(encoded?, options, &output).await }.await;
+            if let Err(error) = result {
+                let _ = output.unbounded_send(Err(error));
+            }
+        });
+        frames.boxed()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        sleep(duration).boxed()
+    }
+
+    fn disconnect(&self) {}
+
+    fn get_counters(&self) -> TrafficCounters {
+        TrafficCounters::default()
+    }
+}

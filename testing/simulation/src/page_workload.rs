@@ -1,0 +1,78 @@
+//! Clients that call the shards directly, and check each reply against a model of the pages.
+//!
+//! They bypass the node, so they also propose on stale heads, and read from deposed leaders.
+
+mod client;
+mod model;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lazypage_consensus::GroupId;
+use lazypage_core::{PageSize, Result, VolumeId};
+use parking_lot::Mutex;
+use rand::random;
+use tokio::task::JoinSet;
+
+use self::client::{Client, PAGE_BYTES};
+use self::model::VolumeModel;
+use crate::world::{World, retry_operation};
+
+struct Volume {
+    shard_id: GroupId,
+    id: VolumeId,
+    model: Mutex<VolumeModel>,
+}
+
+pub struct PageWorkload {
+    world: Arc<World>,
+    clients: Vec<(GroupId, Arc<Client>)>,
+    client_tasks: JoinSet<()>,
+}
+
+async fn create_volume(world: &World, shard_id: GroupId, id: VolumeId) -> Result<Arc<Volume>> {
+    let shard = world.get_leader(shard_id)?;
+    shard.create_volume(&id.to_string(), id, PageSize::new(PAGE_BYTES as u32)?, false).await?;
+    let model = Mutex::new(VolumeModel::new(shard.get_head(id)?.snapshot.id));
+    Ok(Arc::new(Volume { shard_id, id, model }))
+}
+
+impl PageWorkload {
+    pub async fn start(world: Arc<World>) -> Self {
+        let (mut clients, mut client_tasks) = (Vec::new(), JoinSet::new());
+        for volume_index in 0..2 {
+            let (shard_id, id) =
+                (volume_index % world.shard_config.shard_count, VolumeId(random()));
+            let volume = retry_operation(async || create_volume(&world, shard_id, id).await).await;
+            let volume = volume.expect("a new cluster is available");
+            let create_client = |name| Arc::new(Client::new(world.clone(), volume.clone(), name));
+            // The slowest client keeps old snapshots leased through many compactions.
+            for max_think_ms in [150, 400, 6000] {
+                let client = create_client(format!("device{max_think_ms}"));
+                client_tasks
+                    .spawn(client.clone().run_operations(Duration::from_millis(max_think_ms)));
+                clients.push((shard_id, client));
+            }
+            client_tasks.spawn(create_client("prober".into()).probe_deposed_leaders());
+        }
+        Self { world, clients, client_tasks }
+    }
+
+    pub async fn stop_clients(&mut self) {
+        self.client_tasks.shutdown().await;
+    }
+
+    /// Reads the head, every lease and every outcome record from every replica.
+    pub async fn check_final_state(&self) -> Result<()> {
+        for (shard_id, client) in &self.clients {
+            let leader = self.world.get_leader(*shard_id)?;
+            client.read_leased_snapshots(&leader).await?;
+            client.sync_head(&leader, true).await?;
+            client.check_outcomes(&leader).await?;
+            for (_, shard) in self.world.list_replicas(*shard_id) {
+                client.read_leased_snapshots(&shard).await?;
+            }
+        }
+        Ok(())
+    }
+}

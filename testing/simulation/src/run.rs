@@ -1,0 +1,96 @@
+//! One run: a cluster, a workload and faults, and then a final check of everything acknowledged.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lazypage_core::Result;
+use rand::{random_bool, random_range};
+use tokio::time::{Instant, sleep};
+
+use crate::faults::{FaultInjector, FaultModel};
+use crate::page_workload::PageWorkload;
+use crate::sql_workload::SqlWorkload;
+use crate::world::{World, retry_operation};
+
+const FAULT_DURATION: Duration = Duration::from_secs(40);
+/// The SQL workload also has periods without faults, in which its devices make progress.
+const SQL_DURATION: Duration = Duration::from_secs(60);
+
+/// What the clients of a run do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum WorkloadKind {
+    /// They write and read pages on the shards directly.
+    Pages,
+    /// They are real replicas that run SQL through the nodes.
+    Sql,
+}
+
+/// Runs one simulation, whose randomness the process's seed determines, and returns its counters.
+pub async fn run_simulation(
+    directory: PathBuf,
+    kind: Option<WorkloadKind>,
+    model: Option<FaultModel>,
+) -> BTreeMap<&'static str, u64> {
+    let drawn_kind = if random_bool(0.5) { WorkloadKind::Pages } else { WorkloadKind::Sql };
+    let (drawn_model, world) = (FaultModel::draw_model(), World::start(directory).await);
+    let mut injector = FaultInjector::new(world.clone(), model.unwrap_or(drawn_model));
+    match kind.unwrap_or(drawn_kind) {
+        WorkloadKind::Pages => {
+            let mut workload = PageWorkload::start(world.clone()).await;
+            inject_faults(&mut injector, FAULT_DURATION, 0.0).await;
+            workload.stop_clients().await;
+            recover_cluster(&world, injector, async || workload.check_final_state().await).await;
+        }
+        WorkloadKind::Sql => {
+            let workload = SqlWorkload::start(world.clone()).await;
+            inject_faults(&mut injector, SQL_DURATION, 0.3).await;
+            workload.stop_devices();
+            let is_available = recover_cluster(&world, injector, async || Ok(())).await;
+            workload.check_history(is_available).await;
+        }
+    }
+    world.get_counters()
+}
+
+async fn inject_faults(injector: &mut FaultInjector, duration: Duration, pause_probability: f64) {
+    injector.change_conditions();
+    let end_time = Instant::now() + duration;
+    while Instant::now() < end_time {
+        injector.inject_fault().await;
+        if random_bool(pause_probability) {
+            injector.end_outages().await;
+            sleep(random_range(Duration::ZERO..Duration::from_secs(8))).await;
+        }
+    }
+}
+
+/// Ends the faults, and waits until `check` succeeds. Returns `false` if a group has halted in a
+/// way that the fault model allows.
+async fn recover_cluster(
+    world: &World,
+    mut injector: FaultInjector,
+    check: impl AsyncFn() -> Result<()>,
+) -> bool {
+    // Restarting empties the caches, so the final reads prove that the objects exist.
+    world.crash_nodes(world.disks.keys().copied()).await;
+    injector.end_faults().await;
+    let check_cluster = async || {
+        world.check_recovery()?;
+        check().await
+    };
+    let result = retry_operation(check_cluster).await;
+    world.count_event(match (&result, injector.model) {
+        (Ok(()), _) => "final_checks",
+        (_, FaultModel::OverlappingWipes) => "halts_after_overlapping_wipes",
+        (_, FaultModel::OverlappingRestarts) if world.has_unreachable_bound() => {
+            "halts_after_overlapping_restarts"
+        }
+        (_, FaultModel::LongOutages) if world.has_unreachable_bound() => "halts_after_long_outages",
+        (Err(error), _) => {
+            world.log_state();
+            panic!("the cluster did not recover: {error}")
+        }
+    });
+    result.is_ok()
+}

@@ -1,0 +1,128 @@
+//! Real clients that run SQL through the nodes, under the history checker and the SQL checker.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::join_all;
+use lazypage_core::wire::{Operation, VolumeAdminOperation};
+use lazypage_core::{Access, VolumeId};
+use lazypage_history::{Recorder, VolumeReader, check_history};
+use lazypage_sql_checker::{Application, Observer, Workload, audit_workload};
+use rand::{SeedableRng, random, random_bool, random_range, rngs::StdRng};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::device::{SimulatedMachine, network::DeviceTransport};
+use crate::keys::issue_token;
+use crate::scheduler::{run_thread, suspend_thread};
+use crate::world::{World, retry_operation};
+
+const VOLUME_NAME: &str = "jobs";
+const DEVICE_COUNT: usize = 4;
+/// Below the shortest retention of a snapshot.
+const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
+
+type Device = Application<SimulatedMachine>;
+
+pub struct SqlWorkload {
+    world: Arc<World>,
+    workload: Arc<Workload>,
+    recorder: Recorder,
+    is_stopping: Arc<AtomicBool>,
+    device_tasks: Vec<JoinHandle<Device>>,
+    observer: Arc<tokio::sync::Mutex<Observer>>,
+}
+
+fn run_steps(mut device: Device, is_stopping: &AtomicBool) -> Device {
+    let max_think_time = Duration::from_millis(random_range(200..1200));
+    while !is_stopping.load(Relaxed) {
+        device.run_step();
+        // A sleeping device keeps an old snapshot leased through many compactions.
+        let max_time = if random_bool(0.01) { Duration::from_secs(15) } else { max_think_time };
+        suspend_thread(&Arc::default(), random_range(Duration::ZERO..max_time));
+    }
+    device
+}
+
+impl SqlWorkload {
+    /// Creates the volume, and starts the devices and the observer.
+    pub async fn start(world: Arc<World>) -> Self {
+        let recorder = Recorder::open(Some(&world.directory.join("history"))).expect("a recorder");
+        let create_generator = || StdRng::seed_from_u64(random());
+        let workload =
+            Workload::generate(VOLUME_NAME, true, recorder.clone(), &mut create_generator());
+        let transport =
+            recorder.wrap_transport(Arc::new(DeviceTransport::new(world.clone(), None)));
+        let token = issue_token(&world.directory, "observer", Access::Admin);
+        let reader = VolumeReader::new(transport, &token, VOLUME_NAME);
+        let (id, page_size) = (VolumeId(random()), workload.get_page_size());
+        let creation =
+            Operation::Admin(VolumeAdminOperation::Create { id, page_size, is_importing: false });
+        retry_operation(async || reader.send_call(creation.clone()).await)
+            .await
+            .expect("a new volume");
+
+        let (is_stopping, mut device_tasks) = (Arc::new(AtomicBool::new(false)), Vec::new());
+        for index in 0..DEVICE_COUNT {
+            // Devices that are clones of each other have the same token.
+            let name = format!("device{}", index % 3);
+            let token = issue_token(&world.directory, &name, Access::Write);
+            let (machine, workload) =
+                (SimulatedMachine::new(world.clone(), token), workload.clone());
+            let start_device = move || {
+                let mut device = Application::start(workload, index, machine, create_generator());
+                (index == 0).then(|| device.load_database());
+                device
+            };
+            let (device, is_stopping) = (run_thread(start_device).await, is_stopping.clone());
+            device_tasks.push(tokio::spawn(run_thread(move || run_steps(device, &is_stopping))));
+        }
+        let observer = Arc::new(tokio::sync::Mutex::new(Observer::new(reader)));
+        let shared_observer = observer.clone();
+        tokio::spawn(async move {
+            loop {
+                let _ = shared_observer.lock().await.copy_new_snapshots().await;
+                sleep(OBSERVATION_INTERVAL).await;
+            }
+        });
+        Self { world, workload, recorder, is_stopping, device_tasks, observer }
+    }
+
+    pub fn stop_devices(&self) {
+        self.is_stopping.store(true, Relaxed);
+    }
+
+    /// Checks the history. If the cluster `is_available`, it first drains every outbox, and then
+    /// also checks all SQL.
+    pub async fn check_history(self, is_available: bool) {
+        if is_available {
+            let drain_outbox = async |task: JoinHandle<Device>| {
+                let mut device = task.await.expect("a panic exits the process");
+                let drain = move || {
+                    device.drain_outbox();
+                    device
+                };
+                run_thread(drain).await
+            };
+            let mut device =
+                join_all(self.device_tasks.into_iter().map(drain_outbox)).await.remove(0);
+            // A delayed request may still commit a write whose device was restored.
+            sleep(crate::device::network::MAX_DUPLICATE_DELAY).await;
+            run_thread(move || device.collect_outcomes()).await;
+            let copy_snapshots = async || self.observer.lock().await.copy_new_snapshots().await;
+            retry_operation(copy_snapshots).await.expect("the head is readable");
+        }
+        self.recorder.flush().expect("the history is written");
+        let report = check_history(&self.world.directory.join("history")).expect("a valid history");
+        if let Some(violation) = report.violations.first() {
+            panic!("{violation}");
+        }
+        if is_available {
+            audit_workload(&self.workload, &*self.observer.lock().await);
+        }
+        for (name, count) in self.workload.get_coverage().into_iter().chain(report.coverage) {
+            self.world.record_history(name, count, count);
+        }
+    }
+}

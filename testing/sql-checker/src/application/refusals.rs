@@ -1,0 +1,137 @@
+//! Retries, forces, resolves or discards the writes that were refused.
+
+use lazypage_client::{
+    ErrorKind, OutboxWrite, Resolution, Result, TransactionId, WriteConflict, WriteState,
+};
+use rand::{Rng, seq::IndexedRandom};
+
+use super::Application;
+use crate::{machine::Machine, workload::ConflictResolution};
+
+/// A write that was refused more often is discarded, so that the outbox drains.
+const MAX_REPETITION_COUNT: usize = 3;
+
+impl<M: Machine> Application<M> {
+    /// Acts on the first write of `outbox` that is not queued. The device has just synced.
+    pub(super) fn handle_refusal(&mut self, outbox: &[OutboxWrite]) -> Result<()> {
+        let Some(entry) = outbox.iter().find(|entry| entry.state != WriteState::Queued) else {
+            return Ok(());
+        };
+        assert_ne!(entry.state, WriteState::Unknown, "P7: {entry:?}");
+        let id = entry.transaction_id;
+        let (repetition_count, may_force) = {
+            let log = self.workload.log.lock();
+            let write = &log.writes[log.find_write_index(id)];
+            let has_no_failure = write.results.iter().flatten().all(Option::is_some);
+            (write.fate.repetition_count, has_no_failure && !write.fate.was_forced)
+        };
+        let choice = self.random.random_range(0..8);
+        tracing::debug!(device = self.index, %id, choice, ?entry.error, "handling a refusal");
+        match choice {
+            _ if repetition_count >= MAX_REPETITION_COUNT => self.discard_write(id),
+            0 | 1 => match self.repeat_write(id, false) {
+                // A write that never ran has no expectations to retry with.
+                Err(error) if error.message.contains("no expectations") => Ok(()),
+                Err(error) if error.kind == ErrorKind::InvalidArgument => self.discard_write(id),
+                result => result,
+            },
+            2 if may_force => self.repeat_write(id, true),
+            3..7 => self.resolve_conflict(outbox),
+            _ => self.discard_write(id),
+        }
+    }
+
+    fn repeat_write(&mut self, id: TransactionId, is_forced: bool) -> Result<()> {
+        self.workload.log.lock().get_fate(id).repetition_count += 1;
+        let replica = self.get_replica();
+        if is_forced { replica.force_write(id) } else { replica.retry_write(id) }?;
+        let mut log = self.workload.log.lock();
+        let fate = log.get_fate(id);
+        (fate.is_abandoned, fate.was_forced) = (false, fate.was_forced || is_forced);
+        // After a crash, the refusal may be back or the repetition lost.
+        fate.may_be_dropped |= fate.is_shared;
+        Ok(())
+    }
+
+    fn discard_write(&mut self, id: TransactionId) -> Result<()> {
+        self.get_replica().discard_write(id)?;
+        let mut log = self.workload.log.lock();
+        let fate = log.get_fate(id);
+        // A discard that a crash has undone leaves the write in the outbox.
+        fate.is_abandoned = !self.machine.has_crashed();
+        fate.may_be_dropped |= fate.is_shared || self.machine.has_crashed();
+        Ok(())
+    }
+
+    /// Discards a queued write, which fails if it has been sent.
+    pub(super) fn discard_unsent_write(&mut self) -> Result<()> {
+        self.get_replica().set_offline(true);
+        let outbox = self.get_replica().list_outbox();
+        let Some(entry) = outbox.choose(&mut self.random) else { return Ok(()) };
+        tracing::debug!(device = self.index, id = %entry.transaction_id, "discarding");
+        match self.discard_write(entry.transaction_id) {
+            Err(error) if error.kind == ErrorKind::InvalidArgument => Ok(()),
+            result => result.inspect(|()| self.count_event("discarded_writes")),
+        }
+    }
+
+    fn draw_resolution(&mut self, conflict: &WriteConflict) -> Resolution {
+        let columns = conflict.rows.iter().flat_map(|row| &row.columns);
+        let mut numbers = columns.filter(|it| ["hours", "price"].contains(&it.name.as_str()));
+        match (self.random.random_range(0..5), numbers.next()) {
+            (0 | 1, Some(column)) => Resolution::Values(vec![(
+                column.name.clone(),
+                self.random.random_range(1..30).into(),
+            )]),
+            (0 | 2, _) => Resolution::KeepTheirs,
+            _ => Resolution::KeepMine,
+        }
+    }
+
+    fn resolve_conflict(&mut self, outbox: &[OutboxWrite]) -> Result<()> {
+        let get_lsn = |it: &Self| it.get_replica().get_status().snapshot.map_or(0, |it| it.id.lsn);
+        let lsn = get_lsn(self);
+        let conflicts = self.get_replica().list_conflicts()?;
+        assert!(!conflicts.is_empty(), "P7: no conflict is listed for {outbox:#?}");
+        if outbox.iter().all(|entry| entry.state != WriteState::Queued) && lsn == get_lsn(self) {
+            let rows = conflicts.iter().flat_map(|conflict| conflict.rows.clone());
+            self.workload.log.lock().listed_conflicts.extend(rows.map(|row| (lsn, row)));
+        }
+        let conflict = &conflicts[0];
+        let resolution = self.draw_resolution(conflict);
+        if self.random.random_ratio(1, 4) {
+            // The user thinks, while other devices write.
+            self.machine.sleep(super::RETRY_DELAY);
+            self.sync_once()?;
+        }
+        self.workload.log.lock().get_fate(conflict.transaction_id).repetition_count += 1;
+        let result = self.get_replica().resolve_conflict(&conflict.token, &resolution);
+        tracing::debug!(device = self.index, ?conflict, ?resolution, ?result, "resolved");
+        match result {
+            Err(error)
+                if matches!(error.kind, ErrorKind::InvalidArgument | ErrorKind::Conflict) =>
+            {
+                return Ok(());
+            }
+            result => result?,
+        }
+        let may_leave_nothing = resolution == Resolution::KeepTheirs
+            || conflict.rows.iter().any(|row| row.is_deleted_by_me && row.is_deleted_by_them);
+        let found_rows = conflict.error.conflict.iter().flat_map(|cause| cause.found.rows.clone());
+        let resolved = ConflictResolution {
+            lsn: get_lsn(self),
+            rows: conflict.rows.clone(),
+            found_rows: found_rows.collect(),
+            resolution,
+            is_only_write: conflict.blocked_ids.is_empty(),
+        };
+        let mut log = self.workload.log.lock();
+        for id in conflict.blocked_ids.iter().chain([&conflict.transaction_id]) {
+            let fate = log.get_fate(*id);
+            fate.is_abandoned = false;
+            fate.may_be_dropped |= may_leave_nothing || fate.is_shared;
+            fate.resolutions.push(resolved.clone());
+        }
+        Ok(())
+    }
+}

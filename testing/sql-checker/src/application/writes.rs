@@ -1,0 +1,179 @@
+//! Submits generated writes, in all modes.
+
+use lazypage_client::{
+    Error, ErrorKind, PendingWrite, Result, Script, Statement, TransactionId, WriteMode,
+    WriteOptions, WriteResult, WriteStatus,
+};
+use rand::Rng;
+
+use super::Application;
+use crate::{
+    content::Row,
+    machine::Machine,
+    schema::Template,
+    statements::generate_write,
+    workload::{Fate, Write},
+};
+
+struct Submission {
+    id: TransactionId,
+    results: Option<Vec<Option<Vec<Row>>>>,
+    fate: Fate,
+}
+
+fn is_refusal(error: &Error) -> bool {
+    use ErrorKind::{Blocked, Conflict, SqlError, StaleSnapshot};
+    matches!(error.kind, Blocked | Conflict | SqlError | StaleSnapshot)
+}
+
+fn build_script(statements: &[Template]) -> Script {
+    let build_statement = |template: &Template| Statement {
+        optional: true,
+        ..Statement::new(template.render_for_device())
+    };
+    Script { statements: statements.iter().map(build_statement).collect(), ..Script::default() }
+}
+
+impl<M: Machine> Application<M> {
+    fn draw_options(&mut self, is_offline: bool) -> WriteOptions {
+        let mode = match self.random.random_range(0..12) {
+            0 => WriteMode::Script,
+            1..4 if !is_offline => WriteMode::Strict,
+            _ => WriteMode::Checked,
+        };
+        let retry = !is_offline && self.random.random_ratio(1, 6);
+        // A call that retries may fail without naming its write.
+        let is_id_supplied = retry || self.random.random_ratio(1, 10);
+        let transaction_id = is_id_supplied.then(|| TransactionId(self.random.random()));
+        WriteOptions { retry, transaction_id, ..WriteOptions::default().with_mode(mode) }
+    }
+
+    pub(super) fn run_write(&mut self) -> Result<()> {
+        let is_offline = self.random.random_ratio(4, 5);
+        let mut options = self.draw_options(is_offline);
+        let (based_on, read_token) = self.screen.take().filter(|_| self.random.random()).unzip();
+        options.based_on = read_token;
+        let mode = options.mode.expect("the mode is drawn");
+        let (is_interactive, uses_copy) =
+            (self.random.random_ratio(1, 3), self.random.random_ratio(1, 3));
+        self.get_replica().set_offline(true);
+        let view_before = self.read_local_view(uses_copy);
+        if let (Some((_, view)), false) = (&view_before, uses_copy) {
+            self.view = view.clone();
+        }
+        let write_number = {
+            let mut log = self.workload.log.lock();
+            log.generated_count += 1;
+            log.generated_count
+        };
+        let statements = generate_write(&mut self.random, &self.view, write_number);
+        self.get_replica().set_offline(is_offline);
+        let submission = match is_interactive && mode != WriteMode::Script {
+            _ if options.retry => Ok(self.execute_with_retries(&statements, &options)),
+            true => self.submit_transaction(&statements, &options),
+            false => (self.get_replica().submit_script(&build_script(&statements), &options))
+                .map(|pending| self.finish_submission(pending, None)),
+        };
+        let Submission { id, results, mut fate } = match submission {
+            Ok(Some(submission)) => submission,
+            Err(error) if !is_refusal(&error) => return Err(error),
+            _ => return Ok(()),
+        };
+        fate.may_be_dropped |= self.machine.has_crashed();
+        self.acknowledged_lsn =
+            fate.reported_lsns.iter().copied().fold(self.acknowledged_lsn, u64::max);
+        let (device_index, local_changes) = (self.index, None);
+        let write =
+            Write { id, device_index, mode, statements, based_on, results, local_changes, fate };
+        tracing::debug!(is_offline, ?write, "submitted");
+        let index = self.workload.log.lock().add_write(write);
+        self.own_writes.push(index);
+        let view_after = is_offline.then(|| self.read_local_view(uses_copy)).flatten();
+        let is_withdrawn = self.list_outbox_writes().contains(&(index, false));
+        let was_outbox_listed = view_before.is_some() && !uses_copy;
+        let changes = (view_before.zip(view_after))
+            .filter(|(before, after)| before.0 == after.0)
+            .map(|(before, after)| before.1.list_changes(&after.1));
+        // A write is withdrawn at once only if it uses a row whose refusal is not reported yet, or
+        // is based on an earlier read.
+        let write = &mut self.workload.log.lock().writes[index];
+        if is_offline && is_withdrawn {
+            let is_shown = changes.is_some_and(|changes| !changes.is_empty());
+            assert!(
+                (!was_outbox_listed || write.based_on.is_some()) && !is_shown,
+                "P9: withdrawn, shown is {is_shown}: {write:?}"
+            );
+        } else {
+            write.local_changes = changes;
+        }
+        Ok(())
+    }
+
+    fn execute_with_retries(
+        &self,
+        statements: &[Template],
+        options: &WriteOptions,
+    ) -> Option<Submission> {
+        let id = options.transaction_id?;
+        let result = self.get_replica().execute_script(&build_script(statements), options);
+        let may_be_dropped = match &result {
+            Ok(result) if result.status == WriteStatus::Read => return None,
+            Ok(_) => false,
+            Err(error) => !is_refusal(error) && error.transaction_id.is_none(),
+        };
+        let fate = Fate { may_be_dropped, ..self.describe_result(id, result) };
+        Some(Submission { id, results: None, fate })
+    }
+
+    fn submit_transaction(
+        &mut self,
+        statements: &[Template],
+        options: &WriteOptions,
+    ) -> Result<Option<Submission>> {
+        let mut transaction = self.get_replica().begin_write(options)?;
+        let mut results = Vec::new();
+        for template in statements {
+            // After a failed insert, `last_insert_rowid()` would be that of an earlier transaction.
+            if template.0.contains("last_insert_rowid") && results.last() == Some(&None) {
+                return Ok(None);
+            }
+            results.push(match transaction.execute(&template.render_for_device(), &[]) {
+                Err(error) if error.message.contains("constraint failed") => None,
+                result => Some(result?.rows),
+            });
+        }
+        Ok(self.finish_submission(transaction.submit()?, Some(results)))
+    }
+
+    /// Online, it usually waits for the outcome. Otherwise the write is in flight during the next.
+    fn finish_submission(
+        &mut self,
+        pending: PendingWrite,
+        results: Option<Vec<Option<Vec<Row>>>>,
+    ) -> Option<Submission> {
+        let id = pending.get_transaction_id()?;
+        let waits = !self.get_replica().get_status().is_offline && self.random.random_ratio(4, 5);
+        let fate = if waits { self.describe_result(id, pending.wait()) } else { Fate::default() };
+        Some(Submission { id, results, fate })
+    }
+
+    fn describe_result(&self, id: TransactionId, result: Result<WriteResult>) -> Fate {
+        let mut fate = Fate::default();
+        match result {
+            Ok(WriteResult { status: WriteStatus::Committed(snapshot), .. }) => {
+                fate.reported_lsns.push(snapshot.lsn);
+            }
+            Ok(_) => {}
+            Err(error) => {
+                let outbox = self.get_replica().list_outbox();
+                let is_removed = outbox.iter().all(|entry| entry.transaction_id != id);
+                let is_expired = error.kind == ErrorKind::SnapshotExpired;
+                fate.is_abandoned = is_removed && (is_refusal(&error) || is_expired);
+                if !is_refusal(&error) {
+                    self.check_error(&error);
+                }
+            }
+        }
+        fate
+    }
+}

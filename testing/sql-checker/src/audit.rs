@@ -1,0 +1,207 @@
+//! Compares each commit of a volume with its write's local run, and with plain SQLite.
+
+mod resolutions;
+mod views;
+
+use std::collections::BTreeMap;
+
+use lazypage_client::{Lsn, Outcome, Value};
+
+use crate::{
+    content::{Changes, Content, Row, RowId, mask_unchanged_columns},
+    observer::Observer,
+    plain::{PlainDatabase, RowidsByTag},
+    statements::SINGLE_ROW_TAG_PREFIX,
+    workload::{Coverage, INITIAL_LSN, Log, Query, Workload, Write, WriteIndex},
+};
+
+/// What the servers have committed.
+struct Audit<'a> {
+    log: &'a Log,
+    /// The write of each commit.
+    commits: BTreeMap<Lsn, WriteIndex>,
+    commit_lsns: BTreeMap<WriteIndex, Lsn>,
+    /// It lacks the snapshots that expired before the observer could copy them.
+    contents: BTreeMap<Lsn, Content>,
+    changes: BTreeMap<Lsn, Changes>,
+    coverage: Coverage,
+}
+
+/// Checks a finished workload: every outbox is empty, the outcomes are collected, and `observer`
+/// has reached the head.
+pub fn audit_workload(workload: &Workload, observer: &Observer) {
+    let mut log = workload.log.lock();
+    let (commits, commit_lsns, contents, changes) = Default::default();
+    let coverage = log.coverage.clone();
+    let mut audit = Audit { log: &log, commits, commit_lsns, contents, changes, coverage };
+    audit.check_outcomes(observer);
+    let mut previous = None::<PlainDatabase>;
+    for (&lsn, pages) in &observer.snapshots {
+        let database = PlainDatabase::open(pages);
+        audit.contents.insert(lsn, database.read_content());
+        audit.check_queries(lsn, &database);
+        if let Some(previous) = previous.filter(|_| audit.contents.contains_key(&(lsn - 1))) {
+            previous.replace_triggers(&workload.schema);
+            audit.check_commit(lsn, &previous);
+        }
+        previous = Some(database);
+    }
+    let integrity = previous.expect("the head is copied").query_rows("PRAGMA integrity_check");
+    assert_eq!(integrity.unwrap().1, [["ok".into()]], "P9: the head is corrupt");
+    audit.check_views();
+    audit.check_listed_conflicts();
+    let coverage = audit.coverage;
+    log.coverage = coverage;
+}
+
+impl Audit<'_> {
+    fn count_event(&mut self, name: &'static str, count: impl Into<u64>) {
+        *self.coverage.entry(name).or_default() += count.into();
+    }
+
+    /// P7, and P2 across the retries of a write.
+    fn check_outcomes(&mut self, observer: &Observer) {
+        let lsns = observer.transaction_ids.keys().copied();
+        assert!(lsns.eq(1..=*observer.snapshots.keys().last().unwrap()), "P1: the log has a gap");
+        for (&lsn, &id) in observer.transaction_ids.range(INITIAL_LSN + 1..) {
+            let index = self.log.find_write_index(id);
+            self.commits.insert(lsn, index);
+            if let Some(earlier_lsn) = self.commit_lsns.insert(index, lsn) {
+                panic!("P7: LSN {earlier_lsn} and {lsn} are both {:?}", self.log.writes[index]);
+            }
+        }
+        for (index, write) in self.log.writes.iter().enumerate() {
+            let (fate, lsn) = (&write.fate, self.commit_lsns.get(&index).copied());
+            let is_unchanged = matches!(fate.outcome, Some(Outcome::Unchanged { .. }));
+            let found_lsn = match &fate.outcome {
+                Some(Outcome::Committed { snapshot, .. }) => Some(snapshot.lsn),
+                _ => None,
+            };
+            assert!(
+                found_lsn == lsn && fate.reported_lsns.iter().all(|it| Some(*it) == lsn),
+                "P7: the log has LSN {lsn:?} for {write:?}"
+            );
+            match lsn.is_some() || is_unchanged {
+                true => assert!(!fate.is_abandoned || fate.is_shared, "P7: applied: {write:?}"),
+                false => {
+                    assert!(fate.is_abandoned || fate.may_be_dropped, "P7: dropped: {write:?}")
+                }
+            }
+            if is_unchanged {
+                compare_with_local_run(write, &Changes::new());
+            }
+            self.count_event("writes", true);
+            self.count_event("abandoned_writes", fate.is_abandoned);
+        }
+        self.count_event("sql_commits", self.commits.len() as u64);
+    }
+
+    fn check_queries(&mut self, lsn: Lsn, database: &PlainDatabase) {
+        for Query { sql, rows } in self.log.queries.get(&lsn).into_iter().flatten() {
+            let expected = database.query_rows(sql).unwrap().1;
+            assert!(*rows == expected, "P3: {sql} at LSN {lsn} gave {rows:?}, not {expected:?}");
+            self.count_event("compared_queries", true);
+        }
+    }
+
+    /// `previous` is the snapshot before `lsn`.
+    fn check_commit(&mut self, lsn: Lsn, previous: &PlainDatabase) {
+        let write = &self.log.writes[self.commits[&lsn]];
+        let changes = self.contents[&(lsn - 1)].list_changes(&self.contents[&lsn]);
+        let is_resolved = !write.fate.resolutions.is_empty();
+        let based_on = write.based_on.as_ref().filter(|_| !is_resolved && !write.fate.was_forced);
+        if let Some(Query { sql, rows }) = based_on {
+            let found = previous.query_rows(sql).unwrap().1;
+            assert!(*rows == found, "P8: before LSN {lsn}, the read gives {found:?}: {write:?}");
+        }
+        compare_with_local_run(write, &changes);
+        if is_resolved {
+            self.check_resolved_commit(lsn, write, &changes);
+        } else {
+            run_serially(previous, write, &changes);
+            let differences = previous.read_content().list_changes(&self.contents[&lsn]);
+            assert!(
+                differences.is_empty(),
+                "P9: (serial, committed) at LSN {lsn}: {differences:?}, after {write:?}"
+            );
+        }
+        self.changes.insert(lsn, changes);
+        let is_compared = write.is_checked() && write.local_changes.is_some();
+        let comparison_name = match write.device_index % 4 {
+            0 => "local_runs_compared_on_whole_volumes",
+            1 => "local_runs_compared_on_pinned_tables",
+            _ => "local_runs_compared_on_partial_caches",
+        };
+        self.count_event(comparison_name, is_compared);
+        self.count_event("audited_commits", true);
+        self.count_event("commits_with_read_tokens", based_on.is_some());
+        self.count_event("retried_commits", write.is_checked() && write.fate.repetition_count > 0);
+        self.count_event("forced_commits", write.fate.was_forced);
+        self.count_event("resolved_commits", is_resolved);
+        self.count_event("commits_of_copied_writes", write.fate.is_shared);
+        self.count_event("strict_commits", write.mode == lazypage_client::WriteMode::Strict);
+        self.count_event("script_commits", write.mode == lazypage_client::WriteMode::Script);
+    }
+}
+
+fn compare_with_local_run(write: &Write, changes: &Changes) {
+    let Some(local_changes) = &write.local_changes else { return };
+    if write.is_checked() {
+        let mask_changes = |changes: &Changes| -> Vec<_> {
+            changes.iter().map(|(key, it)| (key.clone(), mask_unchanged_columns(it))).collect()
+        };
+        let (local, committed) = (mask_changes(local_changes), mask_changes(changes));
+        assert!(local == committed, "P8, P9: {committed:?} was committed for {write:?}");
+    }
+    // Even a write that overwrites keeps the rowids that the device showed.
+    let committed_rowids = collect_inserted_rowids(changes);
+    for (key, rowids) in collect_inserted_rowids(local_changes) {
+        if key.1.starts_with(SINGLE_ROW_TAG_PREFIX) && key.0 != "bonus" {
+            let committed = committed_rowids.get(&key).unwrap_or(&rowids);
+            assert!(*committed == rowids, "P9: {key:?} got rowid {committed:?} in {write:?}");
+        }
+    }
+}
+
+fn collect_inserted_rowids(changes: &Changes) -> RowidsByTag {
+    let mut rowids = RowidsByTag::new();
+    for ((table, id), (old, new)) in changes {
+        if let (RowId::Rowid(rowid), Some([tag @ Value::Text(text), ..])) = (id, new.as_deref())
+            && old.as_ref().is_none_or(|old| old[0] != *tag)
+        {
+            rowids.entry((table.to_string(), text.clone())).or_default().push_back(*rowid);
+        }
+    }
+    rowids
+}
+
+/// Runs `write` in plain SQLite, with the rowids that were committed.
+fn run_serially(database: &PlainDatabase, write: &Write, changes: &Changes) {
+    *database.rowids.lock() = collect_inserted_rowids(changes);
+    database.connection.execute_batch("BEGIN").unwrap();
+    for (index, statement) in write.statements.iter().enumerate() {
+        let rowids_before = database.rowids.lock().clone();
+        let result = database.query_rows(&statement.render_for_plain_sqlite());
+        if result.is_err() {
+            *database.rowids.lock() = rowids_before;
+        }
+        match write.results.as_ref().filter(|_| write.is_checked()) {
+            Some(results) => {
+                // RETURNING has no defined order.
+                let format_rows = |rows: &Vec<Row>| {
+                    let mut lines: Vec<_> = rows.iter().map(|row| format!("{row:?}")).collect();
+                    lines.sort();
+                    lines
+                };
+                let serial_rows = result.ok().map(|(_, rows)| format_rows(&rows));
+                assert!(
+                    results[index].as_ref().map(format_rows) == serial_rows,
+                    "P9: a serial run of statement {index} gives {serial_rows:?}: {write:?}"
+                );
+            }
+            None => assert!(result.is_ok(), "P9: {result:?} for statement {index} of {write:?}"),
+        }
+    }
+    let result = database.connection.execute_batch("COMMIT");
+    assert!(result.is_ok(), "P9: {result:?} at the end of {write:?}");
+}

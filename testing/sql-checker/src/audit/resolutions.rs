@@ -1,0 +1,136 @@
+//! A conflict shows the current values, and its resolution overwrites no others (P8).
+
+use lazypage_client::{Lsn, Resolution, RowConflict, Value};
+
+use super::Audit;
+use crate::{
+    content::{Changes, Content, RENAMED_PART_TABLE, RowId, RowKey, list_changed_columns},
+    workload::Write,
+};
+
+/// Returns the key of `row`, unless its table is internal.
+fn find_row_key(content: &Content, row: &RowConflict) -> Option<RowKey> {
+    let name = if row.table == RENAMED_PART_TABLE { "part" } else { &row.table };
+    let table = *content.columns.get_key_value(name)?.0;
+    match (&row.key[..], table) {
+        ([(_, Value::Text(name))], "counter") => Some((table, RowId::Name(name.clone()))),
+        ([(_, Value::Integer(rowid))], _) if table != "counter" => {
+            Some((table, RowId::Rowid(*rowid)))
+        }
+        _ => None,
+    }
+}
+
+fn find_value<'a>(content: &'a Content, key: &RowKey, column: &str) -> Option<&'a Value> {
+    let index = content.columns[key.0].iter().position(|name| name == column)?;
+    content.rows.get(key)?.get(index)
+}
+
+impl Audit<'_> {
+    pub(super) fn check_listed_conflicts(&mut self) {
+        for (lsn, row) in &self.log.listed_conflicts {
+            let Some(content) = self.contents.get(lsn) else { continue };
+            let Some(key) = find_row_key(content, row).filter(|_| !row.is_deleted_by_them) else {
+                continue;
+            };
+            assert!(content.rows.contains_key(&key), "P8: LSN {lsn} lacks the row of {row:?}");
+            for column in &row.columns {
+                let value = find_value(content, &key, &column.name).unwrap_or(&column.theirs);
+                assert!(*value == column.theirs, "P8: LSN {lsn} has {value:?}, not {row:?}");
+            }
+            self.count_event("compared_conflict_rows", true);
+        }
+    }
+
+    pub(super) fn check_resolved_commit(&mut self, lsn: Lsn, write: &Write, changes: &Changes) {
+        if write.fate.was_forced || write.mode == lazypage_client::WriteMode::Script {
+            return;
+        }
+        if let Some(local_changes) = &write.local_changes {
+            self.check_overwritten_values(lsn, write, local_changes, changes);
+        }
+        if !write.fate.is_shared {
+            self.check_chosen_values(lsn, write);
+        }
+    }
+
+    /// Returns the last commit before `lsn` that changed the value, if that is known.
+    fn find_last_change(&self, lsn: Lsn, key: &RowKey, column_index: usize) -> Option<Lsn> {
+        for earlier_lsn in (1..lsn).rev() {
+            match self.changes.get(&earlier_lsn)?.get(key) {
+                Some((Some(old), Some(new))) if old.get(column_index) == new.get(column_index) => {}
+                Some(_) => return Some(earlier_lsn),
+                None => {}
+            }
+        }
+        None
+    }
+
+    /// Another device's value may be replaced only if the local run saw it or a conflict showed
+    /// it. A statement that a resolution runs again may also change rows that the local run did
+    /// not, as they were in the snapshot of the listing.
+    fn check_overwritten_values(
+        &mut self,
+        lsn: Lsn,
+        write: &Write,
+        local_changes: &Changes,
+        changes: &Changes,
+    ) {
+        for (key, (old, new)) in changes {
+            let Some(old) = old else { continue };
+            let local_change = local_changes.get(key);
+            for index in list_changed_columns(old, new.as_ref().unwrap_or(&Vec::new())) {
+                let Some(changed_lsn) = self.find_last_change(lsn, key, index) else { continue };
+                let (value, writer) =
+                    (old.get(index), &self.log.writes[self.commits[&changed_lsn]]);
+                let is_own = writer.device_index == write.device_index
+                    || writer.fate.is_shared
+                    || write.fate.is_shared;
+                let local_old = local_change.and_then(|(old, _)| old.as_ref());
+                if is_own || local_old.is_some_and(|it| it.get(index) == value) {
+                    continue;
+                }
+                let is_assigned = matches!(local_change, Some((Some(old), Some(new))) if old.get(index) != new.get(index));
+                let is_known = write.fate.resolutions.iter().any(|resolved| {
+                    let Some(content) = self.contents.get(&resolved.lsn) else { return true };
+                    let rows = resolved.rows.iter();
+                    let mut columns = rows
+                        .filter(|row| find_row_key(content, row).is_none_or(|it| it == *key))
+                        .flat_map(|row| &row.columns);
+                    columns.any(|column| Some(&column.theirs) == value)
+                        || resolved.found_rows.iter().flatten().any(|it| Some(it) == value)
+                        || (!(is_assigned && new.is_some() && key.0 != "counter")
+                            && content.rows.get(key).is_some_and(|row| row.get(index) == value))
+                });
+                assert!(
+                    is_known,
+                    "P8: LSN {lsn} overwrites {value:?} in {key:?} from LSN {changed_lsn}, which was not shown: {write:?}"
+                );
+                self.count_event("overwritten_values_of_resolutions", true);
+            }
+        }
+    }
+
+    /// After a conflict of one write, each value that it showed is the chosen one.
+    fn check_chosen_values(&mut self, lsn: Lsn, write: &Write) {
+        let [resolved] = &write.fate.resolutions[..] else { return };
+        let is_kept = |row: &&RowConflict| !row.is_deleted_by_me && !row.is_deleted_by_them;
+        for row in resolved.rows.iter().filter(is_kept).filter(|_| resolved.is_only_write) {
+            let (before, after) = (&self.contents[&(lsn - 1)], &self.contents[&lsn]);
+            let Some(key) = find_row_key(after, row) else { continue };
+            for column in &row.columns {
+                let Some(found) = find_value(after, &key, &column.name) else { continue };
+                let expected = match &resolved.resolution {
+                    Resolution::KeepTheirs => find_value(before, &key, &column.name),
+                    Resolution::Values(values) if values[0].0 == column.name => Some(&values[0].1),
+                    _ => Some(&column.mine),
+                };
+                assert!(
+                    Some(found) == expected,
+                    "P8: LSN {lsn} has {found:?} in {key:?}, not {expected:?}: {write:?}"
+                );
+            }
+            self.count_event("compared_resolved_rows", true);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! What an application needs from its device.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use lazypage_client::{DeviceStore, FILE_NAMES, Platform, Transport};
+
+/// The content of a replica's files, by name.
+pub type Files = BTreeMap<String, Vec<u8>>;
+
+/// The network, clock and storage of a device, from one start to the next.
+pub struct Hardware {
+    pub transport: Arc<dyn Transport>,
+    pub platform: Arc<dyn Platform>,
+    pub store: Arc<dyn DeviceStore>,
+    pub token: String,
+}
+
+/// A device that can crash.
+pub trait Machine: Send {
+    /// Starts the device, with `replacement` instead of the files that it has. The replica of the
+    /// previous start has been closed.
+    fn start_device(&mut self, replacement: Option<&Files>) -> Hardware;
+
+    /// Makes the device crash soon, possibly inside a call.
+    fn schedule_crash(&mut self);
+
+    /// After a crash, the calls in progress still return, but affect neither the servers nor the
+    /// files of the next start.
+    fn has_crashed(&self) -> bool;
+
+    fn sleep(&self, duration: Duration);
+}
+
+pub(crate) fn copy_files(store: &dyn DeviceStore) -> Files {
+    let read_file = |name: &str| {
+        let file = store.open_file(name)?;
+        let mut content = vec![0; file.get_length()? as usize];
+        file.read_at(0, &mut content).map(|()| (name.to_owned(), content))
+    };
+    FILE_NAMES.into_iter().map(|name| read_file(name).expect("a readable file")).collect()
+}
