@@ -33,7 +33,7 @@ pub fn convert_value(value: &Value) -> Json {
 /// they apply.
 pub fn convert_rows(rows: &Rows) -> Json {
     let convert_row = |row: &Vec<Value>| row.iter().map(convert_value).collect::<Json>();
-    let Rows { columns, rows, last_insert_rowid, is_truncated, declared_types: _ } = rows;
+    let Rows { columns, rows, last_insert_rowid, is_truncated, .. } = rows;
     let mut json =
         json!({ "columns": columns, "rows": rows.iter().map(convert_row).collect::<Json>() });
     if *last_insert_rowid != 0 {

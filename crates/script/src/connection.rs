@@ -133,8 +133,9 @@ impl<S: PageSource + 'static> Connection<S> {
                 results.extend(is_returned.then_some(output.rows));
             }
             let mut execution = connection.finish_transaction(transaction)?;
-            let last_insert_rowid = execution.rows.last_insert_rowid;
-            execution.rows = Rows { last_insert_rowid, ..results.pop().unwrap_or_default() };
+            let Rows { last_insert_rowid, sequential_rowids, .. } = execution.rows;
+            let last_rows = results.pop().unwrap_or_default();
+            execution.rows = Rows { last_insert_rowid, sequential_rowids, ..last_rows };
             Ok(Execution { earlier_rows: results, ..execution })
         })
         .map_err(|mut error| {

@@ -5,6 +5,7 @@
 //! of sequential tables depend on the data.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use lazypage_core::script::{
     ColumnTag, Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource, Rows, Script,
@@ -42,6 +43,8 @@ pub struct RowidAssigner {
     /// its ordinal among them.
     sequential_rowids: HashMap<u32, HashMap<i64, u64>>,
     sequential_count: u64,
+    /// The value for [`Rows::sequential_rowids`].
+    pub sequential_ranges: Vec<(String, Range<i64>)>,
     /// By root page: the next position in the surplus lane.
     surplus_positions: HashMap<u32, u64>,
     /// The position in `sequence` of the running statement's first id.
@@ -191,6 +194,11 @@ impl RowidAssigner {
                 .entry(table.root_page)
                 .or_default()
                 .insert(rowid, self.sequential_count);
+            let end = rowid.saturating_add(1);
+            match self.sequential_ranges.iter_mut().rfind(|(name, _)| *name == table.owner) {
+                Some((_, range)) if range.end == rowid => range.end = end,
+                _ => self.sequential_ranges.push((table.owner.clone(), rowid..end)),
+            }
         }
     }
 

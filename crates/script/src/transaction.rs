@@ -148,6 +148,7 @@ impl Transaction {
         Ok(Execution {
             rows: Rows {
                 last_insert_rowid: settings.counters.last_insert_rowid,
+                sequential_rowids: tracker.rowids.sequential_ranges,
                 ..Rows::default()
             },
             earlier_rows: Vec::new(),

@@ -16,7 +16,7 @@ fn bound_rows(rows: &mut Rows) {
     if exceeds_limit(rows) {
         (rows.rows, rows.is_truncated) = (Vec::new(), true);
         if exceeds_limit(rows) {
-            rows.columns = Vec::new();
+            (rows.columns, rows.sequential_rowids) = Default::default();
         }
     }
 }

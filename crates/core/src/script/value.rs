@@ -1,6 +1,6 @@
 //! SQLite values and result sets.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,10 @@ pub struct Rows {
     pub last_insert_rowid: i64,
     /// Whether `rows` was left out, because the outcome record that answered a retry is bounded.
     pub is_truncated: bool,
+    /// In the result of a whole script: the rowids that it assigned in sequential tables. Each table's
+    /// are in the order of their assignment. They are placeholders unless the script has committed.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub sequential_rowids: Vec<(String, Range<i64>)>,
     /// The declared type of each column. Empty if a server ran the statement as part of a write.
     #[serde(skip)]
     pub declared_types: Vec<Option<String>>,
