@@ -22,13 +22,16 @@ pub fn bound_creation(reference: WriteRef, queued_at_ms: u64, now_ms: u64) -> Wr
     WriteRef { created_lsn: reference.created_lsn.or(is_old.then_some(0)), ..reference }
 }
 
-/// Returns the answer to a write with `digest` whose id already has `record`.
+/// Returns the answer to a write with `digest` whose id already has `record`. If that has another
+/// digest, the error has a `transaction_id` only if its write was applied.
 pub fn answer_duplicate(record: OutcomeRecord, digest: Digest) -> Outcome {
     if record.digest == digest {
         return record.outcome;
     }
     let id = record.transaction_id;
-    Outcome::Refused(error!(TransactionIdReused, "a different write has the id {id}"))
+    let error = error!(TransactionIdReused, "a different write has the id {id}");
+    let is_applied = !matches!(record.outcome, Outcome::Refused(_));
+    Outcome::Refused(Error { transaction_id: is_applied.then_some(id), ..error })
 }
 
 /// Returns `record` without the values that its write returned or found.
