@@ -19,6 +19,7 @@ struct LazypageHooks {
                                 sqlite3_value **arguments, int is_direct, int is_replace);
   /* Returns whether it has set offset_s. */
   int (*find_utc_offset)(void *, i64 unix_time_s, int *offset_s);
+  int (*is_undecided_number)(void *, i64 integer);
 };
 
 void lazypage_sqlite3_set_hooks(sqlite3 *db, const LazypageHooks *hooks) {
@@ -64,6 +65,44 @@ static void lazypageReportVirtualUpdate(Vdbe *statement, VTable *instance, int a
       return;
     }
   }
+}
+
+/* Returns NULL for a placeholder whose number this run does not decide, and else its argument. */
+static void lazypageHidePlaceholder(sqlite3_context *context, int count, sqlite3_value **values) {
+  sqlite3 *db = sqlite3_context_db_handle(context);
+  UNUSED_PARAMETER(count);
+  if (sqlite3_value_type(values[0]) != SQLITE_INTEGER ||
+      !db->pLazypageHooks->is_undecided_number(db->pPreUpdateArg, sqlite3_value_int64(values[0]))) {
+    sqlite3_result_value(context, values[0]);
+  }
+}
+
+/*
+** Follows the code of a CHECK constraint, and so runs if that has failed. Evaluates `check` again
+** with NULL for each placeholder of the row at `row_register`, and jumps to `success_label` unless
+** it is false. So the row is refused only if its other values alone violate the constraint.
+*/
+static void lazypageCodeCheckWithoutPlaceholders(Parse *parse, Table *table, Expr *check,
+                                                 int row_register, int success_label) {
+  static const FuncDef function = {.nArg = 1,
+                                   .funcFlags = SQLITE_UTF8,
+                                   .xSFunc = lazypageHidePlaceholder,
+                                   .zName = "lazypage_hide_placeholder"};
+  sqlite3 *db = parse->db;
+  int index, copy_register = parse->nMem + 1;
+  Expr *copy;
+  if (db->pLazypageHooks == 0 || !sqlite3FindTable(db, "lazypage_sequential_table", "main")) return;
+  parse->nMem += table->nCol + 1;
+  /* The rowid precedes the columns. */
+  for (index = HasRowid(table) ? 0 : 1; index <= table->nCol; index++) {
+    sqlite3VdbeAddFunctionCall(parse, 0, row_register + index, copy_register + index, 1, &function,
+                               0);
+  }
+  parse->iSelfTab = -(copy_register + 1);
+  copy = sqlite3ExprDup(db, check, 0);
+  if (!db->mallocFailed) sqlite3ExprIfTrue(parse, copy, success_label, SQLITE_JUMPIFNULL);
+  sqlite3ExprDelete(db, copy);
+  parse->iSelfTab = -(row_register + 1);
 }
 
 /* Returns whether a full-text table has the option `name`, whatever its value. */

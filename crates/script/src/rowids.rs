@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use lazypage_core::script::{
     ColumnTag, Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource, Rows, Script,
-    Value, convert_to_placeholder,
+    Value, convert_to_placeholder, is_placeholder,
 };
 use lazypage_core::{Error, Result};
 
@@ -200,6 +200,11 @@ impl RowidAssigner {
                 _ => self.sequential_ranges.push((table.owner.clone(), rowid..end)),
             }
         }
+    }
+
+    /// Returns whether `integer` stands for a number that only the commit decides.
+    pub fn is_undecided_number(&self, integer: i64) -> bool {
+        !self.is_commit && !self.is_native() && is_placeholder(integer)
     }
 
     /// Returns whether `rowid` is the latest id of `table`, and if so whether it is reserved.

@@ -163,6 +163,35 @@ fn sequential_table_numbers_rows_at_commit_and_refuses_their_placeholders() {
 }
 
 #[test]
+fn check_constraint_on_a_sequential_number_is_decided_at_the_commit() {
+    let schema = "CREATE TABLE lazypage_sequential_table (name TEXT PRIMARY KEY);
+        INSERT INTO lazypage_sequential_table VALUES ('ticket');
+        CREATE TABLE ticket (id INTEGER PRIMARY KEY CHECK (id <= 2), price, CHECK (id > 0 AND price > 0));
+        CREATE TABLE line (ticket_id CHECK (ticket_id >= 0) PRIMARY KEY) WITHOUT ROWID";
+    for mode in QUEUED_MODES {
+        let volume = Volume::create(schema);
+        let (device, options) = (volume.create_device().download_all(), create_options(mode));
+        let queue_sql = |sql| device.queue_script(&parse_script(sql, &[]), &options).map(drop);
+        let error = queue_sql("INSERT INTO ticket (price) VALUES (0)").unwrap_err();
+        assert!(error.message.contains("CHECK"), "{error}");
+        queue_sql("INSERT INTO ticket (price) VALUES (1)").unwrap();
+        assert_eq!(device.read_value("SELECT count(*) FROM ticket"), 1.into());
+        let sql =
+            "INSERT INTO ticket (price) VALUES (2); INSERT INTO line VALUES (last_insert_rowid())";
+        let copying_options = create_options(WriteMode::Script);
+        drop(device.queue_script(&parse_script(sql, &[]), &copying_options).unwrap());
+        assert_eq!(device.sync().unwrap().committed.len(), 2);
+        // The server applies the constraint to a number, and to a placeholder that SQL computes.
+        for id in ["NULL", "-899990000000000 * 10"] {
+            let sql = format!("INSERT INTO ticket VALUES ({id}, 3)");
+            device.execute(&sql, &[], &options).unwrap_err();
+        }
+        let sql = "SELECT group_concat(id || ticket_id) FROM ticket, line";
+        assert_eq!(volume.read_verified(sql), "12,22".into());
+    }
+}
+
+#[test]
 fn other_column_of_the_last_row_merges_unless_its_rowid_was_reused() {
     let reuse_sql =
         "DELETE FROM job WHERE id = 2000; INSERT INTO job (status, visits) VALUES ('new', 0)";

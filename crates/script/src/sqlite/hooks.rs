@@ -26,9 +26,16 @@ struct Hooks {
         c_int,
     ),
     find_utc_offset: unsafe extern "C" fn(*mut c_void, i64, *mut c_int) -> c_int,
+    is_undecided_number: unsafe extern "C" fn(*mut c_void, i64) -> c_int,
 }
 
-static HOOKS: Hooks = Hooks { choose_rowid, report_rowid, report_virtual_update, find_utc_offset };
+static HOOKS: Hooks = Hooks {
+    choose_rowid,
+    report_rowid,
+    report_virtual_update,
+    find_utc_offset,
+    is_undecided_number,
+};
 
 unsafe extern "C" {
     fn lazypage_sqlite3_set_hooks(db: *mut ffi::sqlite3, hooks: *const Hooks);
@@ -163,6 +170,12 @@ unsafe extern "C" fn report_rowid(data: *mut c_void, root_page: u32, rowid: i64)
     // SAFETY: `data` is the state.
     let state = unsafe { &*data.cast::<CallbackState>() };
     state.tracker.borrow_mut().record_native_rowid(root_page, rowid);
+}
+
+unsafe extern "C" fn is_undecided_number(data: *mut c_void, integer: i64) -> c_int {
+    // SAFETY: `data` is the state.
+    let state = unsafe { &*data.cast::<CallbackState>() };
+    state.tracker.borrow().rowids.is_undecided_number(integer).into()
 }
 
 unsafe extern "C" fn report_virtual_update(
