@@ -21,8 +21,8 @@ pub use syntax::{Parameters, list_parameter_names};
 use syntax::{StatementKind, classify_statement};
 
 use crate::{
-    ConnectionSettings, ReadTransaction, Replica, WriteMode, WriteOptions, WriteResult,
-    WriteTransaction,
+    AssignedNumber, ConnectionSettings, ReadTransaction, Replica, WriteMode, WriteOptions,
+    WriteResult, WriteTransaction,
 };
 
 /// How a [`Connection`] forms transactions.
@@ -84,6 +84,7 @@ pub struct Connection {
     unknown_counters: UnknownCounters,
     /// The last `PRAGMA auto_vacuum`, which each VACUUM repeats.
     auto_vacuum_pragma: Option<Statement>,
+    assigned_numbers: Vec<AssignedNumber>,
 }
 
 #[derive(Default)]
@@ -128,6 +129,7 @@ impl Connection {
             transaction: Default::default(),
             unknown_counters: Default::default(),
             auto_vacuum_pragma: None,
+            assigned_numbers: Vec::new(),
         }
     }
 
@@ -205,10 +207,15 @@ impl Connection {
     /// Ends the transaction, also if that fails. Returns `None` if it has not written.
     pub fn commit(&mut self) -> Result<Option<WriteResult>> {
         let transaction = std::mem::take(&mut self.transaction);
+        self.assigned_numbers.clear();
         let result = match transaction.phase {
             Phase::Idle => return Ok(None),
             Phase::Reading(reading) => return reading.finish().map(|_| None),
-            Phase::Writing(writing) => writing.commit()?,
+            Phase::Writing(writing) => {
+                let result;
+                (result, self.assigned_numbers) = writing.commit_with_numbers()?;
+                result
+            }
             Phase::Buffering(script) => {
                 let options = self.build_write_options(&transaction.reads)?;
                 self.unknown_counters.handle_script(&script);
@@ -225,6 +232,11 @@ impl Connection {
             self.unknown_counters.is_rowid_unknown = false;
         }
         Ok(Some(result))
+    }
+
+    /// Returns the numbers that the latest commit gave to the rows that showed placeholders.
+    pub fn get_assigned_numbers(&self) -> &[AssignedNumber] {
+        &self.assigned_numbers
     }
 
     /// Discards the transaction, if there is one.

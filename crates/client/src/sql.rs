@@ -1,6 +1,7 @@
 //! SQL on a replica: reads, writes in the three modes, interactive transactions and pins.
 
 mod attempt;
+mod numbers;
 mod pins;
 mod pragma;
 mod read;
@@ -14,6 +15,7 @@ pub use crate::connection::UnknownCounters;
 pub use lazypage_core::script::Counters;
 use lazypage_core::script::{Script, Statement, Value};
 pub use lazypage_script::{Aggregate, Collation, UserFunction};
+pub use numbers::AssignedNumber;
 pub(crate) use pragma::{DEFER_FOREIGN_KEYS, Pragma};
 pub use read::{QueryResult, ReadOptions};
 pub(crate) use session::ConnectionPool;

@@ -4,7 +4,7 @@ use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
-    script::{Conflict, ConflictKind, ReadToken, RowidSource, Script, Statement, TokenQuery},
+    script::{Conflict, ConflictKind, ReadToken, RowidSource, Rows, Script, Statement, TokenQuery},
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
@@ -98,6 +98,7 @@ impl Replica {
         self.settings.check_writable()?;
         if attempt.mode != WriteMode::Strict {
             self.settings.check_portable(&script.statements)?;
+            self.settings.check_portable_reads(attempt.options.based_on.as_ref())?;
         }
         let digest = script.compute_digest();
         if let Some(pending) = engine.find_repeated_write(attempt.reference.id, digest)? {
@@ -257,6 +258,10 @@ impl Replica {
         let mut session = Session::open(&self.engine, view, may_fetch)?;
         session.hide_pragmas(&self.settings);
         session.allow_partial_writes();
+        if attempt.mode == WriteMode::Checked && !attempt.is_online {
+            let engine = self.engine.clone();
+            session.assume_new_keys(move |table| engine.is_table_pinned(table));
+        }
         Ok(session)
     }
 
@@ -317,7 +322,7 @@ impl Replica {
     fn finish_read(
         &self,
         lsn: lazypage_core::Lsn,
-        rows: crate::Rows,
+        rows: Rows,
         read_token: Option<crate::ReadToken>,
         attempt: &Attempt,
     ) -> PendingWrite {
@@ -353,7 +358,7 @@ impl Replica {
         }
         // The rows of a script that is sent at once come from the server.
         if attempt.is_online && !is_strict {
-            rows = Default::default();
+            rows = Rows { sequential_rowids: rows.sequential_rowids, ..Rows::default() };
         }
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         if is_strict {

@@ -12,8 +12,8 @@ use lazypage_replica::WriteMode;
 use lazypage_script::{RunOptions, StatementOutput, may_write};
 
 use super::{
-    ConnectionSettings, ReadOptions, attempt::Attempt, create_statement, pragma::Pragma,
-    read::create_read_options, session::Session,
+    AssignedNumber, ConnectionSettings, ReadOptions, attempt::Attempt, create_statement,
+    numbers::match_numbers, pragma::Pragma, read::create_read_options, session::Session,
 };
 use crate::{
     PendingWrite, Replica, ViewInfo, WriteOptions, WriteResult,
@@ -111,6 +111,9 @@ impl Replica {
         }
         let _writer = self.engine.acquire_writer()?;
         let attempt = Attempt::new(self, options, true);
+        if attempt.mode != WriteMode::Strict {
+            self.settings.check_portable_reads(options.based_on.as_ref())?;
+        }
         self.prepare_snapshot(None, &attempt)?;
         let session = self.open_write_session(
             self.engine.open_complete_view()?,
@@ -269,8 +272,18 @@ impl WriteTransaction {
 
     /// Commits as [`Replica::execute`] does.
     pub fn commit(self) -> Result<WriteResult> {
+        self.commit_with_numbers().map(|(result, _)| result)
+    }
+
+    /// Like [`Self::commit`]. Also returns the numbers that have replaced its placeholders, unless it
+    /// is only queued.
+    pub fn commit_with_numbers(self) -> Result<(WriteResult, Vec<AssignedNumber>)> {
         let is_online = self.is_online && !self.replica.engine.lock().is_offline;
-        self.submit()?.wait_if_online(is_online)
+        let pending = self.submit()?;
+        let local_rows = pending.get_local_result().rows;
+        let result = pending.wait_if_online(is_online)?;
+        let numbers = match_numbers(&local_rows, &result.rows);
+        Ok((result, numbers))
     }
 
     /// Commits as [`Replica::submit_script`] does.
