@@ -54,7 +54,9 @@ def start_cluster(stack: contextlib.ExitStack, directory: pathlib.Path) -> None:
     files = f'certificate_file = "{directory}/chain.pem", key_file = "{directory}/leaf.key"'
     config = f"[tuning]\nbrowser_certificate = {{ {files} }}\n"
     for machine_id, port in enumerate(BASE_PORTS, 1):
-        config += f'[[machines]]\nid = {machine_id}\nhost = "{SERVER_ADDRESS}"\nbase_port = {port}\n'
+        config += (
+            f'[[machines]]\nid = {machine_id}\nhost = "{SERVER_ADDRESS}"\nbase_port = {port}\n'
+        )
     (directory / "cluster.toml").write_text(config)
     run_command(["lazypage", "cluster", "init", "--config", "cluster.toml"], directory)
     for machine_id, port in enumerate(BASE_PORTS, 1):

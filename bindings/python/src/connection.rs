@@ -161,6 +161,12 @@ impl Connection {
         result.map(|result| WriteResult::convert(py, result)).transpose()
     }
 
+    fn list_assigned_numbers(&self, py: Python<'_>) -> PyResult<Vec<(String, i64, i64)>> {
+        let numbers =
+            self.run_call(py, |connection| Ok(connection.get_assigned_numbers().to_vec()))?;
+        Ok(numbers.into_iter().map(|it| (it.table, it.placeholder, it.number)).collect())
+    }
+
     fn rollback(&self, py: Python<'_>) -> PyResult<()> {
         self.run_call(py, |connection| {
             connection.rollback();

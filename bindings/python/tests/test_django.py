@@ -34,9 +34,10 @@ def test_migrations_and_fixtures_reach_the_volume(
     assert rows == [("first", 0)]
 
 
+@pytest.mark.parametrize("mode", ["strict", "checked"])
 def test_the_test_runner_uses_a_volume_of_its_own(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mode: str
 ) -> None:
     monkeypatch.chdir(tmp_path)
-    assert "Ran 2 tests" in run_django("test", "django_project")
+    assert "Ran 5 tests" in run_django("test", "django_project", TEST_MODE=mode)
     assert list(tmp_path.iterdir()) == []

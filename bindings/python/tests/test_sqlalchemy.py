@@ -76,6 +76,29 @@ def test_the_orm_writes_reads_and_rolls_back(
     assert sa.inspect(engine).get_foreign_keys("note")[0]["referred_table"] == "job"
 
 
+@pytest.mark.parametrize("expire_on_commit", [True, False])
+def test_objects_of_a_sequential_table_have_their_numbers_after_the_commit(
+    create_volume: CreateVolume,
+    read_committed_rows: Callable[[str, str], list[Any]],
+    expire_on_commit: bool,
+) -> None:
+    volume = create_volume("CREATE TABLE lazypage_sequential_table AS SELECT 'job' AS name")
+    Base.metadata.create_all(engine := create_url_engine(volume, "checked"))
+    with orm.Session(engine, expire_on_commit=expire_on_commit) as session:
+        session.add_all(jobs := [Job(title=str(index)) for index in range(20)])
+        with session.begin_nested():
+            session.add(last_job := Job(title="last"))
+        with create_url_engine(volume, "strict", "b").begin() as rival:
+            rival.execute(sa.insert(Job).values(title="rival"))
+        session.commit()
+        assert session.get(Job, 22) is last_job
+        expected = [(job.id, job.title) for job in [*jobs, last_job]]
+        last_job.notes.append(Note(body="note"))
+        session.commit()
+    assert read_committed_rows(volume, "SELECT id, title FROM job WHERE id > 1") == expected
+    assert read_committed_rows(volume, "SELECT job_id FROM note") == [(22,)]
+
+
 def test_a_pool_shares_the_replica_and_another_engine_sees_its_commits(
     create_volume: CreateVolume,
 ) -> None:

@@ -117,6 +117,9 @@ class Connection:
         self.detect_types = detect_types
         self.row_factory: RowFactory | None = None
         self.text_factory: Callable[[bytes], Any] = str
+        self.assigned_numbers: dict[tuple[str, int], int] = {}
+        """The rowids that the last `commit` of a write gave to rows of sequential tables, by the table's name
+        in lowercase and the row's placeholder."""
         self._native = _native.Connection(replica, auto_sync, user_version)
         self._reference: ReplicaReference | None = None
         self._inserting_cursor: weakref.ref[Cursor] | None = None
@@ -208,6 +211,9 @@ class Connection:
         cursor = self._inserting_cursor() if self._inserting_cursor else None
         self._inserting_cursor = None
         result = self._native.commit()
+        if result is not None:
+            numbers = self._native.list_assigned_numbers()
+            self.assigned_numbers = {(table.lower(), old): new for table, old, new in numbers}
         if cursor is not None and result is not None and result.last_insert_rowid is not None:
             cursor.lastrowid = result.last_insert_rowid
         return result

@@ -4,8 +4,10 @@ import importlib
 from collections.abc import Callable
 from typing import Any
 
-from sqlalchemy import URL, exc, pool, util
+from sqlalchemy import URL, Connection, event, exc, inspect, orm, pool, util
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
+
+from . import dbapi
 
 _OPTION_PARSERS: dict[str, Callable[[Any], object]] = {
     "replica": str,
@@ -16,6 +18,7 @@ _OPTION_PARSERS: dict[str, Callable[[Any], object]] = {
     "timeout": float,
     "user_version": int,
 }
+_CONNECTIONS_KEY = "lazypage_connections"
 
 
 class LazypageDialect(SQLiteDialect_pysqlite):
@@ -43,3 +46,35 @@ class LazypageDialect(SQLiteDialect_pysqlite):
                 raise exc.ArgumentError(f"URL option {name!r} is not one of {[*_OPTION_PARSERS]}")
             options[name] = _OPTION_PARSERS[name](text)
         return [url.database, options.pop("replica")], options
+
+
+@event.listens_for(orm.Session, "after_begin")
+def _record_connection(session: orm.Session, _transaction: object, connection: Connection) -> None:
+    dbapi_connection: object = connection.connection.dbapi_connection
+    if isinstance(dbapi_connection, dbapi.Connection):
+        session.info.setdefault(_CONNECTIONS_KEY, {})[connection.engine] = dbapi_connection
+
+
+@event.listens_for(orm.Session, "after_commit")
+def _replace_placeholders(session: orm.Session) -> None:
+    """Gives each new object of a sequential table the number that its commit has assigned."""
+    if session.in_nested_transaction():
+        return
+    for engine, connection in session.info.get(_CONNECTIONS_KEY, {}).items():
+        numbers = connection.assigned_numbers
+        for instance in list(session.identity_map.values()) if numbers else ():
+            state = inspect(instance)
+            column = state.mapper.primary_key[0]
+            key = (column.table.name.lower(), state.identity[0])
+            if key in numbers and session.get_bind(state.mapper).engine is engine:
+                # Only an object outside the session can change its identity without an UPDATE.
+                orm.make_transient(instance)
+                setattr(instance, state.mapper.get_property_by_column(column).key, numbers[key])
+                orm.make_transient_to_detached(instance)
+                session.add(instance)
+
+
+@event.listens_for(orm.Session, "after_transaction_end")
+def _forget_connections(session: orm.Session, transaction: orm.SessionTransaction) -> None:
+    if transaction.parent is None:
+        session.info.pop(_CONNECTIONS_KEY, None)
