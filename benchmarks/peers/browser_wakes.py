@@ -32,7 +32,7 @@ DEVICE_START_INTERVAL_S = 0.4
 
 
 def create_certificate(directory: pathlib.Path) -> str:
-    """Writes a chain of the size that a public authority issues, and returns the hash of its key."""
+    """Writes a chain as large as a public authority's, and returns the hash of its key."""
     issuer = "-CA {0}.pem -CAkey {0}.key"
     for name, options in [
         ("root", "-newkey rsa:4096"),

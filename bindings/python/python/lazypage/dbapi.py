@@ -118,8 +118,8 @@ class Connection:
         self.row_factory: RowFactory | None = None
         self.text_factory: Callable[[bytes], Any] = str
         self.assigned_numbers: dict[tuple[str, int], int] = {}
-        """The rowids that the last `commit` of a write gave to rows of sequential tables, by the table's name
-        in lowercase and the row's placeholder."""
+        """The rowids that the last `commit` of a write gave to rows of sequential tables, by the
+        table's name in lowercase and the row's placeholder."""
         self._native = _native.Connection(replica, auto_sync, user_version)
         self._reference: ReplicaReference | None = None
         self._inserting_cursor: weakref.ref[Cursor] | None = None
