@@ -16,7 +16,7 @@ use std::{
 };
 
 use lazypage_core::{
-    Error, Lsn, Outcome, OutcomeRecord, Result, TransactionId,
+    Error, Lsn, Outcome, OutcomeRecord, Result, SnapshotId, TransactionId, error,
     script::{ReusedRowids, RowidHistory},
 };
 
@@ -46,6 +46,8 @@ pub struct Sequencer<J, W> {
     rowid_history: RowidHistory,
     /// The applied outcome count, or why the sequencer has failed.
     applied_count: Result<u64>,
+    /// The snapshot at the applied outcome count, and then the one after each pending entry.
+    snapshots: VecDeque<SnapshotId>,
     schedule: Schedule<J, W>,
     turn: Option<Turn>,
     recent: RecentWrites<W>,
@@ -61,6 +63,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
             head,
             rowid_history,
             applied_count: Ok(head.outcome_count),
+            snapshots: VecDeque::from([head.snapshot.id]),
             schedule: Schedule::new(),
             turn: None,
             recent: RecentWrites::new(),
@@ -181,6 +184,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
         let applied_count = self.get_applied_count().expect("no entry follows a failure");
         assert!(head.outcome_count - applied_count <= MAX_ADMITTED_WRITES as u64);
         self.head = head;
+        self.snapshots.push_back(head.snapshot.id);
         let commit_lsn = rowid_changes.is_some().then_some(head.snapshot.id.lsn);
         if let Some(changes) = rowid_changes {
             self.rowid_history.apply_commit(head.snapshot.id.lsn, &changes);
@@ -198,10 +202,24 @@ impl<J, W: Waiter> Sequencer<J, W> {
         self.schedule.queue.charge_time(&submission.device, now - started_at, now);
     }
 
-    /// Records that the oldest pending entry is applied.
+    /// Returns the applied outcome count if the head is `applied_head` with pending entries on top.
+    /// Otherwise another sequencer has written the volume, and this one fails.
+    ///
+    /// `applied_head` must be read from the shard after the latest [`Self::handle_applied`].
+    pub fn check_applied_head(&mut self, applied_head: SnapshotId) -> Result<u64> {
+        let index = self.snapshots.partition_point(|id| id.lsn < applied_head.lsn);
+        if self.applied_count.is_ok() && self.snapshots.get(index) != Some(&applied_head) {
+            let lsn = applied_head.lsn;
+            self.handle_failure(error!(Unavailable, "another leader has made snapshot {lsn}"));
+        }
+        self.get_applied_count()
+    }
+
+    /// Records that the oldest pending entry is applied. After a failure, it has no effect.
     pub fn handle_applied(&mut self) {
-        let applied_count = self.applied_count.as_mut().expect("no entry follows a failure");
+        let Ok(applied_count) = &mut self.applied_count else { return };
         *applied_count += 1;
+        self.snapshots.pop_front();
         assert!(*applied_count <= self.head.outcome_count, "no entry is pending");
         let waiters = self.apply_waiters.remove(applied_count).into_iter().flatten();
         self.notifications.extend(waiters.map(|waiter| (waiter, Notification::Applied)));

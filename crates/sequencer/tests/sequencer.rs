@@ -298,3 +298,30 @@ fn disconnected_ticket_is_skipped_and_keeps_its_position() {
     driver.run_step(Duration::ZERO);
     assert_eq!(driver.take_notifications(), [("first", Notification::Granted(SECOND))]);
 }
+
+#[test]
+fn sequencer_fails_unless_the_applied_head_is_one_of_its_own_snapshots() {
+    let start_driver = || {
+        let mut driver = Driver::new();
+        let mut ids = vec![driver.sequencer.get_head().snapshot.id];
+        for _ in 0..3 {
+            driver.push_write("a", None);
+            driver.run_step(Duration::ZERO);
+            ids.push(driver.sequencer.get_head().snapshot.id);
+        }
+        driver.sequencer.handle_applied();
+        (driver.sequencer, ids)
+    };
+    let (mut sequencer, ids) = start_driver();
+    ids[1..].iter().for_each(|id| assert_eq!(sequencer.check_applied_head(*id), Ok(1)));
+    let derive_foreign =
+        |index: usize| ids[index].derive_next(TransactionId([9; 16]), 1, ContentDigest(1));
+    for applied_head in [ids[0], derive_foreign(1), derive_foreign(3)] {
+        let (mut sequencer, _) = start_driver();
+        let error = sequencer.check_applied_head(applied_head).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable);
+        // The result of an earlier entry may still be on its way.
+        sequencer.handle_applied();
+        assert_eq!(sequencer.check_applied_head(ids[2]), Err(error));
+    }
+}

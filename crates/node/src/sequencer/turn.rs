@@ -135,9 +135,12 @@ impl Turn {
     /// Points the runner to the head: an applied snapshot, and the pages that it may lack.
     fn load_head(&self) -> Result<()> {
         let sequencer = self.get_sequencer();
-        // The view is opened after this count is read, so it has every page that is pruned.
-        let applied_count = sequencer.machine.lock().get_applied_count()?;
-        let view = sequencer.shard.open_head(self.head.snapshot.volume_id)?;
+        // The view is opened under the machine's lock, so it has every page that is pruned.
+        let (view, applied_count) = sequencer.update_machine(|machine, _| {
+            let view = sequencer.shard.open_head(self.head.snapshot.volume_id)?;
+            let applied_count = machine.check_applied_head(view.get_info().id)?;
+            Result::<_>::Ok((view, applied_count))
+        })?;
         let runner = sequencer.runner.lock();
         let mut pages = runner.lock_pages();
         pages.overlay.prune_pages(applied_count);
