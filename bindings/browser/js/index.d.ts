@@ -114,6 +114,8 @@ export interface RowKey {
 export interface RowConflict extends RowKey {
   isDeletedByMe: boolean;
   isDeletedByThem: boolean;
+  isInsertedByThem: boolean;
+  cause: "assigned" | "side_effect" | "read" | "failed";
   /** `base` is what this device saw, `mine` its latest edit, and `theirs` the current value. */
   columns: { name: string; base: Value; mine: Value; theirs: Value }[];
 }

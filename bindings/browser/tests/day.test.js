@@ -35,7 +35,8 @@ test("a technician's offline day has exactly one conflict", async (context) => {
   await tablet.call("sync");
   const conflicts = await tablet.call("listConflicts");
   const { table, key, ...column } = day.conflict;
-  const expectedRow = { table, key, isDeletedByMe: false, isDeletedByThem: false, columns: [column] };
+  const flags = { isDeletedByMe: false, isDeletedByThem: false, isInsertedByThem: false };
+  const expectedRow = { table, key, cause: "assigned", ...flags, columns: [column] };
   assert.deepEqual(conflicts.map((conflict) => conflict.rows), [[expectedRow]]);
   await tablet.call("resolveConflict", conflicts[0].token, "mine");
   await tablet.call("sync");

@@ -51,7 +51,7 @@ pub fn convert_conflict(
 }
 
 fn convert_row(py: Python<'_>, row: lazypage_client::RowConflict) -> PyResult<Py<RowConflict>> {
-    let lazypage_client::RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns } =
+    let lazypage_client::RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns, .. } =
         row;
     let convert_column = |lazypage_client::ColumnConflict { name, base, mine, theirs }| {
         let [base, mine, theirs] = [base, mine, theirs].map(|value| convert_value(py, &value));

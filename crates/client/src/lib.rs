@@ -63,7 +63,7 @@ pub use lazypage_core::{
 };
 pub use lazypage_replica::{
     ColumnConflict, ConflictToken, DeviceFile, DeviceStore, FILE_NAMES, MemoryStore, Platform,
-    Resolution, RowConflict, UploadProgress, WriteConflict, WriteMode,
+    Resolution, RowCause, RowConflict, UploadProgress, WriteConflict, WriteMode,
 };
 #[cfg(feature = "native")]
 pub use lazypage_transport::ClientConfig;

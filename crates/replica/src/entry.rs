@@ -102,8 +102,8 @@ pub struct OutboxEntry {
     pub(crate) has_obsolete_request: bool,
     /// Whether it was queued again while its cancellation may have been on its way.
     pub(crate) may_be_cancelled: bool,
-    /// Whether it resolves a conflict. Its SQL then checks the values that the conflict showed.
-    pub(crate) has_own_guards: bool,
+    /// Whether it has the values of a resolution, but could not be recorded with them.
+    pub(crate) is_rewritten: bool,
     /// The bytes that the servers have staged, as last acknowledged.
     pub(crate) staged_bytes: u64,
     pub(crate) footprint: Footprint,
@@ -150,7 +150,7 @@ impl OutboxEntry {
             is_retry: false,
             has_obsolete_request: false,
             may_be_cancelled: false,
-            has_own_guards: false,
+            is_rewritten: false,
             staged_bytes: 0,
             footprint: Footprint::default(),
             stored_script: None,

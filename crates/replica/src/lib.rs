@@ -36,7 +36,8 @@ mod working_set;
 pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};
 pub use conflict::{
-    ColumnConflict, ConflictAnalysis, ConflictToken, Resolution, RowConflict, WriteConflict,
+    ColumnConflict, ColumnOrigin, ConflictToken, FailedWrites, Layer, Resolution, ResolvedWrites,
+    RowCause, RowConflict, ScratchDatabase, WriteConflict,
 };
 pub use device::{
     Call, CallId, Device, SyncId, SyncOutcome, Task, Ticket, TicketStatus, describe_offline,

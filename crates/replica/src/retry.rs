@@ -76,6 +76,7 @@ impl ReplicaState {
             }
             (retry.mode, retry.pages, retry.is_recorded) = (WriteMode::Script, None, false);
             (retry.requires_earlier_writes, retry.void_rowid) = (false, None);
+            retry.is_rewritten = false;
             return Ok(retry);
         }
         if let Some(script) = &mut retry.new_script
@@ -88,7 +89,7 @@ impl ReplicaState {
             retry.state = EntryState::Cancelling(void_rowid.describe_refusal());
         } else if entry.mode == WriteMode::Strict && entry.is_recorded {
             (retry.mode, retry.pages) = (WriteMode::Checked, None);
-        } else if entry.lacks_expectations() && !entry.has_own_guards {
+        } else if entry.lacks_expectations() {
             // Recording now would take the expectations from a snapshot that nobody has seen.
             bail!(InvalidArgument, "write {id} has no expectations: force it or discard it");
         }
@@ -130,7 +131,7 @@ impl ReplicaState {
     }
 
     /// Returns the entries that are blocked by `id`, transitively, in order.
-    pub fn list_blocked_ids(&self, id: TransactionId) -> Vec<TransactionId> {
+    fn list_blocked_ids(&self, id: TransactionId) -> Vec<TransactionId> {
         let blocked = self.collect_dependents(&[id], OutboxEntry::is_blocked);
         blocked.into_iter().map(OutboxEntry::get_id).collect()
     }
@@ -154,27 +155,28 @@ impl ReplicaState {
         }
         let blocked_ids = if is_forced { Vec::new() } else { self.list_blocked_ids(id) };
         let retry_id = self.requeue_entry(id, is_forced)?;
-        blocked_ids.into_iter().try_for_each(|id| self.release_blocked_entry(id))?;
+        blocked_ids.into_iter().try_for_each(|id| self.release_entry(id))?;
         Ok(retry_id)
     }
 
-    /// Queues the failed entry `id` again with its expectations. It has been moved.
-    pub(crate) fn retry_moved_entry(&mut self, id: TransactionId) -> Result<()> {
-        self.replace_entry(id, self.build_retry(id, false)?, false)
+    /// Fails if the failed entry `id` can only be forced or discarded.
+    pub(crate) fn check_retry(&self, id: TransactionId) -> Result<()> {
+        self.build_retry(id, false).map(drop)
     }
 
-    /// Like [`Self::retry_moved_entry`], unless `id` can only be forced or is still blocked.
-    pub(crate) fn release_blocked_entry(&mut self, id: TransactionId) -> Result<()> {
+    /// Queues the moved entry `id` again with its expectations, unless it can only be forced or is
+    /// still blocked.
+    pub(crate) fn release_entry(&mut self, id: TransactionId) -> Result<()> {
         let is_obstacle = |required: &OutboxEntry| {
             !required.is_live() && required.state != EntryState::Discarding
         };
         let is_releasable = |entry: &OutboxEntry| {
-            entry.is_blocked() && !self.iterate_requirements(entry).any(is_obstacle)
+            !entry.is_live() && !self.iterate_requirements(entry).any(is_obstacle)
         };
         if !self.find_entry(id).is_some_and(is_releasable) {
             return Ok(());
         }
-        match self.retry_moved_entry(id) {
+        match self.build_retry(id, false).and_then(|retry| self.replace_entry(id, retry, false)) {
             Err(error) if error.kind != ErrorKind::InvalidArgument => Err(error),
             _ => Ok(()),
         }

@@ -71,16 +71,18 @@ pub struct Sample {
     /// `None` keeps nothing.
     rows: Option<Vec<Vec<Value>>>,
     byte_count: usize,
+    is_truncated: bool,
 }
 
 impl Sample {
     pub fn new(is_kept: bool) -> Self {
-        Self { rows: is_kept.then(Vec::new), byte_count: 0 }
+        Self { rows: is_kept.then(Vec::new), byte_count: 0, is_truncated: false }
     }
 
     pub fn add_row<'a>(&mut self, values: impl Iterator<Item = ValueRef<'a>>) {
         let Some(rows) = &mut self.rows else { return };
         if rows.len() >= MAX_SAMPLE_ROW_COUNT || self.byte_count >= MAX_SAMPLE_BYTES {
+            self.is_truncated = true;
             return;
         }
         let copy_value = |value: ValueRef<'a>| {
@@ -106,6 +108,7 @@ impl Sample {
         Some(Box::new(Rows {
             columns: names.map(str::to_owned).collect(),
             rows,
+            is_truncated: self.is_truncated,
             ..Rows::default()
         }))
     }

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::Subcommand;
 use lazypage_client::{
-    ColumnConflict, ConflictToken, ErrorKind, OutboxWrite, Replica, TransactionId, UploadProgress,
-    WriteConflict,
+    ColumnConflict, ConflictToken, ErrorKind, OutboxWrite, Replica, RowCause, TransactionId,
+    UploadProgress, WriteConflict,
     json::{
         add_statistics, convert_outbox, convert_sync_report, convert_write_conflict,
         convert_write_result, describe_status, parse_resolution,
@@ -34,7 +34,8 @@ pub enum OutboxCommand {
         /// The side whose values to keep
         #[arg(long, value_parser = ["mine", "theirs"])]
         keep: Option<String>,
-        /// New values by column name, such as '{"status": "done"}'. Other columns keep mine
+        /// New values by column name, such as '{"status": "done"}'. Other columns keep mine.
+        /// An array has "mine", "theirs" or such an object for each row
         #[arg(long, value_name = "JSON", value_parser = |text: &str| text.parse::<serde_json::Value>())]
         values: Option<serde_json::Value>,
         /// Only queue the result, for the next sync
@@ -154,12 +155,18 @@ pub fn format_conflicts(conflicts: &[WriteConflict]) -> String {
     let mut add_line = |label: &str, text: String| lines.push(vec![label.to_owned(), text]);
     for conflict in conflicts {
         add_line("conflict", conflict.transaction_id.to_string());
-        if conflict.rows.is_empty() {
+        if conflict.rows.iter().all(|row| row.cause == RowCause::Failed) {
             add_line("  error", conflict.error.to_string());
         }
         for row in &conflict.rows {
             let key: Vec<_> = row.key.iter().map(|(name, it)| format!("{name} = {it}")).collect();
             add_line("  row", format!("{} ({})", row.table, key.join(", ")));
+            if row.cause != RowCause::Assigned {
+                add_line("    cause", row.cause.as_str().to_owned());
+            }
+            if row.is_inserted_by_them {
+                add_line("    inserted", "by them".to_owned());
+            }
             for (is_deleted, side) in
                 [(row.is_deleted_by_me, "me"), (row.is_deleted_by_them, "them")]
             {

@@ -1,5 +1,7 @@
 //! Conflicts by row and column, and their resolution.
 
+mod rows;
+
 use lazypage_client::{
     ColumnConflict, ErrorKind, Resolution, Value, WriteConflict, WriteMode, WriteOptions,
     WriteState, params,
@@ -164,7 +166,9 @@ fn conflict_in_a_trigger_is_resolved_and_the_trigger_runs_once() {
     let edits = ["UPDATE job SET status = 'done' WHERE id = 1"];
     let rival_sql = "UPDATE job SET note = 'late' WHERE id = 1";
     let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &edits, rival_sql);
-    assert_eq!(get_only_conflict(&device).rows, []);
+    let [base, mine, theirs] = [0, 2, 1].map(Value::from);
+    let expected = [ColumnConflict { name: "hours".into(), base, mine, theirs }];
+    assert_eq!(get_only_conflict(&device).rows[0].columns, expected);
     resolve_and_sync(&device, &Resolution::KeepMine);
     assert_eq!(volume.read_verified(JOB_SQL), "done,2,late".into());
 }
@@ -191,7 +195,8 @@ fn write_that_violates_a_constraint_stays_listed_until_it_is_given_up() {
     let (_volume, device) = run_race(&schema_sql, WriteMode::Checked, &[sql], sql);
     device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
     device.sync().unwrap();
-    assert_eq!(get_only_conflict(&device).error.kind, ErrorKind::SqlError);
+    let cause = get_only_conflict(&device).error.conflict.unwrap();
+    assert_eq!(cause.kind, lazypage_client::ConflictKind::ConstraintChanged);
     resolve_and_sync(&device, &Resolution::KeepTheirs);
 }
 
@@ -224,10 +229,14 @@ fn resolution_overwrites_nothing_that_its_conflict_did_not_show() {
         ),
     ] {
         for resolution in [Resolution::KeepMine, Resolution::KeepTheirs] {
-            let (edits, rival_sql) =
+            let (edits, both_sql) =
                 (format!("{first_edit}; {edit}"), format!("{rival_sql}; {rival}"));
-            let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &[&edits], &rival_sql);
+            let (_volume, device) = run_race(&schema_sql, WriteMode::Checked, &[&edits], &both_sql);
+            assert_eq!(get_only_conflict(&device).rows.len(), 2, "{first_edit}");
+
+            let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &[&edits], rival);
             device.resolve_conflict(&get_only_conflict(&device).token, &resolution).unwrap();
+            volume.commit_sql(rival_sql);
             assert_eq!(device.sync().unwrap().refused.len(), 1, "{first_edit}");
             assert_eq!(volume.read_verified(unchanged_sql), expected.into(), "{first_edit}");
         }
@@ -252,17 +261,17 @@ fn blocked_write_keeps_its_read_token() {
     volume.commit_sql("UPDATE job SET status = 'x', hours = id - 1");
     device.set_offline(false);
     device.sync().unwrap();
-    device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
-    device.sync().unwrap();
-    assert_eq!(volume.read_verified(JOB_SQL), "a,0,".into());
-
     let shown = get_only_conflict(&device);
-    assert_eq!(shown.error.conflict.unwrap().found.rows, [[Value::from(1)]]);
+    assert_eq!(shown.rows[1].columns[0].theirs, 1.into());
     volume.commit_sql("UPDATE job SET hours = 7 WHERE id = 2");
     device.sync().unwrap();
     let error = device.resolve_conflict(&shown.token, &Resolution::KeepMine).unwrap_err();
     assert_eq!(error.kind, ErrorKind::Conflict);
-    assert_eq!(get_only_conflict(&device).error.conflict.unwrap().found.rows, [[Value::from(7)]]);
+    device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepMine).unwrap();
+    volume.commit_sql("UPDATE job SET hours = 8 WHERE id = 2");
+    device.sync().unwrap();
+    assert_eq!(volume.read_verified(JOB_SQL), "a,0,".into());
+    assert_eq!(get_only_conflict(&device).rows[0].columns[0].theirs, 8.into());
     resolve_and_sync(&device, &Resolution::KeepMine);
     assert_eq!(volume.read_verified(JOB_SQL), "b,0,job 2 is idle".into());
 }
@@ -397,18 +406,6 @@ fn keep_mine_never_deletes_a_row_that_was_committed_after_the_listing() {
         resolve_and_sync(&device, &Resolution::KeepMine);
         assert_eq!(volume.read_verified("SELECT count(*) FROM note"), note_count.into(), "{edit}");
     }
-}
-
-#[test]
-fn keep_theirs_refuses_a_statement_that_deletes_other_rows() {
-    let rival_sql = "INSERT INTO note VALUES (1, 2); UPDATE job SET status = 'done' WHERE id = 1";
-    let (volume, device) =
-        run_race(CASCADE_SQL, WriteMode::Checked, &["DELETE FROM job"], rival_sql);
-    let token = get_only_conflict(&device).token;
-    let error = device.resolve_conflict(&token, &Resolution::KeepTheirs).unwrap_err();
-    assert_eq!(error.kind, ErrorKind::InvalidArgument);
-    device.sync().unwrap();
-    assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 1.into());
 }
 
 #[test]

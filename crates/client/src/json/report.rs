@@ -71,7 +71,15 @@ fn convert_key(key: &[(String, crate::Value)]) -> Json {
 }
 
 fn convert_row_conflict(row: &RowConflict) -> Json {
-    let RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns } = row;
+    let RowConflict {
+        table,
+        key,
+        cause,
+        is_deleted_by_me,
+        is_deleted_by_them,
+        is_inserted_by_them,
+        columns,
+    } = row;
     let columns = columns.iter().map(|ColumnConflict { name, base, mine, theirs }| {
         let [base, mine, theirs] = [base, mine, theirs].map(convert_value);
         json!({ "name": name, "base": base, "mine": mine, "theirs": theirs })
@@ -79,6 +87,8 @@ fn convert_row_conflict(row: &RowConflict) -> Json {
     json!({
         "table": table,
         "key": convert_key(key),
+        "cause": cause.as_str(),
+        "is_inserted_by_them": is_inserted_by_them,
         "is_deleted_by_me": is_deleted_by_me,
         "is_deleted_by_them": is_deleted_by_them,
         "columns": columns.collect::<Json>(),
@@ -96,16 +106,23 @@ pub fn convert_write_conflict(conflict: &WriteConflict) -> Json {
     json
 }
 
-/// Parses `"mine"`, `"theirs"`, or an object of values by column name.
+/// Parses `"mine"`, `"theirs"`, an object of values by column name, or an array with one of those
+/// for each row.
 pub fn parse_resolution(json: &Json) -> Result<Resolution> {
     match json {
         Json::String(text) if text == "mine" => Ok(Resolution::KeepMine),
         Json::String(text) if text == "theirs" => Ok(Resolution::KeepTheirs),
+        Json::Array(items) => {
+            items.iter().map(parse_resolution).collect::<Result<_>>().map(Resolution::PerRow)
+        }
         Json::Object(values) => {
             let values = values.iter().map(|(name, json)| Ok((name.clone(), parse_value(json)?)));
             values.collect::<Result<_>>().map(Resolution::Values)
         }
-        _ => bail!(InvalidArgument, "resolution {json} is not \"mine\", \"theirs\" or an object"),
+        _ => bail!(
+            InvalidArgument,
+            "resolution {json} is not \"mine\", \"theirs\", an object or an array"
+        ),
     }
 }
 

@@ -3,23 +3,103 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Digest, ErrorKind, Lsn, Result, TransactionId, bail,
-    script::{ConflictKind, ReuseCheck, RowChange, RowChangeKind, Script, Value},
+    Digest, Result, TransactionId, bail,
+    script::{ReuseCheck, RowChange, RowChangeKind, Script, Value},
 };
 
-use super::{WriteConflict, find_failed_query, remove_unassigned_columns, rewrite::Rewriter};
-use crate::{OutboxEntry, ReplicaState, WriteMode};
+use super::{
+    ConflictToken, FailedWrites, RowCause, RowConflict, ScratchDatabase,
+    database::{Scratch, is_script_failure},
+    edits::remove_unassigned_columns,
+    listing::{Listing, list_conflict},
+    rebase::{Choice, Rebase, Replacement},
+};
+use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode};
 
 /// Which values a conflict ends with. The other changes of the same writes are kept.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Resolution {
     /// This device's values replace the current ones.
     KeepMine,
-    /// The current values stay. If the conflict shows no row, the write is discarded, with the
-    /// later edits of the same values.
+    /// The current values stay. If no row of the conflict is [`RowCause::Assigned`], the refused
+    /// writes are discarded, with the later edits of the same values.
     KeepTheirs,
-    /// These values, by column name, replace the current ones. Other columns keep this device's.
+    /// These values, by column name, replace the assigned ones. Other columns keep this device's.
     Values(Vec<(String, Value)>),
+    /// One of the other resolutions for each row of the conflict, in order.
+    PerRow(Vec<Resolution>),
+}
+
+impl Resolution {
+    pub(super) fn select_for_row(&self, index: usize) -> &Self {
+        match self {
+            Self::PerRow(resolutions) => &resolutions[index],
+            resolution => resolution,
+        }
+    }
+
+    /// Fails unless it is possible for `rows`.
+    fn check_rows(&self, rows: &[RowConflict]) -> Result<()> {
+        let assigned_rows = rows.iter().filter(|row| row.cause == RowCause::Assigned);
+        match self {
+            Self::KeepTheirs => return Ok(()),
+            Self::KeepMine => {}
+            Self::Values(values) => {
+                for (name, _) in values {
+                    let row_count =
+                        assigned_rows.clone().filter(|it| it.find_column(name).is_some()).count();
+                    if row_count != 1 {
+                        bail!(
+                            InvalidArgument,
+                            "column {name:?} is assigned in {row_count} conflicting rows, expected 1"
+                        );
+                    }
+                }
+            }
+            Self::PerRow(resolutions) => {
+                let (count, row_count) = (resolutions.len(), rows.len());
+                if count != row_count || resolutions.iter().any(|it| matches!(it, Self::PerRow(_)))
+                {
+                    bail!(
+                        InvalidArgument,
+                        "expected one resolution for each of {row_count} rows, found {count} or a nested list"
+                    );
+                }
+                return resolutions
+                    .iter()
+                    .zip(rows.chunks(1))
+                    .try_for_each(|(it, row)| it.check_rows(row));
+            }
+        }
+        for RowConflict { table, is_deleted_by_me, is_deleted_by_them, .. } in assigned_rows {
+            if *is_deleted_by_them && !is_deleted_by_me {
+                bail!(
+                    InvalidArgument,
+                    "the row of {table} was deleted: keep theirs, and insert it anew"
+                );
+            }
+            if *is_deleted_by_me && *self != Self::KeepMine {
+                bail!(InvalidArgument, "the write deletes the row of {table}: keep mine or theirs");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether it gives up the refused writes, because `rows` has no value to choose.
+    fn is_discard(&self, rows: &[RowConflict]) -> bool {
+        let keeps_theirs = match self {
+            Self::PerRow(resolutions) => resolutions.contains(&Self::KeepTheirs),
+            resolution => *resolution == Self::KeepTheirs,
+        };
+        keeps_theirs && rows.iter().all(|row| row.cause != RowCause::Assigned)
+    }
+}
+
+/// The replacements of the writes of one conflict. [`ReplicaState::apply_resolution`] queues them.
+pub struct ResolvedWrites {
+    writes: FailedWrites,
+    replacements: Vec<Replacement>,
+    keeps_mine: bool,
 }
 
 /// Returns whether `left` and `right` change the same value.
@@ -30,147 +110,150 @@ fn is_overlapping(left: &RowChange, right: &RowChange) -> bool {
             || left.columns.iter().any(|column| is_shared(&column.0)))
 }
 
-fn check_resolution(conflict: &WriteConflict, resolution: &Resolution) -> Result<()> {
-    for row in conflict.rows.iter().filter(|_| *resolution != Resolution::KeepTheirs) {
-        let table = &row.table;
-        if row.is_deleted_by_them && !row.is_deleted_by_me {
-            bail!(
-                InvalidArgument,
-                "the row of {table} was deleted: keep theirs, and insert it anew"
-            );
-        }
-        if row.is_deleted_by_me && *resolution != Resolution::KeepMine {
-            bail!(InvalidArgument, "the write deletes the row of {table}: keep mine or theirs");
-        }
-    }
-    if let Resolution::Values(values) = resolution {
-        for (name, _) in values {
-            let rows = conflict.rows.iter().filter(|row| row.find_column(name).is_some());
-            let row_count = rows.count();
-            if row_count != 1 {
-                bail!(InvalidArgument, "column {name:?} conflicts in {row_count} rows, expected 1");
+impl FailedWrites {
+    /// Discards the writes that conflict and the later edits of their values, and retries the others.
+    fn plan_discard(&self, scratch: &mut Scratch, listing: &Listing) -> Result<Vec<Replacement>> {
+        let (mut replacements, mut discarded_changes) = (Vec::new(), Vec::new());
+        for write in &self.0 {
+            let mut script = scratch.database.load_script(write.id)?;
+            remove_unassigned_columns(&mut script);
+            let changes = script.write_set.row_changes;
+            let is_later_edit =
+                |it| discarded_changes.iter().any(|earlier| is_overlapping(earlier, it));
+            let is_refused = write.error.is_some()
+                && !(write.is_only_stale() && listing.run_ids.contains(&write.id));
+            if is_refused
+                || listing.differing_ids.contains(&write.id)
+                || changes.iter().any(is_later_edit)
+            {
+                discarded_changes.extend(changes);
+                replacements.push(Replacement::Nothing);
+            } else {
+                replacements.push(Replacement::Retry);
             }
         }
+        Ok(replacements)
     }
-    Ok(())
-}
 
-/// What replaces one write.
-enum Replacement {
-    /// The same write, with its expectations.
-    Retry,
-    Script(Box<Script>),
-    Nothing,
+    /// Applies `resolution` to the writes of the conflict `token`, on `database`. It fails with
+    /// `Conflict` unless their rows are still those that the token was listed with.
+    pub fn resolve_conflict(
+        self,
+        database: &mut dyn ScratchDatabase,
+        token: &ConflictToken,
+        resolution: &Resolution,
+    ) -> Result<ResolvedWrites> {
+        let scratch = &mut Scratch::new(database);
+        let listing = &list_conflict(scratch, &self.0)?;
+        if listing.conflict.token != *token {
+            let id = token.get_transaction_id();
+            bail!(Conflict, "the rows of write {id} have changed: list the conflicts again");
+        }
+        resolution.check_rows(&listing.conflict.rows)?;
+        let replacements = match resolution.is_discard(&listing.conflict.rows) {
+            true => self.plan_discard(scratch, listing)?,
+            false => {
+                let mut rebase = Rebase::start(scratch, Some(Choice { listing, resolution }))?;
+                let rebased =
+                    self.0.iter().map(|write| Ok(rebase.rebase_write(write)?.replacement));
+                rebased.collect::<Result<_>>()?
+            }
+        };
+        Ok(ResolvedWrites {
+            writes: self,
+            replacements,
+            keeps_mine: *resolution == Resolution::KeepMine,
+        })
+    }
+
+    /// Replaces the writes by `scripts`, one for each. A script that has changed is recorded on
+    /// `database`, which verifies the expectations that it still has. The others are retried.
+    pub fn replace_scripts(
+        self,
+        database: &mut dyn ScratchDatabase,
+        scripts: Vec<Script>,
+    ) -> Result<ResolvedWrites> {
+        assert_eq!(scripts.len(), self.0.len(), "each write has one script");
+        let mut replacements = Vec::new();
+        for (write, script) in self.0.iter().zip(scripts) {
+            let is_changed = script != database.load_script(write.id)?;
+            if is_changed && !write.is_rebasable {
+                bail!(InvalidArgument, "write {} has no recording that can be rewritten", write.id);
+            }
+            let recorded = database.record_write(script.clone(), WriteMode::Checked);
+            if recorded.is_ok() {
+                database.apply_last_write()?;
+            }
+            replacements.push(match recorded {
+                Err(error) if !is_script_failure(&error) => return Err(error),
+                _ if !is_changed => Replacement::Retry,
+                Ok(recorded) => Replacement::Script(Box::new(recorded), WriteMode::Checked),
+                Err(error) => Replacement::Failure(Box::new(script), error),
+            });
+        }
+        Ok(ResolvedWrites { writes: self, replacements, keeps_mine: false })
+    }
 }
 
 impl ReplicaState {
-    /// `discarded_changes` are those of the earlier writes that the resolution discards.
-    fn build_replacement(
-        &self,
-        id: TransactionId,
-        conflict: &WriteConflict,
-        rewriter: &mut Rewriter,
-        discarded_changes: &mut Vec<RowChange>,
-    ) -> Result<Replacement> {
-        let (entry, is_refused_write) = (self.get_entry(id)?, id == conflict.transaction_id);
-        let mut skeleton = self.load_script_skeleton(entry)?.unwrap_or_default();
-        remove_unassigned_columns(&mut skeleton);
-        let changes = &skeleton.write_set.row_changes;
-        // A stale base alone does not say that anything conflicts. The retry finds out.
-        let is_retryable = conflict.error.kind == ErrorKind::StaleSnapshot
-            && self.find_entry(conflict.transaction_id).is_none_or(|it| it.is_recorded);
-        if conflict.rows.is_empty()
-            && *rewriter.resolution == Resolution::KeepTheirs
-            && !is_retryable
-        {
-            let is_later_edit =
-                |it| discarded_changes.iter().any(|earlier| is_overlapping(earlier, it));
-            if !is_refused_write && !changes.iter().any(is_later_edit) {
-                return Ok(Replacement::Retry);
-            }
-            discarded_changes.extend_from_slice(changes);
-            return Ok(Replacement::Nothing);
+    /// Queues the writes of `resolved` again, last.
+    pub fn apply_resolution(&mut self, resolved: ResolvedWrites) -> Result<()> {
+        let ResolvedWrites { writes, replacements, keeps_mine } = resolved;
+        let ids = writes.list_ids();
+        let is_failed = |entry: &OutboxEntry| entry.get_error().is_some() || entry.is_blocked();
+        if let Some(id) = ids.iter().find(|&&id| !self.find_entry(id).is_some_and(is_failed)) {
+            bail!(Conflict, "write {id} has another state now: list the conflicts again");
         }
-        if is_refused_write {
-            rewriter.failed_query = find_failed_query(&skeleton, &conflict.error).cloned();
+        // A write that cannot be retried leaves the outbox as it is.
+        if matches!(replacements[0], Replacement::Retry) {
+            self.check_retry(ids[0])?;
         }
-        let cause = conflict.error.conflict.as_deref().filter(|_| is_refused_write);
-        let accepted = cause.filter(|cause| {
-            let is_statement = !matches!(
-                cause.kind,
-                ConflictKind::ReadTokenChanged
-                    | ConflictKind::RowidTaken
-                    | ConflictKind::ParentReplaced
-            );
-            is_statement && conflict.rows.is_empty()
-        });
-        let token_queries = skeleton.based_on.iter().flat_map(|token| &token.queries);
-        let mut queries = token_queries.map(|query| &query.statement).chain(&skeleton.statements);
-        let is_affected = accepted.is_some()
-            || queries.any(|query| rewriter.is_failed_query(query))
-            || changes.iter().any(|change| rewriter.changes_conflicting_row(change));
-        let has_checks = (entry.is_recorded || entry.has_own_guards) && entry.void_rowid.is_none();
-        let Some(script) = self.load_script(entry)?.filter(|_| is_affected && has_checks) else {
-            return Ok(Replacement::Retry);
-        };
-        let script = Script { write_set: skeleton.write_set, ..Arc::unwrap_or_clone(script) };
-        let script =
-            rewriter.rewrite_script(script, accepted.map(|cause| cause.statement_index))?;
-        Ok(script.map_or(Replacement::Nothing, |script| Replacement::Script(Box::new(script))))
-    }
-
-    /// Queues the write of `conflict` again with the values of `resolution`, and then the writes
-    /// that it blocks. `conflict` was read at the snapshot `lsn`.
-    pub fn resolve_conflict(
-        &mut self,
-        conflict: &WriteConflict,
-        lsn: Option<Lsn>,
-        resolution: &Resolution,
-    ) -> Result<()> {
-        check_resolution(conflict, resolution)?;
-        let root_id = conflict.transaction_id;
-        if self.get_lsn() != lsn || self.list_blocked_ids(root_id) != conflict.blocked_ids {
-            bail!(StaleSnapshot, "a sync has ended since the rows of write {root_id} were read");
-        }
-        // The first pass changes nothing, so that a write that cannot be rewritten has no effect.
-        for is_applied in [false, true] {
-            if is_applied {
-                self.move_entries_to_end(&[root_id]);
-            }
-            let mut rewriter =
-                Rewriter { resolution, rows: conflict.rows.clone(), failed_query: None };
-            let mut discarded_changes = Vec::new();
-            for &id in [&root_id].into_iter().chain(&conflict.blocked_ids) {
-                match self.build_replacement(id, conflict, &mut rewriter, &mut discarded_changes)? {
-                    _ if !is_applied => {}
-                    Replacement::Retry if id == root_id => self.retry_moved_entry(id)?,
-                    Replacement::Retry => self.release_blocked_entry(id)?,
-                    Replacement::Nothing => self.discard_entry(id)?,
-                    Replacement::Script(script) => self.replace_script(id, *script, resolution)?,
+        self.move_entries_to_end(&ids);
+        for (write, replacement) in writes.0.iter().zip(replacements) {
+            let id = write.id;
+            // The discard of an earlier write has voided a rowid that this one names.
+            let is_void = self.find_entry(id).is_none_or(|entry| entry.void_rowid.is_some());
+            let (script, mode, state) = match replacement {
+                Replacement::Script(script, mode) if !is_void => (script, mode, EntryState::Queued),
+                Replacement::Failure(script, error) if !is_void => {
+                    (script, WriteMode::Checked, EntryState::Cancelling(error))
                 }
-            }
+                Replacement::Nothing => {
+                    self.discard_entry(id)?;
+                    continue;
+                }
+                _ => {
+                    self.release_entry(id)?;
+                    continue;
+                }
+            };
+            self.replace_script(id, *script, (mode, state), keeps_mine)?;
         }
         Ok(())
     }
 
-    /// Queues `script` in place of the failed entry `id`. The replica stays at its snapshot until
-    /// the statements without an expectation have been recorded there.
+    /// Stores `script` in place of the failed entry `id`, with another digest.
     fn replace_script(
         &mut self,
         id: TransactionId,
-        script: Script,
-        resolution: &Resolution,
+        mut script: Script,
+        (mode, state): (WriteMode, EntryState),
+        keeps_mine: bool,
     ) -> Result<()> {
         let (previous, reference) = (self.get_entry(id)?, self.derive_retry_reference(id, false)?);
-        // The guards of "keep mine" differ between copies that were shown other values.
-        let resolved = match resolution {
-            Resolution::KeepMine => Digest::default(),
-            _ => script.compute_digest(),
-        };
+        // Copies that keep mine store the same values, whichever statements they have pinned.
+        let resolved = if keeps_mine { Digest::default() } else { script.compute_digest() };
         let digest = Digest::hash_bytes(&[previous.digest.0, resolved.0].concat());
-        let mut entry = OutboxEntry::new(reference, digest, WriteMode::Checked);
-        (entry.has_own_guards, entry.is_background) = (true, previous.is_background);
-        entry.set_script(Arc::new(Script { reuse_check: ReuseCheck::RefuseListed, ..script }));
+        let mut entry = OutboxEntry::new(reference, digest, mode);
+        (entry.is_recorded, entry.state) = (state == EntryState::Queued, state);
+        (entry.is_rewritten, entry.is_background) = (!entry.is_recorded, previous.is_background);
+        // A write from another volume keeps its stricter check.
+        if previous.reference.created_lsn.is_none() || script.reuse_check == ReuseCheck::Always {
+            script.reuse_check = ReuseCheck::Always;
+        } else if mode == WriteMode::Checked {
+            script.reuse_check = ReuseCheck::RefuseListed;
+        }
+        entry.set_script(Arc::new(script));
         self.replace_entry(id, entry, false)
     }
 }

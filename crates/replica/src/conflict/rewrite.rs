@@ -1,41 +1,80 @@
-//! Rewrites the statements of a conflict's writes for a resolution.
+//! Rewrites the statements of one write for a resolution.
 //!
-//! Invariant: a statement or query loses its expectation only if the conflict has shown what changed
-//! under it. It is then recorded again on the snapshot that was shown, so a later change conflicts.
+//! A statement that would change other rows or values than on the device is *pinned*: one statement
+//! for each row that it changed there replaces it. The result has no expectations, since the caller
+//! records it.
+
+use std::{collections::BTreeSet, ops::Range};
 
 use lazypage_core::{
     Result, bail,
-    script::{RowChange, RowChangeKind, RowidSource, Script, Statement},
+    script::{RowChange, RowChangeKind, RowidSource, Script, Statement, tokens::tokenize},
 };
 
-use super::{Resolution, RowConflict, format_condition, is_query, quote_identifier};
+use super::{
+    Resolution, RowConflict,
+    database::{format_key_condition, quote_identifier},
+};
 use crate::dependencies::find_native_rowid;
 
-/// Rewrites the writes of one conflict, in order.
-pub(super) struct Rewriter<'a> {
-    pub resolution: &'a Resolution,
-    /// `theirs` follows the statements that have been rewritten so far.
-    pub rows: Vec<RowConflict>,
-    /// The query whose changed result the conflict has shown.
-    pub failed_query: Option<Statement>,
+/// How to rewrite one write.
+#[derive(Clone, Default)]
+pub(super) struct Plan {
+    /// The rows that conflict with its assignments.
+    pub rows: Vec<(RowConflict, Resolution)>,
+    /// The statements that are pinned although they change none of `rows`.
+    pub pinned_indexes: BTreeSet<usize>,
+    /// The deletes that are left out, because they cascade to a row that is to stay.
+    pub dropped_changes: Vec<RowChange>,
+    /// Whether SQLite's own rule must give its inserts the same rowids as on the device.
+    pub keeps_native_rowids: bool,
 }
 
-/// Returns the statement that makes `change`, if the row has its old values.
+/// What has become of one statement.
+pub(super) struct Rewriting {
+    /// The changes that it made itself on the device.
+    pub changes: Vec<RowChange>,
+    /// The statements that replace it.
+    pub indexes: Range<usize>,
+    pub is_pinned: bool,
+    pub is_pinnable: bool,
+    /// Whether it changes one of [`Plan::rows`].
+    pub is_conflicting: bool,
+}
+
+pub(super) struct RewrittenScript {
+    pub script: Script,
+    /// One for each original statement.
+    pub statements: Vec<Rewriting>,
+    pub has_write: bool,
+}
+
+/// Returns whether the recorded `statement` is a SELECT.
+pub(super) fn is_query(statement: &Statement) -> bool {
+    let writes = ["INSERT", "UPDATE", "DELETE", "RETURNING"];
+    let mut tokens = tokenize(&statement.sql).peekable();
+    tokens
+        .peek()
+        .is_some_and(|first| ["SELECT", "WITH", "VALUES"].iter().any(|it| first.is_keyword(it)))
+        && statement.expect.as_ref().is_none_or(|it| it.tables.is_empty())
+        && !tokens.any(|token| writes.iter().any(|it| token.is_keyword(it)))
+}
+
+/// Returns the statement that makes `change`.
 fn build_statement(change: &RowChange) -> Statement {
     let table = quote_identifier(&change.table);
     let names = || change.columns.iter().map(|(name, _, _)| name.as_str());
     let key_values = change.key.iter().map(|(_, value)| value.clone());
-    let old_values = key_values.chain(change.columns.iter().map(|(_, old, _)| old.clone()));
     let new_values = change.columns.iter().map(|(_, _, new)| new.clone());
-    let condition = format_condition(&change.key, names());
+    let condition = format_key_condition(&change.key);
     let (sql, parameters) = match change.kind {
         RowChangeKind::Update => {
             let assignments: Vec<_> = names().map(|it| quote_identifier(it) + " = ?").collect();
             let sql = format!("UPDATE {table} SET {} WHERE {condition}", assignments.join(", "));
-            (sql, new_values.chain(old_values).collect())
+            (sql, new_values.chain(key_values).collect())
         }
         RowChangeKind::Delete => {
-            (format!("DELETE FROM {table} WHERE {condition}"), old_values.collect())
+            (format!("DELETE FROM {table} WHERE {condition}"), key_values.collect())
         }
         RowChangeKind::Insert => {
             let rowid = change.key.iter().filter(|(name, _)| names().all(|other| other != name));
@@ -46,14 +85,7 @@ fn build_statement(change: &RowChange) -> Statement {
             (sql, new_values.chain(rowid.map(|(_, value)| value.clone())).collect())
         }
     };
-    // A `bind` without a row is a conflict in every mode.
-    let bind = vec!["lazypage_resolved".to_owned()];
-    Statement { parameters, bind, ..Statement::new(sql + " RETURNING 1") }
-}
-
-/// Returns whether `changes` describe their rows. An insert with an allocated rowid has no values.
-fn has_all_values(changes: &[RowChange]) -> bool {
-    !changes.is_empty() && changes.iter().all(|change| !change.columns.is_empty())
+    Statement { parameters, ..Statement::new(sql) }
 }
 
 /// Appends `statement`, which makes `changes`, to `script`.
@@ -64,13 +96,19 @@ fn append_statement(script: &mut Script, statement: Statement, changes: Vec<RowC
     script.statements.push(statement);
 }
 
-impl Rewriter<'_> {
-    /// Returns the part of `change` that the resolution keeps, from the current values.
+impl Plan {
+    /// Returns the part of `change` that the resolution keeps, from the current values. `theirs`
+    /// follows the changes that have been resolved so far.
     fn resolve_change(&mut self, mut change: RowChange) -> Option<RowChange> {
-        let Some(row) = self.rows.iter_mut().find(|row| row.is_changed_by(&change)) else {
+        if self.dropped_changes.contains(&change) {
+            return None;
+        }
+        let mut rows = self.rows.iter_mut();
+        let Some((row, resolution)) = rows.find(|it| it.0.has_key(&change.table, &change.key))
+        else {
             return Some(change);
         };
-        let keeps_theirs = *self.resolution == Resolution::KeepTheirs;
+        let keeps_theirs = *resolution == Resolution::KeepTheirs;
         if row.is_deleted_by_them {
             row.is_deleted_by_them = change.kind != RowChangeKind::Insert || keeps_theirs;
             return (!row.is_deleted_by_them).then_some(change);
@@ -83,7 +121,7 @@ impl Rewriter<'_> {
             let Some(column) = row.columns.iter_mut().find(|it| it.name == *name) else {
                 return true;
             };
-            if let Resolution::Values(values) = self.resolution
+            if let Resolution::Values(values) = resolution
                 && let Some((_, value)) = values.iter().find(|(other, _)| other == name)
             {
                 *new = value.clone();
@@ -100,111 +138,97 @@ impl Rewriter<'_> {
         (!change.columns.is_empty()).then_some(change)
     }
 
-    pub fn changes_conflicting_row(&self, change: &RowChange) -> bool {
-        self.rows.iter().filter(|row| row.is_changed_by(change)).any(|row| {
-            row.is_deleted_by_them
-                || change.kind != RowChangeKind::Update
-                || change.columns.iter().any(|(name, _, _)| row.find_column(name).is_some())
-        })
+    /// Returns the resolution of the row of `change`, if that changes a conflicting value.
+    fn find_resolution(&self, change: &RowChange) -> Option<&Resolution> {
+        let (row, resolution) =
+            self.rows.iter().find(|it| it.0.has_key(&change.table, &change.key))?;
+        let is_conflicting = row.is_deleted_by_them
+            || change.kind != RowChangeKind::Update
+            || change.columns.iter().any(|(name, _, _)| row.find_column(name).is_some());
+        is_conflicting.then_some(resolution)
     }
 
-    pub fn is_failed_query(&self, query: &Statement) -> bool {
-        self.failed_query.as_ref().is_some_and(|failed| {
-            (&failed.sql, &failed.parameters) == (&query.sql, &query.parameters)
-                && failed.named_parameters == query.named_parameters
-        })
-    }
-
-    /// Turns the failed query of the read token into a statement, which is recorded again.
-    fn rebase_read_token(&self, script: &mut Script) {
-        let Some(token) = &mut script.based_on else { return };
-        for query in token.queries.extract_if(.., |query| self.is_failed_query(&query.statement)) {
-            let (expect, bind, rowid_count) = (None, Vec::new(), Some(0));
-            script.statements.push(Statement { expect, bind, rowid_count, ..query.statement });
+    /// Returns whether a statement that cannot be pinned is left out. Otherwise it runs again.
+    fn is_dropped(&self, index: usize, changes: &[RowChange]) -> Result<bool> {
+        let resolutions = || changes.iter().map(|change| self.find_resolution(change));
+        if resolutions().flatten().all(|resolution| *resolution == Resolution::KeepMine) {
+            return Ok(false);
         }
+        // REPLACE inserts a row without values in place of the one that it deletes.
+        let mut listed = resolutions().zip(changes).filter(|(_, it)| !it.columns.is_empty());
+        if !listed.all(|(resolution, _)| resolution == Some(&Resolution::KeepTheirs)) {
+            bail!(
+                InvalidArgument,
+                "statement {index} replaces rows: keep mine, or discard the write"
+            );
+        }
+        Ok(true)
     }
 
-    /// Appends one statement for each of `changes` that the resolution keeps. The statements that
-    /// follow keep their rowids. Returns whether it kept any.
-    fn append_resolved_changes(
+    /// Appends one statement for each of `changes` that the resolution keeps, and returns whether
+    /// there is any. The statements that follow keep their rowids.
+    fn append_pinned_statements(
         &mut self,
         script: &mut Script,
         mut rowid_count: Option<u32>,
-        changes: Vec<RowChange>,
-    ) -> Result<bool> {
-        let changes: Vec<_> =
-            changes.into_iter().filter_map(|it| self.resolve_change(it)).collect();
-        // It would be recorded again, and so cascade to rows that the other device has added.
-        let delete = changes.iter().find(|change| change.kind == RowChangeKind::Delete);
-        if let Some(delete) = delete.filter(|_| *self.resolution != Resolution::KeepMine) {
-            bail!(
-                InvalidArgument,
-                "the conflicting statement also deletes other rows of {}: keep mine, or discard the write",
-                delete.table
-            );
-        }
-        let has_change = !changes.is_empty();
-        for change in changes {
-            append_statement(
-                script,
-                Statement { rowid_count, ..build_statement(&change) },
-                vec![change],
-            );
+        changes: &[RowChange],
+    ) -> bool {
+        let start = script.statements.len();
+        for change in changes.iter().filter_map(|change| self.resolve_change(change.clone())) {
+            let statement = Statement { rowid_count, ..build_statement(&change) };
+            append_statement(script, statement, vec![change]);
             rowid_count = rowid_count.map(|_| 0);
         }
+        let has_change = script.statements.len() > start;
         if !has_change {
             script.statements.push(Statement { rowid_count, ..Statement::new("SELECT 1") });
         }
-        Ok(has_change)
+        has_change
     }
 
-    /// Returns `script` with the resolution applied, or `None` if it then writes nothing.
-    /// `accepted_index` is a statement whose conflict has no row, and that is to run again.
-    pub fn rewrite_script(
-        &mut self,
-        mut script: Script,
-        accepted_index: Option<u32>,
-    ) -> Result<Option<Script>> {
+    /// Returns `original` with this plan applied.
+    pub fn rewrite_script(mut self, original: &Script) -> Result<RewrittenScript> {
+        let mut script = original.clone();
         let statements = std::mem::take(&mut script.statements);
         let mut all_changes =
             std::mem::take(&mut script.write_set.row_changes).into_iter().peekable();
-        self.rebase_read_token(&mut script);
-        let mut has_write = false;
-        for (index, mut statement) in (0..).zip(statements) {
-            let take_change = || all_changes.next_if(|change| change.statement_index == index);
-            let mut changes: Vec<RowChange> = std::iter::from_fn(take_change).collect();
-            let is_conflicting = changes.iter().any(|change| self.changes_conflicting_row(change));
-            let is_accepted = accepted_index == Some(index);
-            let is_read = is_query(&statement);
-            if (is_conflicting || is_accepted) && has_all_values(&changes) {
-                // The rowid of a `strict` insert may now belong to another row: see below.
-                if changes.iter().all(|change| find_native_rowid(&script, change).is_none()) {
-                    has_write |=
-                        self.append_resolved_changes(&mut script, statement.rowid_count, changes)?;
-                    continue;
-                }
-            } else if is_conflicting && *self.resolution != Resolution::KeepMine {
-                changes.retain(|change| !change.columns.is_empty());
-                let is_dropped = *self.resolution == Resolution::KeepTheirs
-                    && changes.iter().all(|change| self.changes_conflicting_row(change));
-                if !is_dropped {
-                    bail!(
-                        InvalidArgument,
-                        "statement {index} replaces rows: keep mine, or discard the write"
-                    );
-                }
-                self.append_resolved_changes(&mut script, statement.rowid_count, Vec::new())?;
-                continue;
+        let (mut rewritings, mut has_write) = (Vec::new(), false);
+        for (index, mut statement) in statements.into_iter().enumerate() {
+            let take_change = || all_changes.next_if(|it| it.statement_index as usize == index);
+            let changes: Vec<RowChange> = std::iter::from_fn(take_change).collect();
+            let is_conflicting = changes.iter().any(|it| self.find_resolution(it).is_some());
+            let has_native_rowid =
+                changes.iter().any(|it| find_native_rowid(&script, it).is_some());
+            let is_unlisted = changes.is_empty()
+                && statement.expect.as_ref().is_none_or(|it| !it.tables.is_empty());
+            // An insert with an allocated rowid has no values.
+            let is_pinnable = !is_unlisted
+                && !has_native_rowid
+                && changes
+                    .iter()
+                    .all(|it| it.kind == RowChangeKind::Delete || !it.columns.is_empty());
+            let is_pinned = match is_pinnable {
+                true => is_conflicting || self.pinned_indexes.contains(&index),
+                false => self.is_dropped(index, &changes)?,
+            };
+            let start = script.statements.len();
+            if is_pinned {
+                let kept = if is_pinnable { &changes[..] } else { &[] };
+                has_write |=
+                    self.append_pinned_statements(&mut script, statement.rowid_count, kept);
+            } else {
+                has_write |= !is_query(&statement);
+                let keeps_rowids = match has_native_rowid {
+                    true => self.keeps_native_rowids,
+                    false => is_unlisted && script.rowids == RowidSource::Native,
+                };
+                // Only an expectation lets a script continue after a statement that fails.
+                statement.expect.take_if(|it| it.error_code.is_none() && !keeps_rowids);
+                append_statement(&mut script, statement, changes.clone());
             }
-            // Without its expectation, the insert of a `strict` write would get another rowid.
-            let may_run_again = is_read || script.rowids != RowidSource::Native;
-            if may_run_again && (is_conflicting || is_accepted || self.is_failed_query(&statement))
-            {
-                statement.expect = None;
-            }
-            has_write |= !is_read;
-            append_statement(&mut script, statement, changes);
+            let indexes = start..script.statements.len();
+            rewritings.push(Rewriting { changes, indexes, is_pinned, is_pinnable, is_conflicting });
         }
-        Ok(has_write.then_some(script))
+        Ok(RewrittenScript { script, statements: rewritings, has_write })
     }
 }

@@ -73,7 +73,7 @@ impl ReplicaState {
 
     /// Returns whether a later statement of `script`, or a dependent of its entry `id`, may name a
     /// rowid that SQLite's own rule chose in it.
-    pub(super) fn is_native_rowid_named(&self, id: TransactionId, script: &Script) -> Result<bool> {
+    pub(crate) fn is_native_rowid_named(&self, id: TransactionId, script: &Script) -> Result<bool> {
         let mut changes = script.write_set.row_changes.iter();
         let Some(first) = changes.find(|it| find_native_rowid(script, it).is_some()) else {
             return Ok(false);

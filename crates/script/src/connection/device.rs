@@ -31,6 +31,17 @@ impl<S: PageSource + 'static> Connection<S> {
         self.get_database().is_owner_pragma = Box::new(is_owner_pragma);
     }
 
+    /// Returns the table and the column that each result column of `sql` is read from, if it is no
+    /// expression.
+    pub fn list_column_origins(&mut self, sql: &str) -> Result<Vec<Option<(String, String)>>> {
+        self.begin_transaction(&Script::default(), &RunOptions::default())?;
+        let origins = self.run_in_environment(|connection| {
+            Ok(connection.session.prepare_statement(sql)?.compiled.list_column_origins())
+        });
+        self.rollback_transaction();
+        origins
+    }
+
     /// Returns the settings and results of partial writes.
     pub fn get_partial_state(&mut self) -> &mut PartialState {
         &mut self.get_database().partial

@@ -144,6 +144,8 @@ declare_functions! {
     fn column_count(statement: *mut sqlite3_stmt) -> c_int;
     fn column_name(statement: *mut sqlite3_stmt, column: c_int) -> *const c_char;
     fn column_decltype(statement: *mut sqlite3_stmt, column: c_int) -> *const c_char;
+    fn column_table_name(statement: *mut sqlite3_stmt, column: c_int) -> *const c_char;
+    fn column_origin_name(statement: *mut sqlite3_stmt, column: c_int) -> *const c_char;
     fn column_value(statement: *mut sqlite3_stmt, column: c_int) -> *mut sqlite3_value;
 
     fn value_type(value: *mut sqlite3_value) -> c_int;

@@ -68,6 +68,16 @@ impl CompiledStatement {
         Ok(statement)
     }
 
+    /// Returns the table and the column that each result column is read from, if it is no expression.
+    pub fn list_column_origins(&self) -> Vec<Option<(String, String)>> {
+        // SAFETY: a statement with columns is valid, and the index is in range.
+        let find_origin = |index| unsafe {
+            let table = read_c_string(ffi::column_table_name(self.raw, index))?.into();
+            Some((table, read_c_string(ffi::column_origin_name(self.raw, index))?.into()))
+        };
+        (0..self.columns.len() as c_int).map(find_origin).collect()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         if self.raw.is_null() {
             return 0;

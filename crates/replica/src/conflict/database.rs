@@ -1,0 +1,108 @@
+//! The SQL that a rebase needs from its driver.
+
+use std::collections::BTreeMap;
+
+use lazypage_core::{
+    Error, ErrorKind, Result, TransactionId,
+    script::{ResultExpectation, Rows, Script, Statement, Value},
+};
+
+use crate::WriteMode;
+
+/// Which state of a [`ScratchDatabase`] a query reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layer {
+    /// The replica's view, as the application's reads see it.
+    Current,
+    /// That view with the writes that have been applied to the scratch copy.
+    Rebased,
+}
+
+/// The table and the column that a result column is read from. An expression has none.
+pub type ColumnOrigin = Option<(String, String)>;
+
+/// A private copy of the replica's view. Nothing that runs on it is stored or sent.
+pub trait ScratchDatabase {
+    /// Returns the whole script of the entry `id`.
+    fn load_script(&mut self, id: TransactionId) -> Result<Script>;
+
+    /// Runs the one query of `script`. Returns its rows, and its expectation if it can have one.
+    fn run_query(
+        &mut self,
+        script: Script,
+        layer: Layer,
+    ) -> Result<(Rows, Option<ResultExpectation>)>;
+
+    /// Returns the origin of each result column of `sql`.
+    fn list_column_origins(&mut self, sql: &str) -> Result<Vec<ColumnOrigin>>;
+
+    /// Runs `script` on [`Layer::Rebased`], and returns its recording. It fails with `NotResident`
+    /// unless that covers every table.
+    fn record_write(&mut self, script: Script, mode: WriteMode) -> Result<Script>;
+
+    /// Applies the changes of the last [`Self::record_write`] to [`Layer::Rebased`].
+    fn apply_last_write(&mut self) -> Result<()>;
+
+    /// Makes [`Layer::Rebased`] equal to [`Layer::Current`].
+    fn discard_writes(&mut self) -> Result<()>;
+}
+
+/// Returns whether `error` is caused by a script and the data, and not by the device or the network.
+pub(super) fn is_script_failure(error: &Error) -> bool {
+    use ErrorKind::*;
+    matches!(error.kind, SqlError | Conflict | LimitExceeded | InvalidArgument | Unsupported)
+}
+
+/// A [`ScratchDatabase`], and the keys of its tables.
+pub(super) struct Scratch<'a> {
+    pub database: &'a mut dyn ScratchDatabase,
+    key_columns: BTreeMap<String, Vec<String>>,
+}
+
+impl<'a> Scratch<'a> {
+    pub fn new(database: &'a mut dyn ScratchDatabase) -> Self {
+        Self { database, key_columns: BTreeMap::new() }
+    }
+
+    pub fn query_rows(&mut self, sql: String, parameters: Vec<Value>) -> Result<Vec<Vec<Value>>> {
+        let statements = vec![Statement { parameters, ..Statement::new(sql) }];
+        let script = Script { statements, ..Script::default() };
+        Ok(self.database.run_query(script, Layer::Rebased)?.0.rows)
+    }
+
+    /// Returns the columns of the primary key of `table`, in the table's order.
+    pub fn list_key_columns(&mut self, table: &str) -> Result<Vec<String>> {
+        if let Some(names) = self.key_columns.get(table) {
+            return Ok(names.clone());
+        }
+        let sql = "SELECT name FROM pragma_table_info(?) WHERE pk ORDER BY cid".to_owned();
+        let values = self.query_rows(sql, vec![table.into()])?.into_iter().flatten();
+        let names =
+            values.filter_map(|it| if let Value::Text(name) = it { Some(name) } else { None });
+        Ok(self.key_columns.entry(table.to_owned()).or_insert(names.collect()).clone())
+    }
+}
+
+pub(super) fn quote_identifier(name: &str) -> String {
+    // Unlike a double-quoted name, this one is an error if the column has been dropped.
+    format!("`{}`", name.replace('`', "``"))
+}
+
+/// Returns the condition that the columns of `key` have the next parameters.
+pub(super) fn format_key_condition(key: &[(String, Value)]) -> String {
+    let terms = key.iter().map(|(name, _)| format!("{} = ?", quote_identifier(name)));
+    terms.collect::<Vec<_>>().join(" AND ")
+}
+
+/// Returns the key of `row`, whose columns are `names`, if it has all of `key_columns`.
+pub(super) fn extract_key(
+    key_columns: &[String],
+    names: &[String],
+    row: &[Value],
+) -> Option<Vec<(String, Value)>> {
+    let extract_value = |name: &String| {
+        let value = row.get(names.iter().position(|other| other == name)?)?;
+        (*value != Value::Null).then(|| (name.clone(), value.clone()))
+    };
+    key_columns.iter().map(extract_value).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())
+}

@@ -1,0 +1,299 @@
+//! Collects the failed writes, and groups those that were refused over the same rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lazypage_core::{
+    Digest, Error, ErrorKind, Result, TransactionId, bail,
+    script::{ConflictKind, RowChange},
+};
+
+use super::{
+    ConflictToken, RowCause, RowConflict, ScratchDatabase, WriteConflict,
+    database::Scratch,
+    edits::{merge_changes, remove_unassigned_columns},
+    encode_value,
+    rebase::{Rebase, RebasedWrite},
+};
+use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, entry::is_rowid_collision};
+
+/// A refused write, or one that a refused write blocks.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct FailedWrite {
+    pub id: TransactionId,
+    pub mode: WriteMode,
+    /// Its refusal, unless it only waits for another failed write.
+    pub error: Option<Error>,
+    pub required_ids: Vec<TransactionId>,
+    /// Whether its recording says what the device saw, and its rowids are still its own.
+    pub is_rebasable: bool,
+    /// See [`OutboxEntry::is_rewritten`].
+    pub is_rewritten: bool,
+    /// Whether it, or a dependent, may name a rowid that SQLite's own rule chose in it.
+    pub keeps_native_rowids: bool,
+}
+
+impl FailedWrite {
+    /// A stale base alone does not say that anything conflicts.
+    pub fn is_only_stale(&self) -> bool {
+        self.is_rebasable
+            && self.error.as_ref().is_some_and(|it| it.kind == ErrorKind::StaleSnapshot)
+    }
+}
+
+/// The writes of some conflicts, in the order of the outbox.
+#[derive(Debug, PartialEq)]
+pub struct FailedWrites(pub(super) Vec<FailedWrite>);
+
+/// One conflict, and what its resolution needs to know about the rebase that has described it.
+pub(super) struct Listing {
+    pub conflict: WriteConflict,
+    /// The writes that have run, so that all their differences are listed.
+    pub run_ids: BTreeSet<TransactionId>,
+    /// The writes that have a row in the conflict.
+    pub differing_ids: BTreeSet<TransactionId>,
+}
+
+impl ReplicaState {
+    /// Returns the error of `entry` if it is refused, and does not wait for another failed entry.
+    fn find_conflict_error<'a>(&self, entry: &'a OutboxEntry) -> Option<&'a Error> {
+        let EntryState::Refused { error, .. } = &entry.state else { return None };
+        let mut requirements = self.iterate_requirements(entry);
+        let is_waiting = entry.is_blocked() && requirements.any(|it| it.get_error().is_some());
+        (!is_waiting).then_some(error)
+    }
+
+    /// Returns the writes of the conflict `token`, or of all conflicts.
+    pub fn collect_failed_writes(&self, token: Option<&ConflictToken>) -> Result<FailedWrites> {
+        let refused =
+            self.iterate_failed_entries().filter(|it| self.find_conflict_error(it).is_some());
+        match token {
+            Some(token) => self.collect_writes_refused_as(&token.refused_ids),
+            None => {
+                self.collect_writes_refused_as(&Vec::from_iter(refused.map(OutboxEntry::get_id)))
+            }
+        }
+    }
+
+    /// Returns the refused writes `refused_ids`, and those that they block.
+    pub fn collect_writes_refused_as(&self, refused_ids: &[TransactionId]) -> Result<FailedWrites> {
+        for &id in refused_ids {
+            if self.find_conflict_error(self.get_entry(id)?).is_none() {
+                bail!(InvalidArgument, "write {id} has no conflict");
+            }
+        }
+        let mut entries = self.collect_dependents(refused_ids, OutboxEntry::is_blocked);
+        entries.extend(refused_ids.iter().filter_map(|&id| self.find_entry(id)));
+        entries.sort_unstable_by_key(|entry| entry.sequence);
+        entries.dedup_by_key(|entry| entry.sequence);
+        let describe = |entry: &OutboxEntry| {
+            let (id, error) = (entry.get_id(), self.find_conflict_error(entry));
+            let script = self.load_script_skeleton(entry)?;
+            Ok(FailedWrite {
+                id,
+                mode: entry.mode,
+                error: error.cloned(),
+                required_ids: self.iterate_requirements(entry).map(OutboxEntry::get_id).collect(),
+                is_rebasable: (entry.is_recorded || entry.is_rewritten)
+                    && script.is_some()
+                    && entry.void_rowid.is_none()
+                    && !error.is_some_and(is_rowid_collision),
+                is_rewritten: entry.is_rewritten,
+                keeps_native_rowids: self.is_native_rowid_named(id, &script.unwrap_or_default())?,
+            })
+        };
+        entries.into_iter().map(describe).collect::<Result<_>>().map(FailedWrites)
+    }
+}
+
+/// Disjoint sets of indexes. Each element has the index of a lower one in its set, or its own.
+struct Groups(Vec<usize>);
+
+impl Groups {
+    fn find_first(&mut self, mut index: usize) -> usize {
+        while self.0[index] != index {
+            self.0[index] = self.0[self.0[index]];
+            index = self.0[index];
+        }
+        index
+    }
+
+    fn join_sets(&mut self, left: usize, right: usize) {
+        let (left, right) = (self.find_first(left), self.find_first(right));
+        self.0[left.max(right)] = left.min(right);
+    }
+}
+
+/// Merges the rows of successive writes. A cell keeps its first base and its last value.
+#[derive(Default)]
+struct MergedRows(BTreeMap<Vec<u8>, (usize, Vec<RowConflict>)>);
+
+impl MergedRows {
+    /// Adds the columns of `row` that are not listed yet. A cell is listed for its first cause.
+    fn add_row(&mut self, mut row: RowConflict) {
+        let order = self.0.len();
+        let (_, listed_rows) = self.0.entry(row.encode_identity()).or_insert((order, Vec::new()));
+        let had_columns = !row.columns.is_empty();
+        for listed in listed_rows.iter_mut() {
+            if listed.cause > row.cause {
+                // A read does not hide that a later write assigns the value.
+                listed.columns.retain(|column| row.find_column(&column.name).is_none());
+                continue;
+            }
+            row.columns.retain(|column| {
+                let earlier = listed.columns.iter_mut().find(|it| it.name == column.name);
+                earlier
+                    .map(|it| (row.cause != RowCause::Read).then(|| it.mine = column.mine.clone()))
+                    .is_none()
+            });
+        }
+        let is_covered = listed_rows
+            .iter()
+            .any(|it| it.cause < row.cause && (had_columns || it.is_deleted_by_them));
+        match listed_rows.iter_mut().find(|listed| listed.cause == row.cause) {
+            Some(listed) => {
+                listed.is_deleted_by_me = row.is_deleted_by_me;
+                listed.columns.append(&mut row.columns);
+            }
+            None if row.columns.is_empty() && is_covered => {}
+            None => listed_rows.push(row),
+        }
+    }
+
+    /// Applies a later edit of the device to the listed values of its row.
+    fn add_edit(&mut self, edit: &RowConflict) {
+        let rows = self.0.get_mut(&edit.encode_identity()).into_iter().flat_map(|(_, rows)| rows);
+        for listed in rows.filter(|listed| listed.cause == RowCause::Assigned) {
+            listed.is_deleted_by_me = edit.is_deleted_by_me;
+            for column in &mut listed.columns {
+                column.mine = edit.find_column(&column.name).unwrap_or(column).mine.clone();
+            }
+        }
+    }
+
+    fn into_rows(self) -> Vec<RowConflict> {
+        let mut ordered = Vec::new();
+        for (order, rows) in self.0.into_values() {
+            let first_cause = rows.iter().map(|row| row.cause).min();
+            let rows = rows
+                .into_iter()
+                .filter(|it| Some(it.cause) == first_cause || !it.columns.is_empty());
+            ordered.extend(rows.map(|row| (order, row)));
+        }
+        ordered.sort_by_key(|(order, row)| (row.cause, *order));
+        ordered.into_iter().map(|(_, row)| row).collect()
+    }
+}
+
+/// Describes the rows that the refused statement of `write` changed on the device.
+fn describe_failed_rows(scratch: &mut Scratch, write: &FailedWrite) -> Result<Vec<RowConflict>> {
+    let mut script = scratch.database.load_script(write.id)?;
+    remove_unassigned_columns(&mut script);
+    let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
+    let cause = cause.filter(|cause| cause.kind != ConflictKind::ReadTokenChanged);
+    let is_refused =
+        |it: &&RowChange| cause.is_none_or(|cause| cause.statement_index == it.statement_index);
+    let describe = |mut row: RowConflict| {
+        row.columns.iter_mut().for_each(|column| column.theirs = column.base.clone());
+        RowConflict { cause: RowCause::Failed, ..row }
+    };
+    let edits = merge_changes(script.write_set.row_changes.iter().filter(is_refused));
+    Ok(edits.into_iter().map(|edit| describe(edit.row)).collect())
+}
+
+/// Describes the conflict of `writes`, from their rebase without any other write.
+fn describe_conflict(
+    scratch: &mut Scratch,
+    writes: &[FailedWrite],
+    rebased_writes: Vec<RebasedWrite>,
+) -> Result<Listing> {
+    let (mut merged, mut digests) = (MergedRows::default(), Vec::new());
+    let (mut run_ids, mut differing_ids) = (BTreeSet::new(), BTreeSet::new());
+    for (write, rebased) in writes.iter().zip(rebased_writes) {
+        run_ids.extend(rebased.has_run.then_some(write.id));
+        differing_ids.extend((!rebased.rows.is_empty()).then_some(write.id));
+        rebased.rows.into_iter().for_each(|row| merged.add_row(row));
+        rebased.edited_rows.iter().for_each(|edited| merged.add_edit(&edited.row));
+        digests.extend(rebased.digests);
+    }
+    let (mut rows, first) = (merged.into_rows(), &writes[0]);
+    if rows.is_empty() && !(first.is_only_stale() && run_ids.contains(&first.id)) {
+        rows = describe_failed_rows(scratch, first)?;
+    }
+    let ids: Vec<_> = writes.iter().map(|write| write.id).collect();
+    let token = ConflictToken {
+        refused_ids: writes.iter().filter(|it| it.error.is_some()).map(|it| it.id).collect(),
+        rows_digest: Digest::hash_bytes(&encode_value(&(&rows, digests))),
+    };
+    let error = first.error.clone().expect("a blocked write follows the one that blocks it");
+    let conflict = WriteConflict {
+        token,
+        transaction_id: first.id,
+        error,
+        rows,
+        blocked_ids: ids[1..].to_vec(),
+    };
+    Ok(Listing { conflict, run_ids, differing_ids })
+}
+
+/// Rebases `writes` as one conflict, and describes it.
+pub(super) fn list_conflict(scratch: &mut Scratch, writes: &[FailedWrite]) -> Result<Listing> {
+    let mut rebase = Rebase::start(scratch, None)?;
+    let rebased = writes.iter().map(|write| rebase.rebase_write(write)).collect::<Result<_>>()?;
+    describe_conflict(scratch, writes, rebased)
+}
+
+impl FailedWrites {
+    /// Returns the ids of the writes.
+    pub fn list_ids(&self) -> Vec<TransactionId> {
+        self.0.iter().map(|write| write.id).collect()
+    }
+
+    /// Returns the conflicts, in order. Two writes are in one conflict if one requires the other,
+    /// reads a row that the other changes, or differs in the same row.
+    pub fn list_conflicts(&self, database: &mut dyn ScratchDatabase) -> Result<Vec<WriteConflict>> {
+        let (scratch, writes) = (&mut Scratch::new(database), &self.0);
+        let mut groups = Groups(Vec::from_iter(0..writes.len()));
+        // The first write with each id or differing row, and the writes that edit each row by table.
+        let (mut indexes, mut differing) = (BTreeMap::new(), BTreeMap::new());
+        let mut editors = BTreeMap::<String, BTreeMap<Vec<u8>, usize>>::new();
+        let mut rebase = Rebase::start(scratch, None)?;
+        rebase.finds_pending_reads = writes.iter().filter(|it| it.error.is_some()).count() > 1;
+        let mut rebased_writes = Vec::new();
+        for (index, write) in writes.iter().enumerate() {
+            let rebased = rebase.rebase_write(write)?;
+            indexes.insert(write.id, index);
+            let mut related: Vec<_> =
+                write.required_ids.iter().filter_map(|id| indexes.get(id)).copied().collect();
+            related.extend(
+                rebased
+                    .rows
+                    .iter()
+                    .map(|it| *differing.entry(it.encode_identity()).or_insert(index)),
+            );
+            for read in &rebased.pending_reads {
+                let tables = editors
+                    .iter()
+                    .filter(|(table, _)| read.table.is_empty() || **table == read.table);
+                for (_, rows) in tables {
+                    match read.key.is_empty() {
+                        true => related.extend(rows.values()),
+                        false => related.extend(rows.get(&read.encode_identity())),
+                    }
+                }
+            }
+            for row in rebased.edited_rows.iter().map(|edited| &edited.row) {
+                editors.entry(row.table.clone()).or_default().insert(row.encode_identity(), index);
+            }
+            related.into_iter().for_each(|other| groups.join_sets(index, other));
+            rebased_writes.push(rebased);
+        }
+        let mut members = BTreeMap::<usize, Vec<FailedWrite>>::new();
+        for (index, write) in writes.iter().enumerate() {
+            members.entry(groups.find_first(index)).or_default().push(write.clone());
+        }
+        if members.len() == 1 {
+            return Ok(vec![describe_conflict(scratch, writes, rebased_writes)?.conflict]);
+        }
+        members.values().map(|writes| Ok(list_conflict(scratch, writes)?.conflict)).collect()
+    }
+}
