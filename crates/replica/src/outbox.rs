@@ -259,9 +259,6 @@ impl ReplicaState {
             {
                 cause.clone()
             }
-            _ if error.kind == ErrorKind::TransactionIdReused && !entry.reference.is_supplied => {
-                describe_other_version(entry)
-            }
             _ => match self.load_script_skeleton(entry) {
                 Ok(Some(script)) => script.explain_conflict(error),
                 _ => error,
@@ -275,7 +272,20 @@ impl ReplicaState {
         let Some(entry) = self.find_entry(id).filter(|entry| entry.is_undecided()) else { return };
         let outcome = match outcome {
             Outcome::Committed { .. } | Outcome::Unchanged { .. } if entry.has_obsolete_request => {
-                Outcome::Refused(describe_other_version(entry))
+                return self.fail_entry(id, describe_other_resolution(id));
+            }
+            // A supplied id may belong to an unrelated write.
+            Outcome::Refused(error)
+                if error.kind == ErrorKind::TransactionIdReused
+                    && (entry.is_retry || !entry.reference.is_supplied) =>
+            {
+                if error.transaction_id.is_some() {
+                    return self.fail_entry(id, describe_other_resolution(id));
+                }
+                Outcome::Refused(error!(
+                    Blocked,
+                    "another attempt with the id {id} was refused first"
+                ))
             }
             outcome => outcome,
         };
@@ -395,11 +405,12 @@ impl ReplicaState {
     }
 }
 
-/// Describes the refusal of `entry` because its id has the record of another digest.
-fn describe_other_version(entry: &OutboxEntry) -> Error {
-    let cause = "another copy of the replica has resolved this write in another way";
-    match entry.may_be_cancelled {
-        true => error!(TransactionIdReused, "{cause}, or it was cancelled before its resolution"),
-        false => error!(TransactionIdReused, "{cause}"),
-    }
+/// Returns the state of the write `id`, which another copy of the replica has applied with other
+/// values. A retry would apply it twice.
+fn describe_other_resolution(id: TransactionId) -> EntryState {
+    let error = error!(
+        TransactionIdReused,
+        "another copy of the replica has applied this write with another resolution: discard it"
+    );
+    EntryState::Unknown(error.with_transaction_id(id))
 }

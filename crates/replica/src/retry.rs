@@ -4,7 +4,7 @@
 //! - A retry keeps its id unless the server has recorded a refusal for it. Then the new id is derived
 //!   from the old one, so two copies of a replica that both retry apply the write once.
 //! - A retry keeps its digest only if it keeps its SQL. A copy that has resolved a conflict in another
-//!   way is therefore refused, and not told that its own resolution has committed.
+//!   way is therefore told neither that its own resolution has committed, nor that the write has not.
 
 mod void_rowids;
 
@@ -38,8 +38,9 @@ impl ReplicaState {
         let entry = self.get_entry(id)?;
         let mut reference = entry.reference;
         let is_too_old = entry.get_error().is_some_and(|it| it.kind == ErrorKind::OutcomeUnknown);
+        let is_taken = matches!(&entry.state, EntryState::Unknown(it) if it.kind == ErrorKind::TransactionIdReused);
         if matches!(entry.state, EntryState::Refused { is_recorded: true, .. })
-            || (is_too_old && is_forced)
+            || ((is_too_old || is_taken) && is_forced)
         {
             reference.id = derive_retry_id(id);
         }

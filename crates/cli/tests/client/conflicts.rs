@@ -432,18 +432,20 @@ fn copy_of_a_replica_is_told_committed_only_for_the_same_resolution() {
 fn dependent_that_is_being_cancelled_is_told_committed_only_for_its_own_resolution() {
     // The edits fill more than one exchange.
     let format_edit = |index| {
-        format!("UPDATE job SET status = '{index}' WHERE id = 1 /* {} */", "x".repeat(9000))
+        format!("UPDATE job SET status = '{index}' /* {} */ WHERE id = 1", "x".repeat(9000))
     };
     let edits: Vec<_> = (0..9).map(format_edit).collect();
     let edits: Vec<_> = edits.iter().map(String::as_str).collect();
     let rival_sql = "UPDATE job SET status = 'cancelled' WHERE id = 1";
     let (volume, device) = run_race(SCHEMA_SQL, WriteMode::Checked, &edits, rival_sql);
     let id = device.retry_write(get_only_conflict(&device).transaction_id).unwrap();
+    device.link.take_operations();
     device.link.set_policy(move |operation| match operation {
         Operation::Exchange(exchange) if exchange.writes[0].reference.id == id => Fault::None,
         _ => Fault::BlackHole,
     });
     device.watch_write(id).unwrap().wait().unwrap_err();
+    assert!(device.link.take_operations().len() > 1, "the last edit has its own exchange");
     assert_eq!(device.list_states().last(), Some(&WriteState::Queued));
 
     let [first, second] = ["review", "void"].map(|status| {
@@ -469,6 +471,12 @@ fn copy_that_keeps_mine_is_not_told_that_a_forced_write_is_its_own() {
     device.force_write(conflict.transaction_id).unwrap();
     device.sync().unwrap();
     copy.resolve_conflict(&conflict.token, &Resolution::KeepMine).unwrap();
+    assert_eq!(copy.sync().unwrap().committed, []);
+    assert_eq!(
+        (copy.list_states(), copy.list_conflicts()),
+        (vec![WriteState::Unknown], Ok(vec![]))
+    );
+    copy.retry_write(copy.list_outbox()[0].transaction_id).unwrap();
     assert_eq!(copy.sync().unwrap().committed, []);
     assert_eq!(volume.read_verified(JOB_SQL), "open,7,".into());
 }
