@@ -8,12 +8,16 @@
 mod support;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use lazypage_core::transport::Transport;
+use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_sim::link::{BlockedPeers, Link, LinkCounters, LinkProfile};
 use lazypage_transport::{ClientConfig, NativeTransport, Protocol, QuicTuning, TransportOptions};
-use support::{TestCluster, build_link_options, run_exchange};
+use support::{
+    LONG_TIMEOUT, ScriptedHandler, TestCluster, build_link_options, build_write_envelope,
+    run_exchange, verify_reply,
+};
 
 const WAKE_INTERVAL: Duration = Duration::from_millis(8);
 /// IP and UDP headers, and about 30 bytes of QUIC, per 1,200-byte datagram.
@@ -45,11 +49,15 @@ fn parse_link(name: &str) -> LinkProfile {
 fn parse_wake(name: &str) -> Vec<(usize, usize)> {
     match name {
         "queued" => vec![(2500, 12_000)],
+        "outcomes" => vec![(2500, 500)],
+        "short" => vec![(1000, 2000), (500, 2000), (700, 100)],
         "warm" => vec![(1000, 16_000), (1000, 2000), (1000, 1000)],
         "cold" => vec![(600, 5000), (1000, 60_000), (1000, 8000), (1000, 1000)],
         "download" => vec![(100, 2_000_000)],
         "upload" => vec![(500_000, 100)],
-        _ => panic!("WAKE is {name}; expected queued, warm, cold, download or upload"),
+        _ => panic!(
+            "WAKE is {name}; expected queued, outcomes, short, warm, cold, download or upload"
+        ),
     }
 }
 
@@ -58,6 +66,12 @@ struct Variant {
     tuning: QuicTuning,
     post_quantum: bool,
     has_dead_node: bool,
+    /// The device has not connected before, so it knows no round-trip time.
+    is_new_device: bool,
+    /// The device has a key that the nodes do not know.
+    has_unknown_key: bool,
+    /// The caller does not state the length of a reply.
+    omits_reply_bytes: bool,
     connect_hedge_delay: Option<Duration>,
 }
 
@@ -74,6 +88,7 @@ fn parse_variant(changes: &str) -> Variant {
                 variant.tuning = QuicTuning {
                     send_parity: false,
                     protect_client_hello: false,
+                    send_early_request: false,
                     send_tail_probe: false,
                     coalesce_first_request: false,
                     delay_acknowledgements: false,
@@ -97,6 +112,10 @@ fn parse_variant(changes: &str) -> Variant {
             "initial-rtt-ms" => variant.tuning.initial_rtt = Duration::from_millis(value),
             "hedge-ms" => variant.connect_hedge_delay = Some(Duration::from_millis(value)),
             "post-quantum" => variant.post_quantum = value > 0,
+            "first-flight" => variant.tuning.send_early_request = value > 0,
+            "new-device" => variant.is_new_device = value > 0,
+            "unknown-key" => variant.has_unknown_key = value > 0,
+            "credit" => variant.omits_reply_bytes = value == 0,
             "dead-node" => variant.has_dead_node = value > 0,
             _ => panic!("unknown variant {name}"),
         }
@@ -104,7 +123,7 @@ fn parse_variant(changes: &str) -> Variant {
     variant
 }
 
-/// Propagation and transmission time with no loss, for one padded datagram each way in the handshake.
+/// Propagation and transmission time with no loss, if the first request waits for a handshake.
 fn compute_limit_ms(link: &LinkProfile, exchanges: &[(usize, usize)]) -> f64 {
     let compute_duration = |&(up_bytes, down_bytes): &(usize, usize)| {
         let transmission = up_bytes as f64 / link.up_kbit_s + down_bytes as f64 / link.down_kbit_s;
@@ -121,7 +140,23 @@ async fn measure_variant(
 ) {
     let variant = parse_variant(changes);
     let cluster = TestCluster::start_with(3, |config| config.tuning = variant.tuning.clone()).await;
+    let key_owner = if variant.has_unknown_key { &TestCluster::start(1).await } else { &cluster };
+    let mut stored_hints = Vec::new();
+    for endpoint in &cluster.endpoints {
+        let endpoints = vec![endpoint.clone()];
+        let config = ClientConfig { endpoints, ..cluster.build_config(Protocol::Quic) };
+        let link = Link::new(LinkProfile { loss_percent: 0.0, ..profile.clone() }, 1);
+        let transport = NativeTransport::with_options(&config, build_link_options(&link)).unwrap();
+        run_exchange(&transport, 1, 1).await.unwrap();
+        stored_hints.push(if variant.is_new_device {
+            Vec::new()
+        } else {
+            transport.export_hints()
+        });
+    }
+    // Of two keys, a device prefers the later one.
     let config = Arc::new(ClientConfig {
+        hints: key_owner.fetch_hints().await,
         post_quantum: variant.post_quantum,
         ..cluster.build_config(Protocol::Quic)
     });
@@ -134,6 +169,7 @@ async fn measure_variant(
         let link =
             Link::new(profile.clone(), rand::random()).with_blocked_peers(blocked_peers.clone());
         let (config, variant, exchanges) = (config.clone(), variant.clone(), exchanges.to_vec());
+        let hints = stored_hints[index as usize % stored_hints.len()].clone();
         let wake_time = first_wake_time + WAKE_INTERVAL * index;
         tokio::spawn(async move {
             tokio::time::sleep_until(wake_time.into()).await;
@@ -142,8 +178,15 @@ async fn measure_variant(
             options.connect_hedge_delay =
                 variant.connect_hedge_delay.unwrap_or(options.connect_hedge_delay);
             let transport = NativeTransport::with_options(&config, options).unwrap();
+            transport.import_hints(&hints);
             for (up_bytes, down_bytes) in exchanges {
-                if run_exchange(&transport, up_bytes, down_bytes).await.is_err() {
+                let expected_reply_bytes =
+                    if variant.omits_reply_bytes { 0 } else { down_bytes as u32 };
+                let options =
+                    CallOptions { expected_reply_bytes, ..CallOptions::new(LONG_TIMEOUT) };
+                let frames =
+                    transport.start_call(build_write_envelope(up_bytes, down_bytes), options);
+                if verify_reply(frames, down_bytes).await.is_err() {
                     return (f64::INFINITY, link.get_counters());
                 }
             }
@@ -167,9 +210,15 @@ async fn measure_variant(
     let down_count = compute_mean(|counters| counters.down.packet_count);
     let up_count = compute_mean(|counters| counters.up.packet_count);
     let [p50, p90, p99, p999] = quantiles;
+    let count_per_wake = |get_count: fn(&ScriptedHandler) -> &AtomicUsize| {
+        let total_count: usize = cluster.handlers.iter().map(|it| get_count(it).load(SeqCst)).sum();
+        total_count as f64 / f64::from(device_count)
+    };
+    let handshake_count = count_per_wake(|handler| &handler.connection_count);
+    let request_count = count_per_wake(|handler| &handler.started_count);
     println!(
         "| {changes} | {p50:.0} | {p90:.0} | {p99:.0} | {p999:.0} | {down_kb:.1} | {up_kb:.1} | \
-         {down_count:.1} | {up_count:.1} |"
+         {down_count:.1} | {up_count:.1} | {handshake_count:.2} | {request_count:.2} |"
     );
 }
 
@@ -184,7 +233,9 @@ async fn main() {
         "{link} link, {wake} wake: the limit is {:.0} ms",
         compute_limit_ms(&profile, &exchanges)
     );
-    println!("| Variant | p50 ms | p90 | p99 | p99.9 | KB down | KB up | Datagrams down | Up |");
+    println!(
+        "| Variant | p50 ms | p90 | p99 | p99.9 | KB down | KB up | Datagrams down | Up | Handshakes | Requests |"
+    );
     for changes in variants {
         measure_variant(&profile, &exchanges, device_count.parse().expect("DEVICE_COUNT"), changes)
             .await;

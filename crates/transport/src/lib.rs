@@ -5,6 +5,8 @@
 //!   between servers in [`peer`].
 
 mod client;
+mod first_flight;
+mod hints;
 mod quic;
 mod tls;
 
@@ -22,6 +24,7 @@ pub mod token;
 pub use client::{
     ClientConfig, NativeTransport, Protocol, SocketFactory, TransportOptions, parse_toml_text,
 };
+pub use hints::find_shard_id;
 pub use quic::QuicTuning;
 /// The version of quinn whose `AsyncUdpSocket` a [`SocketFactory`] returns.
 pub use quinn;
@@ -30,4 +33,9 @@ pub use tls::DEVICE_SERVER_NAME;
 /// The path of the HTTPS endpoint, which names the protocol version.
 fn get_https_path() -> String {
     format!("/lazypage/v{}", lazypage_core::wire::PROTOCOL_VERSION)
+}
+
+/// The path at which a node serves the text for [`ClientConfig::hints`].
+fn get_hints_path() -> String {
+    get_https_path() + "/hints"
 }

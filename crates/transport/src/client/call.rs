@@ -39,11 +39,11 @@ pub(super) fn start_call(
     let (mut frame_sender, frames) = mpsc::channel(FRAME_QUEUE_LENGTH);
     let (mut result_sender, result) = oneshot::channel();
     let mut generation = pool.generation.subscribe();
-    let request = EncodedRequest::encode(&envelope, options.is_bulk);
-    let volume = match envelope.request {
-        Request::Volume { volume, .. } => Some(volume.name),
+    let volume = match &envelope.request {
+        Request::Volume { volume, .. } => Some(volume.name.clone()),
         Request::Cluster(_) => None,
     };
+    let request = EncodedRequest::encode(envelope, &options).map(Arc::new);
     pool.runtime.clone().spawn(async move {
         let relay_reply = async {
             let call = Call::new(pool, volume, request?, options);
@@ -68,7 +68,7 @@ pub(super) fn start_call(
 struct Call {
     pool: Arc<ConnectionPool>,
     volume: Option<String>,
-    request: EncodedRequest,
+    request: Arc<EncodedRequest>,
     options: CallOptions,
     /// An attempt signals that another should start.
     stall_signal: Notify,
@@ -114,7 +114,7 @@ impl Call {
     fn new(
         pool: Arc<ConnectionPool>,
         volume: Option<String>,
-        request: EncodedRequest,
+        request: Arc<EncodedRequest>,
         options: CallOptions,
     ) -> Self {
         let state = CallState {
@@ -268,7 +268,7 @@ impl Call {
             Some(error) => self.record_error(error),
             None => self.state.lock().attempted_targets.push(target),
         };
-        self.pool.acquire_connection(targets, report_attempt).await
+        self.pool.acquire_connection(targets, Some(&self.request), report_attempt).await
     }
 
     async fn run_attempt(
@@ -287,7 +287,11 @@ impl Call {
             has_partial_frame: false,
         };
         let error = match self.read_frame(&mut attempt, !self.options.is_bulk).await {
-            Ok(Frame::Error(error)) if error.kind.is_transient() => error,
+            Ok(Frame::Error(error)) if error.kind.is_transient() => {
+                // The cause may be a lease that another first flight of this call has taken.
+                self.request.forbid_first_flight();
+                error
+            }
             Err(error) => error,
             Ok(frame) => {
                 if !matches!(frame, Frame::Error(_)) {
@@ -295,7 +299,7 @@ impl Call {
                 }
                 let mut state = self.state.lock();
                 state.last_error = None;
-                self.pool.record_answer(target, &state.attempted_targets);
+                self.pool.record_answer(self.volume.as_deref(), target, &state.attempted_targets);
                 return Ok((attempt, frame));
             }
         };

@@ -44,6 +44,11 @@ pub struct ClientConfig {
     /// it on for data that must stay secret for decades (journal/lossy-links.md).
     #[serde(default)]
     pub post_quantum: bool,
+    /// A result of [`crate::NativeTransport::fetch_hints`] from the last five days, or empty. With
+    /// it, a new device sends its first request in the first flight, to its volume's leader. It
+    /// holds a public key of the cluster, so it must come from as trusted a source as `ca`.
+    #[serde(default)]
+    pub hints: String,
 }
 
 impl ClientConfig {

@@ -5,13 +5,18 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use lazypage_core::transport::CallOptions;
 use lazypage_core::wire::{Envelope, encode_envelope};
 use lazypage_core::{Result, error};
+use parking_lot::Mutex;
 use rustls::RootCertStore;
 use rustls::pki_types::UnixTime;
 use rustls::time_provider::TimeProvider;
 
+use crate::first_flight::{MAX_FIRST_REQUEST_BYTES, ServerKey, convert_to_replay_safe};
+use crate::quic::QuicStream;
 use crate::tls::build_crypto_provider;
 
 /// The start of 2026. No correct clock shows an earlier time.
@@ -22,11 +27,37 @@ pub(super) struct EncodedRequest {
     pub complete: Bytes,
     pub token: String,
     pub is_bulk: bool,
+    pub expected_reply_bytes: usize,
+    /// Present while the request may be sent in a first flight.
+    replay_safe: Mutex<Option<Envelope>>,
+    /// The streams of first flights, until their handshakes have ended and an attempt takes them.
+    pub early_streams: Mutex<Vec<QuicStream>>,
 }
 
 impl EncodedRequest {
-    pub fn encode(envelope: &Envelope, is_bulk: bool) -> Result<Self> {
-        Ok(Self { complete: encode_envelope(envelope)?, token: envelope.token.clone(), is_bulk })
+    pub fn encode(envelope: Envelope, options: &CallOptions) -> Result<Self> {
+        let complete = encode_envelope(&envelope)?;
+        let Envelope { token, request } = envelope;
+        let may_be_early = !options.is_bulk && complete.len() <= MAX_FIRST_REQUEST_BYTES;
+        let request = may_be_early.then_some(request).and_then(convert_to_replay_safe);
+        Ok(Self {
+            complete,
+            replay_safe: request.map(|request| Envelope { token: token.clone(), request }).into(),
+            token,
+            is_bulk: options.is_bulk,
+            expected_reply_bytes: options.expected_reply_bytes as usize,
+            early_streams: Mutex::default(),
+        })
+    }
+
+    /// Returns the envelope to send in a first flight, if the request has one.
+    pub fn encode_for_first_flight(&self) -> Option<Bytes> {
+        encode_envelope(self.replay_safe.lock().as_ref()?).ok()
+    }
+
+    /// Makes later connections send the request after their handshakes.
+    pub fn forbid_first_flight(&self) {
+        self.replay_safe.lock().take();
     }
 }
 
@@ -45,6 +76,14 @@ pub(super) trait Connection: Send + Sync {
     fn get_rtt(&self) -> Duration;
     /// Reports that the node has accepted `request`, and so has kept it if it was asked to.
     fn confirm_request(&self, _request: &EncodedRequest) {}
+    /// Returns the key that the handshake has provided for later first flights.
+    fn get_server_key(&self) -> Option<ServerKey> {
+        None
+    }
+    /// Returns the text of the node's hints. Only HTTPS provides them.
+    fn fetch_hints(&self) -> BoxFuture<'static, Result<String>> {
+        Box::pin(async { Err(error!(Internal, "only HTTPS provides hints")) })
+    }
     /// Grows while the server acknowledges an upload.
     fn get_received_bytes(&self) -> u64;
     fn is_closed(&self) -> bool;

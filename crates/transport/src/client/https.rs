@@ -9,10 +9,12 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use http_body_util::{BodyExt, Full};
-use hyper::StatusCode;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
 use hyper::client::conn::http2;
+use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use lazypage_core::{Error, Result, bail};
 use rustls::RootCertStore;
@@ -36,6 +38,7 @@ const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(30);
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// Far above the stream window, so that unread bulk replies do not block other replies.
 const CONNECTION_WINDOW_BYTES: u32 = 128 << 20;
+const MAX_HINTS_BYTES: usize = 1 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// With a `tunnel`, `address` is that of its proxy.
@@ -95,24 +98,44 @@ struct HttpsConnection {
     received_bytes: Arc<AtomicU64>,
 }
 
+/// Returns the body of a successful response.
+async fn call_node(
+    mut sender: http2::SendRequest<Full<Bytes>>,
+    method: Method,
+    path: String,
+    body: Bytes,
+) -> Result<Incoming> {
+    let uri = format!("https://{DEVICE_SERVER_NAME}{path}");
+    let request = hyper::Request::builder().method(method).uri(uri).body(Full::new(body));
+    let response = sender.send_request(request.map_err(convert_network_error)?).await;
+    let response = response.map_err(convert_network_error)?;
+    match response.status() {
+        StatusCode::OK => Ok(response.into_body()),
+        StatusCode::NOT_FOUND => Err(build_version_error()),
+        status => bail!(Unavailable, "the HTTP status is {status}"),
+    }
+}
+
 impl Connection for HttpsConnection {
     fn start_request(&self, request: &EncodedRequest) -> ReplyEvents {
-        let (mut sender, request) = (self.sender.clone(), request.complete.clone());
+        let body = request.complete.clone();
+        let response = call_node(self.sender.clone(), Method::POST, crate::get_https_path(), body);
         let send_request = async move {
-            let uri = format!("https://{DEVICE_SERVER_NAME}{}", crate::get_https_path());
-            let request = hyper::Request::post(uri).body(Full::new(request));
-            let response = sender.send_request(request.map_err(convert_network_error)?).await;
-            let response = response.map_err(convert_network_error)?;
-            match response.status() {
-                StatusCode::OK => {}
-                StatusCode::NOT_FOUND => return Err(build_version_error()),
-                status => bail!(Unavailable, "the HTTP status is {status}"),
-            }
-            let chunks = response.into_body().into_data_stream();
+            let chunks = response.await?.into_data_stream();
             let events = chunks.map_ok(ReplyEvent::Data).map_err(convert_network_error);
-            Ok(stream::iter([Ok(ReplyEvent::Uploaded)]).chain(events))
+            Result::Ok(stream::iter([Ok(ReplyEvent::Uploaded)]).chain(events))
         };
         send_request.try_flatten_stream().boxed()
+    }
+
+    fn fetch_hints(&self) -> BoxFuture<'static, Result<String>> {
+        let path = crate::get_hints_path();
+        let response = call_node(self.sender.clone(), Method::GET, path, Bytes::new());
+        Box::pin(async move {
+            let body = Limited::new(response.await?, MAX_HINTS_BYTES).collect().await;
+            String::from_utf8(body.map_err(convert_network_error)?.to_bytes().into())
+                .map_err(convert_network_error)
+        })
     }
 
     fn get_rtt(&self) -> Duration {

@@ -5,6 +5,7 @@ mod call;
 mod config;
 mod connection;
 mod https;
+mod memory;
 mod pool;
 mod proxy;
 mod quic;
@@ -27,6 +28,7 @@ pub use config::{ClientConfig, Protocol, parse_toml_text};
 use pool::ConnectionPool;
 
 use crate::QuicTuning;
+use crate::hints::Hints;
 
 const MAX_SHARED_WORKER_THREADS: usize = 4;
 
@@ -45,7 +47,8 @@ pub struct TransportOptions {
     /// Replaces the system's UDP sockets. It disables the fallback to HTTPS, which would bypass it.
     pub socket_factory: Option<Arc<dyn SocketFactory>>,
     /// How long a handshake may take before another endpoint is tried too, while the round-trip
-    /// time is unknown.
+    /// time is unknown. Zero always races two endpoints, which halves the cost of a dead node but
+    /// doubles the handshakes and first requests of every wake (journal/dead-nodes.md).
     pub connect_hedge_delay: Duration,
     /// The URL of an HTTP proxy for HTTPS, in place of `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`.
     pub proxy_url: Option<String>,
@@ -58,7 +61,7 @@ impl Default for TransportOptions {
         Self {
             runtime: None,
             socket_factory: None,
-            connect_hedge_delay: Duration::from_millis(500),
+            connect_hedge_delay: Self::DEFAULT_HEDGE_DELAY,
             proxy_url: None,
             tuning: QuicTuning::default(),
         }
@@ -66,6 +69,8 @@ impl Default for TransportOptions {
 }
 
 impl TransportOptions {
+    const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(500);
+
     fn build_proxy_matcher(&self) -> Matcher {
         (self.proxy_url.as_ref())
             .map_or_else(Matcher::from_env, |url| Matcher::builder().https(url).build_lossy())
@@ -98,9 +103,14 @@ impl NativeTransport {
     pub fn with_options(config: &ClientConfig, options: TransportOptions) -> Result<Self> {
         config.check_endpoints()?;
         let runtime = options.runtime.clone().map_or_else(get_shared_runtime, Ok)?;
-        let pool = ConnectionPool::new(config, options, runtime)
-            .map_err(|cause| error!(InvalidArgument, "`ca` is invalid: {cause}"))?;
+        let pool = ConnectionPool::new(config, options, runtime)?;
         Ok(Self { pool: Arc::new(pool), call_count: AtomicU64::new(0) })
+    }
+
+    /// Returns the current text for [`ClientConfig::hints`]. It uses HTTPS, and needs no token.
+    pub async fn fetch_hints(&self) -> Result<String> {
+        let task = self.pool.runtime.spawn(self.pool.clone().fetch_hints());
+        task.await.map_err(|_| error!(Unavailable, "the transport's runtime has stopped"))?
     }
 }
 
@@ -138,7 +148,17 @@ impl Transport for NativeTransport {
     }
 
     fn get_round_trip_time(&self) -> Option<Duration> {
-        self.pool.get_rtt()
+        self.pool.lock_memory().get_rtt()
+    }
+
+    fn export_hints(&self) -> Vec<u8> {
+        self.pool.lock_memory().export_hints().encode_bytes()
+    }
+
+    fn import_hints(&self, hints: &[u8]) {
+        if let Some(hints) = Hints::decode_bytes(hints) {
+            self.pool.lock_memory().import_hints(hints);
+        }
     }
 
     fn get_counters(&self) -> TrafficCounters {

@@ -1,27 +1,27 @@
 //! The connections of one transport, and the order in which a call tries them.
 
 use std::collections::{HashMap, VecDeque};
-use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::{BoxFuture, WeakShared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lazypage_core::{Error, ErrorKind, Result, error};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustls::RootCertStore;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::addresses::{race_addresses, resolve_endpoint};
-use super::connection::Connection;
+use super::connection::{Connection, EncodedRequest};
+use super::memory::ClusterMemory;
 use super::proxy::Tunnel;
 use super::{ByteCounters, ClientConfig, Protocol, TransportOptions, https, quic};
+use crate::hints::{DatedKey, Hints};
 use crate::tls::parse_roots;
 
-const MAX_ROUTING_HINTS: usize = 256;
 /// After this many forwarded calls, more than a short wake makes, the leader is worth a handshake.
 const MAX_FORWARDED_CALL_COUNT: u32 = 12;
 /// Below this round-trip time, a handshake with a volume's leader is cheaper than forwarding.
@@ -35,11 +35,15 @@ const STALL_WINDOW: Duration = Duration::from_secs(60);
 const SUSPICION_DURATION: Duration = Duration::from_secs(5);
 /// A connection is closed after one to two of these periods without a call.
 const IDLE_PERIOD: Duration = Duration::from_secs(30);
-/// Added to twice the known round-trip time to give the delay before a second handshake.
+/// Added to 9/8 of the known round-trip time to give the delay before a second handshake.
+const FIRST_HEDGE_MARGIN: Duration = Duration::from_millis(30);
+/// Added to twice the known round-trip time to give the delay before each further one. It is also
+/// the least delay, because a busy node may be slow to answer.
 const HANDSHAKE_HEDGE_MARGIN: Duration = Duration::from_millis(200);
+const HINTS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The mean `retry_after` of the first refused connection. It triples with each further refusal.
-const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(300);
+const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(9);
 
 /// One way to reach one node.
@@ -63,6 +67,8 @@ pub(super) struct ConnectionPool {
     post_quantum: bool,
     options: TransportOptions,
     state: Mutex<PoolState>,
+    /// Locked after `state`.
+    memory: Mutex<ClusterMemory>,
 }
 
 #[derive(Default)]
@@ -72,15 +78,12 @@ struct PoolState {
     handshakes: HashMap<Target, WeakShared<Handshake>>,
     /// The endpoint that answered last; random at first, which spreads devices over the nodes.
     current_endpoint_index: usize,
-    /// The endpoint of each volume's leader.
-    routing_hints: HashMap<String, usize>,
     forwarded_call_count: u32,
     suspicion_times: HashMap<Target, Instant>,
     https_fallback_time: Option<Instant>,
     stall_time: Option<Instant>,
     /// The address of each target, or of its proxy, that answered last.
     addresses: HashMap<Target, SocketAddr>,
-    last_rtt: Option<Duration>,
     /// Until when no handshake is started, and the delay that led to it.
     refusal: Option<(Instant, Duration)>,
 }
@@ -91,11 +94,7 @@ struct PooledConnection {
 }
 
 impl ConnectionPool {
-    pub fn new(
-        config: &ClientConfig,
-        options: TransportOptions,
-        runtime: Handle,
-    ) -> io::Result<Self> {
+    pub fn new(config: &ClientConfig, options: TransportOptions, runtime: Handle) -> Result<Self> {
         let current_endpoint_index = rand::random_range(0..config.endpoints.len());
         let protocol = match config.protocol {
             Protocol::Auto if options.socket_factory.is_some() => Protocol::Quic,
@@ -107,10 +106,16 @@ impl ConnectionPool {
             generation: watch::Sender::new(0),
             endpoints: config.endpoints.clone(),
             protocol,
-            roots: parse_roots(&config.ca)?,
+            roots: parse_roots(&config.ca)
+                .map_err(|cause| error!(InvalidArgument, "`ca` is invalid: {cause}"))?,
             post_quantum: config.post_quantum,
             options,
             state: Mutex::new(PoolState { current_endpoint_index, ..PoolState::default() }),
+            memory: Mutex::new(ClusterMemory::new(
+                &config.ca,
+                &config.endpoints,
+                Hints::parse_text(&config.hints)?,
+            )),
         })
     }
 
@@ -118,9 +123,21 @@ impl ConnectionPool {
         self.endpoints.len()
     }
 
-    /// Returns the round-trip time of the latest handshake.
-    pub fn get_rtt(&self) -> Option<Duration> {
-        self.state.lock().last_rtt
+    pub fn lock_memory(&self) -> MutexGuard<'_, ClusterMemory> {
+        self.memory.lock()
+    }
+
+    /// Returns the text of the hints of the first node that answers over HTTPS.
+    pub async fn fetch_hints(self: Arc<Self>) -> Result<String> {
+        let targets = (0..self.endpoints.len())
+            .map(|endpoint_index| Target { endpoint_index, is_https: true });
+        let fetch_hints = async {
+            let (_, connection) =
+                self.acquire_connection(targets.collect(), None, |_, _| {}).await?;
+            connection.fetch_hints().await
+        };
+        let result = tokio::time::timeout(HINTS_TIMEOUT, fetch_hints).await;
+        result.map_err(|_| error!(Unavailable, "no hints arrived within {HINTS_TIMEOUT:?}"))?
     }
 
     pub fn close_connections(&self) {
@@ -138,9 +155,10 @@ impl ConnectionPool {
         state.connections.retain(|_, pooled| !pooled.connection.is_closed());
         state.suspicion_times.retain(|_, time| time.elapsed() < SUSPICION_DURATION);
         state.https_fallback_time.take_if(|time| time.elapsed() > HTTPS_PREFERENCE_DURATION);
-        let hint = volume.and_then(|volume| state.routing_hints.get(volume)).copied();
+        let memory = self.memory.lock();
+        let hint = volume.and_then(|volume| memory.find_leader(volume));
         let is_handshake_cheap =
-            is_bulk || state.last_rtt.is_some_and(|rtt| rtt < CHEAP_HANDSHAKE_RTT);
+            is_bulk || memory.get_rtt().is_some_and(|rtt| rtt < CHEAP_HANDSHAKE_RTT);
 
         let endpoint_count = self.endpoints.len();
         let mut indexes: Vec<_> = (0..endpoint_count)
@@ -167,8 +185,8 @@ impl ConnectionPool {
         targets.into()
     }
 
-    /// Records that `winner` answered a call which was also tried on `attempted` targets.
-    pub fn record_answer(&self, winner: Target, attempted: &[Target]) {
+    /// Records that `winner` answered a call for `volume`, which was also tried on `attempted` targets.
+    pub fn record_answer(&self, volume: Option<&str>, winner: Target, attempted: &[Target]) {
         let mut state = self.state.lock();
         state.current_endpoint_index = winner.endpoint_index;
         let losers = attempted.iter().take_while(|target| **target != winner);
@@ -179,8 +197,11 @@ impl ConnectionPool {
             has_https_failed |= loser.is_https;
             // A hint outlives the suspicion, and a dead node would delay every later wake.
             if loser.endpoint_index != winner.endpoint_index {
-                state.routing_hints.retain(|_, index| *index != loser.endpoint_index);
+                self.memory.lock().forget_leader(loser.endpoint_index);
             }
+        }
+        if let Some(volume) = volume {
+            self.memory.lock().record_answer(volume, winner.endpoint_index);
         }
         state.suspicion_times.remove(&winner);
         if winner.is_https && has_quic_failed {
@@ -209,7 +230,7 @@ impl ConnectionPool {
         for is_https in [false, true] {
             state.suspicion_times.insert(Target { is_https, ..target }, Instant::now());
         }
-        state.routing_hints.retain(|_, index| *index != target.endpoint_index);
+        self.memory.lock().forget_leader(target.endpoint_index);
     }
 
     /// Removes a connection that has stopped responding. Its calls in progress continue.
@@ -226,10 +247,7 @@ impl ConnectionPool {
             return;
         };
         let mut state = self.state.lock();
-        if state.routing_hints.len() >= MAX_ROUTING_HINTS {
-            state.routing_hints.clear();
-        }
-        state.routing_hints.insert(volume.to_owned(), index);
+        self.memory.lock().record_leader(volume, index);
         state.forwarded_call_count = (state.forwarded_call_count + 1) % MAX_FORWARDED_CALL_COUNT;
         if state.forwarded_call_count == 0 {
             drop(state);
@@ -240,7 +258,7 @@ impl ConnectionPool {
     /// Calls keep using their connections until this one is in the pool.
     fn connect_in_background(self: &Arc<Self>, target: Target) {
         let mut generation = self.generation.subscribe();
-        let handshake = self.get_connection(target, false);
+        let handshake = self.get_connection(target, None);
         self.runtime.spawn(async move {
             tokio::select! {
                 _ = generation.changed() => {}
@@ -258,22 +276,23 @@ impl ConnectionPool {
 
     /// Connects to `targets` in order, starting the next when one fails or is slow. Returns the
     /// first connection, or an error when all have failed. `report_attempt` receives each target
-    /// when it is started, and again with its error.
+    /// when it is started, and again with its error. A new connection may carry `request` in its
+    /// first flight.
     pub async fn acquire_connection(
         self: &Arc<Self>,
         mut targets: VecDeque<Target>,
+        request: Option<&Arc<EncodedRequest>>,
         report_attempt: impl Fn(Target, Option<&Error>),
     ) -> Result<(Target, SharedConnection)> {
-        let hedge_delay = (self.state.lock().last_rtt)
-            .map_or(self.options.connect_hedge_delay, |rtt| 2 * rtt + HANDSHAKE_HEDGE_MARGIN);
+        let (mut hedge_delay, later_hedge_delay) = self.compute_hedge_delays();
         let mut handshakes = FuturesUnordered::new();
         let mut last_error = error!(Unavailable, "no endpoint remains to be tried");
         loop {
             if let Some(target) = targets.pop_front() {
                 report_attempt(target, None);
-                let is_hedge = !handshakes.is_empty();
                 handshakes.push(
-                    self.get_connection(target, is_hedge).map(move |result| (target, result)),
+                    self.get_connection(target, request.cloned())
+                        .map(move |result| (target, result)),
                 );
             }
             tokio::select! {
@@ -294,8 +313,23 @@ impl ConnectionPool {
                     }
                     None => return Err(last_error),
                 },
-                () = tokio::time::sleep(hedge_delay), if !targets.is_empty() => {}
+                () = tokio::time::sleep(hedge_delay), if !targets.is_empty() => {
+                    hedge_delay = later_hedge_delay;
+                }
             }
+        }
+    }
+
+    /// Returns the delay before a call's second handshake, and before each further one.
+    fn compute_hedge_delays(&self) -> (Duration, Duration) {
+        let default_delay = self.options.connect_hedge_delay;
+        let (first_delay, later_delay) = match self.memory.lock().get_rtt() {
+            Some(rtt) => (rtt * 9 / 8 + FIRST_HEDGE_MARGIN, 2 * rtt + HANDSHAKE_HEDGE_MARGIN),
+            None => (default_delay, default_delay.max(TransportOptions::DEFAULT_HEDGE_DELAY)),
+        };
+        match default_delay {
+            Duration::ZERO => (Duration::ZERO, later_delay),
+            _ => (first_delay.max(HANDSHAKE_HEDGE_MARGIN.min(default_delay)), later_delay),
         }
     }
 
@@ -309,13 +343,17 @@ impl ConnectionPool {
         let mean_delay = state
             .refusal
             .map_or(MIN_REFUSAL_DELAY, |(_, delay)| (3 * delay).min(MAX_REFUSAL_DELAY));
-        let delay = mean_delay.mul_f64(rand::random_range(0.5..1.5));
+        let delay = mean_delay.mul_f64(rand::random_range(0.8..1.2));
         state.refusal = Some((Instant::now() + delay, mean_delay));
         state.current_endpoint_index = target.endpoint_index;
         Error::overloaded(error.message, delay + Duration::from_millis(1))
     }
 
-    fn get_connection(self: &Arc<Self>, target: Target, is_hedge: bool) -> Handshake {
+    fn get_connection(
+        self: &Arc<Self>,
+        target: Target,
+        request: Option<Arc<EncodedRequest>>,
+    ) -> Handshake {
         let mut state = self.state.lock();
         if let Some(pooled) = state.connections.get_mut(&target)
             && !pooled.connection.is_closed()
@@ -329,7 +367,7 @@ impl ConnectionPool {
             return handshake.boxed();
         }
         let generation = *self.generation.borrow();
-        let handshake = self.clone().connect_target(target, is_hedge, generation).boxed().shared();
+        let handshake = self.clone().connect_target(target, request, generation).boxed().shared();
         state.handshakes.extend(handshake.downgrade().map(|weak| (target, weak)));
         handshake.boxed()
     }
@@ -337,7 +375,7 @@ impl ConnectionPool {
     async fn connect_target(
         self: Arc<Self>,
         target: Target,
-        is_hedge: bool,
+        request: Option<Arc<EncodedRequest>>,
         generation: u64,
     ) -> Result<SharedConnection> {
         if let Some((retry_time, _)) = self.state.lock().refusal
@@ -345,14 +383,18 @@ impl ConnectionPool {
         {
             return Err(Error::overloaded("a node has refused a connection recently", delay));
         }
-        let (address, connection) = (self.run_handshake(target, is_hedge).await)
+        let (address, connection) = (self.run_handshake(target, request.as_deref()).await)
             .map_err(|error| self.record_refusal(target, error))?;
         let connection = SharedConnection::from(connection);
         let mut state = self.state.lock();
         if *self.generation.borrow() == generation {
             state.refusal = None;
             state.addresses.insert(target, address);
-            state.last_rtt = Some(connection.get_rtt());
+            let mut memory = self.memory.lock();
+            memory.record_rtt(connection.get_rtt());
+            if let Some(key) = connection.get_server_key() {
+                memory.record_key(DatedKey::new(key, SystemTime::now()));
+            }
             let pooled = PooledConnection { connection: connection.clone(), was_used: true };
             state.connections.insert(target, pooled);
             tokio::spawn(close_when_idle(
@@ -367,28 +409,40 @@ impl ConnectionPool {
     async fn run_handshake(
         &self,
         target: Target,
-        is_hedge: bool,
+        request: Option<&EncodedRequest>,
     ) -> Result<(SocketAddr, Box<dyn Connection>)> {
         let endpoint = &self.endpoints[target.endpoint_index];
         let tunnel = match target.is_https {
             true => Tunnel::find(&self.options.build_proxy_matcher(), endpoint)?,
             false => None,
         };
-        let (previous_address, rtt) = {
-            let state = self.state.lock();
-            (state.addresses.get(&target).copied(), state.last_rtt)
+        let previous_address = self.state.lock().addresses.get(&target).copied();
+        let (key, rtt) = {
+            let memory = self.memory.lock();
+            (memory.get_key(), memory.get_rtt())
         };
         let next_hop = tunnel.as_ref().map_or(endpoint, |tunnel| &tunnel.proxy_endpoint);
         let addresses = resolve_endpoint(next_hop, previous_address).await?;
-        let mut options = self.options.clone();
-        options.tuning.protect_client_hello &= !is_hedge;
-        let (tunnel, options) = (tunnel.as_ref(), &options);
+        let (tunnel, options) = (tunnel.as_ref(), &self.options);
+        // The key of a first flight is X25519 alone.
+        let key = key.filter(|_| options.tuning.send_early_request && !self.post_quantum);
         let connect = |address| async move {
             let (roots, counters) = (self.roots.clone(), self.counters.clone());
             if target.is_https {
                 https::connect_https(address, tunnel, roots, self.post_quantum, counters).await
             } else {
-                quic::connect_quic(address, roots, self.post_quantum, options, counters).await
+                let early_request =
+                    key.and_then(|key| key.get_usable_key(SystemTime::now())).zip(request);
+                quic::connect_quic(
+                    address,
+                    roots,
+                    self.post_quantum,
+                    options,
+                    counters,
+                    rtt,
+                    early_request,
+                )
+                .await
             }
         };
         race_addresses(addresses, rtt, connect).await

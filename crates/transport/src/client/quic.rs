@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use lazypage_core::wire::RequestDictionary;
 use lazypage_core::{Error, Result};
 use parking_lot::Mutex;
-use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ConnectionError, RandomConnectionIdGenerator, TransportErrorCode};
 use rustls::{AlertDescription, RootCertStore};
 
@@ -20,25 +19,42 @@ use super::connection::{
     build_refusal_error, build_tls_config, build_version_error, convert_network_error,
 };
 use super::{ByteCounters, TransportOptions};
+use crate::first_flight::{ClientCrypto, ServerKey};
 use crate::quic::{
-    FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, QuicConnection, QuicEndpoint, QuicStream, Side, Socket,
-    StreamInput, build_endpoint_config, get_alpn,
+    FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, FirstFlight, QuicConnection, QuicEndpoint, QuicStream,
+    Side, Socket, StreamInput, build_endpoint_config, get_alpn,
 };
 
 /// Longer requests gain too little from a dictionary to be compressed twice. One chunk of a staged
 /// value is shorter, and so omits its token.
 const MAX_SHORTENED_REQUEST_BYTES: usize = 20 << 10;
 
+/// A caller that states no length probably waits for this much of its reply.
+const MIN_EXPECTED_REPLY_BYTES: usize = 2500;
+
+/// With `early_request`, the first flight carries that request, encrypted to that key.
 pub(super) async fn connect_quic(
     address: SocketAddr,
     roots: Arc<RootCertStore>,
     post_quantum: bool,
     options: &TransportOptions,
     counters: Arc<ByteCounters>,
+    rtt: Option<Duration>,
+    early_request: Option<(ServerKey, &EncodedRequest)>,
 ) -> Result<Box<dyn Connection>> {
+    let early_request = early_request
+        .and_then(|(key, request)| Some((key, request, request.encode_for_first_flight()?)));
+    let first_flight = FirstFlight {
+        rtt,
+        request: early_request.as_ref().map(|(_, request, encoded)| {
+            let reply_bytes = request.expected_reply_bytes.max(MIN_EXPECTED_REPLY_BYTES);
+            ([&[FLAG_KEEP][..], encoded].concat().into(), reply_bytes)
+        }),
+    };
     let start_connection = || {
         let tls_config = build_tls_config(roots, post_quantum, get_alpn())?;
-        let crypto = QuicClientConfig::try_from(tls_config).map_err(io::Error::other)?;
+        let server_key = early_request.as_ref().map(|(key, ..)| *key);
+        let crypto = ClientCrypto { tls_config: tls_config.into(), server_key };
         let mut config = quinn_proto::ClientConfig::new(Arc::new(crypto));
         config.transport_config(options.tuning.build_transport_config(Side::Client));
         let socket = match &options.socket_factory {
@@ -51,13 +67,15 @@ pub(super) async fn connect_quic(
             Arc::new(build_endpoint_config(|| RandomConnectionIdGenerator::new(0)));
         let protocol = quinn_proto::Endpoint::new(endpoint_config, None, false, None);
         QuicEndpoint::new(protocol, socket, options.tuning.clone(), counters, None)
-            .start_connection(config, address)
+            .start_connection(config, address, first_flight)
     };
-    let connection = ClientConnection {
-        quic: start_connection().map_err(convert_network_error)?,
-        kept_request: Mutex::default(),
-    };
+    let (quic, early_stream) = start_connection().map_err(convert_network_error)?;
+    let connection = ClientConnection { quic, kept_request: Mutex::default() };
     connection.quic.wait_for_handshake().await.map_err(convert_handshake_error)?;
+    if let Some(((_, request, encoded), stream)) = early_request.zip(early_stream) {
+        *connection.kept_request.lock() = Some(KeptRequest::new(request, encoded));
+        request.early_streams.lock().push(stream);
+    }
     Ok(Box::new(connection))
 }
 
@@ -90,10 +108,30 @@ struct ClientConnection {
 
 /// The only request that the server is ever asked to keep.
 struct KeptRequest {
+    /// Identifies the call by its address.
+    complete: Bytes,
+    /// The envelope as it was sent.
     encoded: Bytes,
     token: String,
     /// Present once the server is known to have the request.
     dictionary: Option<RequestDictionary>,
+}
+
+impl KeptRequest {
+    fn new(request: &EncodedRequest, encoded: Bytes) -> Self {
+        let (complete, token) = (request.complete.clone(), request.token.clone());
+        Self { complete, encoded, token, dictionary: None }
+    }
+}
+
+fn read_reply(stream: QuicStream) -> impl Stream<Item = io::Result<ReplyEvent>> {
+    stream::try_unfold(stream, |mut stream| async {
+        Ok(match stream.read_input().await? {
+            StreamInput::Data(data) => Some((ReplyEvent::Data(data.into()), stream)),
+            StreamInput::Acknowledged => Some((ReplyEvent::Uploaded, stream)),
+            StreamInput::End => None,
+        })
+    })
 }
 
 impl ClientConnection {
@@ -105,8 +143,7 @@ impl ClientConnection {
         }
         let mut kept_request = self.kept_request.lock();
         let Some(kept) = &*kept_request else {
-            let (encoded, token) = (complete.clone(), token.clone());
-            *kept_request = Some(KeptRequest { encoded, token, dictionary: None });
+            *kept_request = Some(KeptRequest::new(request, complete.clone()));
             return (FLAG_KEEP, complete.clone());
         };
         let dictionary = kept.dictionary.as_ref().filter(|_| kept.token == *token);
@@ -119,6 +156,10 @@ impl ClientConnection {
 
 impl Connection for ClientConnection {
     fn start_request(&self, request: &EncodedRequest) -> ReplyEvents {
+        let is_own = |stream: &mut QuicStream| std::ptr::eq(stream.get_connection(), &*self.quic);
+        if let Some(stream) = request.early_streams.lock().extract_if(.., is_own).next() {
+            return read_reply(stream).map_err(convert_network_error).boxed();
+        }
         let is_bulk = request.is_bulk;
         let (flags, request) = self.select_encoding(request);
         let connection = self.quic.clone();
@@ -131,13 +172,7 @@ impl Connection for ClientConnection {
             // If the server stops the upload, its reply says why. Other failures recur in the read.
             let _ = stream.write_chunks(&mut [flags, request], true).await;
             stream.reset_on_drop();
-            io::Result::Ok(stream::try_unfold(stream, |mut stream| async {
-                Ok(match stream.read_input().await? {
-                    StreamInput::Data(data) => Some((ReplyEvent::Data(data.into()), stream)),
-                    StreamInput::Acknowledged => Some((ReplyEvent::Uploaded, stream)),
-                    StreamInput::End => None,
-                })
-            }))
+            io::Result::Ok(read_reply(stream))
         };
         send_request.try_flatten_stream().map_err(convert_network_error).boxed()
     }
@@ -145,10 +180,14 @@ impl Connection for ClientConnection {
     fn confirm_request(&self, request: &EncodedRequest) {
         // An equal request of another call may have overtaken the kept one, so addresses are compared.
         if let Some(kept) = &mut *self.kept_request.lock()
-            && kept.encoded.as_ptr() == request.complete.as_ptr()
+            && kept.complete.as_ptr() == request.complete.as_ptr()
         {
             kept.dictionary = RequestDictionary::new(&kept.encoded).ok();
         }
+    }
+
+    fn get_server_key(&self) -> Option<ServerKey> {
+        self.quic.get_answer()?.key
     }
 
     fn get_rtt(&self) -> Duration {

@@ -34,6 +34,8 @@ pub enum Service {
     Store = 2,
     /// Status and administration requests.
     Control = 3,
+    /// Copies of the keys for first flights.
+    Keys = 4,
 }
 
 /// Why a call failed. Only `NotSent` and `Refused` guarantee that the handler did not run.

@@ -15,6 +15,7 @@ use quinn_proto::{
 
 use super::flight::MIN_PROTECTED_RTT;
 use super::inbox::Inbox;
+use crate::first_flight::Answer;
 
 /// How long the end of the handshake waits for the first request, or for its reply.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(10);
@@ -44,6 +45,8 @@ pub(super) struct ConnectionState {
     pub has_stalled: bool,
     /// 1-RTT datagrams that overtook the end of the handshake, which quinn would discard.
     early_datagrams: Vec<ConnectionEvent>,
+    /// A client's stream in 0-RTT packets, which is sent again if the server refuses them.
+    early_stream: Option<(StreamId, Bytes)>,
     pub received_bytes: u64,
     pub receive_time: Option<Instant>,
     /// The checksum of the latest datagram, whose copy usually follows it.
@@ -79,8 +82,9 @@ impl QuicConnection {
             is_established: false,
             has_stalled: false,
             early_datagrams: Vec::new(),
+            early_stream: None,
             received_bytes: first_datagram.len() as u64,
-            receive_time: None,
+            receive_time: (!first_datagram.is_empty()).then(Instant::now),
             latest_checksum: compute_checksum(first_datagram),
         };
         Arc::new(Self { state: Mutex::new(state) })
@@ -108,6 +112,16 @@ impl QuicConnection {
             Poll::Pending
         })
         .await
+    }
+
+    /// Returns the server's answer to a client's first flight, once the handshake has succeeded.
+    pub fn get_answer(&self) -> Option<Answer> {
+        Some(*self.state.lock().protocol.crypto_session().handshake_data()?.downcast().ok()?)
+    }
+
+    #[cfg(feature = "server")]
+    pub fn is_established(&self) -> bool {
+        self.state.lock().is_established
     }
 
     pub fn get_rtt(&self) -> Duration {
@@ -140,22 +154,24 @@ impl QuicConnection {
     }
 
     /// Returns `None` for a duplicate. Otherwise the caller must run the driver, and the result is
-    /// whether the peer may send parity that covers `datagram`.
+    /// whether the peer may send parity that covers `datagram`. `has_short_header` describes the first packet of `event`.
     pub(super) fn receive_datagram(
         &self,
         event: ConnectionEvent,
         datagram: &[u8],
+        has_short_header: bool,
         now: Instant,
     ) -> Option<bool> {
         let mut state = self.state.lock();
         state.received_bytes += datagram.len() as u64;
         let checksum = compute_checksum(datagram);
-        if std::mem::replace(&mut state.latest_checksum, checksum) == checksum {
+        // quinn must count a copy towards its own amplification limit.
+        let is_copy = std::mem::replace(&mut state.latest_checksum, checksum) == checksum;
+        if is_copy && !state.is_replying_early() {
             // QUIC would discard it too, but only after decrypting it and waking the driver.
             return None;
         }
         state.receive_time = Some(now);
-        let has_short_header = datagram.first().is_some_and(|byte| byte & 0x80 == 0);
         if !has_short_header || !state.protocol.is_handshaking() {
             state.protocol.handle_event(event);
         } else if state.early_datagrams.len() < MAX_EARLY_DATAGRAMS {
@@ -198,6 +214,44 @@ impl ConnectionState {
         self.protocol.side().is_client()
             && !self.streams.is_empty()
             && self.streams.values().all(|stream| stream.is_bulk)
+    }
+
+    /// Returns whether a server has accepted a first flight from an address that is not proven yet.
+    pub fn is_replying_early(&self) -> bool {
+        !self.is_established && self.protocol.side().is_server() && self.protocol.has_0rtt()
+    }
+
+    /// Sends `content` as a client's first stream, before the handshake.
+    pub fn send_early(&mut self, content: Bytes) -> Option<StreamId> {
+        let id = self.send_whole_stream(&content)?;
+        self.register_stream(id);
+        self.early_stream = Some((id, content));
+        Some(id)
+    }
+
+    fn send_whole_stream(&mut self, content: &[u8]) -> Option<StreamId> {
+        let id = self.protocol.streams().open(Dir::Bi)?;
+        let mut stream = self.protocol.send_stream(id);
+        let is_complete = stream.write(content) == Ok(content.len()) && stream.finish().is_ok();
+        is_complete.then_some(id)
+    }
+
+    fn handle_connected(&mut self, now: Instant, coalesce_first_request: bool) {
+        self.is_established = true;
+        // The reply to an early request may be waiting for the address to be proven.
+        let has_early_request = self.early_stream.is_some()
+            || (self.protocol.side().is_server() && self.protocol.has_0rtt());
+        if coalesce_first_request && !has_early_request {
+            self.hold_deadline = Some(now + FIRST_REQUEST_DELAY);
+        }
+        // After a refusal, quinn has forgotten the stream, and gives its id to the next one.
+        if let Some((id, content)) = self.early_stream.take()
+            && !self.protocol.accepted_0rtt()
+            && self.streams.contains_key(&id)
+            && self.send_whole_stream(&content) != Some(id)
+        {
+            self.close_connection();
+        }
     }
 
     pub fn close_connection(&mut self) {
@@ -261,10 +315,7 @@ impl ConnectionState {
                 }
                 event => {
                     if matches!(event, Event::Connected) {
-                        self.is_established = true;
-                        if coalesce_first_request {
-                            self.hold_deadline = Some(now + FIRST_REQUEST_DELAY);
-                        }
+                        self.handle_connected(now, coalesce_first_request);
                     }
                     self.connection_wakers.drain(..).for_each(Waker::wake);
                 }

@@ -12,6 +12,7 @@ use quinn_proto::{ConnectionError, ConnectionEvent, EndpointEvent, Transmit};
 use super::connection::ConnectionState;
 use super::endpoint::ConnectionHandler;
 use super::flight::{FlightProtector, MIN_PROTECTED_RTT};
+use super::repeater::{DATAGRAM_BYTES, FlightRepeater};
 use super::silence::{SilenceAction, SilenceDetector};
 use super::{QuicConnection, QuicStream, QuicTuning, Socket};
 use crate::client::ByteCounters;
@@ -21,6 +22,8 @@ const MAX_TRANSMITS_PER_STEP: usize = 4;
 const MAX_SEGMENTS_PER_TRANSMIT: usize = 32;
 /// RFC 9000, section 8.1. Parity counts against this limit too.
 const AMPLIFICATION_LIMIT: u64 = 3;
+/// What a server receives of a first flight with a request and its copies, if one datagram is lost.
+const MIN_FIRST_FLIGHT_BYTES: u64 = 2 * DATAGRAM_BYTES as u64;
 /// A server abandons a longer handshake, even if the client keeps sending.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server ends a connection whose client has not responded to data for this long, which cancels
@@ -83,6 +86,7 @@ pub(super) struct Driver {
     blocked_transmit: Option<(Transmit, Vec<u8>)>,
     sent_bytes: u64,
     protector: FlightProtector,
+    pub repeater: FlightRepeater,
     silence: SilenceDetector,
     /// Frames sent so far whose loss would delay the peer. Other datagrams get no parity.
     data_frame_count: u64,
@@ -100,6 +104,7 @@ impl Driver {
             blocked_transmit: None,
             sent_bytes: 0,
             protector: FlightProtector::default(),
+            repeater: FlightRepeater::default(),
             silence: SilenceDetector::default(),
             data_frame_count: 0,
             unanswered_time: None,
@@ -153,6 +158,7 @@ impl Driver {
             state.protocol.poll_timeout(),
             state.hold_deadline,
             self.protector.get_deadline(),
+            self.repeater.get_deadline(),
             silence_deadline,
             self.get_close_deadline(&state),
             self.blocked_transmit.as_ref().map(|_| now + FULL_SOCKET_DELAY),
@@ -212,33 +218,51 @@ impl Driver {
         let max_segments =
             transmitter.socket.get_max_segment_count().min(MAX_SEGMENTS_PER_TRANSMIT);
         for _ in 0..MAX_TRANSMITS_PER_STEP {
-            if self.blocked_transmit.is_some() {
+            let max_segments = self.count_allowed_datagrams(state).min(max_segments);
+            if self.blocked_transmit.is_some() || max_segments == 0 {
                 return;
             }
             transmitter.buffer.clear();
             let transmit = state.protocol.poll_transmit(now, max_segments, &mut transmitter.buffer);
             let Some(transmit) = transmit else { return };
-            if self.reserve_bytes(state, transmit.size) {
-                self.record_flight(state, transmitter, &transmit, now);
-                if !transmitter.try_send(&transmit, &transmitter.buffer) {
-                    self.blocked_transmit = Some((transmit, transmitter.buffer.clone()));
-                }
+            self.sent_bytes += transmit.size as u64;
+            debug_assert!(
+                state.is_established
+                    || state.protocol.side().is_client()
+                    || self.sent_bytes <= AMPLIFICATION_LIMIT * state.received_bytes
+            );
+            self.record_flight(state, transmitter, &transmit, now);
+            if !transmitter.try_send(&transmit, &transmitter.buffer) {
+                self.blocked_transmit = Some((transmit, transmitter.buffer.clone()));
             }
         }
         transmitter.has_more_data = true;
         state.wake_driver();
     }
 
-    /// Returns whether `byte_count` more bytes are within the amplification limit.
-    fn reserve_bytes(&mut self, state: &ConnectionState, byte_count: usize) -> bool {
-        let total_bytes = self.sent_bytes + byte_count as u64;
-        let is_allowed = state.is_established
-            || state.protocol.side().is_client()
-            || total_bytes <= AMPLIFICATION_LIMIT * state.received_bytes;
-        if is_allowed {
-            self.sent_bytes = total_bytes;
+    /// Returns how many more bytes are within the amplification limit, if that applies.
+    fn get_budget_bytes(&self, state: &ConnectionState) -> Option<usize> {
+        let is_limited = !state.is_established && state.protocol.side().is_server();
+        let limit_bytes = AMPLIFICATION_LIMIT * state.received_bytes;
+        is_limited.then(|| limit_bytes.saturating_sub(self.sent_bytes) as usize)
+    }
+
+    /// An early reply leaves room for its parity, or a loss would cost it the saved round trip.
+    fn count_allowed_datagrams(&mut self, state: &ConnectionState) -> usize {
+        let Some(budget_bytes) = self.get_budget_bytes(state) else { return usize::MAX };
+        if !state.is_replying_early() {
+            return budget_bytes / DATAGRAM_BYTES;
         }
-        is_allowed
+        let assured_bytes =
+            (AMPLIFICATION_LIMIT * MIN_FIRST_FLIGHT_BYTES).saturating_sub(self.sent_bytes);
+        let datagram_count = (self.protector)
+            .count_affordable_datagrams(budget_bytes.max(assured_bytes as usize))
+            .min(budget_bytes / DATAGRAM_BYTES);
+        let is_blocked = datagram_count == 0 || budget_bytes < self.protector.bound_parity_bytes();
+        if let (true, Some(receive_time)) = (is_blocked, state.receive_time) {
+            self.protector.wait_for_credit(receive_time);
+        }
+        datagram_count
     }
 
     /// Adds the datagrams of `transmit` to the current flight, unless they hold no data.
@@ -257,15 +281,14 @@ impl Driver {
             self.unanswered_time.get_or_insert(now);
         }
         let path = statistics.path;
-        let is_client_hello = !state.is_established && state.protocol.side().is_client();
-        if is_client_hello && !transmitter.tuning.protect_client_hello {
-            return;
-        }
+        let datagrams = transmitter.buffer[..transmit.size]
+            .chunks(transmit.segment_size.unwrap_or(transmit.size));
         // A bulk upload is limited by bandwidth, which parity would take from it.
         let is_bulk = state.is_uploading_only_bulk();
-        if has_data && path.rtt >= MIN_PROTECTED_RTT && !is_bulk {
-            let segment_size = transmit.segment_size.unwrap_or(transmit.size);
-            for datagram in transmitter.buffer[..transmit.size].chunks(segment_size) {
+        if has_data && !state.is_established && state.protocol.side().is_client() {
+            datagrams.for_each(|datagram| self.repeater.add_datagram(datagram, now));
+        } else if has_data && path.rtt >= MIN_PROTECTED_RTT && !is_bulk {
+            for datagram in datagrams {
                 self.protector.add_datagram(datagram, now, path.rtt, path.cwnd);
             }
         }
@@ -280,13 +303,19 @@ impl Driver {
         let rtt = state.is_established.then(|| state.protocol.rtt());
         let is_acknowledged = state.protocol.streams().send_streams() == 0;
         self.protector.cancel_repeat_if_answered(state.receive_time, is_acknowledged);
-        let redundancy = self.protector.take_redundancy(&transmitter.tuning, now, rtt);
+        let mut redundancy = self.protector.take_redundancy(&transmitter.tuning, now, rtt);
+        rtt.into_iter().for_each(|rtt| self.repeater.handle_handshake(rtt));
+        redundancy.datagrams.extend(std::iter::from_fn(|| self.repeater.take_copy(now)));
         if state.error.is_some() {
             return;
         }
         let (address, local_ip) = (state.protocol.remote_address(), state.protocol.local_ip());
         for datagram in redundancy.datagrams {
-            if self.reserve_bytes(state, datagram.len()) {
+            if self
+                .get_budget_bytes(state)
+                .is_none_or(|budget_bytes| datagram.len() <= budget_bytes)
+            {
+                self.sent_bytes += datagram.len() as u64;
                 transmitter.send_unreliably(address, local_ip, &datagram);
             }
         }

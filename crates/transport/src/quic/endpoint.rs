@@ -15,11 +15,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use quinn_proto::{ClientConfig, ConnectionHandle, EndpointEvent, Incoming};
 
 use super::driver::{Driver, Transmitter};
 use super::inbox::{Inbox, Work};
 use super::parity::ParityDecoder;
+use super::repeater::FlightRepeater;
 use super::tick::TickController;
 use super::{QuicConnection, QuicStream, QuicTuning, Socket};
 use crate::client::ByteCounters;
@@ -54,6 +56,14 @@ pub(crate) struct Listener {
     /// The inboxes of all endpoints on this port, by the index in their connection ids.
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub endpoint_index: usize,
+}
+
+/// How a client starts a connection.
+pub(crate) struct FirstFlight {
+    /// The round-trip time of an earlier connection.
+    pub rtt: Option<Duration>,
+    /// The content of a stream to send in 0-RTT packets, and the expected length of its reply.
+    pub request: Option<(Bytes, usize)>,
 }
 
 /// Dropping an endpoint closes its connections, and tells their peers.
@@ -107,21 +117,32 @@ impl QuicEndpoint {
     }
 
     /// Starts a client connection, and a task that runs the endpoint until that has ended.
+    /// Returns the stream of the request in `first_flight`, if the session has 0-RTT keys.
     pub fn start_connection(
         mut self,
         config: ClientConfig,
         address: SocketAddr,
-    ) -> io::Result<Arc<QuicConnection>> {
+        first_flight: FirstFlight,
+    ) -> io::Result<(Arc<QuicConnection>, Option<QuicStream>)> {
         let (handle, protocol) = (self.protocol)
             .connect(Instant::now(), config, address, DEVICE_SERVER_NAME)
             .map_err(io::Error::other)?;
-        let connection = self.add_route(handle, protocol, &[], None).driver.connection.clone();
+        let (request, reply_bytes) = first_flight.request.filter(|_| protocol.has_0rtt()).unzip();
+        let QuicTuning { protect_client_hello, initial_rtt, .. } = self.transmitter.tuning;
+        let driver = &mut self.add_route(handle, protocol, &[], None).driver;
+        if protect_client_hello {
+            driver.repeater =
+                FlightRepeater::new(first_flight.rtt.unwrap_or(initial_rtt), reply_bytes);
+        }
+        let connection = driver.connection.clone();
+        let stream_id = request.and_then(|request| connection.state.lock().send_early(request));
+        let stream = stream_id.map(|id| QuicStream::new(connection.clone(), id));
         tokio::spawn(async move {
             if let Err(error) = self.run_loop().await {
                 tracing::debug!(%error, "cannot receive from a UDP socket");
             }
         });
-        Ok(connection)
+        Ok((connection, stream))
     }
 
     /// Runs until the socket fails, or a client's connection has ended.

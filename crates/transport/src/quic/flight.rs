@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::QuicTuning;
-use super::parity::{MAX_FLIGHT_DATAGRAMS, encode_parity};
+use super::parity::{MAX_FLIGHT_DATAGRAMS, bound_parity_bytes, encode_parity};
+use super::repeater::DATAGRAM_BYTES;
 use super::tuning::MAX_ACK_DELAY;
 
 /// Below this round-trip time, a retransmission is cheaper than redundancy.
@@ -21,6 +22,8 @@ pub(super) const MIN_PROTECTED_RTT: Duration = Duration::from_millis(40);
 const MIN_FLIGHT_GAP: Duration = Duration::from_millis(10);
 /// Covers the peer's acknowledgement delay.
 const ACKNOWLEDGEMENT_MARGIN: Duration = MAX_ACK_DELAY.saturating_add(Duration::from_millis(20));
+/// The time for two copies of a client's first flight, of which one may be lost, at 256 kbit/s.
+const CREDIT_INTERVAL: Duration = Duration::from_millis(75);
 const MAX_REPEATED_DATAGRAMS: usize = 3;
 /// A flight is repeated only after its parity has failed too, so losses are coming in bursts.
 const REPEAT_COPY_COUNT: usize = 3;
@@ -69,6 +72,24 @@ impl FlightProtector {
         let duration = rtt.mul_f64(1.25 * datagram.len() as f64 / window_bytes.max(1) as f64);
         let start_time = self.end_time.map_or(now, |end_time| end_time.max(now));
         self.end_time = Some((start_time + duration).min(now + rtt / 2));
+    }
+
+    /// Returns how many more datagrams fit into `budget_bytes`, with the parity of the flight.
+    pub fn count_affordable_datagrams(&self, budget_bytes: usize) -> usize {
+        let is_affordable = |count: &usize| {
+            count * DATAGRAM_BYTES + bound_parity_bytes(self.datagrams.len() + count)
+                <= budget_bytes
+        };
+        (1..=MAX_FLIGHT_DATAGRAMS).take_while(is_affordable).count()
+    }
+
+    pub fn bound_parity_bytes(&self) -> usize {
+        bound_parity_bytes(self.datagrams.len())
+    }
+
+    /// Keeps the flight open for what the client's next copy will allow to be sent.
+    pub fn wait_for_credit(&mut self, receive_time: Instant) {
+        self.end_time = self.end_time.map(|end_time| end_time.max(receive_time + CREDIT_INTERVAL));
     }
 
     /// When `take_redundancy` next has something to do.

@@ -15,6 +15,7 @@ mod flight;
 mod galois;
 mod inbox;
 mod parity;
+mod repeater;
 mod silence;
 mod socket;
 mod stream;
@@ -24,9 +25,9 @@ mod tuning;
 pub(crate) use connection::QuicConnection;
 #[cfg(feature = "server")]
 pub(crate) use connection_id::RoutedIdGenerator;
-pub(crate) use endpoint::QuicEndpoint;
 #[cfg(feature = "server")]
 pub(crate) use endpoint::{Admission, ConnectionHandler, Listener};
+pub(crate) use endpoint::{FirstFlight, QuicEndpoint};
 pub(crate) use socket::Socket;
 pub(crate) use stream::{QuicStream, StreamInput};
 pub use tuning::QuicTuning;

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::galois::{add_scaled, divide, solve_in_place};
+use super::repeater::DATAGRAM_BYTES;
 
 /// Neither a QUIC first byte, nor one that RFC 9443 assigns to another protocol.
 const PARITY_TAG: u8 = 0x0F;
@@ -50,6 +51,12 @@ fn get_row_count(source_count: usize) -> u8 {
         9..=19 => 3,
         _ => 4,
     }
+}
+
+/// Returns an upper bound of the bytes of parity for a flight of up to 32 full datagrams.
+pub(super) fn bound_parity_bytes(source_count: usize) -> usize {
+    let row_bytes = 3 + source_count * size_of::<SourceId>() + LENGTH_BYTES + DATAGRAM_BYTES;
+    usize::from(get_row_count(source_count)) * row_bytes
 }
 
 pub(super) fn is_parity(datagram: &[u8]) -> bool {

@@ -48,7 +48,6 @@ impl QuicStream {
         }
     }
 
-    #[cfg(feature = "server")]
     pub fn get_connection(&self) -> &QuicConnection {
         &self.connection
     }

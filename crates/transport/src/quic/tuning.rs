@@ -35,9 +35,10 @@ pub(crate) enum Side {
 pub struct QuicTuning {
     /// Follows each flight with parity datagrams, so that a loss costs no retransmission.
     pub send_parity: bool,
-    /// Includes a client's first flight in `send_parity`. A hedged handshake never does: the first
-    /// one may be slow only because the uplink is.
+    /// Follows a client's first flight with copies of it.
     pub protect_client_hello: bool,
+    /// Sends a connection's first request in its first flight (journal/first-flight.md).
+    pub send_early_request: bool,
     /// Sends a flight of up to three datagrams again after one round trip of silence.
     pub repeat_short_flights: bool,
     /// Follows any other flight with a PING, whose acknowledgement reveals the loss of its tail
@@ -66,6 +67,7 @@ impl Default for QuicTuning {
         Self {
             send_parity: true,
             protect_client_hello: true,
+            send_early_request: true,
             repeat_short_flights: true,
             send_tail_probe: true,
             coalesce_first_request: true,
@@ -122,7 +124,7 @@ pub(crate) fn build_endpoint_config<G: ConnectionIdGenerator + 'static>(
 ) -> EndpointConfig {
     let mut config = EndpointConfig::default();
     // The fixed bit distinguishes QUIC packets from parity datagrams.
-    config.grease_quic_bit(false);
+    config.grease_quic_bit(false).supported_versions(vec![1]);
     config.cid_generator(move || Box::new(create_id_generator()));
     config
 }

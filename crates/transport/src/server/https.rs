@@ -118,6 +118,11 @@ async fn route_request(
         ];
         return build_response(StatusCode::NO_CONTENT, &headers, stream::empty().boxed());
     }
+    if request.method() == Method::GET && request.uri().path() == crate::get_hints_path() {
+        let text = Bytes::from(service.build_hints().encode_text());
+        let headers = [(header::CONTENT_TYPE, "text/plain"), (header::CACHE_CONTROL, "no-store")];
+        return build_response(StatusCode::OK, &headers, stream::iter([text]).boxed());
+    }
     if request.uri().path() != path || request.method() != Method::POST {
         let is_other_path = request.uri().path() != path;
         let status =

@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use rustls::server::ResolvesServerCert;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -23,6 +24,7 @@ use request::RequestService;
 pub use request::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
 
 use crate::QuicTuning;
+pub use crate::first_flight::FirstFlightKeys;
 use crate::keys::{DEVICE_SERVER_FILE, load_certified_key, read_key_file};
 use crate::quic::Socket;
 use crate::tls::build_crypto_provider;
@@ -52,6 +54,8 @@ pub struct DeviceServerConfig {
     pub max_handshakes: usize,
     /// The most bytes of requests that are being received or handled.
     pub max_request_bytes: usize,
+    /// Empty at first. [`FirstFlightKeys::run_exchange`] fills and rotates them.
+    pub first_flight_keys: Arc<FirstFlightKeys>,
     /// QUIC parameters.
     pub tuning: QuicTuning,
 }
@@ -69,6 +73,7 @@ impl DeviceServerConfig {
             max_connections: 65_536,
             max_handshakes: 8192,
             max_request_bytes: 512 << 20,
+            first_flight_keys: Arc::default(),
             tuning: QuicTuning::default(),
         }
     }
@@ -96,7 +101,7 @@ impl DeviceServer {
             )
         })?;
         let local_address = listener.local_addr()?;
-        let service = Arc::new(RequestService::new(handler, config.max_request_bytes));
+        let service = Arc::new(RequestService::new(handler, &config));
 
         let mut tasks = JoinSet::new();
         let quic_tls = build_tls_config(CertificateResolver {
@@ -140,7 +145,9 @@ async fn bind_sockets(config: &DeviceServerConfig) -> io::Result<(TcpListener, V
     }
 }
 
-fn build_tls_config(resolver: CertificateResolver) -> io::Result<rustls::ServerConfig> {
+pub(crate) fn build_tls_config(
+    resolver: impl ResolvesServerCert + 'static,
+) -> io::Result<rustls::ServerConfig> {
     let mut config = rustls::ServerConfig::builder_with_provider(build_crypto_provider(true))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(io::Error::other)?

@@ -9,7 +9,6 @@ use std::time::Duration;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use lazypage_core::{Result, bail};
-use quinn_proto::crypto::rustls::QuicServerConfig;
 use quinn_proto::{Incoming, ServerConfig};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
@@ -20,6 +19,7 @@ use super::request::{
 use super::session::Session;
 use super::{DeviceServerConfig, FrameSink, RequestContext};
 use crate::QuicTuning;
+use crate::first_flight::ServerCrypto;
 use crate::quic::{
     Admission, ConnectionHandler, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, Listener, QuicEndpoint,
     QuicStream, RoutedIdGenerator, Side, Socket, StreamInput, build_endpoint_config, get_alpn,
@@ -53,7 +53,7 @@ impl QuicServer {
         service: Arc<RequestService>,
     ) -> io::Result<Arc<Self>> {
         tls_config.alpn_protocols = vec![get_alpn()];
-        let crypto = QuicServerConfig::try_from(tls_config).map_err(io::Error::other)?;
+        let crypto = ServerCrypto::new(tls_config, config.first_flight_keys.clone())?;
         let mut server_config = ServerConfig::with_crypto(Arc::new(crypto));
         server_config.transport_config(config.tuning.build_transport_config(Side::Server));
         server_config.validation_token.sent(0);
@@ -157,7 +157,10 @@ async fn serve_stream(
     session: Arc<Session>,
     service: Arc<RequestService>,
 ) {
-    let upload = read_request(&mut stream, &service).await;
+    let mut upload = read_request(&mut stream, &service).await;
+    if let Ok(buffer) = &mut upload {
+        buffer.may_be_replayed = !stream.get_connection().is_established();
+    }
     let (sink, frames) = FrameSink::create_channel();
     let sink = sink.with_session(session);
     // One task, handler first: frames that are ready together share packets. The stream is dropped

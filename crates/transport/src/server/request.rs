@@ -3,17 +3,20 @@
 use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use lazypage_core::limits::{MAX_MESSAGE_BYTES, check_limit};
 use lazypage_core::wire::{Envelope, Frame, decode_envelope, encode_frame};
-use lazypage_core::{Error, Result, error};
+use lazypage_core::{Error, Result, bail, error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::session::Session;
+use super::{DeviceServerConfig, FirstFlightKeys};
+use crate::first_flight::is_replay_safe;
+use crate::hints::{DatedKey, Hints, hash_endpoint};
 
 /// Frames that a handler may be ahead of the connection's send buffer.
 pub(super) const FRAME_QUEUE_LENGTH: usize = 8;
@@ -56,6 +59,12 @@ pub trait RequestHandler: Send + Sync + 'static {
     /// a backlog, beyond its tick; it is zero for HTTPS.
     fn admit_connection(&self, _receive_delay: Duration) -> bool {
         true
+    }
+
+    /// Returns the device address of each shard's leader, where it is known, for the hints of new
+    /// devices.
+    fn list_shard_leaders(&self) -> Vec<Option<String>> {
+        Vec::new()
     }
 
     /// Refuses a request by its token, before it is decoded.
@@ -126,6 +135,7 @@ pub(super) struct RequestService {
     pub handler: Arc<dyn RequestHandler>,
     byte_budget: Arc<Semaphore>,
     reserved_bytes: usize,
+    keys: Arc<FirstFlightKeys>,
 }
 
 /// The bytes of a request, charged to the budget until it has been handled.
@@ -134,13 +144,30 @@ pub(super) struct RequestBuffer {
     bytes: Vec<u8>,
     /// The first byte of a QUIC stream.
     pub flags: u8,
+    /// The request has arrived before the end of its handshake.
+    pub may_be_replayed: bool,
     permit: Option<OwnedSemaphorePermit>,
 }
 
 impl RequestService {
-    pub fn new(handler: Arc<dyn RequestHandler>, max_request_bytes: usize) -> Self {
+    pub fn new(handler: Arc<dyn RequestHandler>, config: &DeviceServerConfig) -> Self {
+        let (max_request_bytes, keys) =
+            (config.max_request_bytes, config.first_flight_keys.clone());
         let byte_budget = Arc::new(Semaphore::new(max_request_bytes));
-        Self { handler, byte_budget, reserved_bytes: max_request_bytes / 4 }
+        Self { handler, byte_budget, reserved_bytes: max_request_bytes / 4, keys }
+    }
+
+    /// Returns the hints for a device that has never connected.
+    pub fn build_hints(&self) -> Hints {
+        let leaders = self.handler.list_shard_leaders();
+        Hints {
+            key: self.keys.get_advertised_key().map(|key| DatedKey::new(key, SystemTime::now())),
+            shard_leaders: leaders
+                .iter()
+                .map(|it| it.as_deref().map_or(0, hash_endpoint))
+                .collect(),
+            ..Hints::default()
+        }
     }
 
     /// Refuses at once when the budget is spent: partial uploads that waited could deadlock.
@@ -172,12 +199,15 @@ impl RequestService {
         sink: FrameSink,
     ) {
         let result = async {
-            let RequestBuffer { bytes, flags, permit: _permit } = upload?;
+            let RequestBuffer { bytes, flags, may_be_replayed, permit: _permit } = upload?;
             let request = match &sink.session {
                 Some(session) => session
                     .decode_request(flags, bytes.into(), |token| self.handler.check_token(token))?,
                 None => DeviceRequest::decode(bytes.into())?,
             };
+            if may_be_replayed && !is_replay_safe(&request.envelope.request) {
+                bail!(InvalidArgument, "this request must not be sent in a first flight");
+            }
             let handle_request = self.handler.handle_request(request, context, sink.clone());
             let result = AssertUnwindSafe(handle_request).catch_unwind().await;
             result.map_err(|_| error!(Internal, "the request handler panicked"))

@@ -4,6 +4,7 @@ mod browser;
 mod calls;
 mod credentials;
 mod failover;
+mod first_flight;
 mod networks;
 mod peer;
 mod support;

@@ -9,15 +9,21 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use lazypage_core::transport::{CallOptions, FrameStream, Transport};
-use lazypage_core::wire::{Chunk, Envelope, FetchedPage, Frame, Operation, Request, VolumeRef};
+use lazypage_core::wire::{
+    Chunk, Envelope, Exchange, FetchedPage, Frame, Operation, PageCommit, Request, VolumeRef,
+    Write, WriteBody,
+};
 use lazypage_core::{CompressedPage, Error, PageContent, Result};
 use lazypage_sim::link::Link;
 use lazypage_transport::keys::{generate_keys, read_device_roots};
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::server::{
-    DeviceRequest, DeviceServer, DeviceServerConfig, FrameSink, RequestContext, RequestHandler,
+    DeviceRequest, DeviceServer, DeviceServerConfig, FirstFlightKeys, FrameSink, RequestContext,
+    RequestHandler,
 };
-use lazypage_transport::{ClientConfig, Protocol, SocketFactory, TransportOptions};
+use lazypage_transport::{
+    ClientConfig, NativeTransport, Protocol, SocketFactory, TransportOptions,
+};
 use parking_lot::Mutex;
 use rand::RngCore;
 use tempfile::TempDir;
@@ -53,6 +59,7 @@ pub enum Behavior {
 #[derive(Default)]
 pub struct ScriptedHandler {
     pub behavior: Mutex<Behavior>,
+    pub shard_leaders: Mutex<Vec<Option<String>>>,
     pub refuses_connections: AtomicBool,
     pub connection_count: AtomicUsize,
     pub started_count: AtomicUsize,
@@ -67,6 +74,10 @@ impl RequestHandler for ScriptedHandler {
     fn admit_connection(&self, _receive_delay: Duration) -> bool {
         self.connection_count.fetch_add(1, SeqCst);
         !self.refuses_connections.load(SeqCst)
+    }
+
+    fn list_shard_leaders(&self) -> Vec<Option<String>> {
+        self.shard_leaders.lock().clone()
     }
 
     async fn handle_request(
@@ -92,10 +103,9 @@ impl ScriptedHandler {
     ) -> Result<()> {
         let Envelope { token, request } = request.envelope;
         *self.latest_request.lock() = (token, context.is_first_request);
-        let Request::Volume { operation: Operation::Stage(chunk), .. } = request else {
-            panic!("the request is not from build_envelope")
-        };
-        assert!(RANDOM_BYTES.starts_with(&chunk.pages[0].1.0), "the upload has changed");
+        let (upload, reply_bytes) =
+            parse_request(&request).expect("the request is not from this file");
+        assert!(RANDOM_BYTES.starts_with(&upload.0), "the upload has changed");
         let behavior = self.behavior.lock().clone();
         match &behavior {
             Behavior::Answer | Behavior::Truncate => {}
@@ -115,7 +125,7 @@ impl ScriptedHandler {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             },
         }
-        let reply_bytes = chunk.base_lsn as usize;
+        let reply_bytes = reply_bytes as usize;
         for (index, offset) in (0..reply_bytes).step_by(FRAME_BYTES).enumerate() {
             let length = FRAME_BYTES.min(reply_bytes - offset);
             sink.send_frame(&build_frame(index, length)).await?;
@@ -126,6 +136,21 @@ impl ScriptedHandler {
         } else {
             sink.send_frame(&Frame::Done).await
         }
+    }
+}
+
+/// Returns the upload and the length of the reply.
+fn parse_request(request: &Request) -> Option<(&CompressedPage, u64)> {
+    match request {
+        Request::Volume { operation: Operation::Stage(chunk), .. } => {
+            Some((&chunk.pages[0].1, chunk.base_lsn))
+        }
+        Request::Volume { operation: Operation::Exchange(exchange), .. } => {
+            let WriteBody::Pages(commit) = &exchange.writes[0].body else { return None };
+            let PageContent::Full(upload) = &commit.pages[0].1 else { return None };
+            Some((upload, commit.base_lsn))
+        }
+        _ => None,
     }
 }
 
@@ -142,11 +167,30 @@ pub fn build_envelope(upload_bytes: usize, reply_bytes: usize) -> Envelope {
         index: 0,
         pages: vec![(0, CompressedPage(RANDOM_BYTES.slice(..upload_bytes)))],
     };
+    wrap_operation(Operation::Stage(chunk))
+}
+
+/// Like [`build_envelope`], for a request that may be sent in a first flight.
+pub fn build_write_envelope(upload_bytes: usize, reply_bytes: usize) -> Envelope {
+    let content = PageContent::Full(CompressedPage(RANDOM_BYTES.slice(..upload_bytes)));
+    let commit = PageCommit {
+        base_lsn: reply_bytes as u64,
+        pages: vec![(0, content)],
+        ..Default::default()
+    };
+    let write = Write {
+        reference: Default::default(),
+        digest: Default::default(),
+        after: None,
+        requires: Vec::new(),
+        body: WriteBody::Pages(commit),
+    };
+    wrap_operation(Operation::Exchange(Exchange { writes: vec![write], ..Default::default() }))
+}
+
+fn wrap_operation(operation: Operation) -> Envelope {
     let volume = VolumeRef { name: "volume".into(), id: None };
-    Envelope {
-        token: String::new(),
-        request: Request::Volume { volume, operation: Operation::Stage(chunk) },
-    }
+    Envelope { token: String::new(), request: Request::Volume { volume, operation } }
 }
 
 /// Reads a reply to its end, and asserts that it is the expected `reply_bytes`.
@@ -184,6 +228,8 @@ pub struct TestCluster {
     pub servers: Vec<DeviceServer>,
     pub handlers: Vec<Arc<ScriptedHandler>>,
     pub endpoints: Vec<String>,
+    /// Shared by the servers.
+    pub first_flight_keys: Arc<FirstFlightKeys>,
 }
 
 impl TestCluster {
@@ -199,6 +245,7 @@ impl TestCluster {
         let key_directory = create_key_directory();
         let mut config = DeviceServerConfig::new(([127, 0, 0, 1], 0).into(), key_directory.path());
         edit_config(&mut config);
+        config.first_flight_keys.rotate_keys();
         let handlers: Vec<Arc<ScriptedHandler>> = (0..node_count).map(|_| Arc::default()).collect();
         let mut servers = Vec::new();
         for handler in &handlers {
@@ -206,7 +253,21 @@ impl TestCluster {
         }
         let endpoints =
             servers.iter().map(|server| server.get_local_address().to_string()).collect();
-        Self { key_directory, servers, handlers, endpoints }
+        Self {
+            key_directory,
+            servers,
+            handlers,
+            endpoints,
+            first_flight_keys: config.first_flight_keys,
+        }
+    }
+
+    pub async fn fetch_hints(&self) -> String {
+        NativeTransport::new(&self.build_config(Protocol::Auto))
+            .unwrap()
+            .fetch_hints()
+            .await
+            .unwrap()
     }
 
     pub fn build_config(&self, protocol: Protocol) -> ClientConfig {

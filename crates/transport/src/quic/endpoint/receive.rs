@@ -114,13 +114,18 @@ impl QuicEndpoint {
         {
             route.driver.connection.receive_without_acknowledgement(event, now);
         }
+        let has_short_header = data.first().is_some_and(|byte| byte & 0x80 == 0);
         let response = match decode_packets(data) {
             None => None,
             Some(DatagramEvent::Response(response)) => Some(response),
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(route) = &mut self.routes[handle.0]
-                    && let Some(may_have_parity) =
-                        route.driver.connection.receive_datagram(event, datagram, now)
+                    && let Some(may_have_parity) = route.driver.connection.receive_datagram(
+                        event,
+                        datagram,
+                        has_short_header,
+                        now,
+                    )
                 {
                     handles.push(handle);
                     if may_have_parity {
@@ -160,7 +165,22 @@ impl QuicEndpoint {
                 Err(error) => self.protocol.refuse(error.into_incoming(), buffer),
             }),
             Admission::Accept(handler) => match self.protocol.accept(incoming, now, buffer, None) {
-                Ok((handle, protocol)) => {
+                Ok((handle, mut protocol)) => {
+                    // quinn does not record the number of a connection's first packet, and would
+                    // answer its first copy with another datagram.
+                    if protocol.has_0rtt()
+                        && let Some(DatagramEvent::ConnectionEvent(_, event)) =
+                            self.protocol.handle(
+                                now,
+                                protocol.remote_address(),
+                                protocol.local_ip(),
+                                None,
+                                datagram.into(),
+                                buffer,
+                            )
+                    {
+                        protocol.handle_event(event);
+                    }
                     self.add_route(handle, protocol, datagram, Some(handler))
                         .decoder
                         .add_datagram(datagram);

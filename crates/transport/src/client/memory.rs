@@ -1,0 +1,141 @@
+//! What a client remembers between connections, and exports as [`Hints`]. No I/O or clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lazypage_core::Digest;
+
+use crate::hints::{DatedKey, EndpointHash, Hints, find_shard_id, hash_endpoint, hash_volume_name};
+
+const MAX_VOLUME_COUNT: usize = 256;
+/// A smaller correction of a key's creation time is not worth a write of the exported hints.
+const MIN_TIME_CORRECTION_MS: u64 = 5000;
+
+#[derive(Default)]
+pub(super) struct ClusterMemory {
+    ca_digest: Digest,
+    /// By endpoint index.
+    endpoint_hashes: Vec<EndpointHash>,
+    key: Option<DatedKey>,
+    /// A handshake has provided `key`, so no stored one is better.
+    is_key_confirmed: bool,
+    /// The round-trip time of the latest handshake.
+    rtt: Option<Duration>,
+    /// Ignores small changes of `rtt`.
+    exported_rtt_ms: Option<u32>,
+    /// Endpoint indexes.
+    shard_leaders: Vec<Option<usize>>,
+    volume_leaders: BTreeMap<u64, usize>,
+}
+
+impl ClusterMemory {
+    /// `configured` are the hints of the configuration.
+    pub fn new(ca: &str, endpoints: &[String], configured: Hints) -> Self {
+        let mut memory = Self {
+            ca_digest: Digest::hash_bytes(ca.as_bytes()),
+            endpoint_hashes: endpoints.iter().map(|endpoint| hash_endpoint(endpoint)).collect(),
+            key: configured.key,
+            ..Self::default()
+        };
+        memory.shard_leaders =
+            configured.shard_leaders.iter().map(|&hash| memory.find_endpoint(hash)).collect();
+        memory
+    }
+
+    fn find_endpoint(&self, hash: EndpointHash) -> Option<usize> {
+        self.endpoint_hashes.iter().position(|&candidate| candidate == hash)
+    }
+
+    pub fn export_hints(&self) -> Hints {
+        let convert_leader =
+            |(&volume, &index): (&u64, &usize)| (volume, self.endpoint_hashes[index]);
+        Hints {
+            ca_digest: Some(self.ca_digest),
+            key: self.key,
+            rtt_ms: self.exported_rtt_ms,
+            shard_leaders: Vec::new(),
+            volume_leaders: self.volume_leaders.iter().map(convert_leader).collect(),
+        }
+    }
+
+    /// Adopts what is not known better. A key that was learned under another `ca` is not trusted.
+    pub fn import_hints(&mut self, hints: Hints) {
+        if hints.ca_digest != Some(self.ca_digest) {
+            return;
+        }
+        // Of two copies of one key, the stored one is dated by this device's clock.
+        let is_better = |key: &DatedKey| {
+            self.key.is_none_or(|own| {
+                own.public_key == key.public_key || own.creation_unix_ms < key.creation_unix_ms
+            })
+        };
+        self.key = hints.key.filter(|key| !self.is_key_confirmed && is_better(key)).or(self.key);
+        if let (None, Some(rtt_ms)) = (self.rtt, hints.rtt_ms) {
+            self.record_rtt(Duration::from_millis(rtt_ms.min(u16::MAX.into()).into()));
+        }
+        for (volume, hash) in hints.volume_leaders {
+            if let Some(index) = self.find_endpoint(hash)
+                && self.volume_leaders.len() < MAX_VOLUME_COUNT
+            {
+                self.volume_leaders.entry(volume).or_insert(index);
+            }
+        }
+    }
+
+    pub fn get_key(&self) -> Option<DatedKey> {
+        self.key
+    }
+
+    pub fn record_key(&mut self, key: DatedKey) {
+        let is_unchanged = self.key.is_some_and(|own| {
+            own.public_key == key.public_key
+                && own.creation_unix_ms.abs_diff(key.creation_unix_ms) < MIN_TIME_CORRECTION_MS
+        });
+        if !is_unchanged {
+            self.key = Some(key);
+        }
+        self.is_key_confirmed = true;
+    }
+
+    pub fn get_rtt(&self) -> Option<Duration> {
+        self.rtt
+    }
+
+    pub fn record_rtt(&mut self, rtt: Duration) {
+        self.rtt = Some(rtt);
+        let rtt_ms = rtt.as_millis() as u32;
+        // An underestimate causes needless hedges, so it is corrected sooner.
+        self.exported_rtt_ms
+            .take_if(|old| rtt_ms > *old + *old / 16 + 10 || rtt_ms + 10 < *old * 3 / 4);
+        self.exported_rtt_ms.get_or_insert(rtt_ms);
+    }
+
+    /// Returns the endpoint that probably leads `volume`.
+    pub fn find_leader(&self, volume: &str) -> Option<usize> {
+        self.volume_leaders.get(&hash_volume_name(volume)).copied().or_else(|| {
+            let shard_count = u32::try_from(self.shard_leaders.len()).ok().filter(|&it| it > 0)?;
+            self.shard_leaders[find_shard_id(volume, shard_count) as usize]
+        })
+    }
+
+    pub fn record_leader(&mut self, volume: &str, endpoint_index: usize) {
+        if self.volume_leaders.len() >= MAX_VOLUME_COUNT {
+            self.volume_leaders.clear();
+        }
+        self.volume_leaders.insert(hash_volume_name(volume), endpoint_index);
+    }
+
+    /// Assumes that a node which has answered for `volume` leads it, unless one was named.
+    pub fn record_answer(&mut self, volume: &str, endpoint_index: usize) {
+        if !self.volume_leaders.contains_key(&hash_volume_name(volume)) {
+            self.record_leader(volume, endpoint_index);
+        }
+    }
+
+    pub fn forget_leader(&mut self, endpoint_index: usize) {
+        self.volume_leaders.retain(|_, index| *index != endpoint_index);
+        for leader in &mut self.shard_leaders {
+            leader.take_if(|index| *index == endpoint_index);
+        }
+    }
+}
