@@ -21,8 +21,8 @@ pub(crate) struct Hints {
     pub ca_digest: Option<Digest>,
     pub key: Option<DatedKey>,
     pub rtt_ms: Option<u32>,
-    /// The leader of each shard, or 0.
-    pub shard_leaders: Vec<EndpointHash>,
+    /// For each shard, its leader and the node that would succeed it, as far as they are known.
+    pub shard_leaders: Vec<Vec<EndpointHash>>,
     /// The leaders of single volumes, by [`hash_volume_name`].
     pub volume_leaders: Vec<(u64, EndpointHash)>,
 }

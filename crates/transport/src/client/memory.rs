@@ -24,7 +24,7 @@ pub(super) struct ClusterMemory {
     /// Ignores small changes of `rtt`.
     exported_rtt_ms: Option<u32>,
     /// Endpoint indexes.
-    shard_leaders: Vec<Option<usize>>,
+    shard_leaders: Vec<Vec<usize>>,
     volume_leaders: BTreeMap<u64, usize>,
 }
 
@@ -37,8 +37,10 @@ impl ClusterMemory {
             key: configured.key,
             ..Self::default()
         };
-        memory.shard_leaders =
-            configured.shard_leaders.iter().map(|&hash| memory.find_endpoint(hash)).collect();
+        let find_endpoints = |hashes: &Vec<EndpointHash>| {
+            hashes.iter().filter_map(|&hash| memory.find_endpoint(hash)).collect()
+        };
+        memory.shard_leaders = configured.shard_leaders.iter().map(find_endpoints).collect();
         memory
     }
 
@@ -110,12 +112,13 @@ impl ClusterMemory {
         self.exported_rtt_ms.get_or_insert(rtt_ms);
     }
 
-    /// Returns the endpoint that probably leads `volume`.
-    pub fn find_leader(&self, volume: &str) -> Option<usize> {
-        self.volume_leaders.get(&hash_volume_name(volume)).copied().or_else(|| {
-            let shard_count = u32::try_from(self.shard_leaders.len()).ok().filter(|&it| it > 0)?;
-            self.shard_leaders[find_shard_id(volume, shard_count) as usize]
-        })
+    /// Returns the endpoints that may lead `volume` now or after a failure, the most likely first.
+    pub fn list_leaders(&self, volume: &str) -> Vec<usize> {
+        let shard_count = u32::try_from(self.shard_leaders.len()).ok().filter(|&count| count > 0);
+        let shard_leaders =
+            shard_count.map(|count| &self.shard_leaders[find_shard_id(volume, count) as usize]);
+        let volume_leader = self.volume_leaders.get(&hash_volume_name(volume));
+        volume_leader.into_iter().chain(shard_leaders.into_iter().flatten()).copied().collect()
     }
 
     pub fn record_leader(&mut self, volume: &str, endpoint_index: usize) {
@@ -132,10 +135,11 @@ impl ClusterMemory {
         }
     }
 
-    pub fn forget_leader(&mut self, endpoint_index: usize) {
+    pub fn demote_leader(&mut self, endpoint_index: usize) {
         self.volume_leaders.retain(|_, index| *index != endpoint_index);
-        for leader in &mut self.shard_leaders {
-            leader.take_if(|index| *index == endpoint_index);
+        // A node that is back will probably lead again, or succeed the one that has replaced it.
+        for leaders in &mut self.shard_leaders {
+            leaders.sort_by_key(|index| *index == endpoint_index);
         }
     }
 }

@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lazypage_core::{Error, ErrorKind, Result, error};
 use parking_lot::{Mutex, MutexGuard};
+use rand::seq::SliceRandom;
 use rustls::RootCertStore;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -76,8 +77,9 @@ struct PoolState {
     connections: HashMap<Target, PooledConnection>,
     /// Shared by concurrent calls, and abandoned when the last of them stops waiting.
     handshakes: HashMap<Target, WeakShared<Handshake>>,
-    /// The endpoint that answered last; random at first, which spreads devices over the nodes.
-    current_endpoint_index: usize,
+    /// The endpoint that answered last comes first. The initial order is random, which spreads
+    /// devices over the nodes, also when one has failed.
+    endpoint_order: Vec<usize>,
     forwarded_call_count: u32,
     suspicion_times: HashMap<Target, Instant>,
     https_fallback_time: Option<Instant>,
@@ -95,7 +97,8 @@ struct PooledConnection {
 
 impl ConnectionPool {
     pub fn new(config: &ClientConfig, options: TransportOptions, runtime: Handle) -> Result<Self> {
-        let current_endpoint_index = rand::random_range(0..config.endpoints.len());
+        let mut endpoint_order: Vec<_> = (0..config.endpoints.len()).collect();
+        endpoint_order.shuffle(&mut rand::rng());
         let protocol = match config.protocol {
             Protocol::Auto if options.socket_factory.is_some() => Protocol::Quic,
             protocol => protocol,
@@ -110,7 +113,7 @@ impl ConnectionPool {
                 .map_err(|cause| error!(InvalidArgument, "`ca` is invalid: {cause}"))?,
             post_quantum: config.post_quantum,
             options,
-            state: Mutex::new(PoolState { current_endpoint_index, ..PoolState::default() }),
+            state: Mutex::new(PoolState { endpoint_order, ..PoolState::default() }),
             memory: Mutex::new(ClusterMemory::new(
                 &config.ca,
                 &config.endpoints,
@@ -156,15 +159,12 @@ impl ConnectionPool {
         state.suspicion_times.retain(|_, time| time.elapsed() < SUSPICION_DURATION);
         state.https_fallback_time.take_if(|time| time.elapsed() > HTTPS_PREFERENCE_DURATION);
         let memory = self.memory.lock();
-        let hint = volume.and_then(|volume| memory.find_leader(volume));
+        let leaders = volume.map(|volume| memory.list_leaders(volume)).unwrap_or_default();
         let is_handshake_cheap =
             is_bulk || memory.get_rtt().is_some_and(|rtt| rtt < CHEAP_HANDSHAKE_RTT);
 
-        let endpoint_count = self.endpoints.len();
-        let mut indexes: Vec<_> = (0..endpoint_count)
-            .map(|offset| (state.current_endpoint_index + offset) % endpoint_count)
-            .collect();
-        indexes.sort_by_key(|&index| Some(index) != hint);
+        let mut indexes = state.endpoint_order.clone();
+        indexes.sort_by_key(|index| leaders.iter().take_while(|leader| *leader != index).count());
         let list_targets = |is_https| {
             indexes.iter().map(move |&endpoint_index| Target { endpoint_index, is_https })
         };
@@ -178,7 +178,7 @@ impl ConnectionPool {
         }
         let first_target = targets[0];
         targets.sort_by_key(|target| {
-            let is_preferred = is_handshake_cheap && hint.is_some() && *target == first_target;
+            let is_preferred = is_handshake_cheap && !leaders.is_empty() && *target == first_target;
             let is_ready = is_preferred || state.connections.contains_key(target);
             (state.suspicion_times.contains_key(target), !is_ready)
         });
@@ -188,7 +188,7 @@ impl ConnectionPool {
     /// Records that `winner` answered a call for `volume`, which was also tried on `attempted` targets.
     pub fn record_answer(&self, volume: Option<&str>, winner: Target, attempted: &[Target]) {
         let mut state = self.state.lock();
-        state.current_endpoint_index = winner.endpoint_index;
+        state.endpoint_order.sort_by_key(|index| *index != winner.endpoint_index);
         let losers = attempted.iter().take_while(|target| **target != winner);
         let (mut has_quic_failed, mut has_https_failed) = (false, false);
         for &loser in losers {
@@ -197,7 +197,7 @@ impl ConnectionPool {
             has_https_failed |= loser.is_https;
             // A hint outlives the suspicion, and a dead node would delay every later wake.
             if loser.endpoint_index != winner.endpoint_index {
-                self.memory.lock().forget_leader(loser.endpoint_index);
+                self.memory.lock().demote_leader(loser.endpoint_index);
             }
         }
         if let Some(volume) = volume {
@@ -230,7 +230,7 @@ impl ConnectionPool {
         for is_https in [false, true] {
             state.suspicion_times.insert(Target { is_https, ..target }, Instant::now());
         }
-        self.memory.lock().forget_leader(target.endpoint_index);
+        self.memory.lock().demote_leader(target.endpoint_index);
     }
 
     /// Removes a connection that has stopped responding. Its calls in progress continue.
@@ -345,7 +345,7 @@ impl ConnectionPool {
             .map_or(MIN_REFUSAL_DELAY, |(_, delay)| (3 * delay).min(MAX_REFUSAL_DELAY));
         let delay = mean_delay.mul_f64(rand::random_range(0.8..1.2));
         state.refusal = Some((Instant::now() + delay, mean_delay));
-        state.current_endpoint_index = target.endpoint_index;
+        state.endpoint_order.sort_by_key(|index| *index != target.endpoint_index);
         Error::overloaded(error.message, delay + Duration::from_millis(1))
     }
 

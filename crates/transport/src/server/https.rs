@@ -133,9 +133,7 @@ async fn route_request(
     }
     let upload = read_request(request.into_body(), &service).await;
     let (sink, mut frames) = FrameSink::create_channel();
-    tokio::spawn(
-        async move { service.run_request(upload, context, sink.with_session(session)).await },
-    );
+    tokio::spawn(async move { service.run_request(upload, context, session, sink).await });
     let chunks = stream::poll_fn(move |context| frames.poll_recv(context));
     build_response(
         StatusCode::OK,

@@ -162,10 +162,9 @@ async fn serve_stream(
         buffer.may_be_replayed = !stream.get_connection().is_established();
     }
     let (sink, frames) = FrameSink::create_channel();
-    let sink = sink.with_session(session);
     // One task, handler first: frames that are ready together share packets. The stream is dropped
     // only after the handler, so the limit on streams also limits the handlers of a connection.
-    let _ = tokio::join!(biased; service.run_request(upload, context, sink), write_reply(&mut stream, frames));
+    let _ = tokio::join!(biased; service.run_request(upload, context, session, sink), write_reply(&mut stream, frames));
 }
 
 async fn read_request(stream: &mut QuicStream, service: &RequestService) -> Result<RequestBuffer> {

@@ -17,6 +17,7 @@ use super::session::Session;
 use super::{DeviceServerConfig, FirstFlightKeys};
 use crate::first_flight::is_replay_safe;
 use crate::hints::{DatedKey, Hints, hash_endpoint};
+use crate::token::Claims;
 
 /// Frames that a handler may be ahead of the connection's send buffer.
 pub(super) const FRAME_QUEUE_LENGTH: usize = 8;
@@ -43,11 +44,14 @@ pub struct DeviceRequest {
     pub envelope: Envelope,
     /// The envelope, possibly without its token. It needs no dictionary.
     pub encoded: Bytes,
+    /// The result of [`RequestHandler::verify_token`].
+    pub claims: Arc<Claims>,
 }
 
 impl DeviceRequest {
-    pub(super) fn decode(encoded: Bytes) -> Result<Self> {
-        Ok(Self { envelope: decode_envelope(&encoded)?, encoded })
+    /// Decodes the envelope `encoded`, whose token has `claims`.
+    pub fn decode(encoded: Bytes, claims: Arc<Claims>) -> Result<Self> {
+        Ok(Self { envelope: decode_envelope(&encoded)?, encoded, claims })
     }
 }
 
@@ -61,16 +65,14 @@ pub trait RequestHandler: Send + Sync + 'static {
         true
     }
 
-    /// Returns the device address of each shard's leader, where it is known, for the hints of new
-    /// devices.
-    fn list_shard_leaders(&self) -> Vec<Option<String>> {
+    /// Returns for each shard the device addresses of its leader and then of that leader's
+    /// successor, as far as they are known.
+    fn list_shard_leaders(&self) -> Vec<Vec<String>> {
         Vec::new()
     }
 
-    /// Refuses a request by its token, before it is decoded.
-    fn check_token(&self, _token: &str) -> Result<()> {
-        Ok(())
-    }
+    /// Returns the claims of a request's token, or refuses the request before it is decoded.
+    fn verify_token(&self, token: &str) -> Result<Arc<Claims>>;
 
     /// Handles `request`. The last frame that it sends must be
     /// `Frame::Done` or `Frame::Error`.
@@ -97,10 +99,6 @@ impl FrameSink {
     pub fn create_channel() -> (Self, mpsc::Receiver<Bytes>) {
         let (sender, receiver) = mpsc::channel(FRAME_QUEUE_LENGTH);
         (Self { sender, session: None }, receiver)
-    }
-
-    pub(super) fn with_session(self, session: Arc<Session>) -> Self {
-        Self { session: Some(session), ..self }
     }
 
     /// Encodes and sends `frame`. Fails with `Unavailable` if the call is cancelled.
@@ -160,12 +158,10 @@ impl RequestService {
     /// Returns the hints for a device that has never connected.
     pub fn build_hints(&self) -> Hints {
         let leaders = self.handler.list_shard_leaders();
+        let hash_endpoints = |list: &Vec<String>| list.iter().map(|it| hash_endpoint(it)).collect();
         Hints {
             key: self.keys.get_advertised_key().map(|key| DatedKey::new(key, SystemTime::now())),
-            shard_leaders: leaders
-                .iter()
-                .map(|it| it.as_deref().map_or(0, hash_endpoint))
-                .collect(),
+            shard_leaders: leaders.iter().map(hash_endpoints).collect(),
             ..Hints::default()
         }
     }
@@ -196,15 +192,14 @@ impl RequestService {
         &self,
         upload: Result<RequestBuffer>,
         context: RequestContext,
+        session: Arc<Session>,
         sink: FrameSink,
     ) {
+        let sink = FrameSink { session: Some(session.clone()), ..sink };
         let result = async {
             let RequestBuffer { bytes, flags, may_be_replayed, permit: _permit } = upload?;
-            let request = match &sink.session {
-                Some(session) => session
-                    .decode_request(flags, bytes.into(), |token| self.handler.check_token(token))?,
-                None => DeviceRequest::decode(bytes.into())?,
-            };
+            let verify_token = |token: &str| self.handler.verify_token(token);
+            let request = session.decode_request(flags, bytes.into(), verify_token)?;
             if may_be_replayed && !is_replay_safe(&request.envelope.request) {
                 bail!(InvalidArgument, "this request must not be sent in a first flight");
             }

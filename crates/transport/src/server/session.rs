@@ -1,7 +1,7 @@
 //! What a server remembers about one device connection.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lazypage_core::wire::{Frame, FrameDecoder, RequestDictionary, read_envelope_token};
@@ -9,7 +9,7 @@ use lazypage_core::{Result, error};
 
 use super::DeviceRequest;
 use crate::quic::{FLAG_KEEP, FLAG_SHORTENED};
-use crate::token::MAX_TOKEN_BYTES;
+use crate::token::{Claims, MAX_TOKEN_BYTES};
 
 #[derive(Debug, Default)]
 pub(super) struct Session {
@@ -39,33 +39,33 @@ impl Session {
     }
 
     /// Decodes `encoded`, and keeps or restores its token and dictionary as `flags` ask. Decoding
-    /// can take much memory, so `check_token` must pass first.
+    /// can take much memory, so `verify_token` must pass first.
     pub fn decode_request(
         &self,
         flags: u8,
         encoded: Bytes,
-        check_token: impl Fn(&str) -> Result<()>,
+        verify_token: impl Fn(&str) -> Result<Arc<Claims>>,
     ) -> Result<DeviceRequest> {
         if flags & FLAG_SHORTENED != 0 {
             let (token, dictionary) = (self.kept.get())
                 .ok_or_else(|| error!(Unavailable, "this connection has no kept request"))?;
-            check_token(token)?;
-            let mut request = DeviceRequest::decode(dictionary.expand_request(&encoded)?)?;
+            let claims = verify_token(token)?;
+            let mut request = DeviceRequest::decode(dictionary.expand_request(&encoded)?, claims)?;
             request.envelope.token.clone_from(token);
             return Ok(request);
         }
         let token = read_envelope_token(&encoded)?;
-        check_token(token)?;
+        let claims = verify_token(token)?;
         if flags & FLAG_KEEP != 0 && token.len() <= MAX_TOKEN_BYTES {
             let _ = self.kept.set((token.to_owned(), RequestDictionary::new(&encoded)?));
         }
-        DeviceRequest::decode(encoded)
+        DeviceRequest::decode(encoded, claims)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use lazypage_core::ErrorKind;
+    use lazypage_core::{Access, ErrorKind};
 
     use super::*;
 
@@ -79,11 +79,16 @@ mod tests {
         envelope: &'static [u8],
         is_token_valid: bool,
     ) -> ErrorKind {
-        let check_token = |token: &str| {
+        let verify_token = |token: &str| {
             assert_eq!(token, "t");
-            if is_token_valid { Ok(()) } else { Err(error!(PermissionDenied, "invalid token")) }
+            let claims = Claims::new("device", Vec::new(), Access::Read, 0);
+            if is_token_valid {
+                Ok(claims.into())
+            } else {
+                Err(error!(PermissionDenied, "invalid token"))
+            }
         };
-        session.decode_request(flags, envelope.into(), check_token).err().unwrap().kind
+        session.decode_request(flags, envelope.into(), verify_token).err().unwrap().kind
     }
 
     fn assert_token_is_checked_first(session: &Session, flags: u8) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_core::wire::{Envelope, Operation, Request};
-use lazypage_core::{ErrorKind, Result};
+use lazypage_core::{ErrorKind, Result, error};
 use lazypage_sim::link::{Link, LinkProfile};
 use lazypage_transport::keys::PeerIdentity;
 use lazypage_transport::peer::{PeerClient, PeerServer};
@@ -228,9 +228,11 @@ async fn flight_survives_an_unknown_key_and_a_retry_packet_on_one_connection() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn new_device_goes_to_the_leader_that_its_hints_name() {
+async fn new_device_goes_to_the_leader_that_its_hints_name_and_then_to_its_successor() {
     let cluster = TestCluster::start(3).await;
-    let leaders: Vec<_> = (0..6).map(|id| Some(cluster.endpoints[id % 3].clone())).collect();
+    let list_leaders =
+        |id: usize| [id, id + 2].map(|index| cluster.endpoints[index % 3].clone()).to_vec();
+    let leaders: Vec<_> = (0..6).map(list_leaders).collect();
     cluster.handlers.iter().for_each(|handler| handler.shard_leaders.lock().clone_from(&leaders));
     let hints = cluster.fetch_hints().await + "\r\n";
     let config = ClientConfig { hints, ..cluster.build_config(Protocol::Quic) };
@@ -238,10 +240,16 @@ async fn new_device_goes_to_the_leader_that_its_hints_name() {
         connect_hedge_delay: LONG_TIMEOUT,
         ..Default::default()
     };
+    let leader_index = find_shard_id("volume", 6) as usize % 3;
     let mut expected_counts = [0; 3];
-    for _ in 0..10 {
+    expected_counts[leader_index] = 20;
+    expected_counts[(leader_index + 2) % 3] = 10;
+    for index in 0..20 {
+        if index == 10 {
+            *cluster.handlers[leader_index].behavior.lock() =
+                Behavior::Fail(error!(Unavailable, "no quorum"));
+        }
         run_write(&NativeTransport::with_options(&config, options.clone()).unwrap(), 1, 1).await;
-        expected_counts[find_shard_id("volume", 6) as usize % 3] += 1;
     }
     assert_eq!(count_requests(&cluster), expected_counts);
     let error =

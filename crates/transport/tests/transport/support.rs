@@ -13,7 +13,7 @@ use lazypage_core::wire::{
     Chunk, Envelope, Exchange, FetchedPage, Frame, Operation, PageCommit, Request, VolumeRef,
     Write, WriteBody,
 };
-use lazypage_core::{CompressedPage, Error, PageContent, Result};
+use lazypage_core::{Access, CompressedPage, Error, PageContent, Result};
 use lazypage_sim::link::Link;
 use lazypage_transport::keys::{generate_keys, read_device_roots};
 use lazypage_transport::quinn::AsyncUdpSocket;
@@ -21,6 +21,7 @@ use lazypage_transport::server::{
     DeviceRequest, DeviceServer, DeviceServerConfig, FirstFlightKeys, FrameSink, RequestContext,
     RequestHandler,
 };
+use lazypage_transport::token::Claims;
 use lazypage_transport::{
     ClientConfig, NativeTransport, Protocol, SocketFactory, TransportOptions,
 };
@@ -59,7 +60,7 @@ pub enum Behavior {
 #[derive(Default)]
 pub struct ScriptedHandler {
     pub behavior: Mutex<Behavior>,
-    pub shard_leaders: Mutex<Vec<Option<String>>>,
+    pub shard_leaders: Mutex<Vec<Vec<String>>>,
     pub refuses_connections: AtomicBool,
     pub connection_count: AtomicUsize,
     pub started_count: AtomicUsize,
@@ -76,7 +77,11 @@ impl RequestHandler for ScriptedHandler {
         !self.refuses_connections.load(SeqCst)
     }
 
-    fn list_shard_leaders(&self) -> Vec<Option<String>> {
+    fn verify_token(&self, _token: &str) -> Result<Arc<Claims>> {
+        Ok(Claims::new("device", Vec::new(), Access::Read, 0).into())
+    }
+
+    fn list_shard_leaders(&self) -> Vec<Vec<String>> {
         self.shard_leaders.lock().clone()
     }
 
