@@ -36,15 +36,19 @@ pub struct AuthorizedRequest {
     pub memory: Arc<Reservation>,
 }
 
-/// Checks the token and the limits of a request.
+/// Returns the claims of a valid token whose device is not revoked.
+pub fn authenticate_token(node: &Node, token: &str) -> Result<Arc<Claims>> {
+    let claims = node.token_verifier.verify_token(token, node.clock.read_time())?;
+    check_claims(node, &claims).map(|()| claims)
+}
+
+/// Checks the permissions and the limits of a request.
 pub fn authorize_request(
     node: &Node,
-    DeviceRequest { envelope, encoded }: DeviceRequest,
+    DeviceRequest { envelope, encoded, claims }: DeviceRequest,
     is_first_request: bool,
 ) -> Result<AuthorizedRequest> {
     let Envelope { token, request } = envelope;
-    let claims = node.token_verifier.verify_token(&token, node.clock.read_time())?;
-    check_claims(node, &claims)?;
     match &request {
         Request::Volume { volume, operation } => {
             check_name(&volume.name)?;

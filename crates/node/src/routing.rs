@@ -11,13 +11,14 @@ use bytes::Bytes;
 use futures::StreamExt;
 use lazypage_core::{
     Result, bail, error,
-    page::compute_checksum,
     wire::{Envelope, Frame, Operation, Request, decode_envelope},
 };
 use lazypage_shard::Shard;
 use lazypage_transport::{
+    find_shard_id,
     peer::Responder,
     server::{DeviceRequest, FrameSink, RequestContext, RequestHandler},
+    token::Claims,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -26,7 +27,7 @@ use crate::{
     NodeAddress,
     node::Node,
     operations::cluster::run_cluster_operation,
-    request::{AuthorizedRequest, authorize_request, check_claims},
+    request::{AuthorizedRequest, authenticate_token, authorize_request},
     serving::{count_error, keep_alive, send_last_frame, serve_request},
 };
 
@@ -48,20 +49,23 @@ struct ForwardHeader {
     token: String,
 }
 
-/// Returns the shard that owns the volume name. This mapping is part of the stored format.
-pub fn find_shard_id(volume_name: &str, shard_count: u32) -> u32 {
-    (compute_checksum(volume_name.as_bytes()) % u64::from(shard_count)) as u32
-}
-
 #[async_trait]
 impl RequestHandler for Node {
     fn admit_connection(&self, _receive_delay: Duration) -> bool {
         self.admission.admit_connection()
     }
 
-    fn check_token(&self, token: &str) -> Result<()> {
-        let result = self.token_verifier.verify_token(token, self.clock.read_time());
-        result.and_then(|claims| check_claims(self, &claims)).inspect_err(count_error)
+    fn list_shard_leaders(&self) -> Vec<Vec<String>> {
+        let list_leaders = |shard_id| {
+            self.topology.refresh_leader_hint(shard_id);
+            let leader = self.topology.list_leader_candidates(shard_id).into_iter().take(1);
+            leader.map(|node| node.device_address).collect()
+        };
+        (0..self.topology.get_shard_count()).map(list_leaders).collect()
+    }
+
+    fn verify_token(&self, token: &str) -> Result<Arc<Claims>> {
+        authenticate_token(self, token).inspect_err(count_error)
     }
 
     async fn handle_request(
@@ -195,7 +199,8 @@ pub async fn serve_forwarded_request(node: &Node, message: Bytes, sink: FrameSin
     let ForwardHeader { shard_id, is_first_request, token } = header;
     let encoded = message.slice_ref(encoded);
     let request = decode_envelope(&encoded).and_then(|envelope| {
-        let request = DeviceRequest { envelope: Envelope { token, ..envelope }, encoded };
+        let claims = authenticate_token(node, &token)?;
+        let request = DeviceRequest { envelope: Envelope { token, ..envelope }, encoded, claims };
         authorize_request(node, request, is_first_request)
     });
     match request {

@@ -125,7 +125,7 @@ pub async fn run_node(
         .spawn(async move { PeerServer::bind(address, &identity).await })
         .await?
         .with_context(|| format!("cannot listen on peer_listen {}", config.peer_listen))?;
-    let host = consensus.host.clone();
+    let (host, peers) = (consensus.host.clone(), consensus.peers.clone());
     let hooks = TestHooks::from_environment();
     let node = Arc::new(start_node(&config, consensus, hooks.as_ref())?);
     let clock_offsets = hooks.as_ref().map(|hooks| follow_clock_offset(hooks, &node));
@@ -136,6 +136,12 @@ pub async fn run_node(
         max_request_bytes: config.tuning.request_memory_bytes / ENCODED_REQUEST_DIVISOR,
         ..DeviceServerConfig::new(config.device_listen, &config.key_dir)
     };
+    let list_peer_addresses = || {
+        let directory = &node.topology.directory;
+        let other_ids = directory.list_nodes().into_iter().filter(|id| *id != config.id);
+        other_ids.filter_map(|id| Some(directory.get_address(id)?.peer_address)).collect()
+    };
+    let keys = device_config.first_flight_keys.clone();
     let device_server = DeviceServer::bind(device_config, node.clone())
         .await
         .with_context(|| format!("cannot listen on device_listen {}", config.device_listen))?;
@@ -149,6 +155,7 @@ pub async fn run_node(
         () = shutdown => {}
         error = host.wait_for_failure() => return Err(error.into()),
         () = node.run_maintenance() => {}
+        () = keys.run_exchange(&peer_server, &peers, list_peer_addresses) => {}
         () = run_storage_monitor(&node) => {}
         Some(()) = OptionFuture::from(monitoring) => {}
         Some(()) = OptionFuture::from(clock_offsets) => {}

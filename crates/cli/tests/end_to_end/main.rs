@@ -10,6 +10,7 @@ mod conformance;
 mod copied_nodes;
 mod deletion;
 mod documentation;
+mod first_flight;
 mod import_export;
 mod monitoring;
 mod object_storage;

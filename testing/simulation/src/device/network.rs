@@ -53,8 +53,16 @@ pub fn deliver_request(world: &World, node_id: NodeId, encoded: Bytes) -> Receiv
         let (remote_address, is_first_request) = (([127, 0, 0, 1], 0).into(), random_bool(0.2));
         let context = RequestContext { remote_address, is_first_request, rtt: None };
         tokio::spawn(async move {
-            let request = DeviceRequest { envelope, encoded };
-            node.run_until_crash(node.server.handle_request(request, context, sink)).await
+            let serve_request = async {
+                match node.server.verify_token(&envelope.token) {
+                    Ok(claims) => {
+                        let request = DeviceRequest { envelope, encoded, claims };
+                        node.server.handle_request(request, context, sink).await
+                    }
+                    Err(error) => drop(sink.send_frame(&Frame::Error(error)).await),
+                }
+            };
+            node.run_until_crash(serve_request).await
         });
     }
     frames
