@@ -29,12 +29,18 @@ fn record_first_flight(config: &ClientConfig) -> Vec<u8> {
         digest: Digest::default(),
         after: None,
         requires: Vec::new(),
-        body: WriteBody::Pages(PageCommit { base_lsn: 1, page_count: Some(2), ..Default::default() }),
+        body: WriteBody::Pages(PageCommit {
+            base_lsn: 1,
+            page_count: Some(2),
+            ..Default::default()
+        }),
     };
     let sync = Some(SyncRequest { lease_id: 7, ..SyncRequest::default() });
-    let operation = Operation::Exchange(Exchange { writes: vec![write], sync, ..Default::default() });
+    let operation =
+        Operation::Exchange(Exchange { writes: vec![write], sync, ..Default::default() });
     let request = Request::Volume { volume: VolumeRef { name: "v".into(), id: None }, operation };
-    let (transport, envelope) = (transport.unwrap(), Envelope { token: config.token.clone(), request });
+    let (transport, envelope) =
+        (transport.unwrap(), Envelope { token: config.token.clone(), request });
     let _frames = transport.start_call(envelope, CallOptions::new(Duration::from_secs(60)));
     let mut buffer = [0; 2048];
     let length = socket.recv(&mut buffer).unwrap();
