@@ -30,6 +30,7 @@ const MAX_PAGES_PER_COMMIT: u64 = 4096;
 const MAX_LOG_LENGTH: u64 = 4096;
 
 /// Reads the commits of one volume.
+#[derive(Clone)]
 pub struct VolumeReader {
     transport: Arc<dyn Transport>,
     token: String,

@@ -1,6 +1,7 @@
 //! The hardware of a simulated device: its clock, and the power that its disk and network share.
 
 mod disk;
+pub mod leases;
 pub mod network;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lazypage_client::Platform;
+use lazypage_core::Access;
 use lazypage_sql_checker::{Files, Hardware, Machine};
 use parking_lot::Mutex;
 use rand::{random, random_bool, random_range};
@@ -15,7 +17,8 @@ use tokio::sync::Notify;
 
 use self::{disk::Disk, network::DeviceTransport};
 use crate::clock::{START_UNIX_TIME, get_elapsed_time};
-use crate::scheduler::suspend_thread;
+use crate::keys::issue_token;
+use crate::scheduler::{run_thread, suspend_thread};
 use crate::world::World;
 
 const DAY_MS: i64 = 24 * 60 * 60 * 1000;
@@ -76,21 +79,23 @@ impl Platform for DevicePlatform {
     }
 
     fn wake_waiters(&self) {
-        self.notify.notify_one();
+        self.notify.notify_waiters();
     }
 }
 
 pub struct SimulatedMachine {
     world: Arc<World>,
     token: String,
+    access: Access,
     power: Arc<Power>,
     disk: Disk,
 }
 
 impl SimulatedMachine {
-    pub fn new(world: Arc<World>, token: String) -> Self {
+    pub fn new(world: Arc<World>, name: &str, access: Access) -> Self {
+        let token = issue_token(&world.directory, name, access);
         let power = Arc::<Power>::default();
-        Self { world, token, disk: Disk::new(power.clone(), random(), Files::new()), power }
+        Self { world, token, access, disk: Disk::new(power.clone(), random(), Files::new()), power }
     }
 }
 
@@ -110,6 +115,7 @@ impl Machine for SimulatedMachine {
             platform: Arc::new(DevicePlatform { power, clock_error_ms, skipped_ns, notify }),
             store: Arc::new(self.disk.clone()),
             token: self.token.clone(),
+            access: self.access,
         }
     }
 
@@ -121,6 +127,13 @@ impl Machine for SimulatedMachine {
     fn has_crashed(&self) -> bool {
         self.power.has_failed()
     }
+
+    fn start_thread(&mut self, work: Box<dyn FnOnce() + Send>) {
+        tokio::spawn(run_thread(work));
+    }
+
+    /// A thread runs only while the caller waits, which an offline call never does.
+    fn join_threads(&mut self) {}
 
     fn sleep(&self, duration: Duration) {
         suspend_thread(&Arc::default(), duration);

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -40,8 +39,6 @@ pub async fn run_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'st
 
 /// Blocks a thread of [`run_thread`] until the next notification, or for `timeout`.
 pub fn suspend_thread(notify: &Arc<Notify>, timeout: Duration) {
-    // The thread has already seen the cause of an earlier notification.
-    notify.notified().now_or_never();
     CHANNELS.with(|channels| {
         let (wait_sender, resumptions) = channels.get().expect("a thread of `run_thread`");
         wait_sender.send((notify.clone(), timeout)).expect("the runtime waits");

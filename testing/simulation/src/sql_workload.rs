@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lazypage_core::wire::{Operation, VolumeAdminOperation};
+use lazypage_core::wire::{AdminReply, Frame, Operation, VolumeAdminOperation};
 use lazypage_core::{Access, VolumeId};
 use lazypage_history::{Recorder, VolumeReader, check_history};
 use lazypage_sql_checker::{Application, Observer, Workload, audit_workload};
@@ -13,7 +13,10 @@ use rand::{SeedableRng, random, random_bool, random_range, rngs::StdRng};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::device::{SimulatedMachine, network::DeviceTransport};
+use crate::device::{
+    SimulatedMachine,
+    network::{DeviceTransport, MAX_REPLAY_DELAY},
+};
 use crate::keys::issue_token;
 use crate::scheduler::{run_thread, suspend_thread};
 use crate::world::{World, retry_operation};
@@ -22,6 +25,7 @@ const VOLUME_NAME: &str = "jobs";
 const DEVICE_COUNT: usize = 4;
 /// Below the shortest retention of a snapshot.
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 type Device = Application<SimulatedMachine>;
 
@@ -45,6 +49,18 @@ fn run_steps(mut device: Device, is_stopping: &AtomicBool) -> Device {
     device
 }
 
+async fn check_leases(world: Arc<World>, reader: VolumeReader) {
+    loop {
+        sleep(LEASE_CHECK_INTERVAL).await;
+        let released_ids = world.lease_log.lock().released_ids.clone();
+        let reply = reader.send_call(Operation::Admin(VolumeAdminOperation::ListLeases)).await;
+        if let Ok([Frame::Admin(AdminReply::Leases(holds))]) = reply.as_deref() {
+            world.lease_log.lock().check_holds(holds, &released_ids);
+            world.count_event("checked_lease_lists");
+        }
+    }
+}
+
 impl SqlWorkload {
     /// Creates the volume, and starts the devices and the observer.
     pub async fn start(world: Arc<World>) -> Self {
@@ -64,20 +80,23 @@ impl SqlWorkload {
             .expect("a new volume");
 
         let (is_stopping, mut device_tasks) = (Arc::new(AtomicBool::new(false)), Vec::new());
-        for index in 0..DEVICE_COUNT {
-            // Devices that are clones of each other have the same token.
-            let name = format!("device{}", index % 3);
-            let token = issue_token(&world.directory, &name, Access::Write);
+        let start_device = async |index, name: &str, access| {
             let (machine, workload) =
-                (SimulatedMachine::new(world.clone(), token), workload.clone());
-            let start_device = move || {
-                let mut device = Application::start(workload, index, machine, create_generator());
-                (index == 0).then(|| device.load_database());
-                device
-            };
-            let (device, is_stopping) = (run_thread(start_device).await, is_stopping.clone());
+                (SimulatedMachine::new(world.clone(), name, access), workload.clone());
+            run_thread(move || Application::start(workload, index, machine, create_generator()))
+                .await
+        };
+        let mut loader = start_device(DEVICE_COUNT, "loader", Access::Write).await;
+        run_thread(move || loader.load_database()).await;
+        let access = if random_bool(0.3) { Access::Submit } else { Access::Write };
+        for index in 0..DEVICE_COUNT {
+            // Clones have one token. With `submit` access, another one would hide their results.
+            let name = format!("device{}", if access == Access::Submit { 0 } else { index % 3 });
+            let device = start_device(index, &name, access).await;
+            let is_stopping = is_stopping.clone();
             device_tasks.push(tokio::spawn(run_thread(move || run_steps(device, &is_stopping))));
         }
+        tokio::spawn(check_leases(world.clone(), reader.clone()));
         let observer = Arc::new(tokio::sync::Mutex::new(Observer::new(reader)));
         let shared_observer = observer.clone();
         tokio::spawn(async move {
@@ -108,7 +127,7 @@ impl SqlWorkload {
             let mut device =
                 join_all(self.device_tasks.into_iter().map(drain_outbox)).await.remove(0);
             // A delayed request may still commit a write whose device was restored.
-            sleep(crate::device::network::MAX_DUPLICATE_DELAY).await;
+            sleep(MAX_REPLAY_DELAY).await;
             run_thread(move || device.collect_outcomes()).await;
             let copy_snapshots = async || self.observer.lock().await.copy_new_snapshots().await;
             retry_operation(copy_snapshots).await.expect("the head is readable");

@@ -18,7 +18,7 @@ use rand::{random, random_range};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::START_UNIX_TIME;
-use crate::device::network::NetworkConditions;
+use crate::device::{leases::LeaseLog, network::NetworkConditions};
 use crate::node::Node;
 
 /// The counter that identifies a run's history.
@@ -30,6 +30,7 @@ pub struct World {
     /// Holds the token key and the history.
     pub directory: PathBuf,
     pub device_conditions: Mutex<NetworkConditions>,
+    pub lease_log: Mutex<LeaseLog>,
     pub network: MemoryNetwork,
     pub disks: BTreeMap<NodeId, MemoryDisk>,
     pub storage: FaultyStore,
@@ -91,6 +92,7 @@ impl World {
         Self {
             directory,
             device_conditions: Mutex::default(),
+            lease_log: Mutex::default(),
             network: MemoryNetwork::new(random()),
             disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
             storage: FaultyStore::new(random()),

@@ -9,6 +9,7 @@ use lazypage_client::{
     Client, DeviceStore, Error, ErrorKind, Lsn, MemoryStore, ReadOptions, ReadToken, Replica,
     ReplicaOptions, Result, SyncReport, parse_script,
 };
+use lazypage_core::Access;
 use lazypage_history::{ReplicaRecorder, read_clock};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
@@ -41,6 +42,7 @@ struct Process {
     replica: Replica,
     link: Arc<Link>,
     store: Arc<dyn DeviceStore>,
+    access: Access,
 }
 
 /// One device's application.
@@ -101,13 +103,29 @@ impl<M: Machine> Application<M> {
         &self.get_process().replica
     }
 
+    /// Online, another thread may sync during the following calls.
+    fn set_offline(&mut self, is_offline: bool) {
+        self.get_replica().set_offline(is_offline);
+        if is_offline {
+            self.machine.join_threads();
+        } else if self.random.random_ratio(1, 3) {
+            self.count_event("concurrent_syncs");
+            let replica = self.get_replica().clone();
+            self.machine.start_thread(Box::new(move || drop(replica.sync_before_write(&[]))));
+        }
+    }
+
     fn count_event(&self, name: &'static str) {
         self.workload.log.lock().count_event(name, true);
     }
 
     fn restart_device(&mut self, replacement: Option<&Files>) {
+        if self.process.is_some() {
+            self.set_offline(true);
+        }
         self.process = None;
-        let Hardware { transport, platform, store, token } = self.machine.start_device(replacement);
+        let Hardware { transport, platform, store, token, access } =
+            self.machine.start_device(replacement);
         let inner = self.workload.recorder.wrap_transport(transport);
         let link = Arc::new(Link { inner, max_frame_count: None.into() });
         let mut client = Client::with_platform(link.clone(), &token, platform);
@@ -124,7 +142,7 @@ impl<M: Machine> Application<M> {
         let replica = client.open_replica_in(&self.workload.volume_name, store.clone(), options);
         let replica = replica.unwrap_or_else(|error| panic!("P7: the replica is lost: {error}"));
         self.recorder.record_snapshot(start_time, replica.get_status().snapshot);
-        self.process = Some(Process { client, replica, link, store });
+        self.process = Some(Process { client, replica, link, store, access });
     }
 
     /// Panics unless a fault explains `error`.
@@ -246,7 +264,7 @@ impl<M: Machine> Application<M> {
         *self.get_process().link.max_frame_count.lock() = Some(frame_count);
         let result = self.sync_once();
         *self.get_process().link.max_frame_count.lock() = None;
-        self.get_replica().set_offline(true);
+        self.set_offline(true);
         self.workload.log.lock().count_event("lost_replies", result.is_err());
         result.map(drop)
     }
@@ -255,7 +273,7 @@ impl<M: Machine> Application<M> {
         let sql = generate_query(&mut self.random, &self.view);
         let options = ReadOptions { confirmed_only: self.random.random_ratio(1, 4) };
         let is_offline = self.random.random_ratio(1, 4);
-        self.get_replica().set_offline(is_offline);
+        self.set_offline(is_offline);
         let result = self.get_replica().query_script(&parse_script(&sql, &[]), options)?;
         let (query, view) = (Query { sql, rows: result.rows.rows }, result.view);
         let lsn = view.snapshot.id.lsn;
@@ -319,7 +337,7 @@ impl<M: Machine> Application<M> {
 
     /// Continues on a copy of the open files, as after a kill and a move to another device.
     fn continue_on_copy(&mut self) {
-        self.get_replica().set_offline(true);
+        self.set_offline(true);
         let files = copy_files(&*self.get_process().store);
         if !self.machine.has_crashed() {
             self.lacks_lease = true;
@@ -328,7 +346,7 @@ impl<M: Machine> Application<M> {
     }
 
     fn create_backup(&mut self) {
-        self.get_replica().set_offline(true);
+        self.set_offline(true);
         let outbox = self.list_outbox_writes().into_iter().map(|(index, _)| index).collect();
         let (files, own_writes) = (copy_files(&*self.get_process().store), self.own_writes.clone());
         if !self.machine.has_crashed() {
@@ -346,7 +364,7 @@ impl<M: Machine> Application<M> {
         if self.machine.has_crashed() {
             self.restart_device(None);
         }
-        self.get_replica().set_offline(true);
+        self.set_offline(true);
         let lost_writes = self.list_outbox_writes();
         tracing::debug!(device = self.index, ?lost_writes, ?backup.outbox, "restoring a backup");
         {

@@ -136,6 +136,8 @@ impl Audit<'_> {
         self.count_event("audited_commits", true);
         self.count_event("commits_with_read_tokens", based_on.is_some());
         self.count_event("retried_commits", write.is_checked() && write.fate.repetition_count > 0);
+        let has_large_value = write.statements.iter().any(|it| !it.list_parameters().is_empty());
+        self.count_event("commits_with_large_values", has_large_value);
         self.count_event("forced_commits", write.fate.was_forced);
         self.count_event("resolved_commits", is_resolved);
         self.count_event("commits_of_copied_writes", write.fate.is_shared);
@@ -181,7 +183,8 @@ fn run_serially(database: &PlainDatabase, write: &Write, changes: &Changes) {
     database.connection.execute_batch("BEGIN").unwrap();
     for (index, statement) in write.statements.iter().enumerate() {
         let rowids_before = database.rowids.lock().clone();
-        let result = database.query_rows(&statement.render_for_plain_sqlite());
+        let result = database
+            .run_statement(&statement.render_for_plain_sqlite(), &statement.list_parameters());
         if result.is_err() {
             *database.rowids.lock() = rowids_before;
         }

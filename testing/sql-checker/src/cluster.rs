@@ -3,7 +3,7 @@
 use std::{
     path::PathBuf,
     sync::Arc,
-    thread::{scope, sleep},
+    thread::{JoinHandle, scope, sleep},
     time::{Duration, Instant},
 };
 
@@ -11,6 +11,7 @@ use futures::executor::block_on;
 use lazypage_client::{
     Client, ClientConfig, DeviceStore, FileStore, MemoryStore, SystemPlatform, Transport,
 };
+use lazypage_core::Access;
 use lazypage_history::{Recorder, VolumeReader};
 use lazypage_transport::NativeTransport;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -48,6 +49,7 @@ struct RealMachine<'a> {
     run: &'a ClusterRun,
     directory: Option<TempDir>,
     memory_store: MemoryStore,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Machine for RealMachine<'_> {
@@ -67,7 +69,13 @@ impl Machine for RealMachine<'_> {
             Arc::new(self.memory_store.clone())
         };
         let (transport, token) = (self.run.connect_transport(), self.run.config.token.clone());
-        Hardware { transport, platform: Arc::new(SystemPlatform::default()), store, token }
+        Hardware {
+            transport,
+            platform: Arc::new(SystemPlatform::default()),
+            store,
+            token,
+            access: Access::Admin,
+        }
     }
 
     /// A thread cannot crash by itself. The application also continues on copies of its open files.
@@ -75,6 +83,14 @@ impl Machine for RealMachine<'_> {
 
     fn has_crashed(&self) -> bool {
         false
+    }
+
+    fn start_thread(&mut self, work: Box<dyn FnOnce() + Send>) {
+        self.threads.push(std::thread::spawn(work));
+    }
+
+    fn join_threads(&mut self) {
+        self.threads.drain(..).for_each(|thread| thread.join().expect("a sync does not panic"));
     }
 
     fn sleep(&self, duration: Duration) {
@@ -102,7 +118,12 @@ fn check_volume(run: &ClusterRun, volume_name: &str, seed: u64) -> Coverage {
     let admin = Client::new(transport.clone(), token).get_admin();
     admin.create_volume(volume_name, workload.get_page_size()).expect("a new volume");
     let start_device = |index| {
-        let machine = RealMachine { run, directory: None, memory_store: MemoryStore::default() };
+        let machine = RealMachine {
+            run,
+            directory: None,
+            memory_store: MemoryStore::default(),
+            threads: Vec::new(),
+        };
         Application::start(workload.clone(), index, machine, StdRng::seed_from_u64(random.random()))
     };
     let mut devices: Vec<_> = (0..DEVICE_COUNT).map(start_device).collect();

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use lazypage_client::{DeviceStore, FILE_NAMES, Platform, Transport};
+use lazypage_core::Access;
 
 /// The content of a replica's files, by name.
 pub type Files = BTreeMap<String, Vec<u8>>;
@@ -13,6 +14,8 @@ pub struct Hardware {
     pub platform: Arc<dyn Platform>,
     pub store: Arc<dyn DeviceStore>,
     pub token: String,
+    /// That of `token`.
+    pub access: Access,
 }
 
 /// A device that can crash.
@@ -27,6 +30,12 @@ pub trait Machine: Send {
     /// After a crash, the calls in progress still return, but affect neither the servers nor the
     /// files of the next start.
     fn has_crashed(&self) -> bool;
+
+    /// Runs `work` beside the application's thread.
+    fn start_thread(&mut self, work: Box<dyn FnOnce() + Send>);
+
+    /// Waits for those threads. The replica is offline, so their calls end at once.
+    fn join_threads(&mut self);
 
     fn sleep(&self, duration: Duration);
 }

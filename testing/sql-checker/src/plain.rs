@@ -65,6 +65,19 @@ impl PlainDatabase {
 
     /// Returns the column names and the rows.
     pub fn query_rows(&self, sql: &str) -> rusqlite::Result<(Vec<String>, Vec<Row>)> {
+        self.run_statement(sql, &[])
+    }
+
+    /// Like [`Self::query_rows`], with texts as `parameters`.
+    pub fn run_statement(
+        &self,
+        sql: &str,
+        parameters: &[Value],
+    ) -> rusqlite::Result<(Vec<String>, Vec<Row>)> {
+        let texts = parameters.iter().map(|value| match value {
+            Value::Text(text) => text,
+            _ => unreachable!("the generator makes only texts"),
+        });
         let convert_value = |value| match value {
             PlainValue::Null => Value::Null,
             PlainValue::Integer(integer) => integer.into(),
@@ -77,7 +90,9 @@ impl PlainDatabase {
         let convert_row = |row: &rusqlite::Row<'_>| {
             (0..columns.len()).map(|index| row.get(index).map(convert_value)).collect()
         };
-        let rows = statement.query_map([], convert_row)?.collect::<rusqlite::Result<_>>()?;
+        let rows = statement
+            .query_map(rusqlite::params_from_iter(texts), convert_row)?
+            .collect::<rusqlite::Result<_>>()?;
         Ok((columns, rows))
     }
 

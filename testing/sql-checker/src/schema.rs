@@ -1,5 +1,6 @@
 //! Generates a schema, and SQL text that both a device and plain SQLite can run.
 
+use lazypage_client::Value;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 /// SQL in which `<<TABLE:TAG>>` stands for a rowid that the database assigns. `TAG` is the
@@ -7,7 +8,21 @@ use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 #[derive(Clone, Debug)]
 pub struct Template(pub String);
 
+const LARGE_PARAMETER_PREFIX: &str = "? /* length ";
+
+/// Returns a parameter whose value is a text of `byte_count` bytes.
+pub fn format_large_parameter(byte_count: i64) -> String {
+    format!("{LARGE_PARAMETER_PREFIX}{byte_count} */")
+}
+
 impl Template {
+    /// Returns the value of the statement's [`format_large_parameter`], if it has one.
+    pub fn list_parameters(&self) -> Vec<Value> {
+        let Some((_, rest)) = self.0.split_once(LARGE_PARAMETER_PREFIX) else { return Vec::new() };
+        let byte_count = rest.split(' ').next().unwrap().parse().unwrap();
+        vec![self.0.chars().cycle().take(byte_count).collect::<String>().into()]
+    }
+
     pub fn render_for_device(&self) -> String {
         self.replace_rowids(|_, _| "NULL".into())
     }

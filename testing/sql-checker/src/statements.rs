@@ -4,7 +4,7 @@ use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
     content::{Content, RENAMED_PART_TABLE},
-    schema::{SMALL_VALUE_LIMIT, Template},
+    schema::{SMALL_VALUE_LIMIT, Template, format_large_parameter},
 };
 
 /// Starts the tag of a row whose statement inserts no other row into its table.
@@ -12,10 +12,15 @@ pub const SINGLE_ROW_TAG_PREFIX: char = 's';
 
 /// Returns the statements of write number `write_index`. A write deletes only before it inserts,
 /// so that every rowid that it was assigned is in the committed rows.
-pub fn generate_write(random: &mut StdRng, view: &Content, write_index: usize) -> Vec<Template> {
+pub fn generate_write(
+    random: &mut StdRng,
+    view: &Content,
+    write_index: usize,
+    may_change_schema: bool,
+) -> Vec<Template> {
     let mut generator = Generator { random, view, write_index, statement_index: 0 };
     let mut statements = Vec::new();
-    if generator.random.random_ratio(1, 40) {
+    if may_change_schema && generator.random.random_ratio(1, 40) {
         statements.push(generator.generate_schema_change());
     } else {
         if generator.random.random_ratio(1, 6) {
@@ -156,6 +161,7 @@ impl Generator<'_> {
                 insert_job(&customer.to_string()),
                 insert_note("last_insert_rowid()", "'for job ' || last_insert_rowid()"),
             ],
+            8 if value < 5 => insert_note(&job.to_string(), &format_large_parameter(value * 17_000)),
             8 | 9 => insert_note(&job.to_string(), &format!("printf('%.{}c', 'y')", value.pow(3) / 2)),
             10 => insert_note("(SELECT max(id) FROM job)", &format!("(SELECT price FROM customer WHERE id = {customer})")),
             11 => format!(

@@ -1,5 +1,6 @@
 //! The network between a device and the nodes. It delays, loses and duplicates requests, and cuts
-//! replies. Like the real transport, it fails over until the first frame.
+//! replies. Like the real transport, it fails over until the first frame. It also replays first
+//! flights to every node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,9 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 use lazypage_consensus::NodeId;
 use lazypage_core::transport::{CallOptions, FrameStream, TrafficCounters, Transport};
-use lazypage_core::wire::{Envelope, Frame, FrameDecoder, decode_envelope, encode_envelope};
+use lazypage_core::wire::{
+    Envelope, Exchange, Frame, FrameDecoder, Operation, Request, decode_envelope, encode_envelope,
+};
 use lazypage_core::{ErrorKind, Result, bail, error};
 use lazypage_transport::server::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
 use parking_lot::Mutex;
@@ -25,7 +28,9 @@ use crate::world::World;
 const HEDGE_DELAY: Duration = Duration::from_millis(1500);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Longer than an outage, so that a duplicate may reach another leader, after its retries.
-pub const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(15);
+const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(15);
+/// A node accepts a first flight for this long.
+pub const MAX_REPLAY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkConditions {
@@ -45,11 +50,27 @@ pub struct DeviceTransport {
     last_node_id: Arc<Mutex<NodeId>>,
 }
 
+fn find_exchange(envelope: &mut Envelope) -> Option<&mut Exchange> {
+    match &mut envelope.request {
+        Request::Volume { operation: Operation::Exchange(exchange), .. } => Some(exchange),
+        _ => None,
+    }
+}
+
+/// Returns an exchange as the real transport sends it in a first flight, if it may.
+fn build_first_flight(mut envelope: Envelope) -> Option<Envelope> {
+    let exchange =
+        find_exchange(&mut envelope).filter(|it| it.ticket.is_none() && it.reserve.is_none())?;
+    exchange.sync.iter_mut().for_each(|sync| sync.is_replayable = true);
+    Some(envelope)
+}
+
 /// Passes a request to a node, if that runs. Dropping the receiver cancels the call.
-pub fn deliver_request(world: &World, node_id: NodeId, encoded: Bytes) -> Receiver<Bytes> {
+fn deliver_request(world: &World, node_id: NodeId, encoded: Bytes) -> Receiver<Bytes> {
     let (sink, frames) = FrameSink::create_channel();
     if let Some(node) = world.get_node(node_id) {
-        let envelope = decode_envelope(&encoded).expect("a valid request");
+        let mut envelope = decode_envelope(&encoded).expect("a valid request");
+        find_exchange(&mut envelope).inspect(|it| world.lease_log.lock().record_request(it));
         let (remote_address, is_first_request) = (([127, 0, 0, 1], 0).into(), random_bool(0.2));
         let context = RequestContext { remote_address, is_first_request, rtt: None };
         tokio::spawn(async move {
@@ -91,28 +112,31 @@ impl DeviceTransport {
         !is_lost
     }
 
-    fn send_duplicate(&self, encoded: Bytes) {
+    fn send_duplicate(&self, encoded: Bytes, node_id: NodeId, max_delay: Duration) {
         let world = self.world.clone();
-        world.count_event("duplicated_requests");
         tokio::spawn(async move {
-            let max_delay = if random_bool(0.5) { RETRY_DELAY } else { MAX_DUPLICATE_DELAY };
+            let max_delay = if random_bool(0.5) { RETRY_DELAY } else { max_delay };
             sleep(random_range(Duration::ZERO..max_delay)).await;
-            discard_reply(deliver_request(&world, world.choose_node_id(), encoded)).await;
+            discard_reply(deliver_request(&world, node_id, encoded)).await;
         });
     }
 
     /// Relays one node's reply. Returns whether it is complete, or else has yielded nothing.
     async fn run_attempt(
         &self,
-        encoded: Bytes,
+        mut envelope: Envelope,
         options: &CallOptions,
         output: &UnboundedSender<Result<Frame>>,
     ) -> Result<bool> {
+        let encoded = encode_envelope(&envelope)?;
+        let exchange = find_exchange(&mut envelope);
+        let mut released_ids = exchange.map(|it| it.released_leases.clone()).unwrap_or_default();
         if !self.carry_message().await {
             return Ok(false);
         }
         if random_bool(self.get_conditions().duplication_probability) {
-            self.send_duplicate(encoded.clone());
+            self.world.count_event("duplicated_requests");
+            self.send_duplicate(encoded.clone(), self.world.choose_node_id(), MAX_DUPLICATE_DELAY);
         }
         let mut reply = deliver_request(&self.world, *self.last_node_id.lock(), encoded);
         let (mut decoder, mut has_yielded) = (FrameDecoder::default(), false);
@@ -128,6 +152,11 @@ impl DeviceTransport {
                 }
                 continue;
             };
+            if let Frame::Error(error) | Frame::Undecided { error, .. } = &frame
+                && !error.kind.is_transient()
+            {
+                tracing::debug!(?frame, request = ?envelope.request, "a node returned an error");
+            }
             match frame {
                 Frame::Done => return Ok(true),
                 Frame::Error(error) if error.kind == ErrorKind::Unavailable && !has_yielded => {
@@ -138,6 +167,9 @@ impl DeviceTransport {
                 Frame::Route { .. } | Frame::KeepAlive => {}
                 frame => {
                     has_yielded = true;
+                    if matches!(frame, Frame::Snapshot(_)) {
+                        self.world.lease_log.lock().released_ids.extend(released_ids.drain(..));
+                    }
                     if !self.take_step() || output.unbounded_send(Ok(frame)).is_err() {
                         break;
                     }
@@ -159,12 +191,23 @@ impl DeviceTransport {
 
     async fn run_call(
         &self,
-        encoded: Bytes,
+        envelope: Envelope,
         options: CallOptions,
         output: &UnboundedSender<Result<Frame>>,
     ) -> Result<()> {
         let deadline = Instant::now() + options.timeout;
-        while !self.run_attempt(encoded.clone(), &options, output).await? {
+        let is_first_call = self.power.is_some() && random_bool(0.2);
+        if let Some(flight) = is_first_call.then(|| build_first_flight(envelope.clone())).flatten()
+        {
+            self.world.count_event("replayed_first_flights");
+            for node_id in self.world.disks.keys() {
+                self.send_duplicate(encode_envelope(&flight)?, *node_id, MAX_REPLAY_DELAY);
+            }
+            if self.run_attempt(flight, &options, output).await? {
+                return Ok(());
+            }
+        }
+        while !self.run_attempt(envelope.clone(), &options, output).await? {
             *self.last_node_id.lock() = self.world.choose_node_id();
             sleep(RETRY_DELAY).await;
             if Instant::now() >= deadline || output.is_closed() || !self.take_step() {
@@ -186,10 +229,9 @@ impl Transport for DeviceTransport {
             return futures::stream::iter([Err(error!(Unavailable, "the device has crashed"))])
                 .boxed();
         }
-        let (transport, encoded) = (self.clone(), encode_envelope(&envelope));
+        let transport = self.clone();
         self.runtime.spawn(async move {
-            let result = async { transport.run_call(encoded?, options, &output).await }.await;
-            if let Err(error) = result {
+            if let Err(error) = transport.run_call(envelope, options, &output).await {
                 let _ = output.unbounded_send(Err(error));
             }
         });

@@ -29,13 +29,11 @@ impl<M: Machine> Application<M> {
         tracing::debug!(device = self.index, %id, choice, ?entry.error, "handling a refusal");
         match choice {
             _ if repetition_count >= MAX_REPETITION_COUNT => self.discard_write(id),
-            0 | 1 => match self.repeat_write(id, false) {
-                // A write that never ran has no expectations to retry with.
-                Err(error) if error.message.contains("no expectations") => Ok(()),
-                Err(error) if error.kind == ErrorKind::InvalidArgument => self.discard_write(id),
+            0..3 => match self.repeat_write(id, choice == 2 && may_force) {
+                // It never ran, and so has no expectations, or it names a row that was discarded.
+                Err(error) if error.kind == ErrorKind::InvalidArgument => Ok(()),
                 result => result,
             },
-            2 if may_force => self.repeat_write(id, true),
             3..7 => self.resolve_conflict(outbox),
             _ => self.discard_write(id),
         }
@@ -65,7 +63,7 @@ impl<M: Machine> Application<M> {
 
     /// Discards a queued write, which fails if it has been sent.
     pub(super) fn discard_unsent_write(&mut self) -> Result<()> {
-        self.get_replica().set_offline(true);
+        self.set_offline(true);
         let outbox = self.get_replica().list_outbox();
         let Some(entry) = outbox.choose(&mut self.random) else { return Ok(()) };
         tracing::debug!(device = self.index, id = %entry.transaction_id, "discarding");
@@ -116,7 +114,7 @@ impl<M: Machine> Application<M> {
             result => result?,
         }
         let may_leave_nothing = resolution == Resolution::KeepTheirs
-            || conflict.rows.iter().any(|row| row.is_deleted_by_me && row.is_deleted_by_them);
+            || conflict.rows.iter().any(|row| row.columns.is_empty() || (row.is_deleted_by_me && row.is_deleted_by_them));
         let found_rows = conflict.error.conflict.iter().flat_map(|cause| cause.found.rows.clone());
         let resolved = ConflictResolution {
             lsn: get_lsn(self),

@@ -4,6 +4,7 @@ use lazypage_client::{
     Error, ErrorKind, PendingWrite, Result, Script, Statement, TransactionId, WriteMode,
     WriteOptions, WriteResult, WriteStatus,
 };
+use lazypage_core::Access;
 use rand::Rng;
 
 use super::Application;
@@ -29,23 +30,35 @@ fn is_refusal(error: &Error) -> bool {
 fn build_script(statements: &[Template]) -> Script {
     let build_statement = |template: &Template| Statement {
         optional: true,
+        parameters: template.list_parameters(),
         ..Statement::new(template.render_for_device())
     };
     Script { statements: statements.iter().map(build_statement).collect(), ..Script::default() }
 }
 
 impl<M: Machine> Application<M> {
+    /// Returns whether the token permits `strict` writes and schema changes.
+    fn may_write_pages(&self) -> bool {
+        self.get_process().access >= Access::Write
+    }
+
     fn draw_options(&mut self, is_offline: bool) -> WriteOptions {
         let mode = match self.random.random_range(0..12) {
             0 => WriteMode::Script,
-            1..4 if !is_offline => WriteMode::Strict,
+            1..4 if !is_offline && self.may_write_pages() => WriteMode::Strict,
             _ => WriteMode::Checked,
         };
         let retry = !is_offline && self.random.random_ratio(1, 6);
         // A call that retries may fail without naming its write.
         let is_id_supplied = retry || self.random.random_ratio(1, 10);
         let transaction_id = is_id_supplied.then(|| TransactionId(self.random.random()));
-        WriteOptions { retry, transaction_id, ..WriteOptions::default().with_mode(mode) }
+        let requires_earlier_writes = self.random.random_ratio(1, 30);
+        WriteOptions {
+            retry,
+            requires_earlier_writes,
+            transaction_id,
+            ..WriteOptions::default().with_mode(mode)
+        }
     }
 
     pub(super) fn run_write(&mut self) -> Result<()> {
@@ -56,7 +69,7 @@ impl<M: Machine> Application<M> {
         let mode = options.mode.expect("the mode is drawn");
         let (is_interactive, uses_copy) =
             (self.random.random_ratio(1, 3), self.random.random_ratio(1, 3));
-        self.get_replica().set_offline(true);
+        self.set_offline(true);
         let view_before = self.read_local_view(uses_copy);
         if let (Some((_, view)), false) = (&view_before, uses_copy) {
             self.view = view.clone();
@@ -66,8 +79,12 @@ impl<M: Machine> Application<M> {
             log.generated_count += 1;
             log.generated_count
         };
-        let statements = generate_write(&mut self.random, &self.view, write_number);
-        self.get_replica().set_offline(is_offline);
+        let may_change_schema = self.may_write_pages();
+        let statements =
+            generate_write(&mut self.random, &self.view, write_number, may_change_schema);
+        let has_large_value = statements.iter().any(|it| !it.list_parameters().is_empty());
+        options.is_background = has_large_value && self.random.random();
+        self.set_offline(is_offline);
         let submission = match is_interactive && mode != WriteMode::Script {
             _ if options.retry => Ok(self.execute_with_retries(&statements, &options)),
             true => self.submit_transaction(&statements, &options),
@@ -95,12 +112,13 @@ impl<M: Machine> Application<M> {
             .filter(|(before, after)| before.0 == after.0)
             .map(|(before, after)| before.1.list_changes(&after.1));
         // A write is withdrawn at once only if it uses a row whose refusal is not reported yet, or
-        // is based on an earlier read.
+        // depends on an earlier read or on all earlier writes.
+        let may_be_withdrawn = !was_outbox_listed || options.based_on.is_some() || options.requires_earlier_writes;
         let write = &mut self.workload.log.lock().writes[index];
         if is_offline && is_withdrawn {
             let is_shown = changes.is_some_and(|changes| !changes.is_empty());
             assert!(
-                (!was_outbox_listed || write.based_on.is_some()) && !is_shown,
+                may_be_withdrawn && !is_shown,
                 "P9: withdrawn, shown is {is_shown}: {write:?}"
             );
         } else {
@@ -137,10 +155,14 @@ impl<M: Machine> Application<M> {
             if template.0.contains("last_insert_rowid") && results.last() == Some(&None) {
                 return Ok(None);
             }
-            results.push(match transaction.execute(&template.render_for_device(), &[]) {
-                Err(error) if error.message.contains("constraint failed") => None,
-                result => Some(result?.rows),
-            });
+            results.push(
+                match transaction
+                    .execute(&template.render_for_device(), &template.list_parameters())
+                {
+                    Err(error) if error.message.contains("constraint failed") => None,
+                    result => Some(result?.rows),
+                },
+            );
         }
         Ok(self.finish_submission(transaction.submit()?, Some(results)))
     }
