@@ -81,10 +81,16 @@ impl Audit<'_> {
                 found_lsn == lsn && fate.reported_lsns.iter().all(|it| Some(*it) == lsn),
                 "P7: the log has LSN {lsn:?} for {write:?}"
             );
+            // A resolution keeps what the local run changed, which may be nothing.
+            let is_empty = !fate.resolutions.is_empty()
+                && write.local_changes.as_ref().is_none_or(Changes::is_empty);
             match lsn.is_some() || is_unchanged {
                 true => assert!(!fate.is_abandoned || fate.is_shared, "P7: applied: {write:?}"),
                 false => {
-                    assert!(fate.is_abandoned || fate.may_be_dropped, "P7: dropped: {write:?}")
+                    assert!(
+                        fate.is_abandoned || fate.may_be_dropped || is_empty,
+                        "P7: dropped: {write:?}"
+                    )
                 }
             }
             if is_unchanged {

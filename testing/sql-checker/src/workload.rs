@@ -38,12 +38,9 @@ pub struct Query {
 /// A call of `resolve_conflict`.
 #[derive(Clone, Debug)]
 pub struct ConflictResolution {
-    /// The snapshot of the listing.
-    pub lsn: Lsn,
     pub rows: Vec<RowConflict>,
-    /// The current rows that the conflict's error has shown.
-    pub found_rows: Vec<Row>,
-    pub resolution: Resolution,
+    /// One for each of `rows`.
+    pub row_resolutions: Vec<Resolution>,
     /// Whether the conflict consists of this write alone.
     pub is_only_write: bool,
 }

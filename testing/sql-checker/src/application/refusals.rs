@@ -1,7 +1,8 @@
 //! Retries, forces, resolves or discards the writes that were refused.
 
 use lazypage_client::{
-    ErrorKind, OutboxWrite, Resolution, Result, TransactionId, WriteConflict, WriteState,
+    ErrorKind, OutboxWrite, Resolution, Result, RowCause, RowConflict, TransactionId,
+    WriteConflict, WriteState,
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -17,8 +18,13 @@ impl<M: Machine> Application<M> {
         let Some(entry) = outbox.iter().find(|entry| entry.state != WriteState::Queued) else {
             return Ok(());
         };
-        assert_ne!(entry.state, WriteState::Unknown, "P7: {entry:?}");
         let id = entry.transaction_id;
+        if entry.state == WriteState::Unknown {
+            // Only another copy's resolution makes an outcome unknown within the records' retention.
+            assert!(self.workload.log.lock().get_fate(id).is_shared, "P7: {entry:?}");
+            self.count_event("writes_resolved_by_two_copies");
+            return self.discard_write(id);
+        }
         let (repetition_count, may_force) = {
             let log = self.workload.log.lock();
             let write = &log.writes[log.find_write_index(id)];
@@ -73,16 +79,29 @@ impl<M: Machine> Application<M> {
         }
     }
 
-    fn draw_resolution(&mut self, conflict: &WriteConflict) -> Resolution {
-        let columns = conflict.rows.iter().flat_map(|row| &row.columns);
-        let mut numbers = columns.filter(|it| ["hours", "price"].contains(&it.name.as_str()));
-        match (self.random.random_range(0..5), numbers.next()) {
-            (0 | 1, Some(column)) => Resolution::Values(vec![(
-                column.name.clone(),
-                self.random.random_range(1..30).into(),
-            )]),
-            (0 | 2, _) => Resolution::KeepTheirs,
-            _ => Resolution::KeepMine,
+    /// Returns a resolution, and what it means for each row of `conflict`.
+    fn draw_resolution(&mut self, conflict: &WriteConflict) -> (Resolution, Vec<Resolution>) {
+        let mut draw_for_row = |row: Option<&RowConflict>| {
+            let columns =
+                row.iter().filter(|it| it.cause == RowCause::Assigned).flat_map(|it| &it.columns);
+            let mut numbers = columns.filter(|it| ["hours", "price"].contains(&it.name.as_str()));
+            match (self.random.random_range(0..5), numbers.next()) {
+                (0 | 1, Some(column)) => Resolution::Values(vec![(
+                    column.name.clone(),
+                    self.random.random_range(1..30).into(),
+                )]),
+                (0 | 2, _) => Resolution::KeepTheirs,
+                _ => Resolution::KeepMine,
+            }
+        };
+        let (by_row, uniform) = (
+            Vec::from_iter(conflict.rows.iter().map(Some).map(&mut draw_for_row)),
+            draw_for_row(None),
+        );
+        match by_row.len() {
+            1 => (by_row[0].clone(), by_row),
+            2.. if self.random.random() => (Resolution::PerRow(by_row.clone()), by_row),
+            row_count => (uniform.clone(), vec![uniform; row_count]),
         }
     }
 
@@ -92,11 +111,13 @@ impl<M: Machine> Application<M> {
         let conflicts = self.get_replica().list_conflicts()?;
         assert!(!conflicts.is_empty(), "P7: no conflict is listed for {outbox:#?}");
         if outbox.iter().all(|entry| entry.state != WriteState::Queued) && lsn == get_lsn(self) {
-            let rows = conflicts.iter().flat_map(|conflict| conflict.rows.clone());
+            // The later writes of a conflict are compared with the rebased earlier ones.
+            let single_writes = conflicts.iter().filter(|conflict| conflict.blocked_ids.is_empty());
+            let rows = single_writes.flat_map(|conflict| conflict.rows.clone());
             self.workload.log.lock().listed_conflicts.extend(rows.map(|row| (lsn, row)));
         }
         let conflict = &conflicts[0];
-        let resolution = self.draw_resolution(conflict);
+        let (resolution, row_resolutions) = self.draw_resolution(conflict);
         if self.random.random_ratio(1, 4) {
             // The user thinks, while other devices write.
             self.machine.sleep(super::RETRY_DELAY);
@@ -113,14 +134,15 @@ impl<M: Machine> Application<M> {
             }
             result => result?,
         }
+        let is_equal = |row: &RowConflict| {
+            row.columns.is_empty() || (row.is_deleted_by_me && row.is_deleted_by_them)
+        };
         let may_leave_nothing = resolution == Resolution::KeepTheirs
-            || conflict.rows.iter().any(|row| row.columns.is_empty() || (row.is_deleted_by_me && row.is_deleted_by_them));
-        let found_rows = conflict.error.conflict.iter().flat_map(|cause| cause.found.rows.clone());
+            || row_resolutions.contains(&Resolution::KeepTheirs)
+            || conflict.rows.iter().any(|row| row.cause == RowCause::Assigned && is_equal(row));
         let resolved = ConflictResolution {
-            lsn: get_lsn(self),
             rows: conflict.rows.clone(),
-            found_rows: found_rows.collect(),
-            resolution,
+            row_resolutions,
             is_only_write: conflict.blocked_ids.is_empty(),
         };
         let mut log = self.workload.log.lock();

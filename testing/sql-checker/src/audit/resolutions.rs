@@ -1,6 +1,6 @@
 //! A conflict shows the current values, and its resolution overwrites no others (P8).
 
-use lazypage_client::{Lsn, Resolution, RowConflict, Value};
+use lazypage_client::{Lsn, Resolution, RowCause, RowConflict, Value};
 
 use super::Audit;
 use crate::{
@@ -30,7 +30,9 @@ impl Audit<'_> {
     pub(super) fn check_listed_conflicts(&mut self) {
         for (lsn, row) in &self.log.listed_conflicts {
             let Some(content) = self.contents.get(lsn) else { continue };
-            let Some(key) = find_row_key(content, row).filter(|_| !row.is_deleted_by_them) else {
+            let Some(key) = find_row_key(content, row)
+                .filter(|_| row.cause == RowCause::Assigned && !row.is_deleted_by_them)
+            else {
                 continue;
             };
             assert!(content.rows.contains_key(&key), "P8: LSN {lsn} lacks the row of {row:?}");
@@ -67,8 +69,7 @@ impl Audit<'_> {
     }
 
     /// Another device's value may be replaced only if the local run saw it or a conflict showed
-    /// it. A statement that a resolution runs again may also change rows that the local run did
-    /// not, as they were in the snapshot of the listing.
+    /// it.
     fn check_overwritten_values(
         &mut self,
         lsn: Lsn,
@@ -90,18 +91,15 @@ impl Audit<'_> {
                 if is_own || local_old.is_some_and(|it| it.get(index) == value) {
                     continue;
                 }
-                let is_assigned = matches!(local_change, Some((Some(old), Some(new))) if old.get(index) != new.get(index));
-                let is_known = write.fate.resolutions.iter().any(|resolved| {
-                    let Some(content) = self.contents.get(&resolved.lsn) else { return true };
-                    let rows = resolved.rows.iter();
-                    let mut columns = rows
-                        .filter(|row| find_row_key(content, row).is_none_or(|it| it == *key))
-                        .flat_map(|row| &row.columns);
-                    columns.any(|column| Some(&column.theirs) == value)
-                        || resolved.found_rows.iter().flatten().any(|it| Some(it) == value)
-                        || (!(is_assigned && new.is_some() && key.0 != "counter")
-                            && content.rows.get(key).is_some_and(|row| row.get(index) == value))
-                });
+                let shows_value = |row: &RowConflict| match find_row_key(&self.contents[&lsn], row)
+                {
+                    Some(shown_key) if shown_key != *key => false,
+                    // It stands for more differences than a listing holds.
+                    None if row.key.is_empty() && row.columns.is_empty() => true,
+                    _ => row.columns.iter().any(|column| Some(&column.theirs) == value),
+                };
+                let is_known =
+                    write.fate.resolutions.iter().flat_map(|it| &it.rows).any(shows_value);
                 assert!(
                     is_known,
                     "P8: LSN {lsn} overwrites {value:?} in {key:?} from LSN {changed_lsn}, which was not shown: {write:?}"
@@ -114,13 +112,16 @@ impl Audit<'_> {
     /// After a conflict of one write, each value that it showed is the chosen one.
     fn check_chosen_values(&mut self, lsn: Lsn, write: &Write) {
         let [resolved] = &write.fate.resolutions[..] else { return };
-        let is_kept = |row: &&RowConflict| !row.is_deleted_by_me && !row.is_deleted_by_them;
-        for row in resolved.rows.iter().filter(is_kept).filter(|_| resolved.is_only_write) {
+        let is_kept = |row: &RowConflict| {
+            row.cause == RowCause::Assigned && !row.is_deleted_by_me && !row.is_deleted_by_them
+        };
+        let rows = resolved.rows.iter().zip(&resolved.row_resolutions);
+        for (row, resolution) in rows.filter(|(row, _)| resolved.is_only_write && is_kept(row)) {
             let (before, after) = (&self.contents[&(lsn - 1)], &self.contents[&lsn]);
             let Some(key) = find_row_key(after, row) else { continue };
             for column in &row.columns {
                 let Some(found) = find_value(after, &key, &column.name) else { continue };
-                let expected = match &resolved.resolution {
+                let expected = match resolution {
                     Resolution::KeepTheirs => find_value(before, &key, &column.name),
                     Resolution::Values(values) if values[0].0 == column.name => Some(&values[0].1),
                     _ => Some(&column.mine),
