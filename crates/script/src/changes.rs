@@ -105,6 +105,7 @@ pub struct ChangeTracker {
     pub permissions: Option<TablePermissions>,
     pub reused_rowids: ReusedRowids,
     pub reuse_check: ReuseCheck,
+    pub keeps_large_samples: bool,
     refuses_placeholders: bool,
 }
 
@@ -113,6 +114,7 @@ impl ChangeTracker {
         let rowids = RowidAssigner::new(script, options);
         Self {
             statement: None,
+            keeps_large_samples: options.keep_large_samples,
             refuses_placeholders: options.mode == RunMode::RecordChecked && !rowids.is_native(),
             rowids,
             rowid_changes: RowidChanges::create_empty(),

@@ -10,13 +10,15 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use lazypage_core::script::{ColumnTag, Expectation, TableExpectation};
+use lazypage_core::script::{ColumnTag, TableExpectation};
 
 use crate::catalog::CATALOG_NAME;
 use crate::changes::RowEvent;
 use crate::digest::{Projection, Sample, hash_column, hash_row};
+use crate::lexer::has_wildcard_column;
 use crate::schema::{Schema, Table};
 use crate::sqlite::ValueRef;
+use crate::transaction::Step;
 
 const INSERT_SEED: u64 = 1;
 const UPDATE_SEED: u64 = 2;
@@ -36,12 +38,16 @@ pub struct Comparison {
     /// Otherwise only the tables in `layouts` are verified, and the others are recorded.
     verifies_all_tables: bool,
     keeps_samples: bool,
+    keeps_large_samples: bool,
+    /// Whether the statement itself can store a value in a column that its SQL does not name.
+    may_copy_added_column: bool,
     /// The recorded columns of each table that may have others now.
     layouts: Vec<(String, Vec<ColumnTag>)>,
 }
 
 impl Comparison {
-    pub fn new(expected: Option<&Expectation>, schema: &Schema, keeps_samples: bool) -> Self {
+    pub fn new(step: &Step<'_>, schema: &Schema, keeps_large_samples: bool) -> Self {
+        let Step { expected, keeps_samples, .. } = *step;
         let is_changed = |recorded: &&TableExpectation| {
             schema.tables_by_storage.get(&recorded.table).is_none_or(|table| {
                 !table.columns.iter().map(|column| &column.tag).eq(&recorded.columns)
@@ -52,8 +58,15 @@ impl Comparison {
         // The entries from the catalog's on describe DDL, and are not computed from changes.
         let tables = tables.take_while(|it| it.table != CATALOG_NAME);
         let tables = tables.filter(|it| !verifies_all_tables || is_changed(it));
-        let layouts = tables.map(|it| (it.table.clone(), it.columns.clone())).collect();
-        Self { verifies_all_tables, keeps_samples, layouts }
+        let layouts: Vec<_> = tables.map(|it| (it.table.clone(), it.columns.clone())).collect();
+        let may_copy_added_column = !layouts.is_empty() && has_wildcard_column(&step.statement.sql);
+        Self {
+            verifies_all_tables,
+            keeps_samples,
+            keeps_large_samples,
+            may_copy_added_column,
+            layouts,
+        }
     }
 }
 
@@ -65,6 +78,7 @@ pub struct TableDigest {
     is_verified: bool,
     row_digest: Option<u64>,
     has_reused_rowid: bool,
+    may_copy_added_column: bool,
     /// By a hash of the row's key. Absent if no row can change twice.
     change_counts: Option<HashMap<u64, u64>>,
     pub sample: Sample,
@@ -82,7 +96,8 @@ impl TableDigest {
             row_digest: None,
             has_reused_rowid: false,
             change_counts: may_revisit_rows.then(HashMap::new),
-            sample: Sample::new(comparison.keeps_samples),
+            sample: Sample::new(comparison.keeps_samples, comparison.keeps_large_samples),
+            may_copy_added_column: comparison.may_copy_added_column,
             table,
         }
     }
@@ -113,6 +128,11 @@ impl TableDigest {
             }
             (Some(old), None) => {
                 self.hash_whole_row("deleted", rowids.old, &old.values, hash_rowids(DELETE_SEED))
+            }
+            // Its added columns have their defaults, which may be expressions.
+            (None, Some(new)) if event.is_direct && !self.may_copy_added_column => {
+                self.add_to_sample("inserted", rowids.new, &new.values);
+                hash_row(&self.projection, &new.values, hash_rowids(INSERT_SEED))
             }
             (None, Some(new)) => {
                 self.hash_whole_row("inserted", rowids.new, &new.values, hash_rowids(INSERT_SEED))

@@ -9,6 +9,8 @@ use crate::sqlite::ValueRef;
 const MAX_SAMPLE_ROW_COUNT: usize = 100;
 /// An outcome record stores the sample of a conflict.
 const MAX_SAMPLE_BYTES: usize = 10 << 10;
+/// A large sample has this many times as many rows and bytes.
+const LARGE_SAMPLE_FACTOR: usize = 50;
 /// Longer text and blobs are cut to this length in a sample.
 const MAX_SAMPLE_VALUE_BYTES: usize = 1 << 10;
 
@@ -70,24 +72,27 @@ fn cut_text(text: &[u8], limit: usize) -> &[u8] {
 pub struct Sample {
     /// `None` keeps nothing.
     rows: Option<Vec<Vec<Value>>>,
+    /// The factor of its limits.
+    factor: usize,
     byte_count: usize,
     is_truncated: bool,
 }
 
 impl Sample {
-    pub fn new(is_kept: bool) -> Self {
-        Self { rows: is_kept.then(Vec::new), byte_count: 0, is_truncated: false }
+    pub fn new(is_kept: bool, is_large: bool) -> Self {
+        let factor = if is_large { LARGE_SAMPLE_FACTOR } else { 1 };
+        Self { rows: is_kept.then(Vec::new), factor, byte_count: 0, is_truncated: false }
     }
 
     pub fn add_row<'a>(&mut self, values: impl Iterator<Item = ValueRef<'a>>) {
         let Some(rows) = &mut self.rows else { return };
-        if rows.len() >= MAX_SAMPLE_ROW_COUNT || self.byte_count >= MAX_SAMPLE_BYTES {
+        let max_bytes = self.factor * MAX_SAMPLE_BYTES;
+        if rows.len() >= self.factor * MAX_SAMPLE_ROW_COUNT || self.byte_count >= max_bytes {
             self.is_truncated = true;
             return;
         }
         let copy_value = |value: ValueRef<'a>| {
-            let limit =
-                MAX_SAMPLE_VALUE_BYTES.min(MAX_SAMPLE_BYTES.saturating_sub(self.byte_count));
+            let limit = MAX_SAMPLE_VALUE_BYTES.min(max_bytes.saturating_sub(self.byte_count));
             let value = match value {
                 ValueRef::Text(text) => ValueRef::Text(cut_text(text, limit)),
                 ValueRef::Blob(bytes) => ValueRef::Blob(&bytes[..bytes.len().min(limit)]),
@@ -134,7 +139,7 @@ impl ResultDigest {
     ) -> Self {
         let recorded = recorded.map(|recorded| &recorded.columns[..]);
         let projection = Projection::match_columns(recorded, present.iter().copied());
-        Self { projection, is_ordered, digest: 0, sample: Sample::new(keeps_sample) }
+        Self { projection, is_ordered, digest: 0, sample: Sample::new(keeps_sample, false) }
     }
 
     /// Covers a multiset of rows with the columns `names`.

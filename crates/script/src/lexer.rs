@@ -104,6 +104,16 @@ pub(crate) fn has_order_by(sql: &str) -> bool {
     tokenize(sql).any(|token| token.is_keyword("ORDER"))
 }
 
+/// Returns whether `sql` has `*` or `table.*` among the result columns of a query.
+pub(crate) fn has_wildcard_column(sql: &str) -> bool {
+    let precedes_column = |token: Token| {
+        ["SELECT", "DISTINCT", "ALL", ",", "."].iter().any(|word| token.is_keyword(word))
+    };
+    tokenize(sql)
+        .zip(tokenize(sql).skip(1))
+        .any(|(first, it)| it.text == "*" && precedes_column(first))
+}
+
 fn is_table_rename(sql: &str) -> bool {
     let mut pairs = tokenize(sql).zip(tokenize(sql).skip(1));
     pairs.any(|(first, second)| first.is_keyword("RENAME") && second.is_keyword("TO"))

@@ -123,6 +123,8 @@ pub struct RunOptions {
     pub discard_changes: bool,
     /// Fills in [`Execution::earlier_rows`].
     pub keep_earlier_rows: bool,
+    /// Keeps larger samples of the changed rows, so that a conflict can list them.
+    pub keep_large_samples: bool,
     /// Fills in [`Execution::read_token`].
     pub create_read_token: bool,
     /// Accepts an UPDATE or DELETE of no row, for a `checked` write without expectations.

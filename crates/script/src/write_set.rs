@@ -19,6 +19,8 @@ use crate::sqlite::ValueRef;
 const MAX_KEYED_CHANGE_COUNT: usize = 4096;
 const MAX_ROW_CHANGE_COUNT: usize = 1000;
 const MAX_ROW_CHANGE_BYTES: usize = 4 << 20;
+/// The outbox would hold the photo of a larger row twice.
+const MAX_KEYED_INSERT_BYTES: usize = 16 << 10;
 
 /// Every statement uses the keys of its tables. DDL and large writes write them.
 fn compute_table_key(name: &str) -> u64 {
@@ -226,9 +228,15 @@ impl WriteSetRecorder {
             (None, Some(new)) => (RowChangeKind::Insert, new),
             (None, None) => return,
         };
+        // Another device can insert the same primary key, but not the same allocated rowid.
+        let may_collide = || {
+            let byte_count: usize = image.values.iter().map(|value| value.get_byte_count()).sum();
+            table.is_identified_by_key(&image.values) && byte_count <= MAX_KEYED_INSERT_BYTES
+        };
+        let lists_insert = kind == RowChangeKind::Insert && (!is_allocated || may_collide());
         let is_listed = |index: &usize| match kind {
             RowChangeKind::Update => event.is_assigned(*index),
-            RowChangeKind::Insert => !is_allocated,
+            RowChangeKind::Insert => lists_insert,
             RowChangeKind::Delete => true,
         };
         let mut cells: Vec<_> = (0..table.columns.len())

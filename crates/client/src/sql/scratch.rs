@@ -65,7 +65,7 @@ impl ScratchDatabase for ScratchSessions<'_> {
         };
         let session = self.get_rebased_session()?;
         session.allow_partial_writes();
-        let options = RunOptions { discard_rows: true, ..mode.into() };
+        let options = RunOptions { discard_rows: true, keep_large_samples: true, ..mode.into() };
         let execution = session.run_script(&Arc::new(script), options)?;
         if session.get_omission() >= Omission::Writes {
             bail!(

@@ -64,7 +64,8 @@ pub struct RowChange {
     pub key: Vec<(String, Value)>,
     pub kind: RowChangeKind,
     /// The name, old value and new value of each assigned column of an update, or of each column
-    /// otherwise. Empty for an insert with an allocated rowid. An absent row's values are NULL.
+    /// otherwise. An absent row's values are NULL. Empty for an insert with an allocated rowid, unless
+    /// the row is small and has a primary key.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub columns: Vec<(String, Value, Value)>,
 }

@@ -356,7 +356,8 @@ impl<'a, 'b> Rebase<'a, 'b> {
                     .iter()
                     .flat_map(|it| &it.tables)
                     .collect();
-                let differences = compare_changes(self.scratch, [&old, &new], &rewriting.changes)?;
+                let differences =
+                    compare_changes(self.scratch, [&old, &new], rewriting.get_pinned_changes())?;
                 let is_assigned = |row: &&RowConflict| {
                     rewriting.changes.iter().any(|it| row.has_key(&it.table, &it.key))
                 };
@@ -426,8 +427,11 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let old_tables: Vec<_> = old.expect.iter().flat_map(|it| &it.tables).collect();
         let new_tables: Vec<_> =
             new.iter().flat_map(|it| &it.expect).flat_map(|it| &it.tables).collect();
-        let differences =
-            compare_changes(self.scratch, [&old_tables, &new_tables], &rewriting.changes)?;
+        let differences = compare_changes(
+            self.scratch,
+            [&old_tables, &new_tables],
+            rewriting.get_pinned_changes(),
+        )?;
         if let Some(table) = differences.unlisted_table.filter(|_| self.choice.is_some()) {
             return Err(error!(
                 InvalidArgument,

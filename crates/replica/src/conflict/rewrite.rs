@@ -42,6 +42,13 @@ pub(super) struct Rewriting {
     pub is_conflicting: bool,
 }
 
+impl Rewriting {
+    /// Returns the changes whose values its statements store literally.
+    pub fn get_pinned_changes(&self) -> &[RowChange] {
+        if self.is_pinned { &self.changes } else { &[] }
+    }
+}
+
 pub(super) struct RewrittenScript {
     pub script: Script,
     /// One for each original statement.

@@ -97,7 +97,8 @@ impl Differences {
             let [base, old_mine] = [old.map(|it| &it.before), old.map(|it| &it.after)]
                 .map(|image| image.and_then(|image| find_value(image, name)));
             let [theirs, mine] = [&new.before, &new.after].map(|image| find_value(image, name));
-            let is_changed = new.is_changed(name) || old.is_some_and(|it| it.is_changed(name));
+            let is_changed = new.is_changed(name)
+                || old.is_some_and(|it| it.before.is_some() && it.is_changed(name));
             let [base_value, mine_value, theirs_value] =
                 [base, mine, theirs].map(|value| value.unwrap_or(&Value::Null));
             if is_changed && (base, old_mine) != (theirs, mine) {
@@ -118,7 +119,7 @@ impl Differences {
 }
 
 /// Compares the recorded changes `old` with those of the statements that replace them.
-/// `assigned_changes` are the changes that the recorded statement made itself.
+/// `assigned_changes` are the changes that those statements make literally.
 pub(super) fn compare_changes(
     scratch: &mut Scratch,
     [old, new]: [&[&TableExpectation]; 2],

@@ -154,10 +154,10 @@ fn begin_tracking(session: &Session, step: &Step<'_>, arguments: &[&Value]) {
             recorder.mark_incomplete();
         }
     }
+    let keeps_large_samples = tracker.keeps_large_samples;
     tracker.statement = step.schema.clone().filter(|_| step.prepared.is_write).map(|schema| {
-        let comparison = step
-            .computes_digests
-            .then(|| Comparison::new(step.expected, &schema, step.keeps_samples));
+        let comparison =
+            step.computes_digests.then(|| Comparison::new(step, &schema, keeps_large_samples));
         TrackedStatement::new(schema, accesses.clone(), comparison)
     });
 }

@@ -384,3 +384,26 @@ fn insert_conflicts_only_if_it_copies_a_value_into_an_added_column() {
         }
     }
 }
+
+#[test]
+fn insert_takes_the_default_expression_of_a_column_that_a_rebuild_added() {
+    for (sql, is_conflict) in [
+        ("INSERT INTO archive (id, name) VALUES (1, 2 * 3)", false),
+        ("INSERT INTO archive (id, name) SELECT id, count(*) FROM job", false),
+        ("INSERT INTO archive SELECT job.* FROM job", true),
+    ] {
+        let mut server = Volume::create_server(
+            "CREATE TABLE job (id INTEGER PRIMARY KEY, name); INSERT INTO job VALUES (1, 'a');
+            CREATE TABLE archive (id INTEGER PRIMARY KEY, name)",
+        );
+        let mut device = server.create_device();
+        device.queue_write(sql, RunMode::RecordChecked);
+        server.query("DROP TABLE archive");
+        server.query(
+            "CREATE TABLE archive (id INTEGER PRIMARY KEY, name, created DEFAULT (unixepoch()))",
+        );
+        server.query("ALTER TABLE job ADD COLUMN created DEFAULT 7");
+        let error_kind = device.upload_outbox(&mut server).remove(0).err().map(|error| error.kind);
+        assert_eq!(error_kind, is_conflict.then_some(lazypage_core::ErrorKind::Conflict), "{sql}");
+    }
+}

@@ -146,7 +146,11 @@ fn keep_mine_never_deletes_a_child_that_was_not_listed() {
         let is_new = |row: &&RowConflict| row.columns.iter().any(|it| it.theirs == "new".into());
         let listed_count = conflict.rows.iter().filter(is_new).count() as i64;
         let result = device.resolve_conflict(&conflict.token, &Resolution::KeepMine);
-        assert_eq!(result.is_ok(), listed_count == new_count, "{result:?}");
+        assert_eq!(
+            [result.is_ok(), listed_count == new_count],
+            [new_count < 5000; 2],
+            "{result:?}"
+        );
         device.sync().unwrap();
         let remaining_count = if result.is_ok() { 0 } else { new_count };
         assert_eq!(
@@ -261,4 +265,41 @@ fn resolved_write_that_cannot_run_is_listed_again_with_its_error() {
     );
     resolve_and_sync(&device, &Resolution::KeepTheirs);
     assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 1.into());
+}
+
+#[test]
+fn upsert_of_a_taken_key_stores_the_value_that_is_listed_as_mine() {
+    let format_upsert = |value, byte_count| {
+        format!(
+            "INSERT INTO counter VALUES ('c', {value}, zeroblob({byte_count})) \
+             ON CONFLICT DO UPDATE SET value = value + 1"
+        )
+    };
+    // Without a primary key, or in a large row, the upsert runs again as an update.
+    for (key, byte_count, expected) in
+        [("PRIMARY KEY", 1, 10), ("PRIMARY KEY", 50_000, 5), ("UNIQUE", 1, 5)]
+    {
+        for (resolution, expected_value) in
+            [(Resolution::KeepMine, expected), (Resolution::KeepTheirs, 4)]
+        {
+            let schema_sql = format!("CREATE TABLE counter (name TEXT {key}, value, photo)");
+            let [edit, rival_sql] = [10, 4].map(|value| format_upsert(value, byte_count));
+            let (volume, device) = run_race(&schema_sql, WriteMode::Checked, &[&edit], &rival_sql);
+            let conflict = get_only_conflict(&device);
+            let columns: Vec<_> =
+                conflict.rows.iter().flat_map(|row| row.columns.clone()).collect();
+            let (base, mine, theirs) = (Value::Null, expected.into(), 4.into());
+            assert_eq!(
+                columns,
+                [ColumnConflict { name: "value".into(), base, mine, theirs }],
+                "{key}"
+            );
+            resolve_and_sync(&device, &resolution);
+            assert_eq!(
+                volume.read_verified("SELECT value FROM counter"),
+                expected_value.into(),
+                "{key}"
+            );
+        }
+    }
 }
