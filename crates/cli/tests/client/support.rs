@@ -37,22 +37,30 @@ pub fn start_cluster(mut options: ClusterOptions) -> Arc<LocalCluster> {
     Arc::new(cluster)
 }
 
+/// Polls until `condition` holds.
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting for {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Returns the number of shards that their preferred node does not lead.
+pub fn count_misplaced_leaders(admin: &Admin) -> usize {
+    let status: ClusterStatus = serde_json::from_str(&admin.get_cluster_status().unwrap()).unwrap();
+    let shards = status.topology.groups.iter().filter(|(id, _)| **id != METADATA_GROUP_ID);
+    let misplaced = shards.filter(|(id, assignment)| {
+        status.find_leader(**id).map(|(leader, _)| leader) != assignment.get_preferred_leader()
+    });
+    misplaced.count()
+}
+
 /// Waits until every shard is led by its preferred node, so that no leadership transfer is due.
 pub fn wait_for_preferred_leaders(cluster: &LocalCluster) {
     let admin = cluster.connect_admin().unwrap();
-    let deadline = Instant::now() + Duration::from_secs(120);
-    loop {
-        let json = admin.get_cluster_status().unwrap();
-        let status: ClusterStatus = serde_json::from_str(&json).unwrap();
-        let mut shards = status.topology.groups.iter().filter(|(id, _)| **id != METADATA_GROUP_ID);
-        if shards.all(|(id, assignment)| {
-            status.find_leader(*id).map(|(leader, _)| leader) == assignment.get_preferred_leader()
-        }) {
-            return;
-        }
-        assert!(Instant::now() < deadline, "a shard lacks its preferred leader: {json}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    wait_until("the preferred leaders", || count_misplaced_leaders(&admin) == 0);
 }
 
 fn get_shared_cluster() -> Arc<LocalCluster> {

@@ -129,9 +129,9 @@ fn pipelined_checked_writes_fetch_nothing_and_see_each_other() {
     let writes = [1, 2, 1, 1].map(submit);
     let operations = device.link.take_operations();
     assert!(operations.iter().all(|operation| matches!(operation, Operation::Exchange(_))));
-    while volume.admin.get_volume_info(&volume.name).unwrap().head.id.lsn < 5 {
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    wait_until("three commits", || {
+        volume.admin.get_volume_info(&volume.name).unwrap().head.id.lsn == 5
+    });
     device.link.set_fault(Fault::None);
     device.set_offline(true);
     device.set_offline(false);
@@ -269,9 +269,8 @@ fn expired_token_is_refreshed_within_the_call() {
         client.set_token(&expired);
         client
     });
-    while unrefreshed.sync().map_err(|error| error.kind).err() != Some(ErrorKind::TokenExpired) {
-        std::thread::sleep(Duration::from_millis(200));
-    }
+    let is_expired = || unrefreshed.sync().is_err_and(|it| it.kind == ErrorKind::TokenExpired);
+    wait_until("the token's expiry", is_expired);
     let refresher = Arc::new(move || Ok(issue(3600)));
     let device = volume.open_device(MemoryStore::default(), |client| {
         client.set_token(&expired);
@@ -309,7 +308,9 @@ fn reserved_migration_commits_at_its_first_attempt_beside_other_writers() {
 
 #[test]
 fn reserved_migration_keeps_its_leader_while_the_preferred_node_returns() {
-    let volume = Arc::new(Volume::create_on(start_cluster(ClusterOptions::for_tests()), JOBS_SQL));
+    // Each node is the preferred leader of three shards.
+    let options = ClusterOptions { shard_count: 9, ..ClusterOptions::for_tests() };
+    let volume = Arc::new(Volume::create_on(start_cluster(options), JOBS_SQL));
     let get_leader = |volume: &Volume| volume.admin.get_volume_info(&volume.name).unwrap().leader;
     let preferred_leader = get_leader(&volume);
     volume.cluster.stop_process(&preferred_leader).unwrap();
@@ -322,6 +323,8 @@ fn reserved_migration_keeps_its_leader_while_the_preferred_node_returns() {
         {
             shared_volume.cluster.start_process(&node).unwrap();
             shared_volume.cluster.wait_until_process_ready(&node).unwrap();
+            let admin = &shared_volume.admin;
+            wait_until("the transfers of the other shards", || count_misplaced_leaders(admin) <= 1);
             // A leader offers leadership to the preferred node twice a second.
             std::thread::sleep(Duration::from_secs(2));
             sender.send(get_leader(&shared_volume)).unwrap();
