@@ -46,7 +46,7 @@ pub struct OutboxWrite {
     /// Its state.
     pub state: WriteState,
     /// Why it is not `Queued`. A `Queued` write has an error if the device has withdrawn it, and
-    /// waits for a sync to confirm that. Reads do not show a write that has an error.
+    /// waits for a sync to confirm that. Reads do not show such a write, and count it as missing.
     pub error: Option<Error>,
     /// How it is sent.
     pub mode: WriteMode,
@@ -98,7 +98,7 @@ impl Replica {
     /// Returns the outbox in order, without using the network.
     pub fn list_outbox(&self) -> Vec<OutboxWrite> {
         let mut shared = self.engine.lock_current();
-        shared.state.mark_failures_reported(|_| true);
+        shared.state.mark_outbox_reported();
         let state = &shared.state;
         state.iterate_entries().filter_map(|entry| describe_entry(state, entry)).collect()
     }

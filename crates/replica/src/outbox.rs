@@ -83,6 +83,12 @@ impl ReplicaState {
         index.undecided.len() - index.discarding.len()
     }
 
+    /// Returns the number of those that are being cancelled, so that reads do not show them.
+    pub fn get_withdrawn_entry_count(&self) -> usize {
+        let index = self.ledger.entries.get_index();
+        self.get_queued_entry_count() + index.committed.len() - index.live.len()
+    }
+
     pub(crate) fn get_undecided_entry_count(&self) -> usize {
         self.ledger.entries.get_index().undecided.len()
     }
@@ -363,6 +369,14 @@ impl ReplicaState {
         let unreported = self.iterate_failed_entries().filter(|entry| !entry.is_reported);
         let ids = unreported.map(OutboxEntry::get_id).filter(|&id| is_included(id));
         for id in ids.collect::<Vec<_>>() {
+            self.ledger.append_change(Change::EntryReported(id));
+        }
+    }
+
+    /// Like [`Self::mark_failures_reported`], for all failed entries and those being cancelled.
+    pub fn mark_outbox_reported(&mut self) {
+        let unreported = self.iterate_entries().filter(|it| !it.is_live() && !it.is_reported);
+        for id in unreported.map(OutboxEntry::get_id).collect::<Vec<_>>() {
             self.ledger.append_change(Change::EntryReported(id));
         }
     }
