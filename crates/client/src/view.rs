@@ -30,8 +30,8 @@ pub struct ViewInfo {
     /// The device's own writes that were applied on top of it.
     pub included_write_count: usize,
     /// The device's own writes that were not. Such a write either changes no table that the read
-    /// used, or is a `Script` write whose guard fails on this snapshot. Refused writes are in
-    /// neither count.
+    /// used, is a `Script` write whose guard fails on this snapshot, or is listed as `Queued` with an
+    /// error. Refused writes are in neither count.
     pub missing_write_count: usize,
 }
 

@@ -244,3 +244,24 @@ fn queued_write_survives_a_schema_change() {
         1.into()
     );
 }
+
+#[test]
+fn read_counts_the_withdrawn_writes_that_it_does_not_show() {
+    let volume = Volume::create(JOBS_SQL);
+    let device = volume.create_device().download_all();
+    device.set_offline(true);
+    let insert_id = device.queue_sql("INSERT INTO job (owner) VALUES (999)", WriteMode::Checked);
+    let job_id = device.read_value("SELECT id FROM job WHERE owner = 999");
+    device.queue_sql(&format!("INSERT INTO note VALUES (5, {job_id}, '')"), WriteMode::Checked);
+    device.discard_write(insert_id).unwrap();
+    let read_counts = || {
+        let result = device.query("SELECT * FROM note", &[]).unwrap();
+        (result.rows.rows.len(), result.view.included_write_count, result.view.missing_write_count)
+    };
+    assert_eq!(read_counts(), (0, 0, 1));
+
+    // Once the outbox has shown that note 5 is withdrawn, a new write cannot mean that row.
+    assert!(device.list_outbox()[0].error.is_some());
+    device.queue_sql("INSERT INTO note VALUES (5, 1, '')", WriteMode::Checked);
+    assert_eq!(read_counts(), (1, 1, 1));
+}

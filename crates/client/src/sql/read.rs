@@ -88,7 +88,7 @@ impl Replica {
             rows: execution.rows,
             earlier_rows: execution.earlier_rows,
             read_token: execution.read_token.unwrap_or_default(),
-            view: session.get_view().get_info(),
+            view: session.get_view_info(),
             statistics: self.engine.get_statistics().subtract_earlier(start),
         })
     }

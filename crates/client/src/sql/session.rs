@@ -173,6 +173,13 @@ impl Session {
         &self.get_reader().view
     }
 
+    pub fn get_view_info(&mut self) -> crate::ViewInfo {
+        let reader = self.get_reader();
+        let mut info = reader.view.get_info();
+        info.missing_write_count += reader.engine.lock().state.get_withdrawn_entry_count();
+        info
+    }
+
     /// Lets the next transaction do without the pages that it cannot fetch. Its own pages must then
     /// stay on the device.
     pub fn allow_partial_writes(&mut self) {

@@ -158,7 +158,7 @@ impl ReadTransaction {
 
     /// Returns the snapshot and the queued writes that the transaction sees.
     pub fn get_view(&mut self) -> ViewInfo {
-        self.0.session.get_view().get_info()
+        self.0.session.get_view_info()
     }
 
     /// Ends the transaction, adds it to the working set, and returns the token of all its queries.
@@ -267,7 +267,7 @@ impl WriteTransaction {
 
     /// Returns the snapshot and the queued writes that the transaction sees.
     pub fn get_view(&mut self) -> ViewInfo {
-        self.open.session.get_view().get_info()
+        self.open.session.get_view_info()
     }
 
     /// Commits as [`Replica::execute`] does.
