@@ -5,8 +5,12 @@ use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use lazypage_client::{Replica, Script, WriteOptions, WriteResult, json, parse_script};
+use lazypage_client::{
+    ConflictToken, OutboxWrite, Replica, Resolution, Script, TransactionId, WriteOptions,
+    WriteResult, WriteState, json, parse_script,
+};
 use lazypage_core::{Result, error};
+use lazypage_replica::derive_retry_id;
 use lazypage_vfs::with_environment;
 use serde_json::{Value as Json, json};
 
@@ -14,6 +18,7 @@ use crate::HOST;
 use crate::connection::{find_unknown_counters, has_insert};
 use crate::host::Host;
 use crate::registry::{SharedReplica, find_open_file, parse_boolean, set_connection};
+use crate::row_changes::Renumbering;
 
 const SQLITE_UTF8: c_int = 1;
 /// Keeps a volume's triggers and views from calling the functions.
@@ -171,20 +176,54 @@ fn list_conflicts(call: &Call) -> Result<Json> {
     Ok(conflicts.iter().map(json::convert_write_conflict).collect())
 }
 
+/// Queues the refused COMMIT `id` again with free rowids, if another device has taken one of its own.
+/// Returns the rows that it has renumbered, or `None` if it has done nothing.
+fn renumber_rows(replica: &Replica, id: TransactionId, is_forced: bool) -> Result<Option<Json>> {
+    let mut renumbering = Renumbering::new(replica, is_forced);
+    let is_queued = replica.rewrite_conflict(id, |scripts| renumbering.rewrite_scripts(scripts))?;
+    let describe_row = |((table, old), new)| json!({ "table": table, "old": old, "new": new });
+    Ok(is_queued.then(|| renumbering.new_rowids.into_iter().map(describe_row).collect()))
+}
+
 fn resolve_conflict(call: &Call) -> Result<Json> {
-    let token = call.require_argument(0, "token")?.parse()?;
+    let token: ConflictToken = call.require_argument(0, "token")?.parse()?;
     let text = call.require_argument(1, "resolution")?;
     let resolution = json::parse_resolution(&serde_json::from_str(text).unwrap_or(text.into()))?;
     // The token was listed without the connection's settings and counters.
-    let shared = call.find_shared()?;
-    call.run_locked(|_| shared.replica.resolve_conflict(&token, &resolution).map(Json::from))?;
-    describe_status(call)
+    let replica = &call.find_shared()?.replica;
+    let renumbered = call.run_locked(|_| {
+        let renumbered = match resolution {
+            Resolution::KeepTheirs => None,
+            _ => renumber_rows(replica, token.get_transaction_id(), false)?,
+        };
+        renumbered
+            .map_or_else(|| replica.resolve_conflict(&token, &resolution).map(|()| json!([])), Ok)
+    })?;
+    let mut status = describe_status(call)?;
+    status["renumbered"] = renumbered;
+    Ok(status)
 }
 
 fn retry_write(call: &Call) -> Result<Json> {
-    let id = call.require_argument(0, "transaction_id")?.parse()?;
-    let retry = if call.parse_flag(1)? { Replica::force_write } else { Replica::retry_write };
-    call.run_locked(|replica| Ok(json!({ "transaction_id": retry(replica, id)?.to_string() })))
+    let (id, is_forced) =
+        (call.require_argument(0, "transaction_id")?.parse()?, call.parse_flag(1)?);
+    let retry = if is_forced { Replica::force_write } else { Replica::retry_write };
+    let shared = call.find_shared()?;
+    call.run_locked(|replica| {
+        let is_refused =
+            |it: &OutboxWrite| it.transaction_id == id && it.state == WriteState::Refused;
+        let old_outbox = replica.list_outbox();
+        if is_forced
+            && old_outbox.iter().any(is_refused)
+            && let Some(renumbered) = renumber_rows(&shared.replica, id, true)?
+        {
+            // A retry keeps its id, unless the server has recorded a refusal for that.
+            let has_id = replica.list_outbox().iter().any(|write| write.transaction_id == id);
+            let id = if has_id { id } else { derive_retry_id(id) };
+            return Ok(json!({ "transaction_id": id.to_string(), "renumbered": renumbered }));
+        }
+        Ok(json!({ "transaction_id": retry(replica, id)?.to_string() }))
+    })
 }
 
 fn discard_write(call: &Call) -> Result<Json> {

@@ -7,16 +7,23 @@
 mod diff;
 mod foreign_keys;
 mod format;
+mod renumbering;
+mod slots;
 mod table;
 
-use lazypage_client::{Replica, Script, Value, params};
+use std::{collections::BTreeSet, ops::RangeInclusive};
+
+use lazypage_client::{
+    ConnectionSettings, ReadOptions, Replica, Script, Value, params, parse_script,
+};
 use lazypage_core::script::{Setting, Settings};
 use lazypage_core::{Result, bail};
 
 pub use self::diff::TransactionPages;
 use self::diff::{Comparison, Record, TreeChanges};
 use self::foreign_keys::read_foreign_keys;
-use self::table::{COLUMNS_SQL, RowStatements, Table};
+pub use self::renumbering::Renumbering;
+use self::table::{COLUMNS_SQL, RowStatements, Table, quote_name};
 
 const SEQUENCE_TABLE: &str = "sqlite_sequence";
 const SCHEMA_SQL: &str = "
@@ -85,17 +92,58 @@ pub fn derive_script(
         if let Some(virtual_name) = schema.find_virtual_table(name) {
             bail!(SqlError, "it changes the virtual table {virtual_name:?}");
         }
-        let table = Table::parse(name, &replica.query(COLUMNS_SQL, params![&**name])?.rows.rows)?;
+        let table = read_table(replica, name)?;
         for foreign_key in &foreign_keys {
             guards.extend(foreign_key.build_guards(&table, &changes)?);
         }
-        table.add_statements(changes, &mut statements);
+        let assigned_rowids = find_assigned_rowids(replica, &table, &changes);
+        table.add_statements(changes, assigned_rowids, &mut statements);
     }
     let RowStatements { deletes, updates, inserts } = statements;
     let statements = [deletes, updates, inserts, guards].into_iter().flatten().collect();
     let settings =
         Settings::default().with(Setting::ForeignKeys, false).with(Setting::Triggers, false);
     Ok(Script { statements, settings, ..Script::default() })
+}
+
+fn read_table(replica: &Replica, name: &str) -> Result<Table> {
+    Table::parse(name, &replica.query(COLUMNS_SQL, params![name])?.rows.rows)
+}
+
+/// Returns the rowid whose successor SQLite gives to the next row of `table`.
+fn read_last_rowid(replica: &Replica, table: &Table, options: ReadOptions) -> Result<i64> {
+    let query_integer = |sql: &str, parameters: &[Value]| -> Result<i64> {
+        let rows = replica.query_script(&parse_script(sql, parameters), options)?.rows.rows;
+        Ok(if let [Value::Integer(integer)] = rows.concat()[..] { integer } else { 0 })
+    };
+    let rowid_name = quote_name(table.get_rowid_name().unwrap_or_default());
+    let sql = format!("SELECT max({rowid_name}) FROM {}", quote_name(&table.name));
+    let highest_rowid = query_integer(&sql, &[])?;
+    if query_integer("SELECT 1 FROM sqlite_schema WHERE name = 'sqlite_sequence'", &[])? == 0 {
+        return Ok(highest_rowid);
+    }
+    let name = [Value::from(&*table.name)];
+    Ok(query_integer("SELECT seq FROM sqlite_sequence WHERE name = ?", &name)?.max(highest_rowid))
+}
+
+/// Returns the rowids of `changes` that SQLite may have chosen: the successors of the last one, up
+/// to the first gap. A rowid that is no column is rarely the application's choice, so all count.
+fn find_assigned_rowids(
+    replica: &Replica,
+    table: &Table,
+    changes: &TreeChanges,
+) -> Option<RangeInclusive<i64>> {
+    let rowids: BTreeSet<_> = changes.new_records.iter().filter_map(|it| it.rowid).collect();
+    let is_insert = |rowid| changes.old_records.iter().all(|old| old.rowid != Some(rowid));
+    if table.rowid_name.is_some() || !rowids.last().is_some_and(|last| is_insert(*last)) {
+        return table.rowid_name.map(|_| i64::MIN..=i64::MAX);
+    }
+    // If SQLite has looked for the last rowid, its page is resident.
+    let mut settings = ConnectionSettings::default();
+    settings.set_local_only(true);
+    let base = read_last_rowid(&replica.with_settings(settings), table, ReadOptions::default());
+    let first = base.ok()?.checked_add(1)?;
+    Some(first..=(first..i64::MAX).take_while(|rowid| rowids.contains(rowid)).last()?)
 }
 
 /// Checks that the script's inserts reproduce the changes of `sqlite_sequence`.

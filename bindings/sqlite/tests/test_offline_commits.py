@@ -142,6 +142,104 @@ class OfflineCommitTest(unittest.TestCase):
         self.retry_all(connection, is_forced=True)
         self.assertEqual(self.volume.run_sql("SELECT * FROM note")["rows"], [["b", 1], ["a", 2]])
 
+    def resolve_all(self, connection: sqlite3.Connection) -> list[Any]:
+        """Keeps this device's values in every conflict. Returns the renumbered rows."""
+        renumbered = []
+        for _ in range(4):
+            for conflict in call_function(connection, "conflicts"):
+                result = call_function(connection, "resolve", conflict["token"], "mine")
+                renumbered += [(it["table"], it["old"], it["new"]) for it in result["renumbered"]]
+            call_function(connection, "sync")
+        self.assertEqual(call_function(connection, "outbox"), [])
+        return renumbered
+
+    def test_taken_rowids_are_replaced_and_foreign_keys_and_later_commits_follow(self) -> None:
+        connection = self.open_offline("""
+            CREATE TABLE "j""ob" (id INTEGER PRIMARY KEY AUTOINCREMENT, name,
+                next REFERENCES "j""ob");
+            CREATE TABLE detail (id INTEGER PRIMARY KEY REFERENCES "j""ob", body);
+            CREATE TABLE note (id TEXT PRIMARY KEY, detail_id REFERENCES detail, body);
+            CREATE TABLE tag (job_id TEXT REFERENCES "j""ob", name);
+            CREATE TABLE link (job_id REFERENCES "j""ob", name, PRIMARY KEY (job_id, name))
+                WITHOUT ROWID;
+            INSERT INTO "j""ob" VALUES (40, 'old', NULL); INSERT INTO tag VALUES (40, 'moved')""")
+        connection.executescript("""
+            BEGIN;
+            INSERT INTO "j""ob" (name) VALUES ('a'), ('b'), ('gone');
+            UPDATE "j""ob" SET next = 41 WHERE id = 40;
+            INSERT INTO detail VALUES (41, 'mine');
+            COMMIT;
+            INSERT INTO note VALUES ('x', 41, 'draft');
+            INSERT INTO link VALUES (42, 'kept'), (41, 'gone');
+            UPDATE note SET body = 'final';
+            UPDATE tag SET job_id = 42;
+            UPDATE "j""ob" SET name = 'A' WHERE id = 41;
+            DELETE FROM link WHERE name = 'gone';
+            DELETE FROM "j""ob" WHERE id = 43""")
+        self.overtake_commits(
+            connection,
+            """INSERT INTO "j""ob" (name) VALUES ('theirs'), ('theirs');
+            INSERT INTO detail VALUES (41, 'theirs');
+            INSERT INTO note VALUES ('y', 41, 'theirs')""",
+        )
+        expected = [('j"ob', 41, 44), ('j"ob', 42, 45), ("note", 1, 2)]
+        self.assertEqual(self.resolve_all(connection), expected)
+        for table, rows in {
+            '"j""ob"': "40 old 44, 41 theirs None, 42 theirs None, 44 A None, 45 b None",
+            "detail": "41 theirs, 44 mine",
+            "note": "y 41 theirs, x 44 final",
+            "tag": "45 moved",
+            "link": "45 kept",
+        }.items():
+            actual = self.volume.run_sql(f"SELECT * FROM {table}")["rows"]
+            self.assertEqual(", ".join(" ".join(map(str, row)) for row in actual), rows)
+
+    def test_renumbering_repeats_and_does_not_overwrite_another_change(self) -> None:
+        connection = self.open_offline(
+            """CREATE TABLE job (id INTEGER PRIMARY KEY, name, next REFERENCES job);
+            INSERT INTO job VALUES (7, 'old', NULL)"""
+        )
+        connection.executescript("""BEGIN; INSERT INTO job (name) VALUES ('mine');
+            UPDATE job SET name = 'edited', next = 8 WHERE id = 7; COMMIT""")
+        insert_sql = "INSERT INTO job (name) VALUES ('theirs')"
+        self.overtake_commits(connection, insert_sql)
+        (conflict,) = call_function(connection, "conflicts")
+        call_function(connection, "resolve", conflict["token"], "mine")
+        self.overtake_commits(connection, f"{insert_sql}; UPDATE job SET name = 'x' WHERE id = 7")
+        (conflict,) = call_function(connection, "conflicts")
+        call_function(connection, "resolve", conflict["token"], "mine")
+        call_function(connection, "sync")
+        (conflict,) = call_function(connection, "conflicts")
+        self.assertEqual(conflict["rows"][0]["columns"][0]["theirs"], "x")
+        self.resolve_all(connection)
+        rows = self.volume.run_sql("SELECT * FROM job WHERE name <> 'theirs'")["rows"]
+        self.assertEqual(rows, [[7, "edited", 10], [10, "mine", None]])
+
+    def test_ambiguous_number_and_chosen_key_need_force(self) -> None:
+        schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, name); CREATE TABLE log (job_id)"
+        for index, (sql, rival_id, expected) in enumerate(
+            [
+                (
+                    "INSERT INTO job VALUES (NULL, 'mine'); INSERT INTO log VALUES (1)",
+                    1,
+                    [[1, "theirs"], [2, "mine"]],
+                ),
+                (
+                    "INSERT INTO job VALUES (700, 'mine'); INSERT INTO job VALUES (NULL, 'later')",
+                    700,
+                    [[700, "mine"], [701, "later"]],
+                ),
+            ]
+        ):
+            connection = self.open_offline(schema, str(index))
+            connection.executescript(sql)
+            self.overtake_commits(connection, f"INSERT INTO job VALUES ({rival_id}, 'theirs')")
+            with self.assertRaises((sqlite3.Error, AssertionError)):
+                self.resolve_all(connection)
+            self.assertEqual(self.volume.run_sql("SELECT name FROM job")["rows"], [["theirs"]])
+            self.retry_all(connection, is_forced=True)
+            self.assertEqual(self.volume.run_sql("SELECT * FROM job")["rows"], expected)
+
     def test_conflict_shows_three_values_and_is_resolved(self) -> None:
         for name, resolution, expected in [
             ("mine", "mine", "done"),

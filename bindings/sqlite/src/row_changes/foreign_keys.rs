@@ -85,6 +85,14 @@ impl KeyColumns {
 }
 
 impl ForeignKey {
+    /// Returns the table and column that `column` of `table` references through this key.
+    pub fn find_parent(&self, table: &str, column: &str) -> Option<(String, String)> {
+        let is_child = self.child.table.eq_ignore_ascii_case(table);
+        let mut columns = self.child.columns.iter();
+        let index = columns.position(|name| is_child && name.eq_ignore_ascii_case(column))?;
+        Some((self.parent.table.clone(), self.parent.columns[index].clone()))
+    }
+
     /// Returns the guards for the changes of `table`. Each is a `Conflict` if it returns no row.
     pub fn build_guards(&self, table: &Table, changes: &TreeChanges) -> Result<Vec<Statement>> {
         let TreeChanges { old_records, new_records } = changes;

@@ -1,11 +1,14 @@
 //! Writes the changes of one table as INSERT, UPDATE and DELETE statements.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use lazypage_client::{Statement, Value};
 use lazypage_core::{Result, bail, error};
 
 use super::diff::{Record, TreeChanges};
+
+/// Ends an INSERT whose rowid SQLite has chosen.
+pub const ASSIGNED_ROWID_MARK: &str = " /* assigned rowid */";
 
 pub struct Column {
     pub name: String,
@@ -61,13 +64,34 @@ impl Parameters {
 }
 
 impl Table {
-    pub fn add_statements(&self, changes: TreeChanges, output: &mut RowStatements) {
+    /// Returns the name of the INTEGER PRIMARY KEY or of the hidden rowid.
+    pub fn get_rowid_name(&self) -> Option<&str> {
+        let alias = self.columns.iter().find(|column| column.field_index.is_none());
+        alias.map(|column| &*column.name).or(self.rowid_name)
+    }
+
+    pub fn add_statements(
+        &self,
+        changes: TreeChanges,
+        assigned_rowids: Option<RangeInclusive<i64>>,
+        output: &mut RowStatements,
+    ) {
         let mut old_by_key: BTreeMap<_, _> =
             changes.old_records.into_iter().map(|old| (self.format_key(&old), old)).collect();
         for new in changes.new_records {
             match old_by_key.remove(&self.format_key(&new)) {
                 Some(old) => output.updates.extend(self.build_update(&old, &new)),
-                None => output.inserts.push(self.build_insert(&new)),
+                None => {
+                    let mut insert = self.build_insert(&new);
+                    if assigned_rowids
+                        .as_ref()
+                        .zip(new.rowid)
+                        .is_some_and(|it| it.0.contains(&it.1))
+                    {
+                        insert.sql += ASSIGNED_ROWID_MARK;
+                    }
+                    output.inserts.push(insert);
+                }
             }
         }
         output.deletes.extend(old_by_key.values().map(|old| self.build_delete(old)));

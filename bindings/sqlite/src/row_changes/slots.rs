@@ -1,0 +1,68 @@
+//! Finds the table and column that each parameter of a derived statement stands for.
+
+use lazypage_core::script::tokens::tokenize;
+
+/// One use of a parameter.
+pub struct Slot {
+    pub table: String,
+    pub column: String,
+    pub parameter_index: usize,
+    /// Whether the statement stores the value. Otherwise it searches for it.
+    pub is_stored: bool,
+}
+
+/// Returns the tokens of `sql`, with each quoted name as one token without its quotes.
+fn split_words(sql: &str) -> Vec<(String, bool)> {
+    let (mut words, mut previous_end) = (Vec::<(String, bool)>::new(), 0);
+    for token in tokenize(sql) {
+        let quote = token.text.chars().next().filter(|first| "\"`".contains(*first));
+        let text = quote.map_or(token.text, |quote| token.text.trim_matches(quote));
+        match (words.last_mut(), quote) {
+            // A doubled quote splits a name into adjacent tokens.
+            (Some((name, true)), Some(quote)) if previous_end == token.offset => {
+                *name += &format!("{quote}{text}");
+            }
+            _ => words.push((text.to_owned(), quote.is_some())),
+        }
+        previous_end = token.offset + token.text.len();
+    }
+    words
+}
+
+/// Parses the statements of `table.rs` and `foreign_keys.rs`, and those that a resolution puts in
+/// their place. A parameter is either compared with or assigned to a column, or is in VALUES.
+pub fn list_slots(sql: &str) -> Vec<Slot> {
+    let words = split_words(sql);
+    let get_keyword = |index: usize| words.get(index).filter(|it| !it.1).map_or("", |it| &it.0);
+    let (mut slots, mut table, mut inserted_columns) = (Vec::new(), "", Vec::new());
+    let (mut clause, mut depth, mut value_index, mut parameter_count) = ("", 0, 0, 0);
+    for (index, (text, _)) in words.iter().enumerate() {
+        let previous = index.checked_sub(1).map_or("", get_keyword);
+        match get_keyword(index) {
+            "(" => depth += 1,
+            ")" => depth -= 1,
+            "," => value_index += usize::from(clause == "VALUES" && depth == 1),
+            keyword @ ("INTO" | "VALUES" | "SET") => clause = keyword,
+            "WHERE" if depth == 0 => clause = "WHERE",
+            "OR" | "ABORT" | "REPLACE" => {}
+            parameter if parameter.starts_with('?') => {
+                let number: usize = parameter[1..].parse().unwrap_or(parameter_count + 1);
+                parameter_count = number.max(parameter_count);
+                let column = match previous {
+                    "=" | "IS" => words.get(index.wrapping_sub(2)).map(|it| &it.0),
+                    _ => inserted_columns.get(value_index).copied(),
+                };
+                slots.extend(column.zip(number.checked_sub(1)).map(|(column, index)| Slot {
+                    table: table.to_owned(),
+                    column: column.clone(),
+                    parameter_index: index,
+                    is_stored: matches!(clause, "VALUES" | "SET"),
+                }));
+            }
+            _ if matches!(previous, "INTO" | "FROM" | "UPDATE" | "ABORT") => table = text,
+            _ if clause == "INTO" => inserted_columns.push(text),
+            _ => {}
+        }
+    }
+    slots
+}
