@@ -1,9 +1,9 @@
 """Usage: unshare --net python3 browser_wakes.py DEVICE_COUNT WAKE_COUNT [CHROMIUM_FLAG...]
 
 Measures the wake cycle of morning.toml in Chromium, on the bad link, in `checked` mode. Each device
-has a link and a profile of its own, and starts Chromium for each of its WAKE_COUNT wakes. The flag
---disable-quic measures HTTP/2. Needs `lazypage`, openssl and node on PATH, and the browser package
-built and installed in bindings/browser.
+has a link and a Chromium of its own. Before each of its WAKE_COUNT wakes it reloads the tab, and
+closes all connections. The flag --disable-quic measures HTTP/2. Needs `lazypage`, openssl and node
+on PATH, and the browser package built and installed in bindings/browser.
 """
 
 import base64
@@ -28,7 +28,7 @@ DEVICE_SCRIPT = DIRECTORY.parents[1] / "bindings/browser/tests/wakes.js"
 HOST_NAME = "node.test"
 ROW_COUNT = 50_000
 BASE_PORTS = [7400, 7410, 7420]
-DEVICE_START_INTERVAL_S = 0.4
+DEVICE_START_INTERVAL_S = 2
 
 
 def create_certificate(directory: pathlib.Path) -> str:
@@ -112,6 +112,9 @@ def main() -> None:
             f"--host-resolver-rules=MAP {HOST_NAME} {SERVER_ADDRESS}, MAP * ~NOTFOUND, "
             "EXCLUDE 127.0.0.1"
         )
+        # HTTP/3 needs a public authority, unless this flag names the host. It names an unused port,
+        # so Chromium still has to discover HTTP/3, and races it with TCP.
+        flags.append(f"--origin-to-force-quic-on={HOST_NAME}:1")
         start_cluster(stack, directory)
         create_database(directory / "field.db", ROW_COUNT)
         run_lazypage(directory, "import", "field.db", "field")

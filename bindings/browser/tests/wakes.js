@@ -10,7 +10,7 @@ import { chromium } from "playwright-core";
 
 /** As in morning.toml, one wake in 20 starts with an empty profile. */
 const COLD_WAKE_INTERVAL = 20;
-/** Lets Chromium finish its start before the measurement. */
+/** Lets the previous wake's packets leave the link before the measurement. */
 const START_DELAY_MS = 500;
 
 const plan = JSON.parse(readFileSync(process.argv[2], "utf8"));
@@ -68,13 +68,19 @@ async function runWake({ transactions, mix, technicianId }) {
   return result;
 }
 
+let context;
 for (let wakeIndex = 0; wakeIndex < plan.wakeCount; wakeIndex += 1) {
   const isCold = wakeIndex % COLD_WAKE_INTERVAL === 0;
-  if (isCold) rmSync(profile, { recursive: true, force: true });
-  const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
-  const context = await chromium.launchPersistentContext(profile, { executablePath, args: ["--disable-gpu", ...plan.flags] });
+  if (isCold) {
+    await context?.close();
+    rmSync(profile, { recursive: true, force: true });
+    const executablePath = process.env.CHROMIUM ?? "/usr/bin/chromium";
+    const args = ["--disable-gpu", "--enable-benchmarking", "--enable-net-benchmarking", ...plan.flags];
+    context = await chromium.launchPersistentContext(profile, { executablePath, args });
+  }
   const [page] = context.pages();
   await page.goto(`http://127.0.0.1:${server.address().port}/js/encoding.js`);
+  await page.evaluate(() => globalThis.chrome.benchmarking.closeConnections());
   await page.evaluate(async (options) => {
     const { openReplica } = await import("/js/index.js");
     globalThis.replica = await openReplica(options);
@@ -82,6 +88,6 @@ for (let wakeIndex = 0; wakeIndex < plan.wakeCount; wakeIndex += 1) {
   await setTimeout(START_DELAY_MS);
   const result = await page.evaluate(runWake, { transactions: plan.transactions, mix: plan.mix, technicianId: deviceIndex + 1 });
   console.log("WAKE", JSON.stringify({ isCold, ...result }));
-  await context.close();
 }
+await context.close();
 server.close().closeAllConnections();
