@@ -65,7 +65,9 @@ async function saveEdit(id, control, readToken) {
 const describeValues = (id, name, mine, theirs) =>
   `Job #${id}: you set the ${name} to “${mine}”, but someone else set it to “${theirs}”.`;
 
-function describeConflict({ token, rows }) {
+function describeConflict(conflict) {
+  const { token } = conflict;
+  const rows = conflict.rows.filter(({ cause }) => cause === "assigned");
   const describeRow = ({ key: { id }, columns, isDeletedByThem }) =>
     isDeletedByThem
       ? columns.map(({ name, mine }) => `Job #${id} was deleted, so your ${name} “${mine}” was not saved.`)

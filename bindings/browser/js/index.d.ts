@@ -120,13 +120,15 @@ export interface RowConflict extends RowKey {
   columns: { name: string; base: Value; mine: Value; theirs: Value }[];
 }
 
+/** An object gives values by column name. */
+export type Resolution = "mine" | "theirs" | Readonly<Record<string, Value>>;
+
 /** A queued write that another device's commit has overtaken. */
 export interface WriteConflict {
   /** Identifies the conflict, with the values that it shows. */
   token: string;
   transactionId: string;
   message: string;
-  /** Empty if the cause is a read of the write, and not a value that it assigns. */
   rows: RowConflict[];
   /** The later writes that wait for the resolution. */
   blockedIds: string[];
@@ -226,10 +228,10 @@ export interface Replica extends EventTarget {
   listOutbox(): Promise<OutboxWrite[]>;
   listConflicts(): Promise<WriteConflict[]>;
   /**
-   * Queues the write again, with the writes that it blocked. An object gives values by column name.
+   * Queues the write again, with the writes that it blocked. An array has a resolution for each row.
    * It fails with `Conflict` if `theirs` is no longer what the conflict showed.
    */
-  resolveConflict(token: string, resolution: "mine" | "theirs" | Readonly<Record<string, Value>>): Promise<void>;
+  resolveConflict(token: string, resolution: Resolution | readonly Resolution[]): Promise<void>;
   /** Queues a refused write again, and returns its new id. `force` drops its checks, and so overwrites. */
   retryWrite(transactionId: string, options?: { force?: boolean }): Promise<string>;
   discardWrite(transactionId: string): Promise<void>;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use lazypage_client::{self as client, ColumnConflict, UploadProgress, Value};
+use lazypage_client::{self as client, ColumnConflict, RowCause, UploadProgress, Value};
 
 use crate::Failure;
 
@@ -28,9 +28,20 @@ pub struct WriteConflict {
 pub struct RowConflict {
     pub table: String,
     pub key: HashMap<String, Value>,
+    pub cause: RowCause,
     pub is_deleted_by_me: bool,
     pub is_deleted_by_them: bool,
+    pub is_inserted_by_them: bool,
     pub columns: Vec<ColumnConflict>,
+}
+
+/// How a row takes part in a conflict.
+#[uniffi::remote(Enum)]
+pub enum RowCause {
+    Assigned,
+    SideEffect,
+    Read,
+    Failed,
 }
 
 /// `base` is the value before the device's edits, and `theirs` the committed one.
@@ -50,6 +61,10 @@ pub enum Resolution {
     Values {
         columns: HashMap<String, Value>,
     },
+    /// One of the other resolutions for each row of the conflict, in order.
+    PerRow {
+        resolutions: Vec<Resolution>,
+    },
 }
 
 impl From<client::WriteConflict> for WriteConflict {
@@ -58,6 +73,8 @@ impl From<client::WriteConflict> for WriteConflict {
         let convert_row = |row: client::RowConflict| RowConflict {
             table: row.table,
             key: row.key.into_iter().collect(),
+            cause: row.cause,
+            is_inserted_by_them: row.is_inserted_by_them,
             is_deleted_by_me: row.is_deleted_by_me,
             is_deleted_by_them: row.is_deleted_by_them,
             columns: row.columns,
@@ -78,6 +95,9 @@ impl From<Resolution> for client::Resolution {
             Resolution::KeepMine => Self::KeepMine,
             Resolution::KeepTheirs => Self::KeepTheirs,
             Resolution::Values { columns } => Self::Values(columns.into_iter().collect()),
+            Resolution::PerRow { resolutions } => {
+                Self::PerRow(resolutions.into_iter().map(Into::into).collect())
+            }
         }
     }
 }

@@ -1,7 +1,10 @@
 //! Conflicts as rows and columns, and their resolution.
 
 use lazypage_client::{Resolution, json};
-use pyo3::{prelude::*, types::PyDict};
+use pyo3::{
+    prelude::*,
+    types::{PyDict, PyList},
+};
 
 use crate::convert::{Parameters, build_exception, convert_error, convert_key, convert_value};
 
@@ -18,8 +21,10 @@ pub struct WriteConflict {
 pub struct RowConflict {
     table: String,
     key: Py<PyDict>,
+    cause: &'static str,
     is_deleted_by_me: bool,
     is_deleted_by_them: bool,
+    is_inserted_by_them: bool,
     columns: Vec<Py<ColumnConflict>>,
 }
 
@@ -32,7 +37,7 @@ pub struct ColumnConflict {
 }
 
 implement_repr!(WriteConflict: transaction_id, error, rows, blocked_ids);
-implement_repr!(RowConflict: table, key, is_deleted_by_me, is_deleted_by_them, columns);
+implement_repr!(RowConflict: table, key, cause, is_deleted_by_me, is_deleted_by_them, is_inserted_by_them, columns);
 implement_repr!(ColumnConflict: name, base, mine, theirs);
 
 pub fn convert_conflict(
@@ -51,15 +56,20 @@ pub fn convert_conflict(
 }
 
 fn convert_row(py: Python<'_>, row: lazypage_client::RowConflict) -> PyResult<Py<RowConflict>> {
-    let lazypage_client::RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns, .. } =
-        row;
     let convert_column = |lazypage_client::ColumnConflict { name, base, mine, theirs }| {
         let [base, mine, theirs] = [base, mine, theirs].map(|value| convert_value(py, &value));
         Py::new(py, ColumnConflict { name, base: base?, mine: mine?, theirs: theirs? })
     };
-    let columns = columns.into_iter().map(convert_column).collect::<PyResult<_>>()?;
-    let key = convert_key(py, &key)?;
-    Py::new(py, RowConflict { table, key, is_deleted_by_me, is_deleted_by_them, columns })
+    let row = RowConflict {
+        key: convert_key(py, &row.key)?,
+        table: row.table,
+        cause: row.cause.as_str(),
+        is_deleted_by_me: row.is_deleted_by_me,
+        is_deleted_by_them: row.is_deleted_by_them,
+        is_inserted_by_them: row.is_inserted_by_them,
+        columns: row.columns.into_iter().map(convert_column).collect::<PyResult<_>>()?,
+    };
+    Py::new(py, row)
 }
 
 /// A conflict, or its token.
@@ -78,8 +88,15 @@ impl ConflictReference {
     }
 }
 
-/// Converts "mine", "theirs", or a mapping from column names to values.
+/// Converts one resolution for all rows, or a list with one for each.
 pub fn extract_resolution(object: &Bound<'_, PyAny>) -> PyResult<Resolution> {
+    let Ok(list) = object.cast::<PyList>() else { return extract_row_resolution(object) };
+    let resolutions = list.iter().map(|item| extract_row_resolution(&item));
+    resolutions.collect::<PyResult<_>>().map(Resolution::PerRow)
+}
+
+/// Converts "mine", "theirs", or a mapping from column names to values.
+fn extract_row_resolution(object: &Bound<'_, PyAny>) -> PyResult<Resolution> {
     if crate::convert::find_mapping(object).is_some() {
         return Ok(Resolution::Values(Parameters::extract(Some(object))?.named));
     }

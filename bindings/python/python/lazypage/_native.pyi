@@ -28,6 +28,7 @@ _Path: TypeAlias = str | PathLike[str]
 _Row: TypeAlias = tuple[Any, ...]
 _Parameters: TypeAlias = Sequence[object] | Mapping[str, object] | None
 _Sql: TypeAlias = str | Sequence[Statement]
+_Resolution: TypeAlias = Literal["mine", "theirs"] | Mapping[str, object]
 _Mode: TypeAlias = Literal["strict", "checked", "script"]
 
 @final
@@ -136,7 +137,7 @@ class Replica:
     def resolve_conflict(
         self,
         conflict: WriteConflict | str,
-        resolution: Literal["mine", "theirs"] | Mapping[str, object],
+        resolution: _Resolution | list[_Resolution],
     ) -> None:
         """Keeps one side, or sets columns by name, and releases the writes that were blocked.
 
@@ -241,8 +242,10 @@ class WriteConflict:
 class RowConflict:
     table: str
     key: dict[str, Any]
+    cause: Literal["assigned", "side_effect", "read", "failed"]
     is_deleted_by_me: bool
     is_deleted_by_them: bool
+    is_inserted_by_them: bool
     columns: list[ColumnConflict]
 
 @final
