@@ -120,7 +120,7 @@ declare_functions! {
     fn stmt_readonly(statement: *mut sqlite3_stmt) -> c_int;
     fn stmt_isexplain(statement: *mut sqlite3_stmt) -> c_int;
     fn stmt_status(statement: *mut sqlite3_stmt, counter: c_int, reset: c_int) -> c_int;
-    fn clear_bindings(statement: *mut sqlite3_stmt) -> c_int;
+    fn sql(statement: *mut sqlite3_stmt) -> *const u8;
     fn bind_parameter_count(statement: *mut sqlite3_stmt) -> c_int;
     fn bind_parameter_name(statement: *mut sqlite3_stmt, position: c_int) -> *const c_char;
     fn bind_null(statement: *mut sqlite3_stmt, position: c_int) -> c_int;

@@ -1,20 +1,35 @@
 //! A prepared statement.
+//!
+//! SQLite compiles a statement again when a parameter that its plan depends on changes. A run
+//! therefore leaves its integers bound, and a statement has a copy for each combination of
+//! parameters that are 0 or 1, which the planner treats as less selective. SQLite still decides when
+//! to compile, so each run has the plan of a new statement.
 
-use std::ffi::c_int;
+use std::cell::RefCell;
+use std::ffi::{c_int, c_uint};
 
 use lazypage_core::script::Value;
 use lazypage_core::script::tokens::tokenize;
 use lazypage_core::{Result, bail};
 use libsqlite3_sys::{
-    SQLITE_DONE, SQLITE_NOMEM, SQLITE_ROW, SQLITE_STMTSTATUS_MEMUSED, SQLITE_UTF8,
+    SQLITE_DONE, SQLITE_NOMEM, SQLITE_OK, SQLITE_ROW, SQLITE_STMTSTATUS_MEMUSED, SQLITE_UTF8,
 };
 
 use super::{Failure, Handle, ValueRef, ffi, read_c_string};
+
+/// The limit on the size of a statement's copies. Further combinations share the original.
+const MAX_VARIANT_BYTES: usize = 32 << 10;
+
+unsafe extern "C" {
+    fn lazypage_sqlite3_get_small_integer_mask(statement: *mut ffi::sqlite3_stmt) -> c_uint;
+}
 
 /// One compiled statement. SQLite keeps its connection allocated until it is dropped.
 pub struct CompiledStatement {
     /// Null if the SQL has only white space and comments.
     raw: *mut ffi::sqlite3_stmt,
+    /// The copies of `raw`, each with the mask of its parameters that are 0 or 1.
+    variants: RefCell<Vec<(c_uint, *mut ffi::sqlite3_stmt)>>,
     pub columns: Vec<String>,
     /// The name of each parameter, without its prefix character.
     pub parameter_names: Vec<Option<String>>,
@@ -48,6 +63,7 @@ impl CompiledStatement {
             };
             let statement = Self {
                 raw,
+                variants: RefCell::default(),
                 columns: (columns.clone())
                     .map(|i| read_c_string(ffi::column_name(raw, i)).unwrap_or_default().into())
                     .collect(),
@@ -96,22 +112,67 @@ impl CompiledStatement {
         if self.raw.is_null() {
             return Ok(());
         }
-        let result = self.bind_parameters(handle, parameters);
-        let result = result.and_then(|()| self.visit_rows(handle, visit_row));
+        let raw = self.choose_variant(handle, parameters)?;
+        let result = self.bind_parameters(raw, handle, parameters);
+        let result = result.and_then(|()| self.visit_rows(raw, handle, visit_row));
         // SAFETY: the statement is valid, and no value of it is borrowed any more.
         unsafe {
-            ffi::reset(self.raw);
-            ffi::clear_bindings(self.raw);
+            ffi::reset(raw);
+            for (position, value) in (1..).zip(parameters).take(self.parameter_names.len()) {
+                if !matches!(value, Value::Integer(_)) {
+                    ffi::bind_null(raw, position);
+                }
+            }
         }
         result
     }
 
-    fn bind_parameters(&self, handle: &Handle, parameters: &[&Value]) -> Result<(), Failure> {
-        for (position, value) in (1..).zip(parameters) {
-            let (raw, mode) = (self.raw, ffi::STATIC);
-            // SAFETY: the statement is valid, and `run` clears the bindings before the borrow ends.
-            handle.check_code(unsafe {
-                match ValueRef::from(*value) {
+    /// Returns the copy of the statement whose plan is likely to fit `parameters`.
+    fn choose_variant(
+        &self,
+        handle: &Handle,
+        parameters: &[&Value],
+    ) -> Result<*mut ffi::sqlite3_stmt, Failure> {
+        let small_mask = (0..c_uint::BITS)
+            .zip(parameters)
+            .filter(|(_, value)| matches!(value, Value::Integer(0 | 1)))
+            .fold(0, |mask, (index, _)| mask | 1 << index);
+        // SAFETY: the statement is valid.
+        let mask = small_mask & unsafe { lazypage_sqlite3_get_small_integer_mask(self.raw) };
+        if mask == 0 {
+            return Ok(self.raw);
+        }
+        let mut variants = self.variants.borrow_mut();
+        if let Some((_, raw)) = variants.iter().find(|(other, _)| *other == mask) {
+            return Ok(*raw);
+        }
+        if (variants.len() + 1) * self.get_memory_bytes() > MAX_VARIANT_BYTES {
+            return Ok(self.raw);
+        }
+        let mut raw = std::ptr::null_mut();
+        // SAFETY: the statement is valid, and its text is NUL-terminated.
+        unsafe {
+            let (sql, no_tail) = (ffi::sql(self.raw), std::ptr::null_mut());
+            let code = ffi::prepare_v2(handle.raw, sql, -1, &mut raw, no_tail);
+            handle.check_code(code).inspect_err(|_| _ = ffi::finalize(raw))?;
+        }
+        variants.push((mask, raw));
+        Ok(raw)
+    }
+
+    /// Binds NULL to the parameters past the end of `parameters`, so none keeps an earlier value.
+    fn bind_parameters(
+        &self,
+        raw: *mut ffi::sqlite3_stmt,
+        handle: &Handle,
+        parameters: &[&Value],
+    ) -> Result<(), Failure> {
+        let mode = ffi::STATIC;
+        for index in 0..parameters.len().max(self.parameter_names.len()) {
+            let position = index as c_int + 1;
+            // SAFETY: the statement is valid, and `run` unbinds text and blobs before the borrow ends.
+            let code = unsafe {
+                match parameters.get(index).map_or(ValueRef::Null, |value| ValueRef::from(*value)) {
                     ValueRef::Null => ffi::bind_null(raw, position),
                     ValueRef::Integer(integer) => ffi::bind_int64(raw, position, integer),
                     ValueRef::Real(real) => ffi::bind_double(raw, position, real),
@@ -130,27 +191,31 @@ impl CompiledStatement {
                         ffi::bind_blob64(raw, position, bytes.as_ptr(), bytes.len() as u64, mode)
                     }
                 }
-            })?;
+            };
+            if code != SQLITE_OK {
+                return handle.check_code(code);
+            }
         }
         Ok(())
     }
 
     fn visit_rows(
         &self,
+        raw: *mut ffi::sqlite3_stmt,
         handle: &Handle,
         mut visit_row: impl FnMut(&[ValueRef<'_>]) -> Result<()>,
     ) -> Result<(), Failure> {
         let mut row = Vec::with_capacity(self.columns.len());
         loop {
             // SAFETY: the statement is valid, and `row` is empty, so no value is borrowed.
-            match unsafe { ffi::step(self.raw) } {
+            match unsafe { ffi::step(raw) } {
                 SQLITE_ROW => {}
                 SQLITE_DONE => return handle.check_code(0),
                 code => return handle.check_code(code),
             }
             for column in 0..self.columns.len() as c_int {
                 // SAFETY: the value is valid until the next step.
-                match unsafe { ValueRef::from_raw(ffi::column_value(self.raw, column)) } {
+                match unsafe { ValueRef::from_raw(ffi::column_value(raw, column)) } {
                     Some(value) => row.push(value),
                     None => return handle.check_code(SQLITE_NOMEM),
                 }
@@ -163,7 +228,9 @@ impl CompiledStatement {
 
 impl Drop for CompiledStatement {
     fn drop(&mut self) {
-        // SAFETY: the statement is valid or null, and is not used again.
-        unsafe { ffi::finalize(self.raw) };
+        for raw in self.variants.get_mut().iter().map(|(_, raw)| *raw).chain([self.raw]) {
+            // SAFETY: the statement is valid or null, and is not used again.
+            unsafe { ffi::finalize(raw) };
+        }
     }
 }

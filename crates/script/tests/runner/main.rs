@@ -11,5 +11,6 @@ mod sandbox;
 mod schema_changes;
 mod sequential;
 mod settings;
+mod statement_cache;
 mod support;
 mod write_set;
