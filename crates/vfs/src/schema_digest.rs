@@ -35,11 +35,19 @@ impl SchemaKey {
     fn hash_schema(source: &mut impl PageSource, page_count: u32) -> Result<Self> {
         let mut first_page = vec![0; source.get_page_size().as_usize()];
         source.read_page(0, &mut first_page)?;
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&first_page.len().to_le_bytes());
-        SCHEMA_HEADER_FIELDS.into_iter().for_each(|field| _ = hasher.update(&first_page[field]));
+        let mut header = [0; HEADER_BYTES];
+        for field in SCHEMA_HEADER_FIELDS {
+            header[field.clone()].copy_from_slice(&first_page[field]);
+        }
+        first_page[..HEADER_BYTES].copy_from_slice(&header);
+        // BLAKE3 hashes the chunks of an input in parallel only if each update is aligned. The
+        // header may state another page size than the source's.
+        let mut key = [0; 32];
+        key[..8].copy_from_slice(&(first_page.len() as u64).to_le_bytes());
+        let mut hasher = blake3::Hasher::new_keyed(&key);
+        hasher.update(&first_page);
         let read_page = |index, page: &mut [u8]| source.read_page(index, page);
-        visit_schema_pages(&first_page, page_count, read_page, |bytes| _ = hasher.update(bytes))?;
+        visit_linked_pages(&first_page, page_count, read_page, |page| _ = hasher.update(page))?;
         Ok(Self(hasher.finalize().into()))
     }
 }
@@ -56,21 +64,20 @@ pub fn compute_schema_digest(
     page_count: u32,
     read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
 ) -> Result<u64> {
-    let mut digest = 0;
+    let mut digest = xxh3_64_with_seed(&first_page[HEADER_BYTES..], 0);
     let add_bytes = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
-    visit_schema_pages(first_page, page_count, read_page, add_bytes)?;
+    visit_linked_pages(first_page, page_count, read_page, add_bytes)?;
     Ok(digest)
 }
 
-/// Passes each page of the b-tree rooted in `first_page` to `visit_bytes`, without the header.
-fn visit_schema_pages(
+/// Passes each other page of the b-tree rooted in `first_page` to `visit_bytes`.
+fn visit_linked_pages(
     first_page: &[u8],
     page_count: u32,
     mut read_page: impl FnMut(PageIndex, &mut [u8]) -> Result<()>,
     mut visit_bytes: impl FnMut(&[u8]),
 ) -> Result<()> {
     let usable_size = first_page.len() - usize::from(first_page[RESERVED_BYTES_OFFSET]);
-    visit_bytes(&first_page[HEADER_BYTES..]);
     let mut pending = Vec::new();
     collect_links(first_page, HEADER_BYTES, usable_size, &mut pending);
     let mut visited = PageSet::default();
