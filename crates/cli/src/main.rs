@@ -1,5 +1,6 @@
 //! `lazypage`: the servers, local clusters and the client, in one executable. See docs/cli.md.
 
+mod allocator;
 mod commands;
 mod context;
 mod interruption;
@@ -12,9 +13,8 @@ use clap::Parser;
 
 use crate::{commands::Command, context::GlobalArguments, output::UsageError};
 
-/// Pages are allocated on one thread and freed on another, which glibc's allocator serializes.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 const AFTER_HELP: &str = "\
 Getting started:
