@@ -4,6 +4,7 @@
 //! - With the `server` feature: [`keys`], [`token`], the device listener in [`server`], and the RPC
 //!   between servers in [`peer`].
 
+pub mod batch;
 mod client;
 mod first_flight;
 mod hints;

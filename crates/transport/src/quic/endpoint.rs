@@ -1,8 +1,9 @@
 //! One UDP socket and its connections, run by one task.
 //!
 //! Each round of the loop receives what has arrived, and then runs the driver of every connection
-//! that has received something, has been written to, or has an expired timer. A busy server runs one
-//! round per tick, and nothing else wakes it.
+//! that has received something, has been written to, or has an expired timer. A server then runs its
+//! [`Batch`] of requests, and sends their replies. A busy server runs one round per tick, and nothing
+//! else wakes it.
 
 mod receive;
 
@@ -24,11 +25,14 @@ use super::parity::ParityDecoder;
 use super::repeater::FlightRepeater;
 use super::tick::TickController;
 use super::{QuicConnection, QuicStream, QuicTuning, Socket};
+use crate::batch::Batch;
 use crate::client::ByteCounters;
 use crate::tls::DEVICE_SERVER_NAME;
 
 /// How long an endpoint without a timer sleeps.
 const MAX_SLEEP: Duration = Duration::from_secs(60);
+/// Without a tick, no request starts in a round that has lasted this long.
+const MIN_BATCH_TIME: Duration = Duration::from_micros(250);
 
 /// A server's side of one connection. It is dropped when the connection has ended.
 pub(crate) trait ConnectionHandler: Send {
@@ -56,6 +60,7 @@ pub(crate) struct Listener {
     /// The inboxes of all endpoints on this port, by the index in their connection ids.
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub endpoint_index: usize,
+    pub batch: Batch,
 }
 
 /// How a client starts a connection.
@@ -167,11 +172,9 @@ impl QuicEndpoint {
         let start_time = Instant::now();
         let tick = self.tick.update_tick(start_time);
         self.transmitter.socket.set_registered(tick.is_none())?;
+        let _round = self.listener.as_ref().map(|listener| listener.batch.begin_round());
         let mut work = std::mem::take(&mut self.work);
-        self.inbox.swap_work(&mut work);
-        for (metadata, datagram) in work.datagrams.drain(..) {
-            self.handle_datagram(start_time, &metadata, &datagram, &mut work.handles);
-        }
+        self.take_inbox(start_time, &mut work);
         // A tick that has not elapsed yet is no backlog.
         self.backlog_start_time.take_if(|time| *time > start_time);
         self.backlog_start_time.get_or_insert(start_time);
@@ -190,10 +193,12 @@ impl QuicEndpoint {
             }
             work.handles.push(handle);
         }
-        work.handles.sort_unstable();
-        work.handles.dedup();
-        for handle in work.handles.drain(..) {
-            self.run_driver(handle);
+        self.run_drivers(&mut work.handles);
+        if let Some(listener) = &mut self.listener {
+            // The last quarter of a tick is for sending.
+            listener.batch.run_tasks(start_time + tick.map_or(MIN_BATCH_TIME, |it| it * 3 / 4));
+            self.take_inbox(Instant::now(), &mut work);
+            self.run_drivers(&mut work.handles);
         }
         self.work = work;
 
@@ -208,9 +213,24 @@ impl QuicEndpoint {
             Some(tick) => start_time + tick,
             None => {
                 self.inbox.register_waker(context.waker());
+                self.listener.iter_mut().for_each(|it| it.batch.register_waker(context));
                 self.timers.first().map_or(now + MAX_SLEEP, |(deadline, _)| *deadline)
             }
         }))
+    }
+
+    /// Fills `work`, which is empty, with the connections that other tasks have scheduled.
+    fn take_inbox(&mut self, now: Instant, work: &mut Work) {
+        self.inbox.swap_work(work);
+        for (metadata, datagram) in work.datagrams.drain(..) {
+            self.handle_datagram(now, &metadata, &datagram, &mut work.handles);
+        }
+    }
+
+    fn run_drivers(&mut self, handles: &mut Vec<ConnectionHandle>) {
+        handles.sort_unstable();
+        handles.dedup();
+        handles.drain(..).for_each(|handle| self.run_driver(handle));
     }
 
     fn run_driver(&mut self, handle: ConnectionHandle) {

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_millis(500);
 /// With this many connections that start a request in one window, the tick is at its maximum.
-const FULL_CONNECTION_COUNT: u32 = 320;
+/// It grows with the square of their number, so a few dozen nearby clients wait for none.
+const FULL_CONNECTION_COUNT: u32 = 400;
 /// The resolution of the runtime's timers. A shorter tick is none.
 const MIN_TICK: Duration = Duration::from_millis(1);
 
@@ -35,7 +36,8 @@ impl TickController {
     pub fn update_tick(&mut self, now: Instant) -> Option<Duration> {
         if now >= self.window_start + WINDOW {
             let count = std::mem::take(&mut self.active_connection_count);
-            let tick = self.max_tick * count.min(FULL_CONNECTION_COUNT) / FULL_CONNECTION_COUNT;
+            let count = count.min(FULL_CONNECTION_COUNT);
+            let tick = self.max_tick * count.pow(2) / FULL_CONNECTION_COUNT.pow(2);
             (self.tick, self.window_start) = ((tick >= MIN_TICK).then_some(tick), now);
         }
         self.tick
@@ -48,7 +50,7 @@ mod tests {
 
     #[test]
     fn tick_follows_the_number_of_active_connections_and_not_their_traffic() {
-        let (max_tick, mut now) = (Duration::from_millis(8), Instant::now());
+        let (max_tick, mut now) = (Duration::from_millis(24), Instant::now());
         let mut controller = TickController::new(max_tick, now);
         let mut windows = [None; 1000];
         let mut run_window = |connection_count: usize| {
@@ -59,8 +61,8 @@ mod tests {
             now += WINDOW;
             controller.update_tick(now)
         };
-        assert_eq!(run_window(16), None);
-        assert_eq!(run_window(160), Some(max_tick / 2));
+        assert_eq!(run_window(80), None);
+        assert_eq!(run_window(200), Some(max_tick / 4));
         assert_eq!(run_window(1000), Some(max_tick));
         assert_eq!(run_window(1), None);
     }

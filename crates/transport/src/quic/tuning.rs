@@ -76,7 +76,7 @@ impl Default for QuicTuning {
             client_window_bytes: 24_000,
             server_window_bytes: 64_000,
             initial_rtt: Duration::from_millis(333),
-            max_tick: Duration::from_millis(8),
+            max_tick: Duration::from_millis(24),
         }
     }
 }

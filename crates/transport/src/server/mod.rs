@@ -4,6 +4,7 @@
 //! Authentication is the handler's job, since the token is part of each request.
 
 mod certificate;
+mod endpoint_thread;
 mod https;
 mod quic;
 mod request;
@@ -20,6 +21,7 @@ use tokio::task::JoinSet;
 
 pub use certificate::BrowserCertificate;
 use certificate::{BrowserKey, CertificateResolver};
+use endpoint_thread::EndpointThread;
 use request::RequestService;
 pub use request::{DeviceRequest, FrameSink, RequestContext, RequestHandler};
 
@@ -46,7 +48,7 @@ pub struct DeviceServerConfig {
     pub key_directory: PathBuf,
     /// Presented over HTTPS to every client that does not ask for the cluster's fixed server name.
     pub browser_certificate: Option<BrowserCertificate>,
-    /// UDP sockets that share the port, each with a task for its connections. Always 1 except on Linux.
+    /// UDP sockets that share the port, each with a thread for its connections. Always 1 except on Linux.
     pub socket_count: usize,
     /// The most connections, for each of the two protocols.
     pub max_connections: usize,
@@ -83,6 +85,7 @@ impl DeviceServerConfig {
 pub struct DeviceServer {
     local_address: SocketAddr,
     _tasks: JoinSet<()>,
+    _threads: Vec<EndpointThread>,
 }
 
 impl DeviceServer {
@@ -103,7 +106,7 @@ impl DeviceServer {
         let local_address = listener.local_addr()?;
         let service = Arc::new(RequestService::new(handler, &config));
 
-        let mut tasks = JoinSet::new();
+        let (mut tasks, mut threads) = (JoinSet::new(), Vec::new());
         let quic_tls = build_tls_config(CertificateResolver {
             cluster_key: cluster_key.clone(),
             browser_key: None,
@@ -112,14 +115,16 @@ impl DeviceServer {
             format!("{} {local_address} {}", config.node_id, read_key_file(&identity_path)?);
         let quic_server = quic::QuicServer::new(&config, quic_tls, &reset_secret, service.clone())?;
         for endpoint in quic_server.create_endpoints(sockets) {
-            tasks.spawn(quic::serve_endpoint(endpoint));
+            let thread = EndpointThread::start()?;
+            tasks.spawn_on(quic::serve_endpoint(endpoint), thread.get_runtime());
+            threads.push(thread);
         }
         if let Some(browser_key) = &browser_key {
             tasks.spawn(browser_key.clone().reload_periodically());
         }
         let https_tls = build_tls_config(CertificateResolver { cluster_key, browser_key })?;
         tasks.spawn(https::serve_listener(listener, https_tls, config.max_connections, service));
-        Ok(Self { local_address, _tasks: tasks })
+        Ok(Self { local_address, _tasks: tasks, _threads: threads })
     }
 
     /// The bound address, with the actual port.

@@ -19,6 +19,7 @@ use super::request::{
 use super::session::Session;
 use super::{DeviceServerConfig, FrameSink, RequestContext};
 use crate::QuicTuning;
+use crate::batch::{Batch, spawn_task};
 use crate::first_flight::ServerCrypto;
 use crate::quic::{
     Admission, ConnectionHandler, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, Listener, QuicEndpoint,
@@ -87,6 +88,7 @@ impl QuicServer {
                 }),
                 inboxes: inboxes.clone(),
                 endpoint_index,
+                batch: Batch::new(tokio::runtime::Handle::current()),
             };
             QuicEndpoint::new(protocol, socket, self.tuning.clone(), Arc::default(), Some(listener))
         };
@@ -147,7 +149,7 @@ impl ConnectionHandler for ServedConnection {
             is_first_request: !self.session.is_served(),
             rtt: Some(connection.get_rtt()),
         };
-        tokio::spawn(serve_stream(stream, context, self.session.clone(), self.service.clone()));
+        spawn_task(serve_stream(stream, context, self.session.clone(), self.service.clone()));
     }
 }
 

@@ -111,6 +111,7 @@ impl FrameSink {
         if let Some(session) = &self.session {
             session.observe_frames(&frames);
         }
+        crate::batch::yield_if_overdue().await;
         self.sender
             .send(frames)
             .await
