@@ -7,6 +7,7 @@ use lazypage_core::{
 };
 use lazypage_script::RunOptions;
 use lazypage_shard::SnapshotView;
+use lazypage_transport::batch::yield_if_overdue;
 
 use super::{
     Changes, InlineRunner, Interruption, PageList, ScriptResult, Trace,
@@ -112,6 +113,7 @@ impl<'a> SqlSession<'a> {
             if self.inline_time > MAX_INLINE_TIME {
                 break;
             }
+            yield_if_overdue().await;
             let started_at = Instant::now();
             let result = self.runner.run_script(script, options);
             let duration = started_at.elapsed();

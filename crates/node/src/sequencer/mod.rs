@@ -8,7 +8,11 @@ mod registry;
 mod turn;
 
 use std::{
-    sync::{Arc, Weak},
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -18,8 +22,9 @@ use lazypage_sequencer::{
     Disposition, Head, Notification, ReservationRequest, Step, Submission, Time,
 };
 use lazypage_shard::{Pending, Shard, SnapshotView};
+use lazypage_transport::batch::{spawn_task, yield_if_overdue};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 pub use self::{
     registry::Sequencers,
@@ -57,8 +62,11 @@ pub struct Sequencer {
     machine: Mutex<Machine>,
     /// Holds the pending pages. Only the owner of the turn locks it.
     runner: Mutex<InlineRunner>,
-    /// The results of the pending entries, in order. The machine bounds their number.
-    proposals: mpsc::UnboundedSender<Pending<()>>,
+    /// Whether the volume is written so often that `runner` keeps its connection between writes.
+    is_hot: AtomicBool,
+    /// The results of the pending entries after the one that [`report_results`] waits for, in order.
+    /// Absent while that task does not run. The machine bounds their number.
+    proposals: Mutex<Option<VecDeque<Pending<()>>>>,
     /// When a timer will next run the machine.
     timer: Mutex<Option<Time>>,
 }
@@ -79,18 +87,16 @@ impl Drop for ArrivalGuard<'_> {
 impl Sequencer {
     /// `view` is any applied snapshot of the volume.
     fn start(shard: &Shard, term: u64, machine: Machine, view: SnapshotView) -> Arc<Self> {
-        let (proposals, results) = mpsc::unbounded_channel();
-        let sequencer = Arc::new(Self {
+        Arc::new(Self {
             shard: shard.clone(),
             term,
             started_at: Instant::now(),
             machine: Mutex::new(machine),
             runner: Mutex::new(InlineRunner::new(view)),
-            proposals,
+            is_hot: AtomicBool::new(false),
+            proposals: Mutex::new(None),
             timer: Mutex::new(None),
-        });
-        tokio::spawn(report_results(Arc::downgrade(&sequencer), results));
-        sequencer
+        })
     }
 
     /// Queues a write and waits for its turn. If the future is dropped first, it is not run.
@@ -99,6 +105,7 @@ impl Sequencer {
         submission: Submission,
         action: Action,
     ) -> Result<Verdict> {
+        yield_if_overdue().await;
         let (reply, verdict) = oneshot::channel();
         self.update_machine(|machine, now| {
             machine.push_write(submission, Job { action, reply }, now)
@@ -201,6 +208,26 @@ impl Sequencer {
         }
     }
 
+    /// Sets whether the connection, with its page cache, is kept between writes.
+    fn set_hot(&self, is_hot: bool) {
+        self.is_hot.store(is_hot, Relaxed);
+        // The owner of the turn releases the connection itself.
+        if !is_hot && let Some(mut runner) = self.runner.try_lock() {
+            runner.release_connection();
+        }
+    }
+
+    /// Queues the result of an entry for the machine. Only the owner of the turn calls this.
+    fn watch_proposal(self: &Arc<Self>, result: Pending<()>) {
+        let mut proposals = self.proposals.lock();
+        if let Some(later_results) = &mut *proposals {
+            return later_results.push_back(result);
+        }
+        *proposals = Some(VecDeque::new());
+        drop(proposals);
+        spawn_task(report_results(self.clone(), result));
+    }
+
     /// Calls `update` with the machine and the time, and then answers the machine's waiters.
     fn update_machine<T>(&self, update: impl FnOnce(&mut Machine, Time) -> T) -> T {
         let mut machine = self.machine.lock();
@@ -265,18 +292,18 @@ impl Sequencer {
     }
 }
 
-/// Passes the results of a sequencer's entries to its machine, up to the first failure.
-async fn report_results(
-    sequencer: Weak<Sequencer>,
-    mut results: mpsc::UnboundedReceiver<Pending<()>>,
-) {
-    while let Some(result) = results.recv().await {
-        let result = result.await;
-        let Some(sequencer) = sequencer.upgrade() else { return };
-        if let Err(error) = result {
+/// Passes the results of a sequencer's entries to its machine, until none is pending or one fails.
+async fn report_results(sequencer: Arc<Sequencer>, mut result: Pending<()>) {
+    loop {
+        if let Err(error) = result.await {
             sequencer.update_machine(|machine, _| machine.handle_failure(error));
             return sequencer.start_task();
         }
         sequencer.update_machine(|machine, _| machine.handle_applied());
+        let mut proposals = sequencer.proposals.lock();
+        match proposals.as_mut().and_then(VecDeque::pop_front) {
+            Some(next_result) => result = next_result,
+            None => return *proposals = None,
+        }
     }
 }

@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use super::{Machine, Sequencer};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// From this rate on, a volume keeps its SQLite connection. So the node's rate bounds their number.
+const HOT_WRITES_PER_S: u64 = 50;
 
 struct Entry {
     sequencer: Arc<Sequencer>,
@@ -63,7 +65,11 @@ impl Sequencers {
         let now = Instant::now();
         self.0.lock().retain(|_, Entry { sequencer, used_at, sampled_count, writes_per_s }| {
             let count = sequencer.get_head().outcome_count;
-            *writes_per_s = count - std::mem::replace(sampled_count, count);
+            let rate = count - std::mem::replace(sampled_count, count);
+            let previous_rate = std::mem::replace(writes_per_s, rate);
+            if previous_rate.max(*writes_per_s) >= HOT_WRITES_PER_S {
+                sequencer.set_hot(*writes_per_s >= HOT_WRITES_PER_S);
+            }
             now < *used_at + IDLE_TIMEOUT
                 || Arc::strong_count(sequencer) > 1
                 || !sequencer.update_machine(Machine::is_quiescent)

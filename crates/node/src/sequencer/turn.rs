@@ -1,7 +1,7 @@
 //! The serial path of a volume: decides one write on the uncommitted head, and proposes its entry.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -107,7 +107,7 @@ impl Turn {
         Self { head, sequencer: Some(sequencer), must_wait: false, will_return: false }
     }
 
-    fn get_sequencer(&self) -> &Sequencer {
+    fn get_sequencer(&self) -> &Arc<Sequencer> {
         self.sequencer.as_ref().expect("the turn is not finished")
     }
 
@@ -248,16 +248,17 @@ impl Turn {
         let sequencer = self.get_sequencer();
         let (term, volume_id) = (sequencer.term, self.head.snapshot.volume_id);
         // No failure can be reported between the machine's check and the proposal.
-        let (outcome, head) = sequencer.update_machine(|machine, _| {
+        let (outcome, head, result) = sequencer.update_machine(|machine, _| {
             let Entry { base, base_outcome_count, record, transition } =
                 machine.build_entry(effect)?;
             let outcome = record.outcome.clone();
             let proposal =
                 WriteProposal { term, volume_id, base, base_outcome_count, record, change };
-            let _ = sequencer.proposals.send(sequencer.shard.propose_write(proposal)?);
+            let result = sequencer.shard.propose_write(proposal)?;
             machine.handle_proposed(transition);
-            Result::<_>::Ok((outcome, machine.get_head()))
+            Result::<_>::Ok((outcome, machine.get_head(), result))
         })?;
+        sequencer.watch_proposal(result);
         let applied = sequencer.wait_until_applied(head.outcome_count).boxed();
         self.head = head;
         Ok(Decision { outcome, applied })
@@ -278,7 +279,7 @@ impl Turn {
             tokio::spawn(applied.map(|_| drop(turn)));
             return None;
         }
-        if !sequencer.machine.lock().has_queued_writes() {
+        if !sequencer.is_hot.load(Relaxed) && !sequencer.machine.lock().has_queued_writes() {
             sequencer.runner.lock().release_connection();
         }
         sequencer.update_machine(|machine, now| machine.finish_turn(self.will_return, now));
