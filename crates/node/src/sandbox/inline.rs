@@ -8,6 +8,7 @@ use lazypage_script::{
     is_terminal_error,
 };
 use lazypage_shard::SnapshotView;
+use lazypage_transport::batch::is_in_batch;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{
@@ -26,7 +27,16 @@ const MAX_VALUE_BYTES: usize = 256 << 10;
 /// SQLite allocates the first pages of its cache as one block.
 const MAX_PAGES_PER_BLOCK: usize = 24;
 
-static CONNECTIONS: ConnectionPool<SharedPages> = ConnectionPool::new();
+/// Returns the pool of the calling endpoint's thread, whose connections stay in one core's caches,
+/// or else the pool of all other threads.
+fn get_connection_pool() -> &'static ConnectionPool<SharedPages> {
+    static SHARED_POOL: ConnectionPool<SharedPages> = ConnectionPool::new();
+    thread_local! {
+        /// An endpoint's thread lasts as long as its node.
+        static OWN_POOL: &'static ConnectionPool<SharedPages> = Box::leak(Box::default());
+    }
+    if is_in_batch() { OWN_POOL.with(|pool| *pool) } else { &SHARED_POOL }
+}
 
 /// Why an inline run has no result.
 #[derive(Debug)]
@@ -109,7 +119,7 @@ impl InlineRunner {
         let result = attempt_short_run(MAX_CPU_TIME, max_block_bytes, || {
             let connection = match &mut self.connection {
                 Some(connection) => connection,
-                empty => empty.insert(CONNECTIONS.acquire_connection(self.pages.clone())?),
+                empty => empty.insert(get_connection_pool().acquire_connection(self.pages.clone())?),
             };
             run_on_connection(connection, script, &options, is_pinned)
         });
