@@ -129,14 +129,20 @@ pub async fn record_writes(
         if !base.is_known {
             context.check_may_read(volume_id, base.lsn).await?;
         }
-        record_scripts(context, view, &scripts, |index| steps[index].1.is_some()).await
+        let get_mode = |index: usize| match steps[index] {
+            (_, Some(_)) => RunMode::RecordChecked,
+            (Some(_), None) => RunMode::RecordScript,
+            // No write requires one that has an outcome, so its write set is not needed.
+            (None, None) => RunMode::Replay,
+        };
+        record_scripts(context, view, &scripts, get_mode).await
     };
     let results = match record.await {
         Err(error) if error.kind == ErrorKind::SnapshotExpired => vec![Err(error); scripts.len()],
         results => results?,
     };
-    let (mut recordings, mut undecided) = (Recordings::new(), Vec::<(WriteRef, &Script)>::new());
-    for ((reference, write_index), recording) in steps.into_iter().zip(&results) {
+    let mut undecided = Vec::<(WriteRef, &Script)>::new();
+    for (&(reference, write_index), recording) in steps.iter().zip(&results) {
         if let Some(write) = write_index.map(|index| &mut writes[index]) {
             write.intent = match recording {
                 Ok(recorded) => {
@@ -149,35 +155,31 @@ pub async fn record_writes(
                 }
                 Err(error) => Intent::Refused(error.clone()),
             };
-            if write.value_digests.is_empty() {
-                recordings.insert(write.reference.id, recording.clone());
-            }
         }
         undecided.extend(reference.zip(recording.as_deref().ok()));
     }
-    Ok(recordings)
+    let recordings = steps.into_iter().zip(results).filter_map(|((_, write_index), recording)| {
+        let write = &writes[write_index?];
+        write.value_digests.is_empty().then_some((write.reference.id, recording))
+    });
+    Ok(recordings.collect())
 }
 
-/// Runs each of `scripts` on top of the earlier ones, and records its write set. It also records the
-/// expectations of those whose index `needs_expectations`.
+/// Runs each of `scripts` on top of the earlier ones, in the mode that `get_mode` gives its index.
+/// The recording is empty if that mode does not record.
 async fn record_scripts(
     context: &Context<'_>,
     view: SnapshotView,
     scripts: &[Arc<Script>],
-    needs_expectations: impl Fn(usize) -> bool,
+    get_mode: impl Fn(usize) -> RunMode,
 ) -> Result<Vec<Recording>> {
     let mut session = SqlSession::new(context, view);
     let mut recordings = Vec::new();
     for (index, script) in scripts.iter().enumerate() {
-        let options = if needs_expectations(index) {
-            RunMode::RecordChecked.into()
-        } else {
-            RunOptions { skip_row_guards: true, ..RunMode::RecordScript.into() }
-        };
+        let mode = get_mode(index);
+        let options = RunOptions { skip_row_guards: mode != RunMode::RecordChecked, ..mode.into() };
         let result = session.run_script(script, &options, index + 1 < scripts.len()).await?;
-        let recording = result
-            .map(|output| output.recorded_script.unwrap_or_else(|| Script::clone(script).into()));
-        recordings.push(recording);
+        recordings.push(result.map(|output| output.recorded_script.unwrap_or_default()));
     }
     Ok(recordings)
 }
