@@ -140,10 +140,16 @@ pub struct PageDelta {
 impl PageDelta {
     /// Encodes `page` against `base`. Returns `None` if zstd cannot use `base` as a prefix.
     pub fn encode(base: &[u8], page: &[u8]) -> Option<Self> {
-        let max_bytes = page.len() / MAX_RANGE_DELTA_DIVISOR;
-        let ranges =
-            (base.len() == page.len()).then(|| ranges::encode_ranges(base, page, max_bytes));
-        let frame = ranges.flatten().or_else(|| compress_with_prefix(page, base))?.into();
+        Self::encode_ranges(base, page, page.len() / MAX_RANGE_DELTA_DIVISOR).or_else(|| {
+            let frame = compress_with_prefix(page, base)?.into();
+            Some(Self { frame, checksum: compute_checksum(page) })
+        })
+    }
+
+    /// Encodes `page` without zstd. Returns `None` if that takes more than about `max_bytes`.
+    pub fn encode_ranges(base: &[u8], page: &[u8], max_bytes: usize) -> Option<Self> {
+        let base = Some(base).filter(|base| base.len() == page.len())?;
+        let frame = ranges::encode_ranges(base, page, max_bytes)?.into();
         Some(Self { frame, checksum: compute_checksum(page) })
     }
 

@@ -22,6 +22,8 @@ use crate::sandbox::{Changes, Interruption, PageList, ScriptResult, describe_sna
 const MAX_PENDING_BYTES: usize = 64 << 20;
 /// One page version in this many is logged whole, which bounds the deltas that a read applies.
 const WHOLE_PAGE_PERIOD: u8 = 32;
+/// The log gets a commit up to this size without zstd, which costs more than the bytes that it saves.
+const MAX_UNCOMPRESSED_BYTES: usize = 64 << 10;
 
 /// Validated pages built on one snapshot.
 pub struct PreparedPages {
@@ -196,17 +198,24 @@ impl Turn {
         let runner = sequencer.runner.lock();
         let mut base_pages = runner.lock_pages();
         let mut change = PageChange { page_count, ..PageChange::default() };
+        let is_small = pages.len() * head.page_size.as_usize() <= MAX_UNCOMPRESSED_BYTES;
         for (index, page) in pages {
             change.content.add_page(*index, page);
             // The hash picks the whole versions at random, so no state is needed.
             let is_whole = (head.id.hash.0[0] ^ *index as u8).is_multiple_of(WHOLE_PAGE_PERIOD);
             let base = (accepts_deltas && !is_whole).then(|| base_pages.find_page(*index).ok());
             let base = base.flatten().filter(|base| !base.is_empty());
-            match base.and_then(|base| PageDelta::encode(&base, page)) {
-                Some(delta) if delta.frame.len() < page.len() / 2 => {
-                    change.deltas.push((*index, delta))
+            let delta = base.and_then(|base| match is_small {
+                true => PageDelta::encode_ranges(&base, page, page.len() / 2),
+                false => PageDelta::encode(&base, page),
+            });
+            match delta.filter(|delta| delta.frame.len() < page.len() / 2) {
+                Some(delta) => change.deltas.push((*index, delta)),
+                // A new page is mostly zeros.
+                None if is_small && *index < head.page_count => {
+                    change.pages.push((*index, CompressedPage(page.clone())))
                 }
-                _ => change.pages.push((*index, CompressedPage::compress(page))),
+                None => change.pages.push((*index, CompressedPage::compress(page))),
             }
         }
         change
