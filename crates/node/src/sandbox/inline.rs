@@ -146,7 +146,8 @@ impl InlineRunner {
             })
         });
         let (rows, recorded_script) = (execution.rows, execution.script.map(Box::new));
-        Ok(Ok(ScriptOutput { rows, recorded_script, changes: changes.transpose()? }))
+        let read = execution.read_token.map(|token| Box::new((execution.earlier_rows, token)));
+        Ok(Ok(ScriptOutput { rows, recorded_script, changes: changes.transpose()?, read }))
     }
 
     /// Resets the limit on reads, and returns the page size. Without the first page, the pool would open a connection in vain.

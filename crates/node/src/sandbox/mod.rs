@@ -18,7 +18,7 @@ mod worker_process;
 use bytes::Bytes;
 use lazypage_core::{
     PageIndex, Result,
-    script::{RowidChanges, Rows, Script},
+    script::{ReadToken, RowidChanges, Rows, Script},
 };
 use lazypage_script::{Connection, Execution, PageSource, RunOptions};
 
@@ -41,6 +41,9 @@ pub struct ScriptOutput {
     /// In the recording modes.
     pub recorded_script: Option<Box<Script>>,
     pub changes: Option<Changes>,
+    /// The earlier rows and the read token, if the options ask for them. Only an inline run has them.
+    #[serde(skip)]
+    pub read: Option<Box<(Vec<Rows>, ReadToken)>>,
 }
 
 /// The pages that a script changed.

@@ -191,7 +191,7 @@ impl WorkerProcess {
             self.unsent = has_more.then_some(unsent);
         }
         let (rows, recorded_script) = (execution.rows, execution.script.map(Box::new));
-        Ok(Ok(ScriptOutput { rows, recorded_script, changes }))
+        Ok(Ok(ScriptOutput { rows, recorded_script, changes, read: None }))
     }
 }
 
