@@ -1,11 +1,13 @@
 //! The JSON report of a run.
 
+mod phases;
 mod table;
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+pub use self::phases::PhaseReport;
 use crate::options::{Mode, RunOptions};
 use crate::plan::Plan;
 use crate::results::{Counters, GroupResults, LoadResults};
@@ -40,6 +42,7 @@ impl Distribution {
 pub struct GroupReport {
     pub wake_to_first_ack_ms: Distribution,
     pub unrefused_wake_to_first_ack_ms: Distribution,
+    pub wake_phases: PhaseReport,
     pub wake_to_complete_ms: Distribution,
     pub commit_latency_ms: Distribution,
     pub read_latency_ms: Distribution,
@@ -75,6 +78,7 @@ impl GroupReport {
             unrefused_wake_to_first_ack_ms: Distribution::from_samples(
                 &results.unrefused_wake_to_first_ack_ms,
             ),
+            wake_phases: PhaseReport::new(results, 0.0),
             wake_to_complete_ms: Distribution::from_samples(&results.wake_to_complete_ms),
             commit_latency_ms: Distribution::from_samples(&results.commit_latency_ms),
             read_latency_ms: Distribution::from_samples(&results.read_latency_ms),
@@ -159,6 +163,8 @@ pub struct Report {
     pub groups: BTreeMap<String, GroupReport>,
     /// All groups together.
     pub total: GroupReport,
+    /// For each group, its wakes at or above the p99 of all groups.
+    pub slowest_wakes: BTreeMap<String, PhaseReport>,
     pub commits_by_second: Vec<u32>,
     pub completed_wakes_by_second: Vec<u32>,
     /// Of the wakes that began in each second.
@@ -243,6 +249,11 @@ impl Report {
         let p99_wake_to_first_ack_ms_by_second =
             compute_p99_by_second(&total.wake_start_times_s, &total.wake_to_first_ack_ms);
         let total = GroupReport::new(&total, duration_s);
+        let slowest_wakes = load.groups.iter().map(|(group_index, results)| {
+            let name = plan.workload.devices[*group_index].name.clone();
+            (name, PhaseReport::new(results, total.wake_to_first_ack_ms.p99))
+        });
+        let slowest_wakes = slowest_wakes.collect();
         let Counters { unresolved_write_count, issued_write_count, read_count, .. } =
             total.counters;
         let first_database_acks = load.acknowledgements.iter().filter(|(_, index)| *index == 0);
@@ -277,6 +288,7 @@ impl Report {
             operation_count: issued_write_count + read_count + total.counters.skipped_count,
             groups,
             total,
+            slowest_wakes,
             commits_by_second: count_by_second(load.acknowledgements.iter().map(|it| it.0)),
             completed_wakes_by_second: count_by_second(
                 load.wake_completion_times_s.iter().copied(),

@@ -98,6 +98,41 @@ define_counters! {
     }
 }
 
+/// Where a wake spent the time until its first acknowledgement. A part that did not end is infinite.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WakePhases {
+    /// The connection, the sync and the first read, if a read precedes the first write.
+    pub first_read_ms: f32,
+    /// From then until the first write is issued: further reads, or the wait for an arrival.
+    pub before_write_ms: f32,
+    pub write_ms: f32,
+    /// Whether any write of the wake was refused.
+    pub has_refusal: bool,
+}
+
+impl WakePhases {
+    fn measure(log: &DeviceLog, wake_index: usize, first_ack_s: Option<f64>) -> Self {
+        let is_included =
+            |it: &&StepRecord| it.wake_index == wake_index && it.result != StepResult::Skipped;
+        let mut steps = log.steps.iter().filter(is_included).peekable();
+        let start_s = log.wakes[wake_index].start_s;
+        let read_s =
+            steps.next_if(|step| !step.is_write).map_or(Some(start_s), |it| match it.result {
+                StepResult::Succeeded { finish_s } => Some(finish_s),
+                _ => None,
+            });
+        let write_s = steps.find(|step| step.is_write).map(|step| step.issue_s);
+        // An arrival can be issued before the read has finished.
+        let write_s = write_s.zip(read_s).map(|(write_s, read_s)| write_s.max(read_s));
+        Self {
+            first_read_ms: compute_latency_ms(start_s, read_s),
+            before_write_ms: compute_latency_ms(read_s.unwrap_or(0.0), write_s),
+            write_ms: compute_latency_ms(write_s.unwrap_or(0.0), write_s.and(first_ack_s)),
+            has_refusal: log.refused_wake_indexes.contains(&wake_index),
+        }
+    }
+}
+
 /// The measurements of one device group. An unfinished operation has an infinite latency.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GroupResults {
@@ -105,6 +140,8 @@ pub struct GroupResults {
     pub wake_to_first_ack_ms: Vec<f32>,
     /// The start of the wake of each value in `wake_to_first_ack_ms`.
     pub wake_start_times_s: Vec<f32>,
+    /// The parts of each value in `wake_to_first_ack_ms`.
+    pub wake_phases: Vec<WakePhases>,
     pub wake_to_complete_ms: Vec<f32>,
     /// `wake_to_first_ack_ms` of the wakes in which no write was refused.
     pub unrefused_wake_to_first_ack_ms: Vec<f32>,
@@ -172,6 +209,7 @@ impl GroupResults {
             let is_cut_short = wake.end_s > duration_s && wake.unissued_step_count > 0;
             if has_write || (wake.has_unissued_write && !is_cut_short) {
                 self.wake_to_first_ack_ms.push(measure_ms(first_ack_s));
+                self.wake_phases.push(WakePhases::measure(log, index, first_ack_s));
                 self.wake_start_times_s.push(wake.start_s as f32);
                 if !log.refused_wake_indexes.contains(&index) {
                     self.unrefused_wake_to_first_ack_ms.push(measure_ms(first_ack_s));
@@ -197,6 +235,7 @@ impl GroupResults {
         self.counters.add_counters(&other.counters);
         self.wake_to_first_ack_ms.extend(other.wake_to_first_ack_ms);
         self.wake_start_times_s.extend(other.wake_start_times_s);
+        self.wake_phases.extend(other.wake_phases);
         self.wake_to_complete_ms.extend(other.wake_to_complete_ms);
         self.unrefused_wake_to_first_ack_ms.extend(other.unrefused_wake_to_first_ack_ms);
         self.commit_latency_ms.extend(other.commit_latency_ms);

@@ -58,6 +58,20 @@ impl Report {
         format_columns(&std::iter::once(header).chain(rows).collect::<Vec<_>>())
     }
 
+    fn format_phases(&self) -> String {
+        let all = self.groups.iter().map(|(name, group)| (name.clone(), &group.wake_phases));
+        let slowest =
+            self.slowest_wakes.iter().map(|(name, it)| (format!("{name}, slowest 1%"), it));
+        let rows = all.chain(slowest).filter(|(_, it)| it.write_ms.count > 0).map(|(name, it)| {
+            let counts = [it.write_ms.count, it.refused_wake_count].map(|count| count.to_string());
+            let parts = [it.first_read_ms, it.before_write_ms, it.write_ms];
+            [name].into_iter().chain(counts).chain(parts.map(|it| it.format_cell())).collect()
+        });
+        let header = ["group", "wakes", "refused", "first read", "before write", "first write"];
+        let header = header.map(str::to_owned).to_vec();
+        format_columns(&std::iter::once(header).chain(rows).collect::<Vec<_>>())
+    }
+
     /// Returns the report for a terminal.
     pub fn format_table(&self) -> String {
         let mut text = String::new();
@@ -72,6 +86,7 @@ impl Report {
         writeln!(text, "{workload}: {mode} mode, scale {scale}, {duration_s} s {variations}")?;
         writeln!(text, "Latencies are p50 / p99 / max in ms; KB and packets are per wake.\n")?;
         writeln!(text, "{}", self.format_groups())?;
+        writeln!(text, "{}", self.format_phases())?;
         let peak_rate = self.commits_by_second.iter().max().unwrap_or(&0);
         writeln!(text, "commits/s: {:.1} (best second: {peak_rate})", self.commits_per_s)?;
         writeln!(
