@@ -101,7 +101,8 @@ pub struct ReplicaArguments {
 
 impl ReplicaArguments {
     pub fn open_replica(&self, global: &GlobalArguments) -> Result<Replica> {
-        let client = global.connect_client()?;
+        // A command waits for the pages before it exits, and its statistics should include them.
+        let client = global.connect_client()?.with_early_rows(lazypage_client::EarlyRows::Never);
         let options = ReplicaOptions { cache_bytes: self.cache_bytes, ..ReplicaOptions::default() };
         let store = Arc::new(FileStore::open(&self.replica)?);
         let mut settings = ConnectionSettings::default();

@@ -8,15 +8,31 @@ use lazypage_core::{
     transport::{CallOptions, FrameStream, Transport},
     wire::{Envelope, Operation, Request, VolumeRef},
 };
-use lazypage_replica::DeviceStore;
+use lazypage_replica::{DeviceStore, estimate_reply_bytes};
 use parking_lot::Mutex;
 
 use crate::{Platform, Replica, ReplicaOptions, token::Token};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// On a link with a shorter round trip, the pages follow their rows within milliseconds.
+const MIN_SLOW_ROUND_TRIP_TIME: Duration = Duration::from_millis(50);
 
 /// Returns a new token. It is called on the thread of the call that got `TokenExpired`.
 pub type TokenRefresher = Arc<dyn Fn() -> Result<String> + Send + Sync>;
+
+/// When a read returns the rows that the server has computed, before their pages have arrived.
+///
+/// The pages still arrive. Going offline and closing the replica wait for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum EarlyRows {
+    /// A read returns only once it can be repeated offline.
+    Never,
+    /// If a round trip takes at least 50 ms.
+    #[default]
+    OnSlowLink,
+    /// On any link. It gains nothing on a fast one, and is for tests (journal/early-rows.md).
+    Always,
+}
 
 /// A transport and a token. Clones share both.
 #[derive(Clone)]
@@ -24,6 +40,7 @@ pub struct Client {
     pub(crate) transport: Arc<dyn Transport>,
     pub(crate) platform: Arc<dyn Platform>,
     pub(crate) timeout: Duration,
+    early_rows: EarlyRows,
     token: Arc<Mutex<Token>>,
     refresher: Option<Arc<Mutex<TokenRefresher>>>,
 }
@@ -65,13 +82,29 @@ impl Client {
         platform: Arc<dyn Platform>,
     ) -> Self {
         let token = Arc::new(Mutex::new(Token::parse(token)));
-        Self { transport, platform, timeout: DEFAULT_TIMEOUT, token, refresher: None }
+        let early_rows = EarlyRows::default();
+        Self { transport, platform, timeout: DEFAULT_TIMEOUT, early_rows, token, refresher: None }
     }
 
     /// Sets how long a call may go without progress before it fails with `Unavailable`. The
     /// default is 30 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Sets when a read returns before its pages have arrived.
+    pub fn with_early_rows(self, early_rows: EarlyRows) -> Self {
+        Self { early_rows, ..self }
+    }
+
+    /// Returns whether reads use early rows, or `None` if that depends on a link that is unknown.
+    pub(crate) fn uses_early_rows(&self) -> Option<bool> {
+        match self.early_rows {
+            EarlyRows::OnSlowLink => {
+                Some(self.transport.get_round_trip_time()? >= MIN_SLOW_ROUND_TRIP_TIME)
+            }
+            early_rows => Some(early_rows == EarlyRows::Always),
+        }
     }
 
     /// Sets the callback that replaces an expired token. The interrupted call then continues.
@@ -125,11 +158,11 @@ impl Client {
         is_bulk: bool,
     ) -> FrameStream {
         let (token, current_token) = (self.get_token(), self.token.clone());
+        let expected_reply_bytes = estimate_reply_bytes(&operation);
+        let options = CallOptions { timeout: self.timeout, is_bulk, expected_reply_bytes };
         let request = Request::Volume { volume, operation };
         let envelope = Envelope { token: token.to_string(), request };
-        let stream = self
-            .transport
-            .start_call(envelope, CallOptions { is_bulk, ..CallOptions::new(self.timeout) });
+        let stream = self.transport.start_call(envelope, options);
         let convert_error = move |error: Error| match error.kind {
             // A call that was in flight during a refresh needs only to be sent again.
             ErrorKind::TokenExpired if current_token.lock().text != token => {

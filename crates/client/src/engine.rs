@@ -11,6 +11,7 @@ mod reservation;
 mod retry;
 mod signal;
 mod sync;
+mod trailing;
 mod upload;
 mod watcher;
 
@@ -97,8 +98,10 @@ impl Engine {
         store: Arc<dyn DeviceStore>,
         options: ReplicaOptions,
     ) -> Result<Arc<Self>> {
+        let mut state = ReplicaState::open(&*store, volume, options.cache_bytes)?;
+        client.transport.import_hints(state.get_cache().get_connection_hints());
         let shared = Shared {
-            device: Device::new(ReplicaState::open(&*store, volume, options.cache_bytes)?),
+            device: Device::new(state),
             cached_view: None,
             streams: Vec::new(),
             watchers: HashMap::new(),
@@ -128,7 +131,7 @@ impl Engine {
         let mut shared = self.lock();
         if !shared.streams.is_empty() {
             let waker = Waker::from(self.signal.clone());
-            if shared.poll_calls(&mut Context::from_waker(&waker), &*self.client.platform) {
+            if shared.poll_calls(&mut Context::from_waker(&waker), &self.client) {
                 self.signal.notify_waiters();
             }
         }
@@ -217,7 +220,17 @@ impl Engine {
         }
     }
 
+    /// Stores what lets the first request of a later process skip the wait for a handshake.
+    fn save_connection_hints(&self) {
+        let hints = self.client.transport.export_hints();
+        self.lock().state.get_cache().save_connection_hints(hints);
+    }
+
     pub fn set_offline(&self, is_offline: bool) {
+        if is_offline {
+            self.wait_for_trailing_pages();
+            self.save_connection_hints();
+        }
         drop(self.lock_current());
         self.update(|shared| shared.set_offline(is_offline));
     }
@@ -225,7 +238,9 @@ impl Engine {
 
 impl Drop for Engine {
     fn drop(&mut self) {
+        self.wait_for_trailing_pages();
+        self.save_connection_hints();
         let mut context = Context::from_waker(Waker::noop());
-        while self.lock().poll_calls(&mut context, &*self.client.platform) {}
+        while self.lock().poll_calls(&mut context, &self.client) {}
     }
 }

@@ -48,7 +48,7 @@ mod token;
 mod view;
 mod write;
 
-pub use client::{Client, TokenRefresher};
+pub use client::{Client, EarlyRows, TokenRefresher};
 #[cfg(feature = "sql")]
 pub use connection::{
     Connection, ConnectionOptions, Parameters, StatementResult, list_parameter_names,

@@ -2,9 +2,15 @@
 //!
 //! A page is returned as soon as its frame arrives.
 
-use std::sync::Arc;
+use std::{sync::Arc, task::Poll};
 
-use lazypage_core::{PageIndex, PageSet, Result, bail, script::Script, transport::FrameStream};
+use futures::StreamExt;
+use lazypage_core::{
+    Lsn, PageIndex, PageSet, Result, bail,
+    script::Script,
+    transport::FrameStream,
+    wire::{Frame, QueryRows},
+};
 use lazypage_replica::{
     FetchPlanner, MAX_REPLIES_PER_MISS, Miss, Page, ReplicaState, StartCall, describe_offline,
 };
@@ -18,7 +24,37 @@ use crate::{
 
 pub(crate) type Fetch = lazypage_replica::Fetch<FrameStream>;
 
+/// What ends the wait of a reader.
+enum Event {
+    Frame(Frame),
+    /// The reply is complete.
+    End,
+    /// The page that was on its way for an earlier read has arrived, or its call has failed.
+    Arrival,
+}
+
 impl Engine {
+    fn wait_for_event(
+        &self,
+        mut stream: Option<&mut FrameStream>,
+        arriving_page: Option<(PageIndex, Lsn)>,
+        retry: &Retry,
+    ) -> Result<Event> {
+        let event = self.wait_until(retry.get_deadline(), |shared, context| {
+            if let Some(Poll::Ready(frame)) = stream.as_mut().map(|it| it.poll_next_unpin(context))
+            {
+                return Some(frame.map_or(Ok(Event::End), |frame| frame.map(Event::Frame)));
+            }
+            match arriving_page {
+                Some((index, lsn)) if !shared.list_arriving_pages(lsn).contains(index) => {
+                    Some(Ok(Event::Arrival))
+                }
+                _ => shared.is_offline.then(|| Err(describe_offline())),
+            }
+        });
+        event.unwrap_or_else(|| Err(retry.describe_timeout()))
+    }
+
     /// Runs `plan_fetches` under the lock, with a function that starts calls.
     pub(crate) fn start_fetches<T>(
         &self,
@@ -41,6 +77,10 @@ impl Engine {
         retry: &mut Retry,
     ) -> Result<Option<Vec<Page>>> {
         let Some(frame) = self.receive_frame(&mut fetch.stream, retry)? else { return Ok(None) };
+        self.apply_frame(fetch, frame, retry).map(Some)
+    }
+
+    fn apply_frame(&self, fetch: &mut Fetch, frame: Frame, retry: &mut Retry) -> Result<Vec<Page>> {
         let mut shared = self.lock();
         let pages = shared.state.apply_transfer_frame(&mut fetch.transfer, frame)?;
         shared.fetched_page_count += pages.len() as u64;
@@ -48,7 +88,7 @@ impl Engine {
         if !pages.is_empty() {
             retry.record_progress(self);
         }
-        Ok(Some(pages))
+        Ok(pages)
     }
 }
 
@@ -63,6 +103,10 @@ pub(crate) struct PageReader {
     pub is_pinning: bool,
     /// Whether a page was not resident and could not be fetched.
     pub has_missed_page: bool,
+    /// Whether the running script is a read whose rows the server may compute.
+    pub accepts_rows: bool,
+    /// The result of that read. Once it has arrived, every miss fails.
+    pub early_rows: Option<Box<QueryRows>>,
     planner: FetchPlanner<FrameStream>,
     /// The last frame, by index. It serves a miss even if the cache is full or tiny.
     last_pages: Vec<Page>,
@@ -78,6 +122,8 @@ impl PageReader {
             may_fetch,
             is_pinning: false,
             has_missed_page: false,
+            accepts_rows: false,
+            early_rows: None,
             last_pages: Vec::new(),
         }
     }
@@ -148,7 +194,7 @@ impl PageReader {
         let mut retry = Retry::new(&engine);
         let mut remaining_fetch_count = MAX_REPLIES_PER_MISS;
         while remaining_fetch_count > 0 {
-            if !self.may_fetch || engine.lock().is_offline {
+            if !self.may_fetch || self.early_rows.is_some() || engine.lock().is_offline {
                 let lsn = self.view.snapshot.id.lsn;
                 self.has_missed_page = true;
                 bail!(NotResident, "page {index} of snapshot {lsn} is not on the device");
@@ -169,25 +215,57 @@ impl PageReader {
         page: &mut [u8],
         retry: &mut Retry,
     ) -> Result<bool> {
+        let lsn = self.view.snapshot.id.lsn;
+        let arriving = self.engine.lock().list_arriving_pages(lsn);
+        // The page may have arrived since the miss.
+        if self.read_resident(index, page)? {
+            return Ok(true);
+        }
         let fetch = self.engine.start_fetches(|state, start_call| {
             let entry_count = self.view.progress.get_entry_count();
-            let prelude_count = if self.view.is_current(state) { entry_count } else { 0 };
-            let (touched, is_pinned) = (&self.touched, self.is_pinning);
-            let miss = Miss { index, touched, prelude_count, is_pinned };
+            let miss = Miss {
+                index,
+                touched: &self.touched,
+                prelude_count: if self.view.is_current(state) { entry_count } else { 0 },
+                is_pinned: self.is_pinning,
+                accepts_rows: self.accepts_rows,
+                arriving: &arriving,
+            };
             self.planner.take_fetch(state, miss, start_call)
         })?;
-        let Some(mut fetch) = fetch else { return self.read_resident(index, page) };
-        while let Some(mut pages) = self.engine.receive_pages(&mut fetch, retry)? {
-            if !pages.is_empty() {
-                pages.sort_unstable_by_key(|page| page.index);
-                self.last_pages = pages;
+        let mut arriving_page = arriving.contains(index).then_some((index, lsn));
+        let Some(mut fetch) = fetch else {
+            if arriving_page.is_some() {
+                self.engine.wait_for_event(None, arriving_page, retry)?;
+            }
+            return self.read_resident(index, page);
+        };
+        loop {
+            match self.engine.wait_for_event(Some(&mut fetch.stream), arriving_page, retry)? {
+                Event::Arrival => arriving_page = None,
+                Event::Frame(Frame::Rows(rows)) if fetch.accepts_rows() => {
+                    let Some(rejected) = self.engine.adopt_fetch(fetch, &rows.pages) else {
+                        self.early_rows = Some(rows);
+                        return Ok(false);
+                    };
+                    fetch = rejected;
+                }
+                Event::Frame(frame) => {
+                    let mut pages = self.engine.apply_frame(&mut fetch, frame, retry)?;
+                    if !pages.is_empty() {
+                        pages.sort_unstable_by_key(|page| page.index);
+                        self.last_pages = pages;
+                    }
+                }
+                Event::End => {
+                    self.planner.finish_fetch(fetch);
+                    return Ok(false);
+                }
             }
             if self.read_resident(index, page)? {
                 self.planner.keep_fetch(fetch);
                 return Ok(true);
             }
         }
-        self.planner.finish_fetch(fetch);
-        Ok(false)
     }
 }

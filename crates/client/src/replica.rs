@@ -5,9 +5,9 @@ use std::{fmt, sync::Arc};
 use lazypage_core::{
     Error, ErrorKind, Outcome, PageIndex, Result, SnapshotId, TransactionId,
     script::Script,
-    wire::{Frame, Operation, SnapshotInfo},
+    wire::{Frame, Operation, QueryRows, SnapshotInfo},
 };
-use lazypage_replica::{DeviceStore, OutboxEntry, SyncOutcome};
+use lazypage_replica::{Device, DeviceStore, OutboxEntry, SyncId, SyncOutcome};
 
 use crate::{
     Client, OutboxWrite, UploadProgress,
@@ -150,6 +150,14 @@ impl Replica {
     /// still refused if it names the rowid of an insert that this sync finds to be refused, so the
     /// report does not count as read: `refused` is empty.
     pub fn sync_before_write(&self, scripts: &[Script]) -> Result<SyncReport> {
+        Ok(self.run_sync(|device| device.request_sync(scripts.to_vec(), None))?.0)
+    }
+
+    /// Runs the sync that `request_sync` requests. The report's `refused` is empty.
+    pub(crate) fn run_sync(
+        &self,
+        request_sync: impl Fn(&mut Device) -> SyncId,
+    ) -> Result<(SyncReport, Option<Box<QueryRows>>)> {
         let engine = &self.engine;
         let start = engine.get_statistics();
         let (was_reset, watchers) = engine.update(|shared| {
@@ -159,8 +167,8 @@ impl Replica {
             let watch = |id| (id, shared.watch_write(id));
             Ok::<_, Error>((was_reset, ids.into_iter().map(watch).collect::<Vec<_>>()))
         })?;
-        let SyncOutcome { snapshot, failed_pins, are_pins_traced } =
-            engine.sync(scripts, None, &mut Retry::new(engine)).inspect_err(|error| {
+        let SyncOutcome { snapshot, failed_pins, are_pins_traced, rows } =
+            engine.run_sync(&mut Retry::new(engine), request_sync).inspect_err(|error| {
                 if error.kind == ErrorKind::VolumeRecreated {
                     engine.lock().state.schedule_reset();
                 }
@@ -173,14 +181,15 @@ impl Replica {
             Outcome::Committed { snapshot, .. } => Some((*id, *snapshot)),
             _ => None,
         });
-        Ok(SyncReport {
+        let report = SyncReport {
             snapshot,
             committed: committed.collect(),
             refused: Vec::new(),
             failed_pins,
             was_reset,
             statistics: engine.get_statistics().subtract_earlier(start),
-        })
+        };
+        Ok((report, rows))
     }
 
     /// Waits until reads can show the writes acknowledged so far, but only while pages keep
@@ -212,7 +221,7 @@ impl Replica {
     ///
     /// While offline, a read of a page that is not resident fails at once with `NotResident`, and
     /// writes are queued. Going offline fails the blocked calls with `Unavailable`, and frees the
-    /// idle SQLite connections.
+    /// idle SQLite connections. It first waits for the pages of [`EarlyRows`](crate::EarlyRows).
     pub fn set_offline(&self, is_offline: bool) {
         self.engine.set_offline(is_offline);
         #[cfg(feature = "sql")]

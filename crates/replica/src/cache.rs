@@ -43,10 +43,11 @@ pub struct Page {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Checkpoint<W = WorkingSet> {
+struct Checkpoint {
     identity: Option<VolumeIdentity>,
     index: Index,
-    working_set: W,
+    working_set: WorkingSet,
+    connection_hints: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +56,7 @@ enum Record<W = WorkingSet> {
     Revalidated { held: Vec<HeldPages>, changed: PageSet, lsn: Lsn },
     Summarized { since: Lsn, until: Lsn, changed: PageSet },
     Learned(W),
+    Connected { hints: Vec<u8> },
 }
 
 impl Checkpoint {
@@ -74,17 +76,19 @@ impl Checkpoint {
                 self.index.apply_summary(since, until, &changed);
             }
             Record::Learned(working_set) => self.working_set = working_set,
+            Record::Connected { hints } => self.connection_hints = hints,
         }
     }
 }
 
-/// Release 0.1.0 differs only in the scripts of the working set.
+/// Release 0.1.0 has other scripts in the working set, and no connection hints.
 fn decode_content(stored: StoredContent) -> Result<(Checkpoint, Vec<Record>)> {
     if stored.version > 1 {
         return stored.decode_payloads();
     }
     type OldSet = WorkingSet<version1::Script>;
-    let (old, records): (Checkpoint<OldSet>, Vec<Record<OldSet>>) = stored.decode_payloads()?;
+    let ((identity, index, working_set), records): ((_, _, OldSet), Vec<Record<OldSet>>) =
+        stored.decode_payloads()?;
     let records = records.into_iter().map(|record| match record {
         Record::Inserted(entries) => Record::Inserted(entries),
         Record::Revalidated { held, changed, lsn } => Record::Revalidated { held, changed, lsn },
@@ -92,9 +96,10 @@ fn decode_content(stored: StoredContent) -> Result<(Checkpoint, Vec<Record>)> {
             Record::Summarized { since, until, changed }
         }
         Record::Learned(working_set) => Record::Learned(working_set.convert_scripts()),
+        Record::Connected { hints } => Record::Connected { hints },
     });
-    let working_set = old.working_set.convert_scripts();
-    Ok((Checkpoint { identity: old.identity, index: old.index, working_set }, records.collect()))
+    let (working_set, connection_hints) = (working_set.convert_scripts(), Vec::new());
+    Ok((Checkpoint { identity, index, working_set, connection_hints }, records.collect()))
 }
 
 /// Resident page versions, and the working set that ranks them.
@@ -310,6 +315,18 @@ impl PageCache {
 
     pub(crate) fn remove_hidden_versions(&mut self, floor_lsn: Lsn) {
         self.state.index.remove_hidden_versions(floor_lsn);
+    }
+
+    /// Returns the last argument of [`Self::save_connection_hints`], if it has survived.
+    pub fn get_connection_hints(&self) -> &[u8] {
+        &self.state.connection_hints
+    }
+
+    /// Stores the result of [`lazypage_core::transport::Transport::export_hints`], if it is new.
+    pub fn save_connection_hints(&mut self, hints: Vec<u8>) {
+        if !hints.is_empty() && hints != self.state.connection_hints {
+            self.record_change(Record::Connected { hints });
+        }
     }
 
     /// Stores the working set if it has changed.

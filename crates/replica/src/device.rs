@@ -12,6 +12,7 @@ mod exchange;
 mod lookup;
 mod page_staging;
 mod syncs;
+mod trailing;
 mod value_staging;
 
 use std::{
@@ -33,6 +34,7 @@ use self::{
     lookup::LookupCall,
     page_staging::{PageCall, PageStaging},
     syncs::Syncs,
+    trailing::TrailingCall,
     value_staging::{ValueCall, ValueStaging},
 };
 use crate::{
@@ -80,6 +82,7 @@ enum CallState {
     Value(ValueCall),
     Page(PageCall),
     Lookup(LookupCall),
+    Trailing(Box<TrailingCall>),
 }
 
 /// A replica, and its calls in progress.
@@ -91,6 +94,9 @@ pub struct Device {
     pub is_unreachable: bool,
     /// Pages received since the replica was opened.
     pub fetched_page_count: u64,
+    /// Whether a first sync ends at the rows of its read. The driver sets it before each frame of
+    /// rows, when it knows the link.
+    pub uses_early_rows: bool,
     calls: BTreeMap<CallId, CallState>,
     last_call_id: CallId,
     in_flight: HashSet<TransactionId>,
@@ -139,6 +145,7 @@ impl Device {
             is_offline: false,
             is_unreachable: false,
             fetched_page_count: 0,
+            uses_early_rows: false,
             calls: BTreeMap::new(),
             last_call_id: 0,
             in_flight: HashSet::new(),
@@ -250,9 +257,13 @@ impl Device {
     }
 
     fn register_call(&mut self, state: CallState, operation: Operation, is_bulk: bool) -> Call {
+        Call { id: self.add_call(state), operation, is_bulk }
+    }
+
+    fn add_call(&mut self, state: CallState) -> CallId {
         self.last_call_id += 1;
         self.calls.insert(self.last_call_id, state);
-        Call { id: self.last_call_id, operation, is_bulk }
+        self.last_call_id
     }
 
     /// Returns a task to run. Call it after [`Self::poll_call`] has returned `None`.
@@ -296,7 +307,16 @@ impl Device {
         let Some(mut call) = self.calls.remove(&id) else { return };
         self.is_unreachable = false;
         let result = match &mut call {
-            CallState::Exchange(call) => self.apply_exchange_frame(call, frame),
+            CallState::Exchange(exchange) => match frame {
+                Frame::Rows(rows) => {
+                    if let Some(trailing) = self.finish_exchange_at_rows(exchange, rows) {
+                        call = CallState::Trailing(Box::new(trailing));
+                    }
+                    Ok(())
+                }
+                frame => self.apply_exchange_frame(exchange, frame),
+            },
+            CallState::Trailing(call) => self.apply_trailing_frame(call, frame),
             CallState::Value(call) => call.apply_frame(frame),
             CallState::Page(call) => call.apply_frame(frame),
             CallState::Lookup(call) => call.apply_frame(frame),
@@ -317,6 +337,7 @@ impl Device {
             (CallState::Value(call), Ok(())) => self.finish_value_call(call, platform),
             (CallState::Page(call), Ok(())) => self.finish_page_call(call),
             (CallState::Lookup(call), Ok(())) => self.finish_lookup(call),
+            (CallState::Trailing(_), Ok(())) => {}
         }
         self.finish_syncs();
     }
@@ -328,6 +349,8 @@ impl Device {
             CallState::Value(call) => self.fail_value_call(&call, error),
             CallState::Page(call) => self.fail_page_call(&call, error),
             CallState::Lookup(_) => self.record_failure(error),
+            // A later read or sync fetches the missing pages.
+            CallState::Trailing(_) => {}
         }
     }
 

@@ -10,9 +10,10 @@ mod script;
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use lazypage_core::{
-    PageIndex, PageSet,
+    Lsn, PageIndex, PageSet,
+    limits::MAX_HELD_GROUPS,
     script::Script,
-    wire::{Operation, Prefetch, SnapshotInfo},
+    wire::{HeldPages, Operation, Prefetch, SnapshotInfo},
 };
 
 pub use self::{
@@ -43,6 +44,9 @@ pub struct Fetch<S> {
     /// Absent for a fetch by query.
     range: Option<Range<PageIndex>>,
     has_successor: bool,
+    /// Whether the request declares pages that were still on their way.
+    omits_arriving_pages: bool,
+    accepts_rows: bool,
 }
 
 /// Starts a call. The flag is [`lazypage_core::transport::CallOptions::is_bulk`].
@@ -55,8 +59,21 @@ impl<S> Fetch<S> {
         is_bulk: bool,
         start_call: StartCall<S>,
     ) -> Self {
+        let accepts_rows = prefetch.accepts_rows;
         let stream = start_call(Operation::Fetch { lsn: Some(snapshot.id.lsn), prefetch }, is_bulk);
-        Self { stream, transfer, range: None, has_successor: false }
+        Self {
+            stream,
+            transfer,
+            range: None,
+            has_successor: false,
+            omits_arriving_pages: false,
+            accepts_rows,
+        }
+    }
+
+    /// Returns whether a `Rows` frame of this reply is the result of the running script.
+    pub fn accepts_rows(&self) -> bool {
+        self.accepts_rows
     }
 
     /// Starts a fetch of `pages`, unless all are resident at `snapshot`.
@@ -82,6 +99,10 @@ pub struct Miss<'a> {
     pub prelude_count: usize,
     /// Whether the script is pinned.
     pub is_pinned: bool,
+    /// Whether the script is a read whose rows the server may compute.
+    pub accepts_rows: bool,
+    /// See [`crate::Device::list_arriving_pages`].
+    pub arriving: &'a PageSet,
 }
 
 /// The script that is running, while the server can still be asked for its pages.
@@ -91,6 +112,8 @@ struct Query {
     byte_limit: u32,
     /// Single-page fetches to make before the script is sent again.
     delay_miss_count: u32,
+    /// Whether a reply has had all its pages, apart from those that were on their way.
+    is_answered: bool,
 }
 
 /// The fetches of one transaction.
@@ -114,7 +137,7 @@ impl<S> FetchPlanner<S> {
     /// Declares the script that causes the following reads.
     pub fn set_query(&mut self, script: Arc<Script>) {
         let byte_limit = INITIAL_QUERY_BYTE_LIMIT;
-        self.query = Some(Query { script, byte_limit, delay_miss_count: 0 });
+        self.query = Some(Query { script, byte_limit, delay_miss_count: 0, is_answered: false });
         self.fetches.retain(|fetch| fetch.range.is_some());
     }
 
@@ -126,8 +149,8 @@ impl<S> FetchPlanner<S> {
         }
     }
 
-    /// Returns a fetch that should have the page of `miss`, or `None` if that page is resident. The
-    /// driver passes the fetch back to [`Self::keep_fetch`] or [`Self::finish_fetch`].
+    /// Returns a fetch that should have the page of `miss`, or `None` if that page is resident or
+    /// arriving. The driver passes the fetch back to [`Self::keep_fetch`] or [`Self::finish_fetch`].
     pub fn take_fetch(
         &mut self,
         state: &mut ReplicaState,
@@ -156,8 +179,12 @@ impl<S> FetchPlanner<S> {
     }
 
     /// Ends a fetch whose complete reply lacks the missed page.
-    pub fn finish_fetch(&mut self, Fetch { range, transfer, .. }: Fetch<S>) {
-        if range.is_none() {
+    pub fn finish_fetch(&mut self, fetch: Fetch<S>) {
+        let Fetch { range, transfer, omits_arriving_pages, .. } = fetch;
+        if omits_arriving_pages && !transfer.is_truncated {
+            // The script is sent again if those pages do not arrive.
+            self.query.iter_mut().for_each(|query| query.is_answered = true);
+        } else if range.is_none() {
             let is_worth_repeating = transfer.is_truncated && transfer.received.len() > 1;
             self.query = self.query.take().filter(|_| is_worth_repeating).map(|query| Query {
                 byte_limit: query.byte_limit.saturating_mul(4),
@@ -173,7 +200,12 @@ impl<S> FetchPlanner<S> {
         miss: Miss,
         start_call: StartCall<S>,
     ) -> Option<Fetch<S>> {
-        let Some(query) = self.query.as_ref().filter(|query| query.delay_miss_count == 0) else {
+        let query = self.query.as_ref().filter(|query| query.delay_miss_count == 0);
+        // Waiting for the page would delay the request for the script's other pages.
+        if miss.arriving.contains(miss.index) && query.is_none_or(|query| query.is_answered) {
+            return None;
+        }
+        let Some(query) = query else {
             let fetch = self.start_range_fetch(state, miss, start_call);
             let is_scattered = fetch.iter().flat_map(|it| &it.range).all(|it| it.len() == 1);
             if let Some(query) = &mut self.query {
@@ -188,18 +220,25 @@ impl<S> FetchPlanner<S> {
             self.query = None;
             return self.start_range_fetch(state, miss, start_call);
         };
+        let is_script_whole = script == *query.script;
         let (mut prefetch, transfer) =
             state.start_query_fetch(self.snapshot, miss.index, script, miss.touched);
         // The server counts compressed bytes.
         let byte_limit = (get_read_ahead_bytes(state) / 2).clamp(1, query.byte_limit as usize);
         prefetch.byte_limit = Some(byte_limit as u32);
+        prefetch.accepts_rows = miss.accepts_rows && is_script_whole;
+        let omits_arriving_pages = !miss.arriving.is_empty() && !query.is_answered;
+        if omits_arriving_pages {
+            declare_arriving_pages(&mut prefetch.held, miss.arriving, self.snapshot.id.lsn);
+        }
         prefetch.pinned_script_count = miss.is_pinned.into();
         // A long outbox is not uploaded for the sake of a prefetch.
         if miss.prelude_count > 0 {
             let prelude = state.collect_prelude(None).into_iter().flatten();
             prefetch.prelude = prelude.take(miss.prelude_count).map(|it| it.1.to_wire()).collect();
         }
-        Some(Fetch::start(self.snapshot, (prefetch, transfer), false, start_call))
+        let fetch = Fetch::start(self.snapshot, (prefetch, transfer), false, start_call);
+        Some(Fetch { omits_arriving_pages, ..fetch })
     }
 
     fn start_range_fetch(
@@ -216,6 +255,14 @@ impl<S> FetchPlanner<S> {
         let fetch = Fetch::start_by_index(state, self.snapshot, range.clone(), is_bulk, start_call);
         fetch.map(|fetch| Fetch { range: Some(range), ..fetch })
     }
+}
+
+/// Adds `arriving` to the pages that are held at `lsn`, so that the reply omits them.
+fn declare_arriving_pages(held: &mut Vec<HeldPages>, arriving: &PageSet, lsn: Lsn) {
+    let current = held.pop_if(|group| group.lsn == lsn).unwrap_or_default();
+    held.iter_mut().for_each(|group| *group.pages -= &**arriving);
+    held.push(HeldPages { lsn, pages: (&*current.pages | &**arriving).into() });
+    held.drain(..held.len().saturating_sub(MAX_HELD_GROUPS));
 }
 
 /// Returns the most bytes to fetch ahead, so that they are not evicted before they are read.

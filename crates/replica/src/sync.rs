@@ -1,7 +1,7 @@
 //! One attempt to move the replica to the head.
 //!
 //! The move is a single durable record, written only when:
-//! - the whole reply has arrived and is durable;
+//! - the whole reply has arrived and is durable, or the replica has no snapshot yet;
 //! - the pinned queries are readable there, because the server or the device has run them;
 //! - every entry that the new snapshot might include has a known outcome, so that no write is
 //!   shown twice; and
@@ -13,7 +13,7 @@ use lazypage_core::{
     Error, ErrorKind, LeaseId, Lsn, PageSet, Result, TransactionId, bail, count_message_bytes,
     limits::MAX_HELD_PAGES,
     script::Script,
-    wire::{Frame, Prefetch, SnapshotInfo, SyncRequest},
+    wire::{Frame, Prefetch, QueryRows, SnapshotInfo, SyncRequest},
 };
 
 use crate::{OutboxEntry, PageTransfer, ReplicaState, VolumeIdentity, ledger::Change};
@@ -43,6 +43,9 @@ pub struct SyncAttempt {
     /// Whether the device has run the pinned queries on the new snapshot.
     pub(crate) are_pins_traced: bool,
     pub(crate) slot_owner: Option<u64>,
+    accepts_rows: bool,
+    /// The result of the first script, if the attempt has ended at it.
+    pub(crate) rows: Option<Box<QueryRows>>,
     /// The pinned queries that failed.
     pub failed_pins: Vec<(String, Error)>,
 }
@@ -51,6 +54,23 @@ impl SyncAttempt {
     /// Returns the snapshot that the server has announced.
     pub fn get_snapshot(&self) -> Option<SnapshotInfo> {
         self.transfer.snapshot
+    }
+
+    /// Asks for the rows of the first script of `request`, if the move may precede their pages.
+    pub(crate) fn request_rows(&mut self, request: &mut SyncRequest) {
+        // A pinned script would come first.
+        self.accepts_rows = self.from.is_none() && request.prefetch.pinned_script_count == 0;
+        if let (true, Some(sent), Some((_, read))) =
+            (self.accepts_rows, request.prefetch.scripts.first_mut(), self.scripts.first())
+        {
+            (sent.time_ms, request.prefetch.accepts_rows) = (read.time_ms, true);
+        }
+    }
+
+    /// Returns the receiving side of the rest of the reply, for which the attempt does not wait.
+    pub(crate) fn split_transfer(&mut self) -> PageTransfer {
+        let PageTransfer { snapshot, identity, .. } = self.transfer;
+        std::mem::replace(&mut self.transfer, PageTransfer::create_empty(snapshot, identity))
     }
 
     /// Notes that no snapshot up to `lsn` includes the write `id`.
@@ -125,7 +145,7 @@ impl ReplicaState {
                 scripts,
                 byte_limit,
                 pinned_script_count,
-                prelude: Vec::new(),
+                ..Prefetch::default()
             },
             only_if_refused: false,
             slot_owner: None,
@@ -140,6 +160,8 @@ impl ReplicaState {
             has_unfinished_pin: false,
             are_pins_traced: false,
             slot_owner: None,
+            accepts_rows: false,
+            rows: None,
             failed_pins: Vec::new(),
         };
         (request, attempt)
@@ -243,6 +265,15 @@ impl ReplicaState {
     pub fn can_finish_sync(&self, attempt: &SyncAttempt) -> bool {
         self.ledger.entries.get_index().unrecorded.is_empty()
             && self.iterate_awaited_entries(attempt).next().is_none()
+    }
+
+    /// Returns whether `attempt` may end at its rows, and so before its pages have arrived.
+    pub(crate) fn can_finish_at_rows(&self, attempt: &SyncAttempt) -> bool {
+        attempt.accepts_rows
+            && attempt.get_snapshot().is_some()
+            && self.get_snapshot().is_none()
+            && self.ledger.pins.is_empty()
+            && self.can_finish_sync(attempt)
     }
 
     /// Moves to the snapshot of a complete reply, unless the replica is already past it.

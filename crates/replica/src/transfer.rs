@@ -28,16 +28,22 @@ pub struct PageTransfer {
     pub store_error: Option<lazypage_core::Error>,
 }
 
+impl PageTransfer {
+    pub(crate) fn create_empty(
+        snapshot: Option<SnapshotInfo>,
+        identity: Option<VolumeIdentity>,
+    ) -> Self {
+        let (held, _hold, received, is_truncated, store_error) = Default::default();
+        Self { snapshot, identity, held, _hold, received, is_truncated, store_error }
+    }
+}
+
 impl ReplicaState {
     pub(crate) fn start_transfer(&mut self, held: &[HeldPages]) -> PageTransfer {
         PageTransfer {
-            snapshot: None,
-            identity: self.get_identity(),
             held: held.to_vec(),
             _hold: held.first().map(|oldest| self.hold_snapshot(oldest.lsn)),
-            received: PageSet::default(),
-            is_truncated: false,
-            store_error: None,
+            ..PageTransfer::create_empty(None, self.get_identity())
         }
     }
 

@@ -10,6 +10,7 @@ mod state;
 mod store;
 mod warm;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +58,8 @@ pub struct Device {
     token: String,
     /// Whether the device is killed, restored and cloned.
     has_faults: bool,
+    /// Where the replica is, if it is on disk. It is then closed during each sleep.
+    replica_directory: Option<PathBuf>,
     link: Link,
     calls: Arc<CallState>,
     inner: Mutex<Inner>,
@@ -92,6 +95,8 @@ impl Device {
             environment: environment.clone(),
             plan_index,
             has_faults,
+            // Only a store in memory can crash at a chosen operation.
+            replica_directory: environment.choose_replica_directory(plan).filter(|_| !has_faults),
             link,
             inner: Mutex::new(Inner {
                 state: DeviceState::new(mode, has_faults, create_stream("steps")),
@@ -182,10 +187,20 @@ impl Device {
             Event::Sleep => {
                 self.link.set_down();
                 inner.state.end_window();
+                if inner.state.is_idle() && inner.state.is_settled() {
+                    self.close_process_on_disk(&mut inner);
+                }
             }
             Event::Fault => self.inject_fault(&mut inner),
         }
         self.start_tasks(inner, false);
+    }
+
+    /// Ends the process if its replica is on disk and no thread uses it.
+    fn close_process_on_disk(&self, inner: &mut Inner) {
+        let is_on_disk = self.replica_directory.is_some();
+        let process = inner.process.take_if(|it| is_on_disk && Arc::strong_count(it) == 1);
+        process.iter().for_each(|process| process.set_online(false));
     }
 
     /// Starts every task that can start. If `keeps_one`, returns one for the calling thread.

@@ -85,6 +85,15 @@ pub struct Variations {
     /// which saves a cold device a round trip (journal/wake-round-trips.md).
     #[arg(long)]
     pub separate_sync: bool,
+    /// A read returns only once its pages have arrived, as with `EarlyRows::Never`. It is slower,
+    /// and only for comparison (journal/early-rows.md).
+    #[arg(long)]
+    pub pages_first: bool,
+    /// This share of the devices keeps its replica in a directory, and starts a new client and opens
+    /// the replica at each wake. The others stay in memory, as a suspended application does.
+    /// [default: 5, or 0 with --resident-percent]
+    #[arg(long, value_name = "PERCENT", conflicts_with = "resident_percent")]
+    pub on_disk_percent: Option<f64>,
     /// Multiplies rate_per_s, and divides first_wake_s and wake_period_s.
     #[arg(long, value_name = "FACTOR")]
     pub load_multiplier: Option<f64>,
@@ -178,6 +187,7 @@ impl Variations {
             ("--drain-s", self.drain_s, 0.0..=1e9),
             ("--load-multiplier", self.load_multiplier, 0.001..=1e6),
             ("--resident-percent", self.resident_percent, 0.0..=100.0),
+            ("--on-disk-percent", self.on_disk_percent, 0.0..=100.0),
             ("--kill-primary-at-s", self.kill_primary_at_s, 0.0..=1e9),
             ("--process-fault-interval-s", self.process_fault_interval_s, 0.01..=1e9),
             ("--device-fault-interval-s", self.device_fault_interval_s, 0.01..=1e9),

@@ -65,6 +65,7 @@ pub fn serve_commands() -> Result<()> {
                 command => drop(sender.send(command)),
             }
         }
+        environment.remove_replicas();
         std::process::exit(0);
     });
     for command in receiver {
@@ -153,6 +154,7 @@ impl Worker {
             ..LoadResults::default()
         };
         self.devices.iter().for_each(|device| device.add_results(&mut results));
+        self.environment.remove_replicas();
         self.environment.recorder.flush()?;
         Ok(results)
     }

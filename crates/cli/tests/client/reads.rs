@@ -1,5 +1,6 @@
 //! Lazy reads: round trips, the working set, pins, snapshots and subscriptions.
 
+mod early_rows;
 mod own_writes;
 
 use std::time::Duration;

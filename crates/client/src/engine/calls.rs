@@ -4,7 +4,6 @@ use std::task::{Context, Poll};
 
 use futures::StreamExt;
 use lazypage_core::wire::Frame;
-use lazypage_replica::Platform;
 
 use super::Shared;
 use crate::Client;
@@ -25,7 +24,7 @@ impl Shared {
 
     /// Applies the frames that have arrived. Returns whether anything changed, in which case more
     /// may be waiting.
-    pub(super) fn poll_calls(&mut self, context: &mut Context, platform: &dyn Platform) -> bool {
+    pub(super) fn poll_calls(&mut self, context: &mut Context, client: &Client) -> bool {
         let mut is_changed = false;
         for (id, stream) in &mut self.streams {
             while self.device.has_call(*id)
@@ -33,9 +32,12 @@ impl Shared {
             {
                 is_changed = true;
                 let is_outcome = matches!(item, Some(Ok(Frame::Outcome { .. })));
+                if matches!(item, Some(Ok(Frame::Rows(_)))) {
+                    self.device.uses_early_rows = client.uses_early_rows() == Some(true);
+                }
                 match item.transpose() {
                     Ok(Some(frame)) => self.device.handle_frame(*id, frame),
-                    end => self.device.handle_call_end(*id, end.map(drop), platform),
+                    end => self.device.handle_call_end(*id, end.map(drop), &*client.platform),
                 }
                 // The acknowledgement does not wait for the fsyncs of the move that follows it.
                 if is_outcome && !self.device.has_undecided_write(*id) {

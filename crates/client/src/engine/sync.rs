@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazypage_core::{Result, script::Script};
-use lazypage_replica::{SyncOutcome, Ticket};
+use lazypage_replica::{Device, SyncId, SyncOutcome, Ticket};
 
 use super::{Engine, Retry};
 
@@ -18,13 +18,25 @@ impl Engine {
         ticket: Option<&Ticket>,
         retry: &mut Retry,
     ) -> Result<SyncOutcome> {
+        self.run_sync(retry, |device| device.request_sync(scripts.to_vec(), ticket.cloned()))
+    }
+
+    /// Like [`Self::sync`], for the sync that `request_sync` requests.
+    pub fn run_sync(
+        &self,
+        retry: &mut Retry,
+        request_sync: impl Fn(&mut Device) -> SyncId,
+    ) -> Result<SyncOutcome> {
         loop {
-            let id = self.lock().request_sync(scripts.to_vec(), ticket.cloned());
+            let id = request_sync(&mut self.lock());
             let result = self.upload_until(retry, Some(id), |it| it.get_sync_result(id).cloned());
             self.lock().remove_sync_request(id);
             match result? {
                 Err(error) => retry.recover_from(self, error)?,
-                outcome => return outcome,
+                outcome => {
+                    self.save_connection_hints();
+                    return outcome;
+                }
             }
         }
     }

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    ErrorKind, Result,
-    script::{ReadToken, Rows, Script, Value},
+    ErrorKind, Result, bail,
+    script::{ReadToken, Rows, Script, Statement, Value, tokens::tokenize},
+    wire::{QueryRows, SnapshotInfo},
 };
-use lazypage_replica::create_prefetch_script;
+use lazypage_replica::{Device, MAX_LEARNED_PAGE_COUNT, SyncId, create_prefetch_script};
 use lazypage_script::RunOptions;
 
 use super::{
     parse_script,
     session::{Session, normalize_script},
 };
-use crate::{Replica, Statistics, ViewInfo, view::View};
+use crate::{Replica, Statistics, SyncReport, ViewInfo, engine::Retry, view::View};
 
 /// Settings of one read.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +47,17 @@ pub(super) fn list_prefetch_scripts(script: Option<&Script>) -> Vec<Script> {
     Vec::from_iter(script.and_then(create_prefetch_script).map(|it| normalize_script(&it)))
 }
 
+/// Returns whether `statement` is a query that does not describe its own connection or SQLite.
+fn is_portable_query(statement: &Statement) -> bool {
+    let has_prefix = |text: &str, prefix: &str| {
+        let name = text.trim_start_matches(['"', '\'', '`', '[']);
+        name.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
+    };
+    let mut tokens = tokenize(&statement.sql);
+    tokens.next().is_some_and(|it| ["SELECT", "WITH"].iter().any(|verb| it.is_keyword(verb)))
+        && !tokens.any(|it| has_prefix(it.text, "pragma_") || has_prefix(it.text, "sqlite_"))
+}
+
 impl Replica {
     /// Runs read-only `sql` on the snapshot plus the device's queued writes.
     ///
@@ -57,33 +69,96 @@ impl Replica {
     /// Like [`Self::query`], for statements with named parameters and `bind` names.
     pub fn query_script(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
         let (replica, script) = self.extract_settings(script)?;
-        replica.run_query(&script, options)
+        let start = self.engine.get_statistics();
+        let script = Arc::new(replica.pin_script_environment(&script));
+        let shared = self.engine.lock();
+        let needs_sync = shared.state.get_snapshot().is_none() && !shared.is_offline;
+        drop(shared);
+        let mut early_result = None;
+        if needs_sync && !replica.settings.is_local_only {
+            let request_sync = replica.plan_sync_for_read(&script);
+            let outcome = self.engine.run_sync(&mut Retry::new(&self.engine), request_sync)?;
+            early_result = outcome.rows.map(|rows| (outcome.snapshot, rows));
+        }
+        replica.run_query(&script, options, early_result, start)
     }
 
-    fn run_query(&self, script: &Script, options: ReadOptions) -> Result<QueryResult> {
+    /// Syncs, and then runs `script`. This is how a wake should begin: it takes one round trip, and
+    /// a new replica need not wait for the pages. The inner result is that of the read.
+    pub fn sync_and_query(
+        &self,
+        script: &Script,
+        options: ReadOptions,
+    ) -> Result<(SyncReport, Result<QueryResult>)> {
+        let (replica, script) = self.extract_settings(script)?;
+        let script = Arc::new(replica.pin_script_environment(&script));
+        let (mut report, rows) = self.run_sync(replica.plan_sync_for_read(&script))?;
+        report.refused = self.list_failed_writes();
+        let early_result = rows.map(|rows| (report.snapshot, rows));
         let start = self.engine.get_statistics();
-        let script = Arc::new(self.pin_script_environment(script));
-        let may_fetch = self.prepare_read(Some(&script))?;
-        let run_on_view = |view| {
-            let mut session = self.open_session(view, may_fetch)?;
-            let run_options = RunOptions { keep_earlier_rows: true, ..create_read_options() };
-            let result = session.run_script(&script, run_options);
-            Ok::<_, crate::Error>((session, result))
-        };
-        let (mut session, mut result) = run_on_view(match options.confirmed_only {
+        Ok((report, replica.run_query(&script, options, early_result, start)))
+    }
+
+    /// Returns whether the server may compute the rows of the read `script`.
+    fn accepts_early_rows(&self, script: &Script) -> bool {
+        self.engine.client.uses_early_rows() != Some(false)
+            && self.settings.definitions.is_none()
+            && script.statements.iter().all(is_portable_query)
+    }
+
+    /// Returns a function that requests a sync with the pages of the read `script`.
+    fn plan_sync_for_read(&self, script: &Script) -> impl Fn(&mut Device) -> SyncId {
+        let is_first = self.engine.lock().state.get_snapshot().is_none();
+        let is_whole = || create_prefetch_script(script).as_ref() == Some(script);
+        let accepts_rows = is_first && self.accepts_early_rows(script) && is_whole();
+        move |device| match accepts_rows {
+            true => device.request_sync_for_read(script.clone()),
+            false => device.request_sync(list_prefetch_scripts(Some(script)), None),
+        }
+    }
+
+    /// Runs `script`, unless `early_result` is its result on the view.
+    fn run_query(
+        &self,
+        script: &Arc<Script>,
+        options: ReadOptions,
+        early_result: Option<(SnapshotInfo, Box<QueryRows>)>,
+        start: Statistics,
+    ) -> Result<QueryResult> {
+        let may_fetch = self.prepare_read(Some(script))?;
+        let view = match options.confirmed_only {
             true => View::create_confirmed(&mut self.engine.lock_current())?,
             false => self.engine.open_view()?,
-        })?;
+        };
+        // The server's rows lack the device's own writes.
+        let is_confirmed = view.progress.get_entry_count() == 0;
+        let early_result = early_result.filter(|it| is_confirmed && it.0 == view.snapshot);
+        if let Some((_, rows)) = early_result {
+            return self.convert_early_rows(script, *rows, view.get_info(), start);
+        }
+        let accepts_rows = is_confirmed && self.accepts_early_rows(script);
+        let run_on_view = |view, accepts_rows| {
+            let mut session = self.open_session(view, may_fetch)?;
+            session.get_reader().accepts_rows = accepts_rows;
+            let run_options = RunOptions { keep_earlier_rows: true, ..create_read_options() };
+            let result = session.run_script(script, run_options);
+            Ok::<_, crate::Error>((session, result))
+        };
+        let (mut session, mut result) = run_on_view(view, accepts_rows)?;
+        if let Some(mut rows) = session.get_reader().early_rows.take() {
+            *rows.pages |= &*session.get_reader().touched;
+            return self.convert_early_rows(script, *rows, session.get_view().get_info(), start);
+        }
         // Unless a page of the snapshot is missing, a miss was caused by the view.
         let is_miss = result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotResident);
         if is_miss && !session.get_reader().has_missed_page {
-            let (view, scripts) =
-                (session.get_view().clone(), list_prefetch_scripts(Some(&script)));
+            let (view, scripts) = (session.get_view().clone(), list_prefetch_scripts(Some(script)));
             drop(session);
-            (session, result) = run_on_view(self.engine.complete_view(view, &scripts, may_fetch)?)?;
+            let view = self.engine.complete_view(view, &scripts, may_fetch)?;
+            (session, result) = run_on_view(view, false)?;
         }
         let execution = result?;
-        session.learn_script(&script, false);
+        session.learn_script(script, false);
         Ok(QueryResult {
             rows: execution.rows,
             earlier_rows: execution.earlier_rows,
@@ -91,6 +166,27 @@ impl Replica {
             view: session.get_view_info(),
             statistics: self.engine.get_statistics().subtract_earlier(start),
         })
+    }
+
+    /// Returns the result that the server has computed, and adds `script` to the working set.
+    fn convert_early_rows(
+        &self,
+        script: &Script,
+        QueryRows { statements, read_token, pages }: QueryRows,
+        view: ViewInfo,
+        start: Statistics,
+    ) -> Result<QueryResult> {
+        let mut earlier_rows: Vec<Rows> = statements.into_iter().map(Into::into).collect();
+        let Some(rows) = earlier_rows.pop() else { bail!(Internal, "a reply has no statement") };
+        let mut shared = self.engine.lock();
+        let working_set = shared.state.get_cache().get_working_set();
+        if pages.len() <= MAX_LEARNED_PAGE_COUNT {
+            working_set.learn_pages(&pages, false);
+            working_set.learn_script(normalize_script(script), false);
+        }
+        drop(shared);
+        let statistics = self.engine.get_statistics().subtract_earlier(start);
+        Ok(QueryResult { rows, earlier_rows, read_token, view, statistics })
     }
 
     /// Opens the session of a read that cannot be repeated.

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::AdminReply;
 use crate::{
     ContentDigest, Error, Lsn, Outcome, PageContent, PageIndex, PageSet, PageSize, Result,
-    SnapshotId, TransactionId, VolumeId, script::Script,
+    SnapshotId, TransactionId, VolumeId,
+    script::{ReadToken, Rows, Script},
 };
 
 /// One part of a reply. Each is usable by itself, so a reply that is cut off keeps its progress.
@@ -68,6 +69,38 @@ pub enum Frame {
     StagedValues(#[serde(with = "crate::decoded_size::counted_list")] Vec<PageSet>),
     /// The slot of `SyncRequest::slot_owner`, from which the replica allocates rowids.
     RowidSlot(u32),
+    /// The result of the first script of a `Prefetch`, if that is much smaller than its pages.
+    Rows(Box<QueryRows>),
+}
+
+/// The result of a read at the snapshot of a reply.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueryRows {
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub statements: Vec<StatementRows>,
+    pub read_token: ReadToken,
+    /// The pages that follow in the reply.
+    pub pages: PageSet,
+}
+
+/// The rows of one statement, with the declared types that their own encoding omits.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StatementRows {
+    rows: Rows,
+    #[serde(with = "crate::decoded_size::counted_list")]
+    declared_types: Vec<Option<String>>,
+}
+
+impl From<Rows> for StatementRows {
+    fn from(mut rows: Rows) -> Self {
+        Self { declared_types: std::mem::take(&mut rows.declared_types), rows }
+    }
+}
+
+impl From<StatementRows> for Rows {
+    fn from(StatementRows { rows, declared_types }: StatementRows) -> Self {
+        Self { declared_types, ..rows }
+    }
 }
 
 /// What a reader needs to know about a snapshot.

@@ -213,7 +213,7 @@ pub struct SyncRequest {
     pub is_replayable: bool,
 }
 
-/// Asks for pages: `Revalidated`, then any `Pages`, `ScriptFailed` and `Truncated`.
+/// Asks for pages: `Revalidated`, then any `Rows`, `Pages`, `ScriptFailed` and `Truncated`.
 ///
 /// The reply has each page that is in `pages` or touched by a script, unless it is held and
 /// unchanged, or past the end of the volume. A held page that changed may come as a delta.
@@ -234,6 +234,8 @@ pub struct Prefetch {
     pub pinned_script_count: u16,
     /// The reply is truncated after about this many bytes of pages.
     pub byte_limit: Option<u32>,
+    /// The first script is a read, and `Rows` may precede its pages.
+    pub accepts_rows: bool,
 }
 
 /// Pages whose content as of the snapshot `lsn` the device has.

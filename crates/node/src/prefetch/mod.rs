@@ -1,5 +1,6 @@
 //! Answers a [`Prefetch`]: revalidates the device's pages, then sends those that it needs.
 
+mod rows;
 mod sender;
 
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use lazypage_shard::SnapshotView;
 use self::sender::PageSender;
 use crate::{
     context::Context,
-    sandbox::{Interruption, SqlSession, Trace},
+    sandbox::{Interruption, ScriptOutput, SqlSession, Trace},
 };
 
 /// Held pages that are read ahead of the scripts on a cold cache.
@@ -35,7 +36,15 @@ pub async fn send_prefetch(
     view: &SnapshotView,
     prefetch: Prefetch,
 ) -> Result<()> {
-    let Prefetch { held, mut pages, prelude, scripts, pinned_script_count, byte_limit } = prefetch;
+    let Prefetch {
+        held,
+        mut pages,
+        prelude,
+        scripts,
+        pinned_script_count,
+        byte_limit,
+        accepts_rows,
+    } = prefetch;
     let (sink, info) = (context.sink, view.get_info());
     let bases = futures::future::try_join_all(held.iter().map(|held| find_changed(view, held)));
     let bases = bases.await?;
@@ -47,7 +56,12 @@ pub async fn send_prefetch(
     let mut sender = PageSender { context, view, bases: &bases, byte_limit, sent_bytes: 0 };
     pages.remove_range(info.page_count..);
     pages.0 -= &known_pages.0;
-    let mut is_complete = sender.send_pages(&Vec::from_iter(pages.iter())).await?;
+    let mut indexes = Vec::from_iter(pages.iter());
+    let accepts_rows = accepts_rows && prelude.is_empty() && pinned_script_count == 0;
+    let mut is_complete = true;
+    if !accepts_rows || scripts.is_empty() {
+        is_complete = sender.send_pages(&std::mem::take(&mut indexes)).await?;
+    }
 
     if is_complete && !(prelude.is_empty() && scripts.is_empty()) {
         known_pages.0 |= pages.0;
@@ -56,25 +70,21 @@ pub async fn send_prefetch(
         session.predicted_indexes = all_held.iter().take(MAX_PREDICTED_PAGES).collect();
         let min_page_bytes = info.page_size.as_usize() / MAX_COUNTED_COMPRESSION_RATIO;
         let max_page_count = sender.get_remaining_bytes().div_ceil(min_page_bytes);
-        session.replace_trace(Some(Trace {
-            indexes: Vec::new(),
-            known_pages,
-            max_page_count,
-            is_pinned: false,
-        }));
-        let mut failures = Vec::new();
-        is_complete = trace_scripts(
-            &mut session,
-            &prelude,
-            &scripts,
-            pinned_script_count.into(),
-            &mut failures,
-        )
-        .await?;
+        let trace = Trace { indexes, known_pages, max_page_count, is_pinned: false };
+        session.replace_trace(Some(trace));
+        let pinned_count = pinned_script_count.into();
+        let results =
+            trace_scripts(&mut session, &prelude, &scripts, pinned_count, accepts_rows).await?;
         let indexes = session.replace_trace(None).map_or(Vec::new(), |trace| trace.indexes);
         drop(session);
-        is_complete &= sender.send_pages(&indexes).await?;
-        for (index, error) in failures {
+        if let Some(output) = results.first_output.filter(|_| results.is_complete)
+            && let Some(frame) = rows::encode_rows(output, &indexes, info.page_size)?
+        {
+            metrics::counter!("lazypage_early_results_total").increment(1);
+            sink.send_encoded(frame).await?;
+        }
+        is_complete = sender.send_pages(&indexes).await? && results.is_complete;
+        for (index, error) in results.failures {
             sink.send_frame(&Frame::ScriptFailed { index, error }).await?;
         }
     }
@@ -84,33 +94,51 @@ pub async fn send_prefetch(
     Ok(())
 }
 
-/// Runs `prelude`, keeping its changes, and then each of `scripts`, rolled back. Returns false if a
-/// limit ended this early.
+/// What the scripts of a request have returned.
+#[derive(Default)]
+struct TraceResults {
+    /// False if a limit ended the trace early.
+    is_complete: bool,
+    failures: Vec<(u32, Error)>,
+    /// The output of the first script, if it ran for its rows.
+    first_output: Option<ScriptOutput>,
+}
+
+/// Runs `prelude`, keeping its changes, and then each of `scripts`, rolled back.
 async fn trace_scripts(
     session: &mut SqlSession<'_>,
     prelude: &[Script],
     scripts: &[Script],
     pinned_count: usize,
-    failures: &mut Vec<(u32, Error)>,
-) -> Result<bool> {
+    accepts_rows: bool,
+) -> Result<TraceResults> {
     let sandbox = Some(Sandbox { max_cpu_time: MAX_CPU_TIME, ..Sandbox::default() });
     let mut options = RunOptions { sandbox, discard_rows: true, ..RunOptions::default() };
-    let started_at = Instant::now();
+    let (started_at, mut results) = (Instant::now(), TraceResults::default());
     for (position, script) in prelude.iter().chain(scripts).enumerate() {
         if started_at.elapsed() > MAX_REQUEST_TIME {
-            return Ok(false);
+            return Ok(results);
         }
         let index = position.checked_sub(prelude.len());
         options.discard_changes = index.is_some();
         options.mode = if index.is_some() { RunMode::Plain } else { RunMode::Replay };
         session.set_pinned(index.is_some_and(|index| index < pinned_count));
-        match session.run_script(script, &options, index.is_none()).await {
-            Ok(result) => failures.extend(index.map(|index| index as u32).zip(result.err())),
-            Err(Interruption::TraceFull) => return Ok(false),
+        let run = async {
+            if accepts_rows
+                && position == 0
+                && let Some(result) = rows::run_for_rows(session, script, &options).await?
+            {
+                return Ok(result.map(|output| results.first_output = Some(output)));
+            }
+            session.run_script(script, &options, index.is_none()).await.map(|it| it.map(drop))
+        };
+        match run.await {
+            Ok(result) => results.failures.extend(index.map(|it| it as u32).zip(result.err())),
+            Err(Interruption::TraceFull) => return Ok(results),
             Err(interruption) => return Err(interruption.into()),
         }
     }
-    Ok(true)
+    Ok(TraceResults { is_complete: true, ..results })
 }
 
 fn merge_page_sets(groups: &[HeldPages]) -> PageSet {

@@ -15,7 +15,9 @@ fn open_cache(entries: &[(PageVersion, Entry)], records: &[Record]) -> PageCache
     let (mut journal, _) = Journal::open(&store, "index", decode_content).unwrap();
     // The stored fields of `Index`: `entries`, `use_count` and `shared_lsn`.
     let index = (entries, 0u64, 1u64);
-    journal.write_checkpoint(&(None::<VolumeIdentity>, index, <WorkingSet>::default())).unwrap();
+    journal
+        .write_checkpoint(&(None::<VolumeIdentity>, index, <WorkingSet>::default(), ""))
+        .unwrap();
     records.iter().for_each(|record| journal.append(record).unwrap());
     PageCache::open(&store, None, 1 << 20).unwrap()
 }

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use lazypage_core::{
     Error, ErrorKind, LeaseId, Outcome, Result, TransactionId, error,
-    wire::{Exchange, Frame, Operation, WriteBody},
+    wire::{Exchange, Frame, Operation, QueryRows, WriteBody},
 };
 
 use super::{
     Call, CallState, Device, SyncId, Ticket, is_rejection,
     syncs::{RunningSync, SyncKind},
+    trailing::TrailingCall,
 };
 use crate::{OutboxEntry, Platform, WriteMode, upload::Batch};
 
@@ -320,6 +321,26 @@ impl Device {
                 self.state.cancel_entry(id, error);
             }
         }
+    }
+
+    /// Ends the first sync of a replica at the `rows` of its read, if nothing else delays the move.
+    /// Such a replica has no older snapshot that a cut could make it need. Returns the rest of `call`.
+    pub(super) fn finish_exchange_at_rows(
+        &mut self,
+        call: &mut ExchangeCall,
+        rows: Box<QueryRows>,
+    ) -> Option<TrailingCall> {
+        let is_possible = self.uses_early_rows && !call.has_undecided_write();
+        let mut sync = call
+            .sync
+            .take_if(|sync| is_possible && self.state.can_finish_at_rows(&sync.attempt))?;
+        let trailing =
+            TrailingCall { transfer: sync.attempt.split_transfer(), pages: rows.pages.clone() };
+        sync.attempt.rows = Some(rows);
+        self.state.confirm_release(std::mem::take(&mut call.released_leases));
+        self.syncs.add_received(sync);
+        self.finish_syncs();
+        Some(trailing)
     }
 
     pub(super) fn finish_exchange(&mut self, mut call: ExchangeCall) {

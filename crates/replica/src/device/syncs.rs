@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lazypage_core::{
     Access, Error, ErrorKind, Result,
     script::Script,
-    wire::{SnapshotInfo, SyncRequest},
+    wire::{QueryRows, SnapshotInfo, SyncRequest},
 };
 
 use super::{Device, Task, Ticket};
@@ -26,6 +26,9 @@ pub struct SyncOutcome {
     pub failed_pins: Vec<(String, Error)>,
     /// Whether [`Task::TracePins`] has run for it.
     pub are_pins_traced: bool,
+    /// The result on `snapshot` of the read of [`Device::request_sync_for_read`], if its pages are
+    /// still arriving.
+    pub rows: Option<Box<QueryRows>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,9 +40,12 @@ pub(super) enum SyncKind {
     IfRefused,
 }
 
+#[derive(Default)]
 struct Request {
     /// Prefetched in addition to the working set.
     scripts: Vec<Script>,
+    /// Whether the only script is a read whose rows the server may compute.
+    accepts_rows: bool,
     ticket: Option<Ticket>,
     is_started: bool,
     /// Whether a sync has been sent ahead of the values that are being staged.
@@ -70,6 +76,12 @@ pub(super) struct Syncs {
 }
 
 impl Syncs {
+    fn add_request(&mut self, request: Request) -> SyncId {
+        self.last_id += 1;
+        self.requests.insert(self.last_id, request);
+        self.last_id
+    }
+
     pub fn find_unstarted_request(&self) -> Option<SyncId> {
         self.requests.iter().find(|(_, request)| request.is_unstarted()).map(|(id, _)| *id)
     }
@@ -135,11 +147,13 @@ impl Device {
     /// Requests a sync that follows the upload of the outbox, and also prefetches for `scripts`.
     /// The request stays until [`Self::remove_sync_request`].
     pub fn request_sync(&mut self, scripts: Vec<Script>, ticket: Option<Ticket>) -> SyncId {
-        let request =
-            Request { scripts, ticket, is_started: false, has_early_sync: false, result: None };
-        self.syncs.last_id += 1;
-        self.syncs.requests.insert(self.syncs.last_id, request);
-        self.syncs.last_id
+        self.syncs.add_request(Request { scripts, ticket, ..Request::default() })
+    }
+
+    /// Like [`Self::request_sync`], for a `read` that has the same result on any machine.
+    pub fn request_sync_for_read(&mut self, read: Script) -> SyncId {
+        let request = Request { scripts: vec![read], accepts_rows: true, ..Request::default() };
+        self.syncs.add_request(request)
     }
 
     /// Returns the result of the sync `id`, once it has one.
@@ -158,12 +172,16 @@ impl Device {
         kind: SyncKind,
         ticket_number: Option<u64>,
     ) -> (SyncRequest, RunningSync) {
-        let scripts = self.syncs.find_request(kind).map_or(&[][..], |request| {
-            request.is_started = true;
-            &request.scripts
-        });
+        let (scripts, accepts_rows) =
+            self.syncs.find_request(kind).map_or((&[][..], false), |it| {
+                it.is_started = true;
+                (&it.scripts, it.accepts_rows)
+            });
         let (lease_id, time_ms) = (platform.generate_random_number(), platform.get_unix_time_ms());
         let (mut request, mut attempt) = self.state.start_sync(lease_id, time_ms, scripts);
+        if accepts_rows {
+            attempt.request_rows(&mut request);
+        }
         request.only_if_refused = kind == SyncKind::IfRefused;
         if self.access != Some(Access::Read) {
             request.slot_owner = self.state.choose_slot_owner(lease_id);
@@ -192,15 +210,18 @@ impl Device {
                 continue;
             }
             let failed_pins = std::mem::take(&mut sync.attempt.failed_pins);
-            let are_pins_traced = sync.attempt.are_pins_traced;
+            let (are_pins_traced, rows) = (sync.attempt.are_pins_traced, sync.attempt.rows.take());
+            let served = sync.attempt.get_snapshot();
             let result = self.state.finish_sync(sync.attempt);
+            // Another sync may have moved the replica further.
+            let rows = rows.filter(|_| result.as_ref().ok() == served.as_ref());
             if result.is_ok() && sync.ticket_number.is_some() {
                 self.granted_ticket = sync.ticket_number;
             }
             if self.state.get_undecided_entry_count() == 0 {
                 self.backoff = Backoff::default();
             }
-            let outcome = |snapshot| SyncOutcome { snapshot, failed_pins, are_pins_traced };
+            let outcome = |snapshot| SyncOutcome { snapshot, failed_pins, are_pins_traced, rows };
             self.syncs.set_result(sync.kind, result.map(outcome));
         }
     }

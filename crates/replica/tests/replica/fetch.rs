@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lazypage_core::{
     PageIndex, PageSet,
     script::{Script, Statement},
-    wire::{Frame, Operation, Prefetch},
+    wire::{Frame, HeldPages, Operation, Prefetch},
 };
 use lazypage_replica::{Fetch, FetchPlanner, MemoryStore, Miss, ReplicaState};
 
@@ -15,6 +15,7 @@ use crate::support::*;
 struct Transaction {
     state: ReplicaState,
     planner: FetchPlanner<Prefetch>,
+    arriving: PageSet,
     call_count: usize,
 }
 
@@ -22,19 +23,35 @@ impl Transaction {
     fn begin() -> Self {
         let mut state = open_state(&MemoryStore::default());
         run_sync(&mut state, 1, &[]);
-        Self { state, planner: FetchPlanner::new(create_snapshot(1)), call_count: 0 }
+        Self {
+            state,
+            planner: FetchPlanner::new(create_snapshot(1)),
+            arriving: PageSet::default(),
+            call_count: 0,
+        }
     }
 
     fn miss_page(&mut self, index: PageIndex) -> Fetch<Prefetch> {
-        let miss = Miss { index, touched: &PageSet::default(), prelude_count: 0, is_pinned: false };
-        let fetch = self.planner.take_fetch(&mut self.state, miss, &mut |operation, _| {
+        self.try_miss_page(index).expect("the page is neither resident nor arriving")
+    }
+
+    fn try_miss_page(&mut self, index: PageIndex) -> Option<Fetch<Prefetch>> {
+        let (touched, arriving) = (&PageSet::default(), &self.arriving);
+        let miss = Miss {
+            index,
+            touched,
+            prelude_count: 0,
+            is_pinned: false,
+            accepts_rows: true,
+            arriving,
+        };
+        self.planner.take_fetch(&mut self.state, miss, &mut |operation, _| {
             self.call_count += 1;
             match operation {
                 Operation::Fetch { lsn: Some(1), prefetch } => prefetch,
                 other => panic!("expected a fetch at snapshot 1, found {other:?}"),
             }
-        });
-        fetch.expect("the page is not resident")
+        })
     }
 
     fn finish_fetch(&mut self, mut fetch: Fetch<Prefetch>, frames: Vec<Frame>) {
@@ -73,6 +90,31 @@ fn truncated_script_is_sent_again_after_two_scattered_misses() {
     transaction.finish_fetch(fetch, vec![create_pages_frame([5, 6], 1), Frame::Truncated]);
     let script_counts = [1000, 2000, 3000].map(|it| transaction.miss_page(it).stream.scripts.len());
     assert_eq!(script_counts, [0, 0, 1]);
+}
+
+#[test]
+fn script_omits_arriving_pages_and_is_sent_again_if_they_are_lost() {
+    let mut transaction = Transaction::begin();
+    transaction.planner.set_query(create_query(1));
+    transaction.arriving = PageSet::from_iter([5, 6]);
+    let fetch = transaction.miss_page(5);
+    assert_eq!(fetch.stream.held, [HeldPages { lsn: 1, pages: transaction.arriving.clone() }]);
+    transaction.finish_fetch(fetch, vec![create_pages_frame([7], 1)]);
+    assert!(transaction.try_miss_page(5).is_none());
+    transaction.arriving.clear();
+    let request = transaction.miss_page(5).stream;
+    assert_eq!(request.scripts.len(), 1);
+    assert_eq!(request.held, [HeldPages { lsn: 1, pages: PageSet::from_iter([7]) }]);
+}
+
+#[test]
+fn shortened_script_does_not_accept_rows() {
+    let accepts_rows = [1024, 1025].map(|parameter_bytes| {
+        let mut transaction = Transaction::begin();
+        transaction.planner.set_query(create_query(parameter_bytes));
+        transaction.miss_page(5).stream.accepts_rows
+    });
+    assert_eq!(accepts_rows, [true, false]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Barrier, OnceLock};
 use std::time::Duration;
@@ -15,6 +16,8 @@ use lazypage_history::Recorder;
 use lazypage_transport::quinn::AsyncUdpSocket;
 use lazypage_transport::token::TokenIssuer;
 use lazypage_transport::{ClientConfig, NativeTransport, SocketFactory, TransportOptions};
+use rand::Rng;
+use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use crate::clock::LoadClock;
@@ -32,6 +35,7 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(300 * 24 * 60 * 60);
 const MAX_TASK_THREAD_COUNT: usize = 1_000_000;
 /// Longer than a setup, so that the threads started for the load still exist when it begins.
 const TASK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+const DEFAULT_ON_DISK_PERCENT: f64 = 5.0;
 
 /// The plan, the cluster's address and the network threads of one worker.
 pub struct Environment {
@@ -44,6 +48,8 @@ pub struct Environment {
     /// Set during the load.
     pub are_faults_enabled: Arc<AtomicBool>,
     pub recorder: Recorder,
+    /// Holds the replicas that are on disk.
+    replica_directory: TempDir,
     config: ClientConfig,
     issuer: Option<TokenIssuer>,
     runtime: Runtime,
@@ -55,6 +61,11 @@ struct LinkSocketFactory(Link);
 impl SocketFactory for LinkSocketFactory {
     fn create_socket(&self, remote_address: SocketAddr) -> io::Result<Arc<dyn AsyncUdpSocket>> {
         let local_ip: IpAddr = match remote_address.ip() {
+            // Each connection has another address, as a device has after a sleep.
+            IpAddr::V4(ip) if ip.is_loopback() && cfg!(target_os = "linux") => {
+                Ipv4Addr::new(127, rand::random(), rand::random(), rand::random_range(1..255))
+                    .into()
+            }
             ip if ip.is_loopback() => ip,
             IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
@@ -79,7 +90,12 @@ impl Environment {
         let options =
             TransportOptions { runtime: Some(runtime.handle().clone()), ..Default::default() };
         let recorder = Recorder::open(setup.options.history_directory.as_deref())?;
+        let work_directory = setup.options.work_directory.clone();
         Ok(Self {
+            replica_directory: TempDir::with_prefix_in(
+                "replicas-",
+                work_directory.unwrap_or_else(std::env::temp_dir),
+            )?,
             options: setup.options.clone(),
             plan: setup.options.load_plan()?,
             catalog: setup.catalog.clone(),
@@ -115,6 +131,20 @@ impl Environment {
     pub(super) fn create_device_stream(&self, device: &DevicePlan, purpose: &str) -> RandomStream {
         let group_name = &self.plan.get_device_group(device).name;
         create_stream(self.catalog.get_seed(&self.plan), purpose, group_name, device.index_in_group)
+    }
+
+    /// Returns the directory of the replica of `device`, if that is on disk.
+    pub(super) fn choose_replica_directory(&self, device: &DevicePlan) -> Option<PathBuf> {
+        let variations = &self.options.variations;
+        let default_percent = variations.resident_percent.map_or(DEFAULT_ON_DISK_PERCENT, |_| 0.0);
+        let share = variations.on_disk_percent.unwrap_or(default_percent) / 100.0;
+        let is_on_disk = self.create_device_stream(device, "storage").random_bool(share);
+        is_on_disk.then(|| self.replica_directory.path().join(self.plan.format_device_name(device)))
+    }
+
+    /// Deletes the replicas that are on disk. The worker is killed, so it drops nothing.
+    pub fn remove_replicas(&self) {
+        let _ = std::fs::remove_dir_all(self.replica_directory.path());
     }
 
     pub(super) fn get_link_profile(&self, group: &DeviceGroup) -> LinkProfile {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use crate::link::Link;
 use lazypage_client::{
-    Client, Error, ErrorKind, Outcome, PendingWrite, Platform, ReadOptions, Replica,
-    ReplicaOptions, Result, Script, SnapshotInfo, Statement, SystemPlatform, TransactionId, Value,
-    WriteMode, WriteOptions, WriteResult, WriteStatus,
+    Client, DeviceStore, EarlyRows, Error, ErrorKind, FileStore, Outcome, PendingWrite, Platform,
+    QueryResult, ReadOptions, Replica, ReplicaOptions, Result, Script, SnapshotInfo, Statement,
+    SystemPlatform, TransactionId, Value, WriteMode, WriteOptions, WriteResult, WriteStatus,
 };
+use lazypage_core::bail;
 use lazypage_history::{ReplicaRecorder, read_clock};
 
 use super::Device;
@@ -33,8 +34,8 @@ pub enum Method {
 
 /// A blocking call.
 pub enum Call {
-    /// Serves all wakes below `wake_count`, and fetches the pages of a `read` that waits for it.
-    Sync { wake_count: usize, read: Option<Arc<DrawnTransaction>> },
+    /// Serves all wakes below `wake_count`, and a `read` that waits for it, with its step index.
+    Sync { wake_count: usize, read: Option<(usize, Arc<DrawnTransaction>)> },
     Run {
         step_index: usize,
         transaction: Arc<DrawnTransaction>,
@@ -51,6 +52,8 @@ pub enum Reply {
     Finished {
         attempt_count: u32,
     },
+    /// The sync has finished, and its read has this result.
+    SyncedAndRead(Result<()>),
     /// The write is in the outbox.
     Submitted {
         transaction_id: TransactionId,
@@ -105,6 +108,7 @@ pub struct ProcessStart {
 pub struct Process {
     pub client: Client,
     pub replica: Replica,
+    /// Unused if the replica is on disk.
     pub store: SimulatedStore,
     transport: Arc<DeviceTransport>,
     pub mode: WriteMode,
@@ -135,7 +139,11 @@ impl Process {
         let transport = Arc::new(DeviceTransport::new(transport, device.calls.clone()));
         let platform =
             SkewedPlatform { system: SystemPlatform::default(), offset_ms: start.clock_offset_ms };
-        let client = Client::with_platform(transport.clone(), &device.token, Arc::new(platform));
+        let mut client =
+            Client::with_platform(transport.clone(), &device.token, Arc::new(platform));
+        if environment.options.variations.pages_first {
+            client = client.with_early_rows(EarlyRows::Never);
+        }
         let store = SimulatedStore::from_image(start.image, device.has_faults);
         let volume = device.format_volume_name();
         let replica_name = start.copy_name.as_ref().unwrap_or(&device.name);
@@ -145,7 +153,11 @@ impl Process {
         }
         let options =
             ReplicaOptions { page_observer: history.create_page_observer(), ..Default::default() };
-        let replica = client.open_replica_in(&volume, Arc::new(store.clone()), options)?;
+        let device_store: Arc<dyn DeviceStore> = match &device.replica_directory {
+            Some(directory) => Arc::new(FileStore::open(directory)?),
+            None => Arc::new(store.clone()),
+        };
+        let replica = client.open_replica_in(&volume, device_store, options)?;
         replica.set_offline(true);
         let mode = match environment.options.get_group_mode(&device.get_group().name) {
             Mode::Strict => WriteMode::Strict,
@@ -175,6 +187,40 @@ impl Process {
         let snapshot = self.replica.sync_and_prefetch(script.as_slice())?.snapshot;
         self.history.record_sync(start, &snapshot);
         Ok(snapshot)
+    }
+
+    fn sync_and_read(&self, read: &DrawnTransaction) -> Result<Reply> {
+        let start = read_clock();
+        let (report, result) = self.replica.sync_and_query(&read.script, ReadOptions::default())?;
+        self.history.record_sync(start, &report.snapshot);
+        Ok(Reply::SyncedAndRead(result.and_then(|result| self.verify_rows(read, result))))
+    }
+
+    /// If a history is recorded, runs `read` again on its pages, which the checker verifies. So the
+    /// check also covers rows that the server has computed.
+    fn verify_rows(&self, read: &DrawnTransaction, result: QueryResult) -> Result<()> {
+        let view = result.view;
+        if !self.history.is_enabled() || view.included_write_count + view.missing_write_count > 0 {
+            return Ok(());
+        }
+        let (mut open, mut expected) =
+            (self.replica.begin_read(ReadOptions::default())?, Vec::new());
+        if open.get_view() != view {
+            return Ok(());
+        }
+        run_statements(read, false, |statement, parameters| {
+            open.run_statement(statement, parameters).map(|it| expected.push(it.rows))
+        })?;
+        let actual = result.earlier_rows.into_iter().chain([result.rows]).map(|it| it.rows);
+        let actual = Vec::from_iter(actual);
+        if actual != expected {
+            let lsn = view.snapshot.id.lsn;
+            bail!(
+                Corrupt,
+                "snapshot {lsn} has the rows {expected:?}; the read returned {actual:?}"
+            );
+        }
+        Ok(())
     }
 
     fn convert_result(&self, result: WriteResult) -> Reply {
@@ -211,8 +257,9 @@ impl Process {
                 self.replica.set_offline(false);
             }
             (true, false) => {
-                self.replica.set_offline(true);
+                // In this order, the replica does not wait for pages on a link that is down.
                 self.transport.set_online(false);
+                self.replica.set_offline(true);
             }
             _ => {}
         }
@@ -221,9 +268,12 @@ impl Process {
     /// Executes `call`, and blocks until it has a result.
     pub fn execute_call(&self, call: &Call) -> Reply {
         let result = match call {
-            Call::Sync { read, .. } => {
-                self.sync_for_read(read.as_deref()).map(|_| Reply::Finished { attempt_count: 1 })
+            Call::Sync { read: Some((_, read)), .. } if !read.has_delays() => {
+                self.sync_and_read(read)
             }
+            Call::Sync { read, .. } => self
+                .sync_for_read(read.as_ref().map(|it| &*it.1))
+                .map(|_| Reply::Finished { attempt_count: 1 }),
             Call::Run { transaction, .. } if transaction.kind == TransactionKind::Read => {
                 self.run_read(transaction, true).map(|()| Reply::Finished { attempt_count: 1 })
             }
@@ -244,10 +294,8 @@ impl Process {
     /// Runs a read as one script, or statement by statement if the workload gives it delays.
     pub fn run_read(&self, transaction: &DrawnTransaction, has_delays: bool) -> Result<()> {
         if !transaction.has_delays() {
-            return self
-                .replica
-                .query_script(&transaction.script, ReadOptions::default())
-                .map(drop);
+            let result = self.replica.query_script(&transaction.script, ReadOptions::default())?;
+            return self.verify_rows(transaction, result);
         }
         let mut open = self.replica.begin_read(ReadOptions::default())?;
         run_statements(transaction, has_delays, |it, parameters| {

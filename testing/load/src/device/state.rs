@@ -290,8 +290,8 @@ impl DeviceState {
         if self.needs_reset
             || (self.synced_wake_count < wake_count && self.phase == Phase::Measuring)
         {
-            let first = self.operations.front().map(|operation| &operation.transaction);
-            let read = first.filter(|it| it.kind == TransactionKind::Read).cloned();
+            let first = self.operations.front().map(|it| (it.step_index, it.transaction.clone()));
+            let read = first.filter(|(_, it)| it.kind == TransactionKind::Read);
             return Some(Call::Sync { wake_count, read });
         }
         self.choose_run_call()

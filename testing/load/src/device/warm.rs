@@ -82,7 +82,10 @@ impl Device {
         self.link.set_down();
         process.set_online(false);
         *self.calls.counters.lock() = Default::default();
-        self.inner.lock().link_counters_at_start = self.link.get_counters();
+        drop(process);
+        let mut inner = self.inner.lock();
+        inner.link_counters_at_start = self.link.get_counters();
+        self.close_process_on_disk(&mut inner);
         Ok(())
     }
 }

@@ -27,9 +27,12 @@ impl DeviceState {
                 }
                 return;
             }
-            (Call::Sync { wake_count, .. }, _) => {
+            (Call::Sync { wake_count, read }, _) => {
                 (self.synced_wake_count, self.needs_reset) = (*wake_count, false);
-                return;
+                let (Some((step_index, _)), Reply::SyncedAndRead(_)) = (read, &reply) else {
+                    return;
+                };
+                *step_index
             }
         };
         let position = self.operations.iter().position(|it| it.step_index == step_index);
@@ -40,6 +43,9 @@ impl DeviceState {
                 if attempt_count > 1 {
                     self.record_refusal(position, self.mode == Mode::Checked);
                 }
+                self.finish_operation(position, StepResult::Succeeded { finish_s: time_s });
+            }
+            Reply::SyncedAndRead(Ok(())) => {
                 self.finish_operation(position, StepResult::Succeeded { finish_s: time_s });
             }
             Reply::Submitted { transaction_id, handle } => {
@@ -57,10 +63,12 @@ impl DeviceState {
                 }
             }
             Reply::Refused(error) => self.handle_refusal(position, &error),
-            Reply::Failed(_) if has_crashed => {
+            Reply::Failed(_) | Reply::SyncedAndRead(Err(_)) if has_crashed => {
                 operation.is_uncertain |= operation.submission.is_none()
             }
-            Reply::Failed(error) => self.handle_failure(position, &error),
+            Reply::Failed(error) | Reply::SyncedAndRead(Err(error)) => {
+                self.handle_failure(position, &error)
+            }
         }
     }
 
