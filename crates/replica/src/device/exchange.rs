@@ -120,8 +120,13 @@ impl Device {
 
     /// Returns the sync that the reply to `batch` has although no call has requested one.
     fn choose_implicit_sync(&mut self, batch: &Batch) -> Option<SyncKind> {
-        let running_count = self.iterate_exchanges().filter(|call| call.sync.is_some()).count();
-        if running_count + self.syncs.iterate_received().count() >= MAX_IMPLICIT_SYNC_COUNT {
+        let running = self.iterate_exchanges().filter_map(|call| call.sync.as_ref());
+        let kinds = Vec::from_iter(running.chain(self.syncs.iterate_received()).map(|it| it.kind));
+        // Until the replica moves, each further write would upload this prelude, and the server
+        // would run it.
+        let has_growing_prelude = !batch.record_prelude.is_empty()
+            && kinds.iter().all(|kind| *kind == SyncKind::IfRefused);
+        if kinds.len() >= MAX_IMPLICIT_SYNC_COUNT && !has_growing_prelude {
             return None;
         }
         let live_count = self.state.get_live_entry_count();
@@ -137,7 +142,10 @@ impl Device {
         let needs_snapshot = |entry: &OutboxEntry| {
             entry.mode == WriteMode::Strict || (is_read_expected && !entry.has_exact_local_run())
         };
-        if live_count > MAX_UNSYNCED_WRITE_COUNT || entries.clone().any(needs_snapshot) {
+        if has_growing_prelude
+            || live_count > MAX_UNSYNCED_WRITE_COUNT
+            || entries.clone().any(needs_snapshot)
+        {
             return Some(SyncKind::Implicit);
         }
         entries.any(|entry| entry.mode == WriteMode::Checked).then_some(SyncKind::IfRefused)
