@@ -41,6 +41,7 @@ pub struct Client {
     pub(crate) platform: Arc<dyn Platform>,
     pub(crate) timeout: Duration,
     early_rows: EarlyRows,
+    pub(crate) predicts_reads: bool,
     token: Arc<Mutex<Token>>,
     refresher: Option<Arc<Mutex<TokenRefresher>>>,
 }
@@ -83,7 +84,15 @@ impl Client {
     ) -> Self {
         let token = Arc::new(Mutex::new(Token::parse(token)));
         let early_rows = EarlyRows::default();
-        Self { transport, platform, timeout: DEFAULT_TIMEOUT, early_rows, token, refresher: None }
+        Self {
+            transport,
+            platform,
+            timeout: DEFAULT_TIMEOUT,
+            early_rows,
+            predicts_reads: true,
+            token,
+            refresher: None,
+        }
     }
 
     /// Sets how long a call may go without progress before it fails with `Unavailable`. The
@@ -95,6 +104,12 @@ impl Client {
     /// Sets when a read returns before its pages have arrived.
     pub fn with_early_rows(self, early_rows: EarlyRows) -> Self {
         Self { early_rows, ..self }
+    }
+
+    /// Sets whether the read of one row of a list also fetches the pages of its other rows, in
+    /// the background. The default is `true`.
+    pub fn with_read_prediction(self, predicts_reads: bool) -> Self {
+        Self { predicts_reads, ..self }
     }
 
     /// Returns whether reads use early rows, or `None` if that depends on a link that is unknown.

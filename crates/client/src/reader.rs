@@ -105,6 +105,8 @@ pub(crate) struct PageReader {
     pub has_missed_page: bool,
     /// Whether the running script is a read whose rows the server may compute.
     pub accepts_rows: bool,
+    /// Whether a miss of that read also fetches the reads that are likely to follow it.
+    pub predicts_reads: bool,
     /// The result of that read. Once it has arrived, every miss fails.
     pub early_rows: Option<Box<QueryRows>>,
     planner: FetchPlanner<FrameStream>,
@@ -123,6 +125,7 @@ impl PageReader {
             is_pinning: false,
             has_missed_page: false,
             accepts_rows: false,
+            predicts_reads: false,
             early_rows: None,
             last_pages: Vec::new(),
         }
@@ -131,6 +134,13 @@ impl PageReader {
     /// Declares the script that causes the following reads.
     pub fn set_query(&mut self, script: Arc<Script>) {
         self.planner.set_query(script);
+    }
+
+    /// Lets later calls receive the pages of the predicted reads.
+    pub fn detach_predictions(&mut self) {
+        if let Some(fetch) = self.planner.take_predicting_fetch() {
+            drop(self.engine.adopt_fetch(fetch, &PageSet::default()));
+        }
     }
 
     /// Reads a page of the view into `page`.
@@ -229,6 +239,7 @@ impl PageReader {
                 prelude_count: if self.view.is_current(state) { entry_count } else { 0 },
                 is_pinned: self.is_pinning,
                 accepts_rows: self.accepts_rows,
+                predicts_reads: self.predicts_reads,
                 arriving: &arriving,
             };
             self.planner.take_fetch(state, miss, start_call)
@@ -243,7 +254,10 @@ impl PageReader {
         loop {
             match self.engine.wait_for_event(Some(&mut fetch.stream), arriving_page, retry)? {
                 Event::Arrival => arriving_page = None,
-                Event::Frame(Frame::Rows(rows)) if fetch.accepts_rows() => {
+                Event::Frame(Frame::Rows(rows))
+                    if fetch.accepts_rows()
+                        && self.engine.client.uses_early_rows() == Some(true) =>
+                {
                     let Some(rejected) = self.engine.adopt_fetch(fetch, &rows.pages) else {
                         self.early_rows = Some(rows);
                         return Ok(false);

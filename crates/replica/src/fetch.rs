@@ -4,6 +4,7 @@
 //! Other misses fetch by index, with read-ahead. The type parameter `S` is the driver's handle of a
 //! reply, which cancels the call when it is dropped.
 
+mod prediction;
 mod read_ahead;
 mod script;
 
@@ -17,6 +18,7 @@ use lazypage_core::{
 };
 
 pub use self::{
+    prediction::ReadPredictor,
     read_ahead::ReadAhead,
     script::{
         MAX_QUERY_PARAMETER_BYTES, create_prefetch_script, shorten_script, shorten_statement,
@@ -35,6 +37,8 @@ const MIN_PIPELINED_PAGE_COUNT: usize = 128;
 const MAX_FETCH_COUNT: usize = 4;
 /// After this many single-page fetches, a script whose reply was truncated is sent again.
 const MAX_SCATTERED_MISS_COUNT: u32 = 2;
+/// Each prediction is a copy of the script.
+const MAX_PREDICTED_SCRIPT_BYTES: usize = 4 << 10;
 
 /// A reply that is being received.
 #[derive(Debug)]
@@ -47,6 +51,7 @@ pub struct Fetch<S> {
     /// Whether the request declares pages that were still on their way.
     omits_arriving_pages: bool,
     accepts_rows: bool,
+    has_predictions: bool,
 }
 
 /// Starts a call. The flag is [`lazypage_core::transport::CallOptions::is_bulk`].
@@ -59,7 +64,8 @@ impl<S> Fetch<S> {
         is_bulk: bool,
         start_call: StartCall<S>,
     ) -> Self {
-        let accepts_rows = prefetch.accepts_rows;
+        let (accepts_rows, has_predictions) =
+            (prefetch.accepts_rows, prefetch.predicted_script_count > 0);
         let stream = start_call(Operation::Fetch { lsn: Some(snapshot.id.lsn), prefetch }, is_bulk);
         Self {
             stream,
@@ -68,6 +74,7 @@ impl<S> Fetch<S> {
             has_successor: false,
             omits_arriving_pages: false,
             accepts_rows,
+            has_predictions,
         }
     }
 
@@ -101,6 +108,8 @@ pub struct Miss<'a> {
     pub is_pinned: bool,
     /// Whether the script is a read whose rows the server may compute.
     pub accepts_rows: bool,
+    /// Whether the reads that are likely to follow the script are fetched with it.
+    pub predicts_reads: bool,
     /// See [`crate::Device::list_arriving_pages`].
     pub arriving: &'a PageSet,
 }
@@ -178,6 +187,12 @@ impl<S> FetchPlanner<S> {
         self.fetches.push_front(fetch);
     }
 
+    /// Returns the fetch that brings the pages of predicted reads, if it has not ended. The driver
+    /// passes it to [`crate::Device::adopt_transfer`].
+    pub fn take_predicting_fetch(&mut self) -> Option<Fetch<S>> {
+        self.fetches.remove(self.fetches.iter().position(|fetch| fetch.has_predictions)?)
+    }
+
     /// Ends a fetch whose complete reply lacks the missed page.
     pub fn finish_fetch(&mut self, fetch: Fetch<S>) {
         let Fetch { range, transfer, omits_arriving_pages, .. } = fetch;
@@ -227,6 +242,12 @@ impl<S> FetchPlanner<S> {
         let byte_limit = (get_read_ahead_bytes(state) / 2).clamp(1, query.byte_limit as usize);
         prefetch.byte_limit = Some(byte_limit as u32);
         prefetch.accepts_rows = miss.accepts_rows && is_script_whole;
+        if miss.predicts_reads
+            && lazypage_core::count_message_bytes(&*query.script) <= MAX_PREDICTED_SCRIPT_BYTES
+        {
+            prefetch.scripts.extend(state.read_predictor.predict_reads(&query.script));
+            prefetch.predicted_script_count = prefetch.scripts.len() as u16 - 1;
+        }
         let omits_arriving_pages = !miss.arriving.is_empty() && !query.is_answered;
         if omits_arriving_pages {
             declare_arriving_pages(&mut prefetch.held, miss.arriving, self.snapshot.id.lsn);

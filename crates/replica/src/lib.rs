@@ -46,7 +46,7 @@ pub use device::{
 pub use entry::{EntryState, OutboxEntry, UploadProgress, WriteMode, derive_retry_id};
 pub use fetch::{
     Fetch, FetchPlanner, MAX_QUERY_PARAMETER_BYTES, MAX_REPLIES_PER_MISS, Miss, ReadAhead,
-    StartCall, create_prefetch_script, shorten_script, shorten_statement,
+    ReadPredictor, StartCall, create_prefetch_script, shorten_script, shorten_statement,
 };
 pub use memory_store::MemoryStore;
 pub use overlay::{Overlay, SpillFile};

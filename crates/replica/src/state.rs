@@ -12,7 +12,7 @@ use lazypage_core::{
 };
 
 use crate::{
-    DeviceStore, PageCache, SpillFile, VolumeIdentity,
+    DeviceStore, PageCache, ReadPredictor, SpillFile, VolumeIdentity,
     ledger::{Change, Ledger},
     script_file::ScriptFile,
 };
@@ -39,6 +39,7 @@ pub struct ReplicaState {
     /// See [`DeviceStore::get_instance_id`]. A lease's id on the wire is the stored one XOR this.
     pub(crate) instance_id: u64,
     pub(crate) script_file: ScriptFile,
+    pub read_predictor: ReadPredictor,
     holds: Vec<Weak<Lsn>>,
     spill_file: Arc<SpillFile>,
     /// No entry, on disk or in memory, refers to the spill file past this length.
@@ -58,6 +59,7 @@ impl ReplicaState {
             attempt_leases: Vec::new(),
             instance_id: store.get_instance_id(),
             script_file: ScriptFile::new(store.open_file("outbox")?)?,
+            read_predictor: ReadPredictor::default(),
             holds: Vec::new(),
             spill_file: SpillFile::new(store.open_file("spill")?)?,
             queued_spill_length: 0,

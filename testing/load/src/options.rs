@@ -89,6 +89,10 @@ pub struct Variations {
     /// and only for comparison (journal/early-rows.md).
     #[arg(long)]
     pub pages_first: bool,
+    /// The read of one row of a list does not fetch the other rows. It is slower, and only for
+    /// comparison (journal/read-prediction.md).
+    #[arg(long)]
+    pub no_read_prediction: bool,
     /// This share of the devices keeps its replica in a directory, and starts a new client and opens
     /// the replica at each wake. The others stay in memory, as a suspended application does.
     /// [default: 5, or 0 with --resident-percent]

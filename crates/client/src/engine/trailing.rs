@@ -15,7 +15,7 @@ impl Engine {
     /// if its reader must wait for them.
     pub(crate) fn adopt_fetch(&self, fetch: Fetch, pages: &PageSet) -> Option<Fetch> {
         self.update(|shared| {
-            if self.client.uses_early_rows() != Some(true) || !shared.may_add_trailing_call() {
+            if !shared.may_add_trailing_call() {
                 return Some(fetch);
             }
             let id = shared.adopt_transfer(fetch.transfer, pages.clone());

@@ -117,8 +117,23 @@ impl Replica {
         }
     }
 
-    /// Runs `script`, unless `early_result` is its result on the view.
     fn run_query(
+        &self,
+        script: &Arc<Script>,
+        options: ReadOptions,
+        early_result: Option<(SnapshotInfo, Box<QueryRows>)>,
+        start: Statistics,
+    ) -> Result<QueryResult> {
+        let result = self.compute_result(script, options, early_result, start)?;
+        if self.engine.client.predicts_reads {
+            let results = result.earlier_rows.iter().chain([&result.rows]);
+            self.engine.lock().state.read_predictor.record_read(script, results);
+        }
+        Ok(result)
+    }
+
+    /// Runs `script`, unless `early_result` is its result on the view.
+    fn compute_result(
         &self,
         script: &Arc<Script>,
         options: ReadOptions,
@@ -140,8 +155,10 @@ impl Replica {
         let run_on_view = |view, accepts_rows| {
             let mut session = self.open_session(view, may_fetch)?;
             session.get_reader().accepts_rows = accepts_rows;
+            session.get_reader().predicts_reads = self.engine.client.predicts_reads;
             let run_options = RunOptions { keep_earlier_rows: true, ..create_read_options() };
             let result = session.run_script(script, run_options);
+            session.get_reader().detach_predictions();
             Ok::<_, crate::Error>((session, result))
         };
         let (mut session, mut result) = run_on_view(view, accepts_rows)?;

@@ -236,6 +236,9 @@ pub struct Prefetch {
     pub byte_limit: Option<u32>,
     /// The first script is a read, and `Rows` may precede its pages.
     pub accepts_rows: bool,
+    /// The number of trailing `scripts` that the device is only likely to run. The server may skip
+    /// them. Their pages come last, and their failures are not reported.
+    pub predicted_script_count: u16,
 }
 
 /// Pages whose content as of the snapshot `lsn` the device has.

@@ -1,5 +1,6 @@
 //! Answers a [`Prefetch`]: revalidates the device's pages, then sends those that it needs.
 
+mod predictions;
 mod rows;
 mod sender;
 
@@ -13,7 +14,7 @@ use lazypage_core::{
 use lazypage_script::{RunMode, RunOptions, Sandbox};
 use lazypage_shard::SnapshotView;
 
-use self::sender::PageSender;
+use self::{predictions::trace_predictions, sender::PageSender};
 use crate::{
     context::Context,
     sandbox::{Interruption, ScriptOutput, SqlSession, Trace},
@@ -44,7 +45,10 @@ pub async fn send_prefetch(
         pinned_script_count,
         byte_limit,
         accepts_rows,
+        predicted_script_count,
     } = prefetch;
+    let required_count = scripts.len().saturating_sub(predicted_script_count.into());
+    let (scripts, predicted_scripts) = scripts.split_at(required_count);
     let (sink, info) = (context.sink, view.get_info());
     let bases = futures::future::try_join_all(held.iter().map(|held| find_changed(view, held)));
     let bases = bases.await?;
@@ -74,8 +78,9 @@ pub async fn send_prefetch(
         session.replace_trace(Some(trace));
         let pinned_count = pinned_script_count.into();
         let results =
-            trace_scripts(&mut session, &prelude, &scripts, pinned_count, accepts_rows).await?;
-        let indexes = session.replace_trace(None).map_or(Vec::new(), |trace| trace.indexes);
+            trace_scripts(&mut session, &prelude, scripts, pinned_count, accepts_rows).await?;
+        let trace = session.replace_trace(None).expect("the session has a trace");
+        let Trace { indexes, known_pages, .. } = trace;
         drop(session);
         if let Some(output) = results.first_output.filter(|_| results.is_complete)
             && let Some(frame) = rows::encode_rows(output, &indexes, info.page_size)?
@@ -86,6 +91,10 @@ pub async fn send_prefetch(
         is_complete = sender.send_pages(&indexes).await? && results.is_complete;
         for (index, error) in results.failures {
             sink.send_frame(&Frame::ScriptFailed { index, error }).await?;
+        }
+        if is_complete && !predicted_scripts.is_empty() {
+            let indexes = trace_predictions(context, view, known_pages, predicted_scripts).await;
+            sender.send_pages(&indexes).await?;
         }
     }
     if !is_complete {

@@ -52,7 +52,9 @@ impl Device {
         frame: Frame,
     ) -> Result<()> {
         let pages = self.state.apply_transfer_frame(&mut call.transfer, frame)?;
-        pages.iter().for_each(|page| _ = call.pages.remove(page.index));
+        let indexes: PageSet = pages.iter().map(|page| page.index).collect();
+        *call.pages -= &*indexes;
+        self.state.get_cache().get_working_set().learn_pages(&indexes, false);
         self.fetched_page_count += pages.len() as u64;
         Ok(())
     }

@@ -43,6 +43,7 @@ impl Transaction {
             prelude_count: 0,
             is_pinned: false,
             accepts_rows: true,
+            predicts_reads: false,
             arriving,
         };
         self.planner.take_fetch(&mut self.state, miss, &mut |operation, _| {

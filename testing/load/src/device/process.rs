@@ -141,6 +141,7 @@ impl Process {
             SkewedPlatform { system: SystemPlatform::default(), offset_ms: start.clock_offset_ms };
         let mut client =
             Client::with_platform(transport.clone(), &device.token, Arc::new(platform));
+        client = client.with_read_prediction(!environment.options.variations.no_read_prediction);
         if environment.options.variations.pages_first {
             client = client.with_early_rows(EarlyRows::Never);
         }

@@ -67,6 +67,8 @@ impl Device {
                 result => result.with_context(|| format!("transaction {name}"))?,
             }
         }
+        // The link stays up until the pages that follow a read have arrived.
+        process.replica.set_offline(true);
         process.set_online(false);
         self.inner.lock().process = Some(Arc::new(process));
         Ok(())

@@ -1,0 +1,40 @@
+//! The pages of the reads that a device is only likely to run.
+//!
+//! A device runs few of them, so they are worth about one page each. Where each needs more, the data
+//! is spread over pages that soon change, and the device would have to fetch them again.
+
+use lazypage_core::{PageIndex, PageSet, script::Script};
+use lazypage_script::RunOptions;
+use lazypage_shard::SnapshotView;
+
+use crate::{
+    context::Context,
+    sandbox::{SqlSession, Trace},
+};
+
+/// Further scripts of a request are ignored.
+const MAX_SCRIPT_COUNT: usize = 16;
+
+/// Returns the pages of `scripts` that are not in `known_pages`, or none if they are too many.
+pub async fn trace_predictions(
+    context: &Context<'_>,
+    view: &SnapshotView,
+    known_pages: PageSet,
+    scripts: &[Script],
+) -> Vec<PageIndex> {
+    let mut session = SqlSession::new(context, view.clone());
+    let mut trace = Trace { indexes: Vec::new(), known_pages, max_page_count: 1, is_pinned: false };
+    let options = RunOptions { deny_writes: true, discard_rows: true, ..RunOptions::default() };
+    for (index, script) in scripts.iter().take(MAX_SCRIPT_COUNT).enumerate() {
+        let earlier_page_count = trace.indexes.len();
+        trace.max_page_count += 1;
+        session.replace_trace(Some(trace));
+        let is_interrupted = session.run_inline(script, &options).await.is_err();
+        trace = session.replace_trace(None).expect("the session has a trace");
+        if is_interrupted {
+            trace.indexes.truncate(if index < scripts.len() / 2 { 0 } else { earlier_page_count });
+            break;
+        }
+    }
+    trace.indexes
+}
