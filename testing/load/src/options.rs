@@ -76,6 +76,10 @@ pub struct Variations {
     /// This device group writes in script mode, whatever --mode says. May be repeated.
     #[arg(long = "script-group", value_name = "NAME")]
     pub script_groups: Vec<String>,
+    /// The devices of this group have no valid first-flight key, as after a sleep of more than five
+    /// days, so each wake begins with a whole handshake. May be repeated.
+    #[arg(long = "keyless-group", value_name = "NAME")]
+    pub keyless_groups: Vec<String>,
     /// A stale strict write waits a random time, up to a bound that doubles until this limit, in
     /// place of a reservation. It is slower and unfair, and only for comparison
     /// (journal/hot-volume.md).
@@ -232,9 +236,10 @@ impl RunOptions {
         ensure!(machine_index < machine_count, "--machine-index is not below --machine-count");
         ensure!(*machine_count == 1 || rendezvous.is_some(), "--machine-count needs --rendezvous");
         let mut workload = Workload::load_file(&self.workload)?;
-        for name in &self.variations.script_groups {
+        let Variations { script_groups, keyless_groups, .. } = &self.variations;
+        for name in script_groups.iter().chain(keyless_groups) {
             let is_defined = workload.devices.iter().any(|group| group.name == *name);
-            ensure!(is_defined, "--script-group {name:?} is not a device group");
+            ensure!(is_defined, "{name:?} is not a device group of the workload");
         }
         self.variations.apply_to_workload(&mut workload);
         Plan::new(workload, self.scale)

@@ -104,6 +104,7 @@ impl Worker {
     }
 
     fn run_load(&mut self, start_time: SystemTime) -> Result<()> {
+        self.environment.fetch_hints().context("cannot fetch the cluster's hints")?;
         let clock = *self.environment.clock.get_or_init(|| LoadClock::new(start_time));
         let workload = &self.environment.plan.workload;
         let end_of_drain_s = workload.duration_s + workload.drain_s;

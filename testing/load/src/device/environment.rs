@@ -51,6 +51,8 @@ pub struct Environment {
     /// Holds the replicas that are on disk.
     replica_directory: TempDir,
     config: ClientConfig,
+    /// What a device's backend hands out with its token. It is fetched when the load starts.
+    hints: OnceLock<String>,
     issuer: Option<TokenIssuer>,
     runtime: Runtime,
     stray_transport: Arc<dyn Transport>,
@@ -106,9 +108,20 @@ impl Environment {
                 .wrap_transport(Arc::new(NativeTransport::with_options(&config, options)?)),
             recorder,
             config,
+            hints: OnceLock::new(),
             issuer: issuer.transpose()?,
             runtime,
         })
+    }
+
+    /// Gives the cluster's first-flight key and its leaders to the devices that start from now on.
+    pub fn fetch_hints(&self) -> Result<()> {
+        let options =
+            TransportOptions { runtime: Some(self.runtime.handle().clone()), ..Default::default() };
+        let transport = NativeTransport::with_options(&self.config, options)?;
+        let hints = self.runtime.block_on(transport.fetch_hints())?;
+        self.hints.get_or_init(|| hints);
+        Ok(())
     }
 
     /// Runs the blocking `task` at once, on an idle thread if there is one.
@@ -169,15 +182,25 @@ impl Environment {
     }
 
     /// Returns a transport whose packets pass through `link`.
-    pub(super) fn create_transport(&self, link: &Link) -> Result<Arc<dyn Transport>> {
-        let options = TransportOptions {
+    pub(super) fn create_transport(
+        &self,
+        link: &Link,
+        device: &DevicePlan,
+    ) -> Result<Arc<dyn Transport>> {
+        let mut options = TransportOptions {
             runtime: Some(self.runtime.handle().clone()),
             socket_factory: Some(Arc::new(LinkSocketFactory(link.clone()))),
             ..TransportOptions::default()
         };
-        Ok(self
-            .recorder
-            .wrap_transport(Arc::new(NativeTransport::with_options(&self.config, options)?)))
+        let group_name = &self.plan.get_device_group(device).name;
+        let has_key = !self.options.variations.keyless_groups.contains(group_name);
+        options.tuning.send_early_request = has_key;
+        // A warm device has only the hints that it has received and stored itself.
+        let hints = self.hints.get().filter(|_| has_key && device.commits_behind.is_none());
+        let config =
+            ClientConfig { hints: hints.cloned().unwrap_or_default(), ..self.config.clone() };
+        let transport = NativeTransport::with_options(&config, options)?;
+        Ok(self.recorder.wrap_transport(Arc::new(transport)))
     }
 
     pub(super) fn create_call_state(&self, random: RandomStream) -> CallState {

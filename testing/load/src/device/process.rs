@@ -135,7 +135,7 @@ impl Process {
     /// Opens the replica of `device` offline.
     pub fn open_process(device: &Device, link: &Link, start: ProcessStart) -> anyhow::Result<Self> {
         let environment = &device.environment;
-        let transport = environment.create_transport(link)?;
+        let transport = environment.create_transport(link, device.get_plan())?;
         let transport = Arc::new(DeviceTransport::new(transport, device.calls.clone()));
         let platform =
             SkewedPlatform { system: SystemPlatform::default(), offset_ms: start.clock_offset_ms };
