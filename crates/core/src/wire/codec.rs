@@ -29,7 +29,9 @@ const TAG_FILTERED: u8 = 2;
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// Smaller messages do not shrink without a dictionary.
 const MIN_COMPRESSED_BYTES: usize = 200;
-const COMPRESSION_LEVEL: i32 = 3;
+const REQUEST_COMPRESSION_LEVEL: i32 = 3;
+/// Its hash table is a quarter of level 3's, which saves the node cache misses.
+const REPLY_COMPRESSION_LEVEL: i32 = 1;
 /// A server keeps this much per connection.
 const MAX_DICTIONARY_BYTES: usize = 4 << 10;
 
@@ -40,20 +42,20 @@ fn serialize_body(message: &impl Serialize) -> Result<Vec<u8>> {
     Ok(body)
 }
 
-/// Returns `None` unless the result is shorter than `length_limit`.
-fn compress_body(body: &[u8], dictionary: &[u8], length_limit: usize) -> Option<Vec<u8>> {
+/// Returns `None` unless the result is shorter than `body`.
+fn compress_body(body: &[u8], dictionary: &[u8], level: i32) -> Option<Vec<u8>> {
     // The capacity makes compression stop early.
-    let mut compressed = Vec::with_capacity(length_limit);
+    let mut compressed = Vec::with_capacity(body.len());
     let result = COMPRESSOR.with_borrow_mut(|context| {
-        context.compress_using_dict(&mut compressed, body, dictionary, COMPRESSION_LEVEL)
+        context.compress_using_dict(&mut compressed, body, dictionary, level)
     });
-    result.is_ok_and(|length| length < length_limit).then_some(compressed)
+    result.is_ok_and(|length| length < body.len()).then_some(compressed)
 }
 
-/// Returns the tag and the payload of a message.
-fn pack_body(body: Vec<u8>, is_compressible: bool, dictionary: &[u8]) -> (u8, Vec<u8>) {
-    let is_compressible = is_compressible && body.len() + dictionary.len() >= MIN_COMPRESSED_BYTES;
-    match is_compressible.then(|| compress_body(&body, dictionary, body.len())).flatten() {
+/// Returns the tag and the payload of a message. Without `level`, it is not compressed.
+fn pack_body(body: Vec<u8>, level: Option<i32>, dictionary: &[u8]) -> (u8, Vec<u8>) {
+    let level = level.filter(|_| body.len() + dictionary.len() >= MIN_COMPRESSED_BYTES);
+    match level.and_then(|level| compress_body(&body, dictionary, level)) {
         Some(compressed) => (TAG_COMPRESSED, compressed),
         None => (TAG_PLAIN, body),
     }
@@ -115,7 +117,8 @@ fn decompress_body(frame: &[u8], dictionary: &[u8]) -> Result<Vec<u8>> {
 /// Encodes the body of a request.
 pub fn encode_envelope(Envelope { token, request }: &Envelope) -> Result<Bytes> {
     let is_chunk = matches!(request, Request::Volume { operation: Operation::Stage(_), .. });
-    build_envelope(token, pack_body(serialize_body(request)?, !is_chunk, &[]))
+    let level = (!is_chunk).then_some(REQUEST_COMPRESSION_LEVEL);
+    build_envelope(token, pack_body(serialize_body(request)?, level, &[]))
 }
 
 /// Decodes the body of a request.
@@ -145,7 +148,7 @@ impl RequestDictionary {
     /// can read.
     pub fn shorten_request(&self, encoded: &[u8]) -> Result<Bytes> {
         let body = unpack_body(split_envelope(encoded)?.1, &[])?;
-        build_envelope("", pack_body(body.into(), true, &self.0))
+        build_envelope("", pack_body(body.into(), Some(REQUEST_COMPRESSION_LEVEL), &self.0))
     }
 
     /// Converts the result of [`Self::shorten_request`] to an encoded envelope with an empty token.
@@ -156,13 +159,14 @@ impl RequestDictionary {
 
 /// Encodes one frame of a reply, with its length prefix. Pages are sent as they are.
 pub fn encode_frame(frame: &Frame) -> Result<Bytes> {
-    Ok(build_frame(pack_body(serialize_body(frame)?, !matches!(frame, Frame::Pages(_)), &[])))
+    let level = (!matches!(frame, Frame::Pages(_))).then_some(REPLY_COMPRESSION_LEVEL);
+    Ok(build_frame(pack_body(serialize_body(frame)?, level, &[])))
 }
 
 /// Like [`encode_frame`], for a frame with uncompressed pages, which it compresses together.
 pub fn encode_frame_of_raw_pages(frame: &Frame) -> Result<Bytes> {
     let body = serialize_body(frame)?;
-    Ok(build_frame(match compress_body(&apply_filter(&body), &[], body.len()) {
+    Ok(build_frame(match compress_body(&apply_filter(&body), &[], REPLY_COMPRESSION_LEVEL) {
         Some(compressed) => (TAG_FILTERED, compressed),
         None => (TAG_PLAIN, body),
     }))
