@@ -8,7 +8,7 @@ use lazypage_core::{
     transport::{CallOptions, FrameStream, Transport},
     wire::{Envelope, Operation, Request, VolumeRef},
 };
-use lazypage_replica::{DeviceStore, estimate_reply_bytes};
+use lazypage_replica::DeviceStore;
 use parking_lot::Mutex;
 
 use crate::{Platform, Replica, ReplicaOptions, token::Token};
@@ -172,9 +172,20 @@ impl Client {
         operation: Operation,
         is_bulk: bool,
     ) -> FrameStream {
+        self.start_call_with(
+            volume,
+            operation,
+            CallOptions { is_bulk, ..CallOptions::new(self.timeout) },
+        )
+    }
+
+    pub(crate) fn start_call_with(
+        &self,
+        volume: VolumeRef,
+        operation: Operation,
+        options: CallOptions,
+    ) -> FrameStream {
         let (token, current_token) = (self.get_token(), self.token.clone());
-        let expected_reply_bytes = estimate_reply_bytes(&operation);
-        let options = CallOptions { timeout: self.timeout, is_bulk, expected_reply_bytes };
         let request = Request::Volume { volume, operation };
         let envelope = Envelope { token: token.to_string(), request };
         let stream = self.transport.start_call(envelope, options);

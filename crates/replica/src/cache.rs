@@ -48,6 +48,8 @@ struct Checkpoint {
     index: Index,
     working_set: WorkingSet,
     connection_hints: Vec<u8>,
+    /// The size of the largest recent reply to a sync. It decays by an eighth with each sync.
+    recent_sync_bytes: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +59,7 @@ enum Record<W = WorkingSet> {
     Summarized { since: Lsn, until: Lsn, changed: PageSet },
     Learned(W),
     Connected { hints: Vec<u8> },
+    Synced { byte_count: u32 },
 }
 
 impl Checkpoint {
@@ -77,11 +80,14 @@ impl Checkpoint {
             }
             Record::Learned(working_set) => self.working_set = working_set,
             Record::Connected { hints } => self.connection_hints = hints,
+            Record::Synced { byte_count } => {
+                self.recent_sync_bytes = byte_count.max(self.recent_sync_bytes / 8 * 7);
+            }
         }
     }
 }
 
-/// Release 0.1.0 has other scripts in the working set, and no connection hints.
+/// Release 0.1.0 has other scripts in the working set, and nothing after that.
 fn decode_content(stored: StoredContent) -> Result<(Checkpoint, Vec<Record>)> {
     if stored.version > 1 {
         return stored.decode_payloads();
@@ -97,9 +103,10 @@ fn decode_content(stored: StoredContent) -> Result<(Checkpoint, Vec<Record>)> {
         }
         Record::Learned(working_set) => Record::Learned(working_set.convert_scripts()),
         Record::Connected { hints } => Record::Connected { hints },
+        Record::Synced { byte_count } => Record::Synced { byte_count },
     });
-    let (working_set, connection_hints) = (working_set.convert_scripts(), Vec::new());
-    Ok((Checkpoint { identity, index, working_set, connection_hints }, records.collect()))
+    let working_set = working_set.convert_scripts();
+    Ok((Checkpoint { identity, index, working_set, ..Checkpoint::default() }, records.collect()))
 }
 
 /// Resident page versions, and the working set that ranks them.
@@ -326,6 +333,17 @@ impl PageCache {
     pub fn save_connection_hints(&mut self, hints: Vec<u8>) {
         if !hints.is_empty() && hints != self.state.connection_hints {
             self.record_change(Record::Connected { hints });
+        }
+    }
+
+    pub(crate) fn get_recent_sync_bytes(&self) -> u32 {
+        self.state.recent_sync_bytes
+    }
+
+    /// Notes the size of the pages with which a sync has refreshed the working set.
+    pub(crate) fn record_sync_bytes(&mut self, byte_count: u32) {
+        if byte_count > 0 {
+            self.record_change(Record::Synced { byte_count });
         }
     }
 

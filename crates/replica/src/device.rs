@@ -57,6 +57,8 @@ pub struct Call {
     pub operation: Operation,
     /// See [`lazypage_core::transport::CallOptions::is_bulk`].
     pub is_bulk: bool,
+    /// See [`lazypage_core::transport::CallOptions::expected_reply_bytes`].
+    pub expected_reply_bytes: u32,
 }
 
 /// Work that needs SQL and may fetch pages. One task runs at a time.
@@ -257,7 +259,7 @@ impl Device {
     }
 
     fn register_call(&mut self, state: CallState, operation: Operation, is_bulk: bool) -> Call {
-        Call { id: self.add_call(state), operation, is_bulk }
+        Call { id: self.add_call(state), operation, is_bulk, expected_reply_bytes: 0 }
     }
 
     fn add_call(&mut self, state: CallState) -> CallId {

@@ -52,7 +52,6 @@ pub use memory_store::MemoryStore;
 pub use overlay::{Overlay, SpillFile};
 pub use page_write::PageWrite;
 pub use platform::Platform;
-pub use reply_size::estimate_reply_bytes;
 pub use state::{ReplicaState, SnapshotHold};
 pub use store::{DeviceFile, DeviceStore, FILE_NAMES};
 pub use sync::SyncAttempt;

@@ -278,7 +278,7 @@ impl ReplicaState {
 
     /// Moves to the snapshot of a complete reply, unless the replica is already past it.
     pub fn finish_sync(&mut self, attempt: SyncAttempt) -> Result<SnapshotInfo> {
-        let SyncAttempt { lease_id, mut transfer, .. } = attempt;
+        let SyncAttempt { lease_id, from, mut transfer, .. } = attempt;
         let Some(snapshot) = transfer.snapshot else {
             bail!(Internal, "the reply to a sync has no snapshot");
         };
@@ -292,6 +292,10 @@ impl ReplicaState {
             self.cache.get_working_set().forget_scripts();
         }
         self.cache.get_working_set().learn_pages(&transfer.received, false);
+        if from.is_some() {
+            self.cache
+                .record_sync_bytes(transfer.received_bytes.min(LEARNED_BYTE_LIMIT as usize) as u32);
+        }
         self.cache.sync()?;
         self.ledger.commit_changes(vec![Change::Moved { snapshot, lease_id: *lease_id }])?;
         drop(transfer);

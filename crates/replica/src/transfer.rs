@@ -22,6 +22,8 @@ pub struct PageTransfer {
     _hold: Option<SnapshotHold>,
     /// The pages that have arrived.
     pub received: PageSet,
+    /// Their approximate size on the wire.
+    pub(crate) received_bytes: usize,
     /// Whether the server left pages out.
     pub is_truncated: bool,
     /// Why some page is not in the cache, although it has arrived.
@@ -33,8 +35,17 @@ impl PageTransfer {
         snapshot: Option<SnapshotInfo>,
         identity: Option<VolumeIdentity>,
     ) -> Self {
-        let (held, _hold, received, is_truncated, store_error) = Default::default();
-        Self { snapshot, identity, held, _hold, received, is_truncated, store_error }
+        let (held, _hold, received, received_bytes, is_truncated, store_error) = Default::default();
+        Self {
+            snapshot,
+            identity,
+            held,
+            _hold,
+            received,
+            received_bytes,
+            is_truncated,
+            store_error,
+        }
     }
 }
 
@@ -130,6 +141,9 @@ impl ReplicaState {
             Frame::Pages(fetched) => {
                 let mut pages = Vec::with_capacity(fetched.len());
                 for page in fetched {
+                    // A whole page may have been compressed together with its frame.
+                    let max_bytes = snapshot.page_size.as_usize() / 2;
+                    transfer.received_bytes += page.content.get_byte_count().min(max_bytes);
                     pages.extend(self.decode_page(page, snapshot)?);
                 }
                 transfer.received.extend(pages.iter().map(|page| page.index));

@@ -3,7 +3,8 @@
 use std::task::{Context, Poll};
 
 use futures::StreamExt;
-use lazypage_core::wire::Frame;
+use lazypage_core::{transport::CallOptions, wire::Frame};
+use lazypage_replica::Call;
 
 use super::Shared;
 use crate::Client;
@@ -16,7 +17,9 @@ impl Shared {
         let (counts, stream_count) = (get_counts(self), self.streams.len());
         while let Some(call) = self.device.poll_call(&*client.platform, client.get_access()) {
             let volume = self.device.state.get_volume_ref();
-            self.streams.push((call.id, client.start_call(volume, call.operation, call.is_bulk)));
+            let Call { id, operation, is_bulk, expected_reply_bytes } = call;
+            let options = CallOptions { timeout: client.timeout, is_bulk, expected_reply_bytes };
+            self.streams.push((id, client.start_call_with(volume, operation, options)));
         }
         let is_changed = self.streams.len() != stream_count || get_counts(self) != counts;
         self.apply_device_changes() || is_changed

@@ -16,7 +16,7 @@ fn open_cache(entries: &[(PageVersion, Entry)], records: &[Record]) -> PageCache
     // The stored fields of `Index`: `entries`, `use_count` and `shared_lsn`.
     let index = (entries, 0u64, 1u64);
     journal
-        .write_checkpoint(&(None::<VolumeIdentity>, index, <WorkingSet>::default(), ""))
+        .write_checkpoint(&(None::<VolumeIdentity>, index, <WorkingSet>::default(), "", 0u32))
         .unwrap();
     records.iter().for_each(|record| journal.append(record).unwrap());
     PageCache::open(&store, None, 1 << 20).unwrap()

@@ -227,8 +227,12 @@ impl Device {
             reserves_on_refusal,
             may_wait_for_grant: exchange.reserve.is_some() && !reserves_on_refusal,
         };
+        // With writes, the application waits for their outcomes, which come first.
+        let awaited_sync = exchange.sync.as_ref().filter(|_| exchange.writes.is_empty());
+        let expected_reply_bytes = awaited_sync.map_or(0, |it| self.state.estimate_sync_bytes(it));
         let state = CallState::Exchange(Box::new(call));
-        Ok(self.register_call(state, Operation::Exchange(exchange), false))
+        let call = self.register_call(state, Operation::Exchange(exchange), false);
+        Ok(Call { expected_reply_bytes, ..call })
     }
 
     pub(super) fn apply_exchange_frame(
