@@ -2,6 +2,7 @@
 
 mod early_rows;
 mod own_writes;
+mod prediction;
 
 use std::time::Duration;
 

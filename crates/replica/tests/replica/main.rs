@@ -2,6 +2,7 @@
 
 mod fetch;
 mod outbox;
+mod prediction;
 mod server;
 mod simulation;
 mod staging;
@@ -9,3 +10,4 @@ mod storage;
 mod support;
 mod sync;
 mod uploads;
+mod wake;
