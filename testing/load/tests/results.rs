@@ -89,3 +89,25 @@ fn each_second_has_its_own_p99() {
     assert_eq!((p99_values.len(), p99_values[0], p99_values[2]), (3, 3.0, 7.0));
     assert!(p99_values[1].is_nan());
 }
+
+#[test]
+fn phases_of_a_wake_add_up_to_its_first_acknowledgement() {
+    let create_read = |issue_s, finish_s| StepRecord {
+        is_write: false,
+        ..create_write(0, issue_s, StepResult::Succeeded { finish_s })
+    };
+    let write = create_write(0, 1.75, StepResult::Succeeded { finish_s: 2.75 });
+    let log = DeviceLog {
+        wakes: vec![create_wake(1.0, Some(3.0), 0)],
+        steps: vec![create_read(1.0, 1.5), create_read(1.5, 1.75), write],
+        ..DeviceLog::default()
+    };
+    let mut results = GroupResults::default();
+    results.add_device(&log, 60.0);
+    let phases = results.wake_phases[0];
+    assert_eq!(
+        [phases.first_read_ms, phases.before_write_ms, phases.write_ms],
+        [500.0, 250.0, 1000.0]
+    );
+    assert_eq!(results.wake_to_first_ack_ms, [1750.0]);
+}

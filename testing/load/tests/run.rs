@@ -162,3 +162,12 @@ fn two_machines_share_one_run() {
     );
     assert_eq!(cluster.connect_admin().unwrap().list_volumes().unwrap(), []);
 }
+
+#[test]
+fn devices_that_open_their_replica_at_each_wake_cause_no_violation() {
+    let arguments = "--mode checked --on-disk-percent 100 --keyless-group online_writers";
+    let arguments: Vec<&str> = arguments.split_whitespace().collect();
+    let report = run_simulator(&get_workload_path("short_smoke"), &arguments);
+    assert_passed(&report);
+    assert_eq!(report["groups"]["offline_writers"]["issued_write_count"], 6 * 3 * 4);
+}
