@@ -119,7 +119,9 @@ impl InlineRunner {
         let result = attempt_short_run(MAX_CPU_TIME, max_block_bytes, || {
             let connection = match &mut self.connection {
                 Some(connection) => connection,
-                empty => empty.insert(get_connection_pool().acquire_connection(self.pages.clone())?),
+                empty => {
+                    empty.insert(get_connection_pool().acquire_connection(self.pages.clone())?)
+                }
             };
             run_on_connection(connection, script, &options, is_pinned)
         });
