@@ -18,11 +18,13 @@
 //! # Ok(())
 //! # }
 //! ```
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 #![cfg_attr(not(feature = "sql"), allow(dead_code, reason = "parts of the engine serve only SQL"))]
 
 #[cfg(feature = "native")]
 #[allow(missing_docs)]
+#[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
 pub mod admin;
 mod client;
 #[cfg(feature = "sql")]
@@ -38,6 +40,7 @@ mod outbox;
 mod pages;
 mod pending_write;
 #[cfg(feature = "native")]
+#[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
 mod platform;
 mod reader;
 mod replica;

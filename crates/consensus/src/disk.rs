@@ -54,6 +54,7 @@ impl FileDisk {
         Ok(Self(Arc::new(Directory { path, handle, open_segment: Mutex::new(None) })))
     }
 
+    #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
     async fn run_blocking<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,

@@ -11,7 +11,7 @@
 //! - At most one node leads a group in a term, and it never leads that term again after a restart.
 //! - Every start is a recovery: a replica answers no Raft message until its peers have bounded
 //!   what it may have forgotten.
-
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 
 mod applied;

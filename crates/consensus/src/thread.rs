@@ -17,6 +17,7 @@ pub struct ConsensusThread {
 
 impl ConsensusThread {
     /// Starts the thread.
+    #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
     pub fn start() -> io::Result<Self> {
         let runtime =
             Builder::new_current_thread().enable_all().thread_name("lazypage-wal").build()?;

@@ -1,6 +1,7 @@
 //! Types shared by devices and servers: ids, errors, page sets, the page codec and wire messages.
 //!
 //! This crate performs no I/O and reads no clock or randomness.
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 pub mod commit;
 mod decoded_size;

@@ -5,6 +5,7 @@
 //! [`plan_compaction`] selects. This crate neither names nor deletes objects, and it does not check
 //! retention on reads: the caller reads only at snapshots that are retained and that the manifest
 //! covers. The format is described in `docs/storage-format.md`.
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod cache;
 mod compaction;

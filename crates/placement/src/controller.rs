@@ -195,6 +195,7 @@ impl Controller {
         Ok(())
     }
 
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     async fn update_topology(
         &self,
         build_next: impl FnOnce(&Topology) -> Result<Topology, Error>,

@@ -81,6 +81,7 @@ impl Directory {
     }
 
     /// Writes the current topology to the file. Calls must not overlap.
+    #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
     pub(crate) async fn save_topology(&self) -> io::Result<()> {
         let Some(path) = self.path.clone() else { return Ok(()) };
         let data = encode_value(&self.get_topology());

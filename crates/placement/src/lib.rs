@@ -9,7 +9,7 @@
 //! - The topology states intent. Safety rests on each group's own Raft membership.
 //! - Only committed topologies are distributed, and a node's topology version never decreases.
 //! - Shards start and serve while the metadata group is unavailable.
-
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 
 mod agent;

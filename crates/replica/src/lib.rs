@@ -4,6 +4,7 @@
 //! is its durable part. Neither opens a connection or starts a thread. Clocks and randomness come
 //! from a [`Platform`] argument, and storage from a [`DeviceStore`], so the same code runs natively,
 //! in a browser and in a simulation. Applications use `lazypage-client` instead.
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod backoff;
 mod cache;

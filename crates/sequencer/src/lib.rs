@@ -12,7 +12,7 @@
 //! 5. [`Sequencer::handle_applied`] or [`Sequencer::handle_failure`], in the order of the entries.
 //!
 //! After any call, [`Sequencer::poll_notification`] may have answers for waiters.
-
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 
 mod fair_queue;

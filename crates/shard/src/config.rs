@@ -20,6 +20,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 pub struct WallClock(pub Arc<dyn Fn() -> u64 + Send + Sync>);
 
 impl Default for WallClock {
+    #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
     fn default() -> Self {
         Self(Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64))
     }

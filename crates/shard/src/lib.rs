@@ -13,7 +13,7 @@
 //! - Only the cluster that owns the object storage deletes objects (`ownership`).
 //!
 //! `docs/storage.md` describes the behaviour and the stored formats.
-
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 
 mod background;

@@ -72,6 +72,7 @@ impl StoredRevocations {
     }
 
     /// Stores a record for `device`. It needs no listing, so it succeeds while one store is down.
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     pub async fn add_device(&self, device: &str) -> Result<()> {
         let path = Path::from(format!("{PREFIX}/{:032x}", rand::random::<u128>()));
         let content = append_value(vec![RECORD_VERSION], &device).into();

@@ -2,6 +2,7 @@
 //!
 //! The crate links no SQLite: it is handed SQLite's function pointers, so one implementation serves
 //! the bundled library, wasm32 and a loadable extension on SQLite 3.40 or later.
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod database;
 mod dirty_pages;

@@ -81,6 +81,7 @@ impl Engine {
     }
 
     /// Syncs under a reservation, and renews it while `write` runs with its ticket.
+    #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
     pub fn run_reserved<T>(&self, write: impl FnOnce(Ticket) -> Result<T>) -> Result<T> {
         let number = self.get_ticket_number();
         let reserve = Some(Reserve { duration_ms: RENEWED_DURATION_MS, only_if_refused: false });

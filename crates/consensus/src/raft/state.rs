@@ -106,6 +106,7 @@ pub(crate) struct Raft {
 }
 
 /// Draws the delay before a replica without a leader campaigns.
+#[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
 pub(super) fn draw_election_delay(context: &Context) -> Duration {
     context.heartbeat_interval.mul_f64(rand::random_range(4.0..5.5))
 }

@@ -21,6 +21,7 @@ pub(crate) struct BoundMonitor {
 
 impl BoundMonitor {
     /// Queries the voters periodically, and returns the result of the latest complete query.
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     pub fn handle_tick(&mut self, context: &mut Context) -> Option<RecoveryBlocker> {
         let (bound, last_log_id) =
             context.read_log(|log| Some((log.state.bound.clone()?, log.get_last_log_id())))?;

@@ -48,6 +48,7 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     pub fn new(context: &Context) -> Self {
         let own_report = context.read_log(Report::from_log);
         Self {

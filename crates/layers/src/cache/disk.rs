@@ -51,6 +51,7 @@ struct SlotEntry {
 
 impl DiskCache {
     /// Creates an unlinked file in `directory`, which grows to at most `byte_limit`.
+    #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
     pub fn create(directory: &Path, byte_limit: u64) -> std::io::Result<Self> {
         std::fs::create_dir_all(directory)?;
         let table = SlotTable {

@@ -383,6 +383,7 @@ impl BlockCache {
         Ok(blocks.map(|(key, block)| self.insert_block(key, block)).collect())
     }
 
+    #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
     async fn read_run_from_disk(self: &Arc<Self>, run: &BlockRun) -> Option<Arc<[Bytes]>> {
         let (cache, keys) = (self.clone(), run.iter_keys());
         let read_blocks = move || {

@@ -304,6 +304,7 @@ impl Ownership {
     }
 
     /// A cluster of release 0.1.0 answers no challenge, so a new checkpoint counts as an answer.
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     async fn detect_running_owner(&self) -> Result<bool> {
         let checkpoints = self.list_paths("checkpoints").await?;
         let challenge = Path::from(format!("owners/challenges/{:032x}", rand::random::<u128>()));

@@ -127,6 +127,7 @@ impl Ownership {
 
     /// Returns once this process may store checkpoints and delete objects, which can take
     /// [`CHALLENGE_TIMEOUT`] after a restart of all nodes.
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     pub(crate) async fn confirm_start(&self) -> Result<()> {
         let _start_guard = self.0.start_lock.lock().await;
         self.check_copy_fence()?;
@@ -204,6 +205,7 @@ impl Ownership {
         Ok(())
     }
 
+    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     async fn is_own_start(&self, start_id: u64) -> Result<bool> {
         let metadata = self.0.metadata.wait().await;
         if !metadata.contains_id(start_id) {
