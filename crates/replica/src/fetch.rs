@@ -11,10 +11,9 @@ mod script;
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use lazypage_core::{
-    Lsn, PageIndex, PageSet,
-    limits::MAX_HELD_GROUPS,
+    PageIndex, PageSet,
     script::Script,
-    wire::{HeldPages, Operation, Prefetch, SnapshotInfo},
+    wire::{Operation, Prefetch, SnapshotInfo},
 };
 
 pub use self::{
@@ -236,8 +235,10 @@ impl<S> FetchPlanner<S> {
             return self.start_range_fetch(state, miss, start_call);
         };
         let is_script_whole = script == *query.script;
+        let omits_arriving_pages = !miss.arriving.is_empty() && !query.is_answered;
+        let arriving = if omits_arriving_pages { miss.arriving } else { &PageSet::default() };
         let (mut prefetch, transfer) =
-            state.start_query_fetch(self.snapshot, miss.index, script, miss.touched);
+            state.start_query_fetch(self.snapshot, miss.index, script, miss.touched, arriving);
         // The server counts compressed bytes.
         let byte_limit = (get_read_ahead_bytes(state) / 2).clamp(1, query.byte_limit as usize);
         prefetch.byte_limit = Some(byte_limit as u32);
@@ -247,10 +248,6 @@ impl<S> FetchPlanner<S> {
         {
             prefetch.scripts.extend(state.read_predictor.predict_reads(&query.script));
             prefetch.predicted_script_count = prefetch.scripts.len() as u16 - 1;
-        }
-        let omits_arriving_pages = !miss.arriving.is_empty() && !query.is_answered;
-        if omits_arriving_pages {
-            declare_arriving_pages(&mut prefetch.held, miss.arriving, self.snapshot.id.lsn);
         }
         prefetch.pinned_script_count = miss.is_pinned.into();
         // A long outbox is not uploaded for the sake of a prefetch.
@@ -276,14 +273,6 @@ impl<S> FetchPlanner<S> {
         let fetch = Fetch::start_by_index(state, self.snapshot, range.clone(), is_bulk, start_call);
         fetch.map(|fetch| Fetch { range: Some(range), ..fetch })
     }
-}
-
-/// Adds `arriving` to the pages that are held at `lsn`, so that the reply omits them.
-fn declare_arriving_pages(held: &mut Vec<HeldPages>, arriving: &PageSet, lsn: Lsn) {
-    let current = held.pop_if(|group| group.lsn == lsn).unwrap_or_default();
-    held.iter_mut().for_each(|group| *group.pages -= &**arriving);
-    held.push(HeldPages { lsn, pages: (&*current.pages | &**arriving).into() });
-    held.drain(..held.len().saturating_sub(MAX_HELD_GROUPS));
 }
 
 /// Returns the most bytes to fetch ahead, so that they are not evicted before they are read.

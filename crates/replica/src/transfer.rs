@@ -17,6 +17,7 @@ use crate::{Page, ReplicaState, SnapshotHold, VolumeIdentity};
 pub struct PageTransfer {
     pub(crate) snapshot: Option<SnapshotInfo>,
     pub(crate) identity: Option<VolumeIdentity>,
+    /// Exactly those of the request: a page that the server does not name as changed becomes valid.
     held: Vec<HeldPages>,
     /// Keeps the bases of the deltas that may arrive.
     _hold: Option<SnapshotHold>,
@@ -73,17 +74,26 @@ impl ReplicaState {
     }
 
     /// Prepares to fetch the page `index` and whatever else `script` touches at `snapshot`.
-    /// `touched` are pages that the script is known to use.
+    /// `touched` are pages that the script is known to use. The reply omits `arriving`, which an
+    /// earlier reply brings.
     pub fn start_query_fetch(
         &mut self,
         snapshot: SnapshotInfo,
         index: u32,
         script: Script,
         touched: &PageSet,
+        arriving: &PageSet,
     ) -> (Prefetch, PageTransfer) {
         let mut candidates = self.list_pages_to_declare();
         candidates.extend(touched.iter().take((MAX_HELD_PAGES / 2) as usize).chain([index]));
-        let held = self.declare_held_pages(&candidates, snapshot.id.lsn);
+        *candidates -= &**arriving;
+        let lsn = snapshot.id.lsn;
+        let mut held = self.declare_held_pages(&candidates, lsn);
+        if !arriving.is_empty() {
+            let current = held.pop_if(|group| group.lsn == lsn).unwrap_or_default();
+            held.drain(..held.len().saturating_sub(MAX_HELD_GROUPS - 1));
+            held.push(HeldPages { lsn, pages: (&*current.pages | &**arriving).into() });
+        }
         let transfer = PageTransfer { snapshot: Some(snapshot), ..self.start_transfer(&held) };
         let pages = PageSet::from_iter([index]);
         (Prefetch { held, pages, scripts: vec![script], ..Prefetch::default() }, transfer)

@@ -109,6 +109,20 @@ fn script_omits_arriving_pages_and_is_sent_again_if_they_are_lost() {
 }
 
 #[test]
+fn old_version_of_an_arriving_page_does_not_become_valid() {
+    let mut transaction = Transaction::begin();
+    let state = &mut transaction.state;
+    let (_, mut transfer) = state.start_page_fetch(create_snapshot(0), [5, 6]);
+    state.apply_transfer_frame(&mut transfer, create_pages_frame([5, 6], 0)).unwrap();
+    transaction.planner.set_query(create_query(1));
+    transaction.arriving = PageSet::from_iter([5]);
+    let fetch = transaction.miss_page(5);
+    transaction.finish_fetch(fetch, vec![Frame::Revalidated { changed: PageSet::default() }]);
+    let pages = [5, 6].map(|index| read_page(&mut transaction.state, index, 1));
+    assert_eq!(pages, [None, Some(create_content(6, 0))]);
+}
+
+#[test]
 fn shortened_script_does_not_accept_rows() {
     let accepts_rows = [1024, 1025].map(|parameter_bytes| {
         let mut transaction = Transaction::begin();

@@ -166,6 +166,24 @@ fn second_read_neither_waits_for_the_first_pages_nor_downloads_them_again() {
 }
 
 #[test]
+fn second_read_does_not_see_old_versions_of_the_pages_that_are_arriving() {
+    let (volume, store) = (Volume::create(JOBS_SQL), MemoryStore::default());
+    let device = volume.open_device(store.clone(), |client| client);
+    // A transaction that is not finished leaves its pages, and no query for syncs to refresh.
+    let sql = "SELECT sum(visits) FROM job WHERE owner = 7";
+    device.begin_read(ReadOptions::default()).unwrap().query(sql, &[]).unwrap();
+    drop(device);
+    volume.commit_sql("UPDATE job SET visits = 1");
+    let (replica, gate) = open_gated_replica(&volume, &store);
+    replica.sync().unwrap();
+    assert_eq!(replica.query(sql, &[]).unwrap().rows.rows, [[Value::Integer(10)]]);
+    assert_eq!(gate.get_rows_frame_count(), 1);
+    let sql = "SELECT sum(visits) FROM job WHERE owner IN (7, 107)";
+    assert_eq!(replica.query(sql, &[]).unwrap().rows.rows, [[Value::Integer(20)]]);
+    gate.release_pages();
+}
+
+#[test]
 fn write_based_on_early_rows_conflicts_only_if_they_have_changed() {
     let volume = Volume::create(JOBS_SQL);
     for (other_job_id, expected) in [(8, None), (207, Some(ErrorKind::Conflict))] {
