@@ -1,8 +1,8 @@
 // The worker that holds the replica: it answers the calls of all tabs, and reports changes.
 
-import { configureEngine, getEngineStatus } from "../wasm/lazypage.js";
+import { getEngineStatus, setEngineToken } from "../wasm/lazypage.js";
 import { extendRequest, formatError } from "./encoding.js";
-import { waitForCalls } from "./engine.js";
+import { startCall, waitForCalls } from "./engine.js";
 import { Scheduler } from "./scheduler.js";
 
 const MAX_REPLY_CHANNEL_COUNT = 64;
@@ -22,6 +22,9 @@ export class Owner {
   #heartbeatTimer;
   #runningCallCount = 0;
   #isOpen = false;
+  #isEngineOffline = false;
+  /** Resolves once `#isEngineOffline` is in effect. */
+  #offlineChange = Promise.resolve();
 
   /** `onTrap` is called after a trap, when the module's memory cannot be trusted. */
   constructor(channel, state, onTrap) {
@@ -31,7 +34,7 @@ export class Owner {
   }
 
   async open() {
-    configureEngine(this.state.token, true);
+    await this.#configureEngine(true);
     await this.#scheduler.recoverWrites();
     this.#isOpen = true;
     this.announceOwnership();
@@ -41,7 +44,7 @@ export class Owner {
   async close() {
     this.#isOpen = false;
     this.#scheduler.stop();
-    configureEngine(this.state.token, true);
+    await this.#configureEngine(true);
     await waitForCalls();
   }
 
@@ -55,9 +58,18 @@ export class Owner {
     return this.state.isOffline || !navigator.onLine;
   }
 
-  applyState() {
+  #configureEngine(isOffline) {
+    setEngineToken(this.state.token);
+    if (isOffline !== this.#isEngineOffline) {
+      this.#isEngineOffline = isOffline;
+      this.#offlineChange = this.#offlineChange.then(() => startCall(JSON.stringify({ method: "setOffline", isOffline })).reply);
+    }
+    return this.#offlineChange;
+  }
+
+  async applyState() {
     if (!this.#isOpen) return;
-    configureEngine(this.state.token, this.#isOffline());
+    await this.#configureEngine(this.#isOffline());
     this.scheduleStatusReport();
   }
 
@@ -67,7 +79,8 @@ export class Owner {
       this.#heartbeatTimer = setInterval(() => this.channel.postMessage({ type: "heartbeat" }), HEARTBEAT_INTERVAL_MS);
     }
     try {
-      this.applyState();
+      await this.applyState();
+      if (!this.#isOpen) return;
       const reply = await this.#runCall(kind, isResent ? extendRequest(request, { isResent }) : request, mayQueue);
       if (!this.#isOpen) return;
       this.#sendReply(tabId, { callId, ...reply });

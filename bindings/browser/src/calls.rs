@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value as Json;
 
-use crate::coroutine::wait_for_wakeup;
+use crate::coroutine::{wait_for_wakeup, wake_coroutines};
 use crate::source::Source;
 use crate::write::{Write, run_write};
 
@@ -52,6 +52,10 @@ enum Call {
     WaitForSnapshot,
     Unsubscribe,
     CheckSettings,
+    /// Going offline waits for the pages that are on their way.
+    SetOffline {
+        is_offline: bool,
+    },
     /// Stores the pages that followed an acknowledgement.
     FinishWrites,
 }
@@ -115,6 +119,11 @@ pub fn run_request(replica: &Replica, request: Request, report_stored: impl Fn()
         }
         Call::DiscardWrite { transaction_id } => {
             replica.discard_write(transaction_id.parse()?).map(Json::from)
+        }
+        Call::SetOffline { is_offline } => {
+            replica.set_offline(is_offline);
+            wake_coroutines();
+            Ok(Json::Null)
         }
         Call::CheckSettings => Ok(Json::Null),
         Call::WaitForSnapshot => wait_for_snapshot(replica),

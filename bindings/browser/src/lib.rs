@@ -80,15 +80,9 @@ pub fn close_engine() {
     ENGINE.lock().take();
 }
 
-/// Applies the state that the tabs share.
-#[wasm_bindgen(js_name = configureEngine)]
-pub fn configure_engine(token: &str, is_offline: bool) {
-    let Engine { client, replica } = get_engine();
-    client.set_token(token);
-    if replica.get_status().is_offline != is_offline {
-        replica.set_offline(is_offline);
-        coroutine::wake_coroutines();
-    }
+#[wasm_bindgen(js_name = setEngineToken)]
+pub fn set_engine_token(token: &str) {
+    get_engine().client.set_token(token);
 }
 
 #[wasm_bindgen(js_name = getEngineStatus)]

@@ -41,6 +41,26 @@ for (const [build, prefix] of [["jspi", ""], ["asyncify", WITHOUT_JSPI]]) {
     assert.deepEqual(runSql(volume, "SELECT count FROM item WHERE id = 1"), [[12]]);
   });
 
+  test(`${build}: going offline waits for the pages of predicted reads`, OPTIONS, async (context) => {
+    const [, tab] = await startBrowser(context, `predicted-${build}`);
+    await tab.call("execute", "CREATE INDEX item_by_list ON item (id % 500, id)");
+    const reader = await tab.page.evaluate(async (options) => {
+      const { openReplica } = await import("/js/index.js");
+      const reader = await openReplica({ ...options, name: "reader" });
+      const getEpoch = async () => (await reader.getStatus()).dataVersion.split("/")[0];
+      const [firstEpoch, counts] = [await getEpoch(), []];
+      for (let list = 1; list < 400; list += 50) {
+        await reader.setOffline(false);
+        const { rows } = await reader.query("SELECT id FROM item INDEXED BY item_by_list WHERE id % 500 = ?", [list]);
+        await reader.query("SELECT count FROM item WHERE id = ?", rows[0]);
+        await reader.setOffline(true);
+        counts.push(await reader.query("SELECT count FROM item WHERE id = ?", rows[1]).then(({ rows }) => rows[0][0], () => null));
+      }
+      return { lastCount: counts.at(-1), hasRestarted: firstEpoch !== (await getEpoch()) };
+    }, tab.options);
+    assert.deepEqual(reader, { lastCount: 0, hasRestarted: false });
+  });
+
   test(`${build}: writes behind a stalled call survive a killed tab, in order`, OPTIONS, async (context) => {
     const volume = `killed-${build}`;
     const [browser, tab] = await startBrowser(context, volume);
