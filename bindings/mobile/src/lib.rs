@@ -95,6 +95,14 @@ impl Replica {
         Ok(self.0.sync()?.into())
     }
 
+    /// Syncs and then reads, in one round trip.
+    #[uniffi::method(default(parameters = []))]
+    pub fn sync_and_query(&self, sql: &str, parameters: Vec<Value>) -> Result<SyncedQuery> {
+        let script = parse_script(sql, &parameters);
+        let (report, result) = self.0.sync_and_query(&script, ReadOptions::default())?;
+        Ok(SyncedQuery { report: report.into(), result: result?.into() })
+    }
+
     /// Reads the snapshot plus the queued writes, and fetches the missing pages.
     #[uniffi::method(default(parameters = [], confirmed_only = false))]
     pub fn query(

@@ -352,3 +352,10 @@ impl From<client::ReplicaStatus> for ReplicaStatus {
         }
     }
 }
+
+/// The result of `sync_and_query`.
+#[derive(uniffi::Record)]
+pub struct SyncedQuery {
+    pub report: SyncReport,
+    pub result: QueryResult,
+}

@@ -68,6 +68,20 @@ impl Replica {
         SyncReport::convert(py, self.run_call(py, |replica| replica.sync())?)
     }
 
+    #[pyo3(signature = (sql, parameters=None))]
+    fn sync_and_query(
+        &self,
+        sql: &Bound<'_, PyAny>,
+        parameters: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<(SyncReport, QueryResult)> {
+        let (py, script) = (sql.py(), build_script(sql, parameters)?);
+        let (report, result) = self.run_call(py, |replica| {
+            let (report, result) = replica.sync_and_query(&script, ReadOptions::default())?;
+            Ok((report, result?))
+        })?;
+        Ok((SyncReport::convert(py, report)?, QueryResult::convert(py, result)?))
+    }
+
     #[pyo3(signature = (sql, parameters=None, *, confirmed_only=false))]
     fn query(
         &self,

@@ -86,6 +86,10 @@ class Replica:
 
     def sync(self) -> SyncReport:
         """Uploads the outbox, moves to the latest snapshot and refreshes the working set."""
+    def sync_and_query(
+        self, sql: _Sql, parameters: _Parameters = None
+    ) -> tuple[SyncReport, QueryResult]:
+        """Syncs and then reads, in one round trip."""
     def query(
         self, sql: _Sql, parameters: _Parameters = None, *, confirmed_only: bool = False
     ) -> QueryResult:
