@@ -52,9 +52,9 @@ for (const [build, prefix] of [["jspi", ""], ["asyncify", WITHOUT_JSPI]]) {
       for (let list = 1; list < 400; list += 50) {
         await reader.setOffline(false);
         const { rows } = await reader.query("SELECT id FROM item INDEXED BY item_by_list WHERE id % 500 = ?", [list]);
-        await reader.query("SELECT count FROM item WHERE id = ?", rows[0]);
+        await reader.query("SELECT count FROM item WHERE id = ?", rows[1]);
         await reader.setOffline(true);
-        counts.push(await reader.query("SELECT count FROM item WHERE id = ?", rows[1]).then(({ rows }) => rows[0][0], () => null));
+        counts.push(await reader.query("SELECT count FROM item WHERE id = ?", rows[2]).then(({ rows }) => rows[0][0], () => null));
       }
       return { lastCount: counts.at(-1), hasRestarted: firstEpoch !== (await getEpoch()) };
     }, tab.options);
