@@ -6,7 +6,9 @@
 //!
 //! Invariant: a resolution changes no value of another device that its listing has not shown.
 
+mod choice;
 mod database;
+mod deviations;
 mod edits;
 mod listing;
 mod reads;

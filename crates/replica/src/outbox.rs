@@ -386,12 +386,14 @@ impl ReplicaState {
         std::mem::take(&mut self.outcomes)
     }
 
-    /// Removes a refused entry whose caller has been told. After a crash it may be there again.
+    /// Durably removes a refused entry whose caller is told, so that no later retry includes it.
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
         // If a script cannot be read, the entry stays, and so do the writes that it blocks.
         let Ok(mut changes) = self.void_rowids_of(id) else { return };
         changes.push(Change::EntryRemoved(id));
         changes.into_iter().for_each(|change| self.ledger.append_change(change));
+        // On a full disk, the removal becomes durable with the next checkpoint.
+        let _ = self.ledger.sync();
         self.reclaim_outbox_space();
     }
 

@@ -64,10 +64,15 @@ impl<'a> Scratch<'a> {
         Self { database, key_columns: BTreeMap::new() }
     }
 
-    pub fn query_rows(&mut self, sql: String, parameters: Vec<Value>) -> Result<Vec<Vec<Value>>> {
+    pub fn query_rows(
+        &mut self,
+        sql: String,
+        parameters: Vec<Value>,
+        layer: Layer,
+    ) -> Result<Vec<Vec<Value>>> {
         let statements = vec![Statement { parameters, ..Statement::new(sql) }];
         let script = Script { statements, ..Script::default() };
-        Ok(self.database.run_query(script, Layer::Rebased)?.0.rows)
+        Ok(self.database.run_query(script, layer)?.0.rows)
     }
 
     /// Returns the columns of the primary key of `table`, in the table's order.
@@ -76,7 +81,8 @@ impl<'a> Scratch<'a> {
             return Ok(names.clone());
         }
         let sql = "SELECT name FROM pragma_table_info(?) WHERE pk ORDER BY cid".to_owned();
-        let values = self.query_rows(sql, vec![table.into()])?.into_iter().flatten();
+        let values =
+            self.query_rows(sql, vec![table.into()], Layer::Rebased)?.into_iter().flatten();
         let names =
             values.filter_map(|it| if let Value::Text(name) = it { Some(name) } else { None });
         Ok(self.key_columns.entry(table.to_owned()).or_insert(names.collect()).clone())

@@ -8,7 +8,7 @@ use lazypage_core::{
 };
 
 use super::{
-    RowCause, RowConflict,
+    Layer, RowCause, RowConflict,
     database::{Scratch, format_key_condition, quote_identifier},
     encode_value,
 };
@@ -77,6 +77,19 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
     rows
 }
 
+/// Returns the values of the columns of `row`, if it exists.
+pub(super) fn read_row(
+    scratch: &mut Scratch,
+    row: &RowConflict,
+    layer: Layer,
+) -> Result<Option<Vec<Value>>> {
+    let columns = row.columns.iter().map(|column| quote_identifier(&column.name));
+    let columns = columns.chain(["1".to_owned()]).collect::<Vec<_>>().join(", ");
+    let (table, condition) = (quote_identifier(&row.table), format_key_condition(&row.key));
+    let sql = format!("SELECT {columns} FROM {table} WHERE {condition}");
+    Ok(scratch.query_rows(sql, row.key.iter().map(|it| it.1.clone()).collect(), layer)?.pop())
+}
+
 /// Returns the rows that `script` changes, with their current values. A row whose rowid is listed in
 /// `reused_rowids` counts as deleted.
 pub(super) fn read_edited_rows(
@@ -94,13 +107,8 @@ pub(super) fn read_edited_rows(
     let mut edited_rows = Vec::new();
     for mut edited in merge_changes(changes.iter().filter(is_final)) {
         let row = &mut edited.row;
-        let columns = row.columns.iter().map(|column| quote_identifier(&column.name));
-        let columns = columns.chain(["1".to_owned()]).collect::<Vec<_>>().join(", ");
-        let (table, condition) = (quote_identifier(&row.table), format_key_condition(&row.key));
-        let sql = format!("SELECT {columns} FROM {table} WHERE {condition}");
-        let values = match scratch.query_rows(sql, row.key.iter().map(|it| it.1.clone()).collect())
-        {
-            Ok(mut rows) => rows.pop(),
+        let values = match read_row(scratch, row, Layer::Rebased) {
+            Ok(values) => values,
             // The table or a column has been dropped, or the write itself creates it.
             Err(error) if error.kind == ErrorKind::SqlError => continue,
             // The run of the write finds out whether a new key is taken.

@@ -135,8 +135,12 @@ impl MergedRows {
         let had_columns = !row.columns.is_empty();
         for listed in listed_rows.iter_mut() {
             if listed.cause > row.cause {
-                // A read does not hide that a later write assigns the value.
-                listed.columns.retain(|column| row.find_column(&column.name).is_none());
+                // The value moves to the row of the stronger cause.
+                listed.columns.retain(|earlier| {
+                    let column = row.columns.iter_mut().find(|it| it.name == earlier.name);
+                    let is_written = listed.cause == RowCause::SideEffect;
+                    column.map(|it| is_written.then(|| it.base = earlier.base.clone())).is_none()
+                });
                 continue;
             }
             row.columns.retain(|column| {

@@ -6,15 +6,17 @@ use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, error,
     script::{
         ConflictKind, Expectation, ResultExpectation, RowChange, RowChangeKind, Script, Statement,
-        TokenQuery, Value,
+        TokenQuery,
     },
 };
 
 use super::{
     Layer, Resolution, RowCause, RowConflict,
+    choice::Choice,
     database::{Scratch, is_script_failure},
-    edits::{EditedRow, read_edited_rows, remove_unassigned_columns},
-    listing::{FailedWrite, Listing},
+    deviations::{are_changes_equal, describe_deviations, is_replacing},
+    edits::{EditedRow, read_edited_rows, read_row, remove_unassigned_columns},
+    listing::FailedWrite,
     reads::compare_results,
     rewrite::{Plan, Rewriting, RewrittenScript, is_query},
     side_effects::compare_changes,
@@ -46,23 +48,6 @@ pub(super) struct RebasedWrite {
     pub has_run: bool,
 }
 
-/// The conflict that is being resolved.
-#[derive(Clone, Copy)]
-pub(super) struct Choice<'a> {
-    pub listing: &'a Listing,
-    pub resolution: &'a Resolution,
-}
-
-impl Choice<'_> {
-    /// Returns the listed row that has `cause` and the key of `row`, with its resolution.
-    fn find_row(&self, row: &RowConflict, cause: RowCause) -> Option<(&RowConflict, &Resolution)> {
-        let mut rows = self.listing.conflict.rows.iter().enumerate();
-        let (index, listed) =
-            rows.find(|(_, it)| it.cause == cause && it.has_key(&row.table, &row.key))?;
-        Some((listed, self.resolution.select_for_row(index)))
-    }
-}
-
 pub(super) struct Rebase<'a, 'b> {
     scratch: &'a mut Scratch<'b>,
     /// Without one, it keeps mine.
@@ -91,50 +76,6 @@ fn build_token_script(query: &TokenQuery) -> Script {
 
 fn get_result(statement: &Statement) -> Option<&ResultExpectation> {
     statement.expect.as_ref()?.result.as_ref()
-}
-
-/// Returns whether `left` and `right` give the same rows the same values.
-fn are_changes_equal(left: &[RowChange], right: &[RowChange]) -> bool {
-    let [left, right] = [left, right].map(|changes| {
-        let describe = |change: &RowChange| {
-            let columns = change.columns.iter().filter(|_| change.kind != RowChangeKind::Delete);
-            let values: Vec<_> = columns.map(|(name, _, new)| (name, new)).collect();
-            super::encode_value(&(&change.table, &change.key, change.kind, values))
-        };
-        changes.iter().map(describe).collect::<BTreeSet<_>>()
-    });
-    left == right
-}
-
-/// Describes what a statement would now do, and did not on the device: the existing rows that it
-/// would change, and the other values that it would compute.
-fn describe_deviations(old: &[RowChange], new: &[RowChange]) -> Vec<RowConflict> {
-    let describe = |change: &RowChange| {
-        let mut row = RowConflict::new(&change.table, change.key.clone(), RowCause::Read);
-        let recorded = old.iter().find(|it| row.has_key(&it.table, &it.key));
-        row.is_inserted_by_them = recorded.is_none();
-        for (name, current, computed) in &change.columns {
-            match recorded.map(|it| it.columns.iter().find(|column| column.0 == *name)) {
-                None => row.add_column(name, [&Value::Null, &Value::Null, current]),
-                Some(Some((_, _, mine))) if mine != computed => {
-                    row.add_column(name, [mine, mine, computed])
-                }
-                Some(_) => {}
-            }
-        }
-        let is_phantom = recorded.is_none() && change.kind != RowChangeKind::Insert;
-        (is_phantom || (recorded.is_some() && !row.columns.is_empty())).then_some(row)
-    };
-    new.iter().filter_map(describe).collect()
-}
-
-/// Returns whether a statement that inserted a row now deletes another, as REPLACE does.
-fn is_replacing(old: &[RowChange], new: &[RowChange]) -> bool {
-    let is_new_delete = |it: &RowChange| {
-        it.kind == RowChangeKind::Delete
-            && !old.iter().any(|old| (&old.table, &old.key) == (&it.table, &it.key))
-    };
-    old.iter().any(|it| it.kind == RowChangeKind::Insert) && new.iter().any(is_new_delete)
 }
 
 fn select_changes(script: &Script, rewriting: &Rewriting) -> Vec<RowChange> {
@@ -173,7 +114,11 @@ impl<'a, 'b> Rebase<'a, 'b> {
     }
 
     /// Returns the plan for the rows of `rebased`, or `None` if one was not listed.
-    fn plan_rewriting(&self, write: &FailedWrite, rebased: &mut RebasedWrite) -> Option<Plan> {
+    fn plan_rewriting(
+        &mut self,
+        write: &FailedWrite,
+        rebased: &mut RebasedWrite,
+    ) -> Result<Option<Plan>> {
         let mut plan = Plan { keeps_native_rowids: write.keeps_native_rowids, ..Plan::default() };
         // A `script` write that was not refused itself runs on whatever values it finds.
         let is_checked = write.mode != WriteMode::Script || write.error.is_some();
@@ -186,16 +131,26 @@ impl<'a, 'b> Rebase<'a, 'b> {
             let Some(row) = edited.select_conflict(is_overridden).filter(|_| is_checked) else {
                 continue;
             };
+            // The listing has the other device's values, and not those of an earlier write's rebase.
+            let mut listed_row = row.clone();
+            if self.has_applied_write && !row.is_deleted_by_them {
+                let values = match read_row(self.scratch, &row, Layer::Current) {
+                    Err(error) if error.kind == ErrorKind::SqlError => None,
+                    values => values?,
+                };
+                let Some(values) = values else { continue };
+                listed_row.columns.iter_mut().zip(values).for_each(|(it, value)| it.theirs = value);
+            }
             let is_shown = listed
                 .is_some_and(|it| it.0.is_deleted_by_them == row.is_deleted_by_them)
                 && (row.is_deleted_by_them || row.columns.iter().all(|it| is_listed(&it.name)));
             if self.choice.is_some() && !is_shown && *resolution != Resolution::KeepTheirs {
-                return None;
+                return Ok(None);
             }
-            rebased.rows.push(row.clone());
+            rebased.rows.push(listed_row);
             plan.rows.push((row, resolution.clone()));
         }
-        Some(plan)
+        Ok(Some(plan))
     }
 
     fn rebase_script(&mut self, write: &FailedWrite, rebased: &mut RebasedWrite) -> Result<()> {
@@ -204,7 +159,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
         rebased.edited_rows =
             read_edited_rows(self.scratch, &original, cause.map(|it| &it.reused_rowids))?;
-        let Some(plan) = self.plan_rewriting(write, rebased) else { return Ok(()) };
+        let Some(plan) = self.plan_rewriting(write, rebased)? else { return Ok(()) };
         let (assigned_count, is_rewritten) = (plan.rows.len(), write.is_rewritten);
         let error = match self.run_write(write, original.clone(), plan.clone(), rebased) {
             Ok(()) => {
@@ -438,6 +393,12 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 "statement {index} of write {} changes more rows of {table} than a conflict lists: force or discard it",
                 write.id
             ));
+        }
+        if let Some(choice) = self.choice
+            && let Some(row) =
+                differences.overwritten.iter().find(|row| choice.protects_row(row, old, rewriting))
+        {
+            return Err(error!(InvalidArgument, "statement {index} of write {} overwrites a kept value of {} through a trigger or view: keep mine, or discard the write", write.id, row.table).with_transaction_id(write.id));
         }
         let has_other_digests =
             !(old_tables.iter().map(|it| (&it.table, it.digest)).collect::<BTreeSet<_>>())

@@ -9,10 +9,11 @@ use lazypage_core::{
 
 use super::{
     ConflictToken, FailedWrites, RowCause, RowConflict, ScratchDatabase,
+    choice::Choice,
     database::{Scratch, is_script_failure},
     edits::remove_unassigned_columns,
     listing::{Listing, list_conflict},
-    rebase::{Choice, Rebase, Replacement},
+    rebase::{Rebase, Replacement},
 };
 use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode};
 

@@ -264,3 +264,16 @@ fn full_disk_refuses_new_writes_and_keeps_outcomes_in_memory() {
     run_sync(&mut state, 2, &[0]);
     assert_eq!(list_ids(&open_state(&store)), []);
 }
+
+#[test]
+fn refusal_that_its_caller_was_told_does_not_return_after_a_power_loss() {
+    const DROPS_UNSYNCED_WRITES: [u8; 1] = [2];
+    let store = LoggingStore::default();
+    let mut state = open_state(&store);
+    state.enqueue_entry(create_entry(1, 1)).unwrap();
+    let refusal = lazypage_core::Outcome::Refused(lazypage_core::error!(Conflict, "changed"));
+    state.apply_outcome(create_id(1), refusal);
+    state.forget_refused_entry(create_id(1));
+    let survivor = simulate_power_loss(&store.log.lock(), &DROPS_UNSYNCED_WRITES);
+    assert_eq!(list_ids(&open_state(&survivor)), []);
+}

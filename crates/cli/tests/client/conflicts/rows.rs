@@ -303,3 +303,27 @@ fn upsert_of_a_taken_key_stores_the_value_that_is_listed_as_mine() {
         }
     }
 }
+
+#[test]
+fn value_that_is_written_through_a_view_and_directly_is_listed_and_kept() {
+    let schema_sql = format!(
+        "{TABLES_SQL} CREATE VIEW job_view AS SELECT * FROM job;
+         CREATE TRIGGER update_view INSTEAD OF UPDATE ON job_view BEGIN
+             UPDATE job SET edits = edits + NEW.owner WHERE id = OLD.id; END"
+    );
+    let [view_sql, table_sql] = [
+        "UPDATE job_view SET owner = 2 WHERE id = 1",
+        "UPDATE job SET edits = edits + 5 WHERE id = 1",
+    ];
+    for edits in [&[view_sql, table_sql][..], &[&format!("{view_sql}; {table_sql}")]] {
+        let rival_sql = "UPDATE job SET edits = 10";
+        let (volume, device) = run_race(&schema_sql, WriteMode::Checked, edits, rival_sql);
+        let conflict = get_only_conflict(&device);
+        let [ColumnConflict { mine, theirs, .. }] = &conflict.rows[0].columns[..] else { panic!() };
+        assert_eq!([mine, theirs], [&7.into(), &10.into()]);
+        let error = device.resolve_conflict(&conflict.token, &Resolution::KeepTheirs).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::InvalidArgument);
+        resolve_and_sync(&device, &Resolution::KeepMine);
+        assert_eq!(volume.read_verified("SELECT edits FROM job WHERE id = 1"), 7.into());
+    }
+}
