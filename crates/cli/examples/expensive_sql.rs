@@ -1,18 +1,20 @@
 //! Measures what 1,000 concurrent expensive queries and scripts cost a cluster's other volumes.
 //!
-//! Usage: `expensive_sql LAZYPAGE_EXECUTABLE`, on Linux. It starts three nodes on loopback, and
-//! alternates quiet and flooded periods. A sample is one query and one write on another volume.
+//! It alternates quiet and flooded periods on a running cluster. A sample is one query and one write
+//! on another volume. The flood has a runtime of its own, so that it delays no sample in this process.
 
 use std::{
-    cell::RefCell,
     collections::BTreeMap,
+    path::PathBuf,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use clap::Parser;
 use futures::{TryStreamExt, future::try_join_all};
-use lazypage_client::{ErrorKind, TransactionId, parse_script};
-use lazypage_cluster::{ClusterOptions, LocalCluster, Role};
+use lazypage_client::{ErrorKind, TransactionId, admin::Admin, parse_script};
+use lazypage_cluster::{AdminSettings, issue_token, read_toml_file};
 use lazypage_core::{
     Access, Outcome, PageSize,
     transport::{CallOptions, Transport},
@@ -21,15 +23,32 @@ use lazypage_core::{
         WriteRef,
     },
 };
-use lazypage_transport::NativeTransport;
-use tokio::time::{sleep, timeout};
+use lazypage_transport::{ClientConfig, NativeTransport, TransportOptions, token::TokenIssuer};
+use tokio::{runtime::Runtime, task::JoinSet, time::sleep};
 
 const VOLUME_COUNT: usize = 10;
 const FLOOD_DEVICE_COUNT: usize = 100;
 const REQUESTS_PER_FLOOD_DEVICE: usize = 10;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
-const PERIOD: Duration = Duration::from_secs(15);
-const ROUND_COUNT: usize = 3;
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const TOKEN_LIFETIME: Duration = Duration::from_secs(86_400);
+
+#[derive(Parser)]
+struct Arguments {
+    /// An administrator's client.toml, whose `key_dir` exists on this machine
+    config: PathBuf,
+    /// The length of a quiet period
+    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    quiet: Duration,
+    /// The length of a flooded period
+    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration)]
+    flooded: Duration,
+    #[arg(long, default_value_t = 3)]
+    round_count: usize,
+}
+
+/// The number of expensive requests that ended with each kind of result.
+type ResultCounts = Mutex<BTreeMap<String, u32>>;
 
 const SETUP_SQL: &str = "CREATE TABLE job (id INTEGER PRIMARY KEY, visits, note);
     WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
@@ -49,15 +68,6 @@ struct Device {
 }
 
 impl Device {
-    fn open(cluster: &LocalCluster, volume_name: String, name: &str) -> Result<Self> {
-        let token = cluster.issue_token(name, &[&volume_name], Access::Write, 100 * PERIOD)?;
-        Ok(Self {
-            transport: NativeTransport::new(&cluster.get_client_config()?)?,
-            volume_name,
-            token,
-        })
-    }
-
     async fn run_sql(&self, sql: &str, is_write: bool) -> lazypage_core::Result<()> {
         let script = parse_script(sql, &[]);
         let operation = if is_write {
@@ -88,8 +98,8 @@ impl Device {
             .await
     }
 
-    async fn collect_samples(&self) -> Result<Vec<Duration>> {
-        let (mut samples, end_time) = (Vec::new(), Instant::now() + PERIOD);
+    async fn collect_samples(&self, period: Duration) -> Result<Vec<Duration>> {
+        let (mut samples, end_time) = (Vec::new(), Instant::now() + period);
         while Instant::now() < end_time {
             let (id, started_at) = (rand::random_range(1..=2000), Instant::now());
             self.run_sql(&format!("SELECT note FROM job WHERE id = {id}"), false).await?;
@@ -102,12 +112,12 @@ impl Device {
     }
 
     /// Repeats one expensive request without end, and counts its results by kind.
-    async fn repeat_request(&self, index: usize, counts: &RefCell<BTreeMap<String, u32>>) {
+    async fn repeat_request(self: Arc<Self>, index: usize, counts: Arc<ResultCounts>) {
         loop {
             let sql = EXPENSIVE_SQL[index / 2 % EXPENSIVE_SQL.len()];
             let error = self.run_sql(sql, index % 2 == 1).await.err();
             let kind = error.as_ref().map_or("Ok".into(), |error| error.kind.to_string());
-            *counts.borrow_mut().entry(kind).or_default() += 1;
+            *counts.lock().unwrap().entry(kind).or_default() += 1;
             if let Some(error) = error.filter(|error| error.kind == ErrorKind::Overloaded) {
                 sleep(Duration::from_millis(error.retry_after_ms.unwrap_or(0).into())).await;
             }
@@ -115,73 +125,64 @@ impl Device {
     }
 }
 
-/// Returns the resident memory of the process `pid` and its children.
-fn read_resident_kib(pid: &str) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
-    let own_kib = line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0);
-    let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let children =
-        tasks.filter_map(|task| std::fs::read_to_string(task.path().join("children")).ok());
-    own_kib
-        + children.map(|it| it.split_whitespace().map(read_resident_kib).sum::<u64>()).sum::<u64>()
-}
-
-async fn measure_period(cluster: &LocalCluster, others: &[Device], flood: &[Device]) -> Result<()> {
-    let (counts, mut peak_kib) = (RefCell::default(), 0);
-    let nodes = cluster.list_processes().into_iter().filter(|process| process.role == Role::Node);
-    let pids = Vec::from_iter(nodes.filter_map(|node| Some(node.pid?.to_string())));
-    let requests = (0..flood.len() * REQUESTS_PER_FLOOD_DEVICE)
-        .map(|index| flood[index / REQUESTS_PER_FLOOD_DEVICE].repeat_request(index, &counts));
-    let watch_memory = async {
-        loop {
-            peak_kib = pids.iter().map(|pid| read_resident_kib(pid)).fold(peak_kib, u64::max);
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    let (samples, _, _) = tokio::join!(
-        try_join_all(others.iter().map(Device::collect_samples)),
-        timeout(PERIOD, futures::future::join_all(requests)),
-        timeout(PERIOD, watch_memory)
-    );
-    let mut samples = samples?.concat();
-    ensure!(!samples.is_empty(), "no sample has finished");
+async fn print_samples(label: &str, devices: &[Arc<Device>], period: Duration) -> Result<()> {
+    let samples = try_join_all(devices.iter().map(|device| device.collect_samples(period)));
+    let mut samples = samples.await?.concat();
     samples.sort();
-    println!(
-        "{:4} expensive requests: {} samples, p50 {:.1?}, p99 {:.1?}, largest node {} MiB, {:?}",
-        flood.len() * REQUESTS_PER_FLOOD_DEVICE,
-        samples.len(),
-        samples[samples.len() / 2],
-        samples[samples.len() * 99 / 100],
-        peak_kib >> 10,
-        counts.borrow(),
-    );
+    let get_percentile = |percent: usize| samples.get(samples.len() * percent / 100);
+    if let [Some(p50), Some(p90), Some(p99)] = [50, 90, 99].map(get_percentile) {
+        println!("{label}: {} samples, p50 {p50:.1?}, p90 {p90:.1?}, p99 {p99:.1?}", samples.len());
+    }
     Ok(())
 }
 
-#[tokio::main]
-async fn main() -> Result<()> {
-    let binary = Some(std::env::args_os().nth(1).context("the executable is missing")?.into());
-    let cluster = LocalCluster::start_temporary(ClusterOptions { binary, ..Default::default() })?;
-    let open_devices = |prefix: &str, device_count: usize| -> Result<Vec<Device>> {
-        let volume_names = (0..VOLUME_COUNT).map(|index| format!("{prefix}{index}"));
-        for name in volume_names.clone() {
-            cluster.connect_admin()?.create_volume(&name, PageSize::default())?;
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let config = ClientConfig::load(&arguments.config)?;
+    let settings: AdminSettings = read_toml_file(&arguments.config)?;
+    let issuer = TokenIssuer::load(&settings.key_dir.context("the configuration has no key_dir")?)?;
+    let admin =
+        Admin::new(Arc::new(NativeTransport::new(&config)?), config.token.clone(), CALL_TIMEOUT);
+    let (sample_runtime, flood_runtime) = (Runtime::new()?, Runtime::new()?);
+    let run_id = rand::random::<u32>();
+    let list_names = |prefix| (0..VOLUME_COUNT).map(move |it| format!("{prefix}-{run_id:x}-{it}"));
+    let open_devices = |prefix, device_count, runtime: &Runtime| -> Result<Vec<Arc<Device>>> {
+        let mut devices = Vec::new();
+        for (volume_name, index) in list_names(prefix).cycle().zip(0..device_count) {
+            let name = format!("device{index}");
+            let token =
+                issue_token(&issuer, &name, &[&volume_name], Access::Write, TOKEN_LIFETIME)?;
+            let runtime_handle = Some(runtime.handle().clone());
+            let options = TransportOptions { runtime: runtime_handle, ..Default::default() };
+            let transport = NativeTransport::with_options(&config, options)?;
+            let device = Device { transport, volume_name, token };
+            let is_new_volume = index < VOLUME_COUNT;
+            if is_new_volume {
+                admin.create_volume(&device.volume_name, PageSize::default())?;
+            }
+            let sql = if is_new_volume { SETUP_SQL } else { "SELECT 1" };
+            runtime.block_on(device.run_sql(sql, is_new_volume))?;
+            devices.push(Arc::new(device));
         }
-        (volume_names.cycle().zip(0..device_count))
-            .map(|(name, index)| Device::open(&cluster, name, &format!("device{index}")))
-            .collect()
+        Ok(devices)
     };
-    let (others, flood) =
-        (open_devices("other", VOLUME_COUNT)?, open_devices("flooded", FLOOD_DEVICE_COUNT)?);
-    for device in others.iter().chain(&flood[..VOLUME_COUNT]) {
-        device.run_sql(SETUP_SQL, true).await?;
+    let others = open_devices("other", VOLUME_COUNT, &sample_runtime)?;
+    let flood = open_devices("flooded", FLOOD_DEVICE_COUNT, &flood_runtime)?;
+    for _ in 0..arguments.round_count {
+        sample_runtime.block_on(print_samples("  quiet", &others, arguments.quiet))?;
+        let (counts, mut requests) = (Arc::<ResultCounts>::default(), JoinSet::new());
+        for index in 0..FLOOD_DEVICE_COUNT * REQUESTS_PER_FLOOD_DEVICE {
+            let device = flood[index / REQUESTS_PER_FLOOD_DEVICE].clone();
+            requests.spawn_on(device.repeat_request(index, counts.clone()), flood_runtime.handle());
+        }
+        sample_runtime.block_on(print_samples("flooded", &others, arguments.flooded))?;
+        ensure!(requests.try_join_next().is_none(), "a task of the flood has panicked");
+        flood_runtime.block_on(requests.shutdown());
+        println!("         expensive requests: {:?}", counts.lock().unwrap());
+        std::thread::sleep(Duration::from_secs(1));
     }
-    try_join_all(flood.iter().map(|device| device.run_sql("SELECT 1", false))).await?;
-    for _ in 0..ROUND_COUNT {
-        measure_period(&cluster, &others, &[]).await?;
-        measure_period(&cluster, &others, &flood).await?;
-        sleep(Duration::from_secs(1)).await;
+    for name in list_names("other").chain(list_names("flooded")) {
+        admin.delete_volume(&name)?;
     }
     Ok(())
 }
