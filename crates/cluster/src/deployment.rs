@@ -183,7 +183,6 @@ impl Deployment {
 
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(self.shard_count > 0, "shard_count is 0");
-        ensure!(self.tuning.max_running_requests != Some(0), "max_running_requests is 0");
         ensure!(!self.tuning.placement.dead_node_timeout.is_zero(), "dead_node_timeout is 0");
         ensure!(!self.store_tuning.dead_timeout.is_zero(), "dead_timeout is 0");
         ensure!(self.list_machines(Role::Node).next().is_some(), "no machine has a node");

@@ -24,7 +24,6 @@ use crate::{
     topology::{LocalShards, Topology},
 };
 
-const PERMITS_PER_CORE: usize = 64;
 /// The part of `request_memory_bytes` for the encoded form of requests.
 pub(crate) const ENCODED_REQUEST_DIVISOR: usize = 8;
 
@@ -78,7 +77,6 @@ impl Node {
             local.clone(),
             tuning.placement.clone(),
         )?;
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let budget_bytes = tuning.request_memory_bytes;
         let worker_count = budget_bytes / 2 / WORKER_MEMORY_BYTES;
         let decoded_bytes = budget_bytes
@@ -91,9 +89,7 @@ impl Node {
             topology: Topology { directory, placement, local, leader_hints: Default::default() },
             forwarder: parts.forwarder,
             token_verifier: parts.token_verifier,
-            admission: Admission::new(
-                tuning.max_running_requests.unwrap_or(PERMITS_PER_CORE * core_count.max(4)),
-            ),
+            admission: Admission::start(),
             memory: MemoryBudget::new(decoded_bytes),
             workers: WorkerPool::new(worker_count),
             penalties: Default::default(),

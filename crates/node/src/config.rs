@@ -57,8 +57,6 @@ pub struct Tuning {
     pub checkpoint_interval: Duration,
     /// A shard refuses writes with `Overloaded` while its unflushed writes have this size.
     pub max_backlog_bytes: u64,
-    /// Requests that run at a time. By default 64 per core, and at least 256.
-    pub max_running_requests: Option<usize>,
     /// The memory of all requests and their SQL. Half of it is for the worker processes of long
     /// scripts, at 192 MiB each. At least 512 MiB.
     pub request_memory_bytes: usize,
@@ -93,7 +91,6 @@ impl Default for Tuning {
             flush_interval: shard.flush_interval,
             checkpoint_interval: shard.checkpoint_interval,
             max_backlog_bytes: shard.max_backlog_bytes,
-            max_running_requests: None,
             browser_certificate: None,
             placement: PlacementConfig::default(),
             request_memory_bytes: 1536 << 20,

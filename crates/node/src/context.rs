@@ -6,7 +6,7 @@ use lazypage_core::{Access, Lsn, OutcomeRecord, Result, VolumeId, wire::Frame};
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
 
-use crate::{admission::PermitSlot, memory::Reservation, node::Node};
+use crate::{memory::Reservation, node::Node};
 
 /// Well below the time after which a device hedges an unanswered request.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -17,7 +17,6 @@ pub struct Context<'a> {
     pub shard: &'a Shard,
     pub claims: &'a Claims,
     pub sink: &'a FrameSink,
-    pub permit: &'a PermitSlot,
     pub memory: &'a Reservation,
 }
 
@@ -43,14 +42,14 @@ impl Context<'_> {
         lazypage_sequencer::rules::remove_rows(record)
     }
 
-    /// Waits for `event` without the permit. After each interval in which `is_advancing`, it tells
+    /// Waits for `event`. After each interval in which `is_advancing`, it tells
     /// the device that no other node would answer sooner.
     pub async fn wait_with_progress<T>(
         &self,
         event: impl Future<Output = T>,
         mut is_advancing: impl FnMut() -> bool,
     ) -> T {
-        let mut event = std::pin::pin!(self.permit.wait_without_permit(event));
+        let mut event = std::pin::pin!(event);
         loop {
             if let Ok(value) = tokio::time::timeout(PROGRESS_INTERVAL, &mut event).await {
                 return value;

@@ -23,7 +23,7 @@ pub struct Node {
     pub(crate) topology: Topology,
     pub(crate) forwarder: Arc<dyn Forwarder>,
     pub(crate) token_verifier: TokenVerifier,
-    pub(crate) admission: Arc<Admission>,
+    pub(crate) admission: Admission,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) workers: Arc<WorkerPool>,
     pub(crate) penalties: Penalties,

@@ -28,7 +28,7 @@ use crate::{
     node::Node,
     operations::cluster::run_cluster_operation,
     request::{AuthorizedRequest, authenticate_token, authorize_request},
-    serving::{count_error, keep_alive, send_last_frame, serve_request},
+    serving::{count_error, keep_alive, send_last_frame, serve_request, serve_request_for_peer},
 };
 
 /// How long a request waits for a leader before the device is told to try elsewhere.
@@ -51,8 +51,8 @@ struct ForwardHeader {
 
 #[async_trait]
 impl RequestHandler for Node {
-    fn admit_connection(&self, _receive_delay: Duration) -> bool {
-        self.admission.admit_connection()
+    fn admit_connection(&self, receive_delay: Duration) -> bool {
+        self.admission.admit_connection(receive_delay)
     }
 
     fn list_shard_leaders(&self) -> Vec<Vec<String>> {
@@ -77,7 +77,6 @@ impl RequestHandler for Node {
         let _in_flight = self.track_request();
         let result = async {
             let request = authorize_request(self, request, context.is_first_request)?;
-            let _backlog = self.admission.track_backlog(&request.request);
             match &request.request {
                 Request::Volume { volume, .. } => {
                     let shard_id = find_shard_id(&volume.name, self.topology.get_shard_count());
@@ -205,9 +204,8 @@ pub async fn serve_forwarded_request(node: &Node, message: Bytes, sink: FrameSin
     });
     match request {
         Ok(request) => {
-            let _backlog = node.admission.track_backlog(&request.request);
             if let Some(shard) = find_serving_shard(node, shard_id, &request.request) {
-                serve_request(node, &shard, request, &sink).await;
+                serve_request_for_peer(node, &shard, request, &sink).await;
             }
         }
         Err(error) => send_last_frame(&sink, Err(error)).await,

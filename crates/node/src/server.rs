@@ -129,6 +129,7 @@ pub async fn run_node(
     let hooks = TestHooks::from_environment();
     let node = Arc::new(start_node(&config, consensus, hooks.as_ref())?);
     let clock_offsets = hooks.as_ref().map(|hooks| follow_clock_offset(hooks, &node));
+    node.admission.watch_runtime(&consensus_thread.get_runtime());
     register_peer_handlers(&peer_server, &node);
     let device_config = DeviceServerConfig {
         node_id: config.id,

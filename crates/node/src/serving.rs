@@ -5,14 +5,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use lazypage_core::{
     Error, ErrorKind, Result, bail,
-    wire::{Frame, Operation, Request, VolumeAdminOperation},
+    wire::{Frame, Request},
 };
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    admission::PermitSlot,
     context::Context,
     node::Node,
     operations::{cluster::run_shard_part, run_operation},
@@ -28,30 +27,38 @@ pub async fn serve_request(
     request: AuthorizedRequest,
     sink: &FrameSink,
 ) {
-    let AuthorizedRequest { request, claims, is_first_request, memory, .. } = request;
+    let AuthorizedRequest { request, claims, memory, .. } = request;
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
-    let permit = &PermitSlot::default();
-    let context = Context { node, shard, claims: &claims, sink, permit, memory: &memory };
+    let context = Context { node, shard, claims: &claims, sink, memory: &memory };
     let work = async {
         let (volume, operation) = match request {
             Request::Volume { volume, operation } => (volume, operation),
             Request::Cluster(operation) => return run_shard_part(&context, &operation).await,
         };
-        let is_exempt = matches!(
-            operation,
-            Operation::Subscribe | Operation::Admin(VolumeAdminOperation::CollectGarbage)
-        );
-        let work = run_operation(&context, &volume, operation).boxed();
-        if is_exempt {
-            return work.await;
+        if let Some(turn) = node.admission.request_turn(&volume, &operation) {
+            // A hedge would only be forwarded to this node, and add to its load.
+            context.wait_with_progress(turn, || true).await?;
         }
-        let acquired = node.admission.acquire_permit(&volume.name, is_first_request).await?;
-        permit.run_with_permit(acquired, work).await
+        run_operation(&context, &volume, operation).boxed().await
     };
     let result = keep_alive(node, &claims, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)
         .record(started_at.elapsed());
     send_last_frame(sink, result).await;
+}
+
+/// Like [`serve_request`], for a request whose connection another node has admitted.
+pub async fn serve_request_for_peer(
+    node: &Node,
+    shard: &Shard,
+    request: AuthorizedRequest,
+    sink: &FrameSink,
+) {
+    let starts_wake = request.is_first_request && matches!(request.request, Request::Volume { .. });
+    if starts_wake && let Err(error) = node.admission.admit_forwarded_wake() {
+        return send_last_frame(sink, Err(error)).await;
+    }
+    serve_request(node, shard, request, sink).await;
 }
 
 /// Runs `work` until it ends, the call is cancelled or the device is revoked.

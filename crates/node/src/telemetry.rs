@@ -6,9 +6,7 @@ use crate::node::Node;
 
 /// Copies the current values to the metrics recorder.
 pub fn update_gauges(node: &Node) {
-    let (running_count, waiting_count) = node.admission.count_requests();
-    gauge!("lazypage_requests_running").set(running_count as f64);
-    gauge!("lazypage_requests_waiting").set(waiting_count as f64);
+    gauge!("lazypage_requests_running").set(node.count_requests() as f64);
     gauge!("lazypage_request_memory_bytes").set(node.memory.get_used_bytes() as f64);
     let (running_count, waiting_count) = node.workers.count_scripts();
     gauge!("lazypage_worker_scripts_running").set(running_count as f64);

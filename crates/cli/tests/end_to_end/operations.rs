@@ -153,7 +153,10 @@ fn a_mistake_in_the_cluster_file_is_named() {
         (machine.to_owned() + &machine.replace("id = 1", "id = 2"), "overlap"),
         (machine.replace(".1\"", ".1:7400\""), "base_port"),
         (format!("{machine}device_address = \"example.com\""), "host:port"),
-        (format!("[tuning]\nmax_running_requests = 0\n{machine}"), "max_running_requests is 0"),
+        (
+            format!("[tuning]\nplacement.dead_node_timeout = '0s'\n{machine}"),
+            "dead_node_timeout is 0",
+        ),
         (String::new(), "no machine has a node"),
     ] {
         fs::write(cli.get_path("cluster.toml"), text).unwrap();

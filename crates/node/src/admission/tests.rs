@@ -1,119 +1,122 @@
-use futures::poll;
-use lazypage_core::ErrorKind;
+use std::time::Duration;
 
-use super::*;
+use futures::FutureExt;
+use lazypage_core::{ErrorKind, wire::Exchange};
+use tokio::time::Instant;
 
-#[tokio::test(start_paused = true)]
-async fn busy_volume_leaves_permits_for_others() {
-    let admission = Admission::new(2);
-    let _held = admission.acquire_permit("busy", false).await.unwrap();
-    let error = admission.acquire_permit("busy", false).await.err().unwrap();
-    assert_eq!((error.kind, error.retry_after_ms.is_some()), (ErrorKind::Overloaded, true));
-    assert!(admission.acquire_permit("quiet", true).await.is_ok());
+use super::{
+    queue::{RequestKind::*, RequestQueue},
+    wake_limiter::{TARGET_DELAY, WakeLimiter},
+    *,
+};
+
+fn create_entry<T>(volume: u64, kind: RequestKind, arrival_time: Instant, waiter: T) -> Entry<T> {
+    Entry { volume, kind, arrival_time, waiter }
 }
 
-#[tokio::test(start_paused = true)]
-async fn wake_under_way_is_admitted_before_a_new_one() {
-    let admission = Admission::new(2);
-    let first = admission.acquire_permit("a", false).await.unwrap();
-    let _second = admission.acquire_permit("b", false).await.unwrap();
-    let mut abandoned = Box::pin(admission.acquire_permit("c", false));
-    let mut new_wake = Box::pin(admission.acquire_permit("d", true));
-    let mut under_way = Box::pin(admission.acquire_permit("e", false));
-    for waiter in [&mut abandoned, &mut new_wake, &mut under_way] {
-        assert!(poll!(waiter).is_pending());
-    }
-    drop((abandoned, first));
-    assert!(poll!(&mut new_wake).is_pending());
-    drop(under_way.await.unwrap());
-    let _permit = new_wake.await.unwrap();
-    assert_eq!(admission.count_requests(), (2, 0));
-}
-
-const SATURATED: [Duration; SAMPLE_COUNT] = [Duration::from_millis(200); SAMPLE_COUNT];
-
-#[tokio::test(start_paused = true)]
-async fn saturation_withdraws_permits_and_its_end_restores_them() {
-    let admission = Admission::new(1 << 20);
-    let mut one_stall = [Duration::ZERO; SAMPLE_COUNT];
-    one_stall[0] = Duration::from_secs(1);
-    admission.adjust_limits(one_stall);
-    assert_eq!(admission.state.lock().limits.permit_count, 1 << 20);
-
-    admission.adjust_limits(SATURATED);
-    let permit_count = admission.state.lock().limits.permit_count;
-    let mut held_permits = Vec::new();
-    for index in 0..permit_count {
-        held_permits.push(admission.acquire_permit(&index.to_string(), false).await.unwrap());
-    }
-    let mut waiter = Box::pin(admission.acquire_permit("waiting", true));
-    assert!(poll!(&mut waiter).is_pending());
-    assert!(waiter.await.is_ok());
+fn drain_queue<T>(queue: &mut RequestQueue<T>, now: Instant) -> Vec<T> {
+    std::iter::from_fn(|| Some(queue.pop_entry(now)?.waiter)).collect()
 }
 
 #[test]
-fn connections_are_limited_only_during_lasting_saturation() {
-    let mut limits = Limits::new(256, 4);
-    // Offers 100 connections in each period, and returns how many the last one accepted.
-    let mut run_periods = |period_count, scheduling_delays| {
-        let mut accepted_count = 0;
-        for _ in 0..period_count {
-            limits.finish_period(Observation { scheduling_delays, ..Observation::default() });
-            accepted_count = (0..100).filter(|_| limits.admit_connection()).count();
-        }
-        accepted_count
-    };
-    assert_eq!(run_periods(4, SATURATED), 100);
-    assert_eq!(run_periods(500, SATURATED), 8);
-    assert_eq!(run_periods(100, Default::default()), 100);
-    assert!((0..10_000).all(|_| limits.admit_connection()));
-}
-
-#[tokio::test(start_paused = true)]
-async fn waiting_request_gives_up_its_permit_and_resumes_above_the_limit() {
-    let (admission, slot) = (Admission::new(2), PermitSlot::default());
-    let permit = admission.acquire_permit("busy", false).await.unwrap();
-    let work = async {
-        let _other =
-            slot.wait_without_permit(admission.acquire_permit("busy", false)).await.unwrap();
-        assert_eq!(admission.count_requests(), (2, 0));
-        sleep(Duration::from_secs(2)).await;
-        assert_eq!(admission.count_requests(), (1, 0));
-    };
-    slot.run_with_permit(permit, work).await;
-
-    let permit = admission.acquire_permit("busy", false).await.unwrap();
-    let work = async {
-        slot.wait_without_permit(sleep(Duration::from_secs(2))).await;
-        assert_eq!(admission.count_requests(), (0, 0));
-    };
-    slot.run_with_permit(permit, work).await;
+fn write_passes_recent_reads_but_does_not_starve_them() {
+    let (mut queue, origin) = (RequestQueue::default(), Instant::now());
+    for (kind, arrival_ms) in [(Read, 0), (Write, 100), (Read, 150), (Write, 300), (Write, 400)] {
+        let arrival_time = origin + Duration::from_millis(arrival_ms);
+        queue.push_entry(create_entry(arrival_ms, kind, arrival_time, arrival_ms));
+    }
+    assert_eq!(drain_queue(&mut queue, origin + Duration::from_secs(1)), [100, 0, 300, 150, 400]);
 }
 
 #[test]
-fn full_queue_refuses_the_newest_request_of_the_busiest_volume() {
-    let mut queue = WaitQueue::default();
-    let receivers = [7, 7, 7, 8].map(|volume| {
-        let (sender, receiver) = oneshot::channel();
-        queue.push_waiter(volume, sender, 3);
-        receiver
+fn flooded_volume_keeps_its_order_and_hardly_delays_another() {
+    let (mut queue, now) = (RequestQueue::default(), Instant::now());
+    (0..5000).for_each(|index| queue.push_entry(create_entry(1, Write, now, Some(index))));
+    queue.push_entry(create_entry(2, Write, now, None));
+    assert_eq!((queue.count_shared(), queue.count_waiting()), (17, 16 + 4096 + 1));
+    let order = drain_queue(&mut queue, now);
+    assert_eq!(order.iter().position(Option::is_none), Some(16));
+    assert!(order.into_iter().flatten().eq(0..16 + 4096));
+    assert_eq!(queue.count_waiting(), 0);
+}
+
+#[test]
+fn expired_and_abandoned_requests_use_no_start() {
+    let origin = Instant::now();
+    let (mut controller, now) = (Controller::new(origin), origin + Duration::from_secs(4));
+    while controller.try_start_request() {}
+    for index in 0..40 {
+        let arrival_time = if index < 20 { origin } else { now };
+        controller.queue_request(create_entry(index, Write, arrival_time, index));
+    }
+    let mut offered = Vec::new();
+    let has_waiters = controller.start_round(now, |index| {
+        offered.push(index);
+        index >= 30
     });
-    let refusals = receivers.map(|mut receiver| {
-        matches!(receiver.try_recv(), Err(oneshot::error::TryRecvError::Closed))
-    });
-    assert_eq!(refusals, [false, false, true, false]);
+    assert!(has_waiters);
+    assert_eq!(offered, Vec::from_iter(20..38));
+}
+
+/// Returns whether wakes are limited while `volume_count` volumes keep 2,000 requests waiting.
+fn is_limited_by_backlog(volume_count: u64) -> bool {
+    let mut now = Instant::now();
+    let mut controller = Controller::new(now);
+    while controller.try_start_request() {}
+    for _ in 0..20 {
+        for index in controller.count_waiting() as u64..2000 {
+            controller.queue_request(create_entry(index % volume_count, Write, now, ()));
+        }
+        now += PERIOD;
+        (0..10).for_each(|_| assert!(controller.start_round(now, |()| true)));
+        controller.finish_period(now);
+    }
+    controller.get_rate_limit().is_some()
 }
 
 #[test]
-fn backlog_limits_connections_only_if_the_cpu_is_saturated() {
-    for (delay_ms, backlog_count, is_limited) in
-        [(20, 1000, true), (20, 100, false), (1, 1000, false)]
-    {
-        let mut limits = Limits::new(256, 4);
-        let scheduling_delays = [Duration::from_millis(delay_ms); SAMPLE_COUNT];
-        for _ in 0..5 {
-            limits.finish_period(Observation { scheduling_delays, active_count: 1, backlog_count });
-        }
-        assert_eq!((0..100).any(|_| !limits.admit_connection()), is_limited);
+fn backlog_of_one_volume_does_not_limit_the_wakes_of_others() {
+    assert!(!is_limited_by_backlog(1));
+    assert!(is_limited_by_backlog(10));
+}
+
+#[test]
+fn reported_delay_limits_wakes_only_if_it_lasts() {
+    let mut now = Instant::now();
+    let mut controller = Controller::<()>::new(now);
+    for (delay_ms, expected) in [(900, false), (0, false), (900, false), (900, true)] {
+        controller.record_delay(Duration::from_millis(delay_ms));
+        now += PERIOD;
+        controller.finish_period(now);
+        assert_eq!(controller.get_rate_limit().is_some(), expected);
     }
+}
+
+#[test]
+fn forwarded_wakes_come_before_handshakes_and_are_limited_too() {
+    let mut limiter = WakeLimiter::default();
+    (0..400).for_each(|_| assert!(limiter.admit_wake(WakeSource::Handshake)));
+    limiter.finish_period(Duration::from_secs(1), 2 * TARGET_DELAY);
+    let mut count_admitted = |source| (0..1000).filter(|_| limiter.admit_wake(source)).count();
+    for source in [WakeSource::Handshake, WakeSource::Forward] {
+        let admitted_count = count_admitted(source);
+        assert!((50..=100).contains(&admitted_count), "{source:?}: {admitted_count}");
+    }
+    limiter.finish_period(PERIOD, TARGET_DELAY);
+    assert!(!limiter.admit_wake(WakeSource::Handshake));
+    assert!(limiter.admit_wake(WakeSource::Forward));
+}
+
+#[tokio::test]
+async fn idle_runtime_starts_every_queued_request_and_refuses_the_excess_of_a_volume() {
+    let admission = Admission::start();
+    let volume = VolumeRef { name: "jobs".into(), id: None };
+    let operation = Operation::Exchange(Exchange::default());
+    let mut turns =
+        Vec::from_iter((0..5000).filter_map(|_| admission.request_turn(&volume, &operation)));
+    let refusal = turns.pop().unwrap().now_or_never().unwrap().unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::Overloaded);
+    assert!(refusal.retry_after_ms.is_some());
+    let results = futures::future::join_all(turns).await;
+    assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 16 + 4096);
 }

@@ -101,10 +101,10 @@ pub async fn run_exchange(
     });
     let release = start_release(context, volume_id, released_leases);
     send_outcomes(context, decisions, &mut recordings).await?;
-    context.permit.wait_without_permit(release).await.transpose()?;
+    release.await.transpose()?;
     match sync.zip(lease) {
         Some((sync, lease)) => {
-            let (view, slot) = context.permit.wait_without_permit(lease).await?;
+            let (view, slot) = lease.await?;
             send_sync(context, &view, slot, sync).await
         }
         None => Ok(()),
@@ -142,8 +142,7 @@ async fn reserve_volume(
     let duration = Duration::from_millis(reserve.duration_ms.into()).min(limit);
     let device = context.claims.device.clone();
     let request = ReservationRequest { ticket, device, duration, is_renewable };
-    let duration =
-        context.permit.wait_without_permit(writer.sequencer.acquire_reservation(request)).await?;
+    let duration = writer.sequencer.acquire_reservation(request).await?;
     if is_renewable {
         // Only this leader knows the reservation, and a migration may run for minutes.
         context.shard.postpone_balancing(duration);

@@ -29,7 +29,7 @@ impl Context<'_> {
 
     /// Resolves a name after everything acknowledged so far is applied here.
     async fn resolve_linearizably(&self, volume: &VolumeRef) -> Result<VolumeId> {
-        self.permit.wait_without_permit(self.shard.read_barrier()).await?;
+        self.shard.read_barrier().await?;
         Ok(self.shard.resolve_volume(volume)?.snapshot.volume_id)
     }
 
@@ -54,8 +54,7 @@ impl Context<'_> {
     ) -> Result<SnapshotView> {
         if lsn.is_none() && !self.may_read_history() {
             let volume_id = self.resolve_linearizably(volume).await?;
-            let view = self.shard.open_head_for_device(volume_id, &self.claims.device);
-            return self.permit.wait_without_permit(view).await;
+            return self.shard.open_head_for_device(volume_id, &self.claims.device).await;
         }
         let view = self.open_snapshot(volume, lsn).await?;
         self.check_may_read(view.get_info().volume_id, view.get_info().id.lsn).await?;
@@ -116,8 +115,7 @@ pub async fn run_operation(
         }
         Operation::StageValue(chunk) => {
             let volume_id = context.resolve_volume(volume).await?;
-            let stage = shard.stage_value_chunk(volume_id, &context.claims.device, chunk);
-            context.permit.wait_without_permit(stage).await
+            shard.stage_value_chunk(volume_id, &context.claims.device, chunk).await
         }
         Operation::ListStagedValues(digests) => {
             let volume_id = context.resolve_linearizably(volume).await?;

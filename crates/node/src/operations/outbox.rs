@@ -156,9 +156,7 @@ pub async fn send_outcomes(
 ) -> Result<()> {
     for (id, decision) in decisions {
         let outcome = match decision {
-            Ok(Decision { outcome, applied }) => {
-                context.permit.wait_without_permit(applied).await.map(|()| outcome)
-            }
+            Ok(Decision { outcome, applied }) => applied.await.map(|()| outcome),
             Err(error) => Err(error),
         };
         let result = match &outcome {

@@ -201,8 +201,7 @@ impl<'a> Writer<'a> {
     }
 
     pub(super) async fn wait_until_applied(&self, outcome_count: u64) -> Result<()> {
-        let applied = self.sequencer.wait_until_applied(outcome_count);
-        self.context.permit.wait_without_permit(applied).await
+        self.sequencer.wait_until_applied(outcome_count).await
     }
 
     /// Fails if another leader has written the volume, since retrying here could then never end.

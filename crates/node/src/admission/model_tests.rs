@@ -1,0 +1,162 @@
+//! Runs the controller against a model of one node and its waking devices.
+
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::time::Instant;
+
+use super::{
+    controller::{Controller, PERIOD},
+    queue::{Entry, RequestKind},
+    wake_limiter::WakeSource,
+};
+
+/// The requests of a wake, one after another, with the share of its CPU time that each takes.
+const REQUESTS: [(RequestKind, f64); 3] =
+    [(RequestKind::Read, 0.35), (RequestKind::Read, 0.1), (RequestKind::Write, 0.55)];
+const AWAKE_SECONDS: f64 = 10.0;
+const BURST_SECONDS: std::ops::Range<f64> = 10.0..40.0;
+const END_SECONDS: f64 = 65.0;
+
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    /// The wakes per second that the node can serve.
+    capacity: f64,
+    /// The offered load as a multiple of `capacity`: outside the burst, and in it.
+    base_load: f64,
+    burst_load: f64,
+    round_trip_seconds: f64,
+    /// The machine stops for this long at the start of the burst.
+    stall_seconds: f64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    Connect { wake_index: usize, refusal_count: i32 },
+    Request { wake_index: usize, request_index: usize },
+}
+
+struct Wake {
+    start_seconds: f64,
+    was_refused: bool,
+    end_seconds: Option<f64>,
+}
+
+fn run_model(scenario: Scenario) -> Vec<Wake> {
+    let Scenario { capacity, round_trip_seconds, .. } = scenario;
+    let (mut random, origin) = (StdRng::seed_from_u64(1), Instant::now());
+    let get_instant = |seconds| origin + Duration::from_secs_f64(seconds);
+    let (mut wakes, mut events, mut seconds) = (Vec::new(), BinaryHeap::new(), 0.0);
+    while seconds < END_SECONDS - AWAKE_SECONDS {
+        let event = Event::Connect { wake_index: wakes.len(), refusal_count: 0 };
+        events.push(Reverse((get_instant(seconds), event)));
+        let start_seconds = seconds;
+        wakes.push(Wake { start_seconds, was_refused: false, end_seconds: None });
+        let is_burst = BURST_SECONDS.contains(&seconds);
+        let load = if is_burst { scenario.burst_load } else { scenario.base_load };
+        seconds -= (1.0 - random.random::<f64>()).ln() / (load * capacity);
+    }
+    let (mut controller, mut started) = (Controller::new(origin), Vec::new());
+    let (mut seconds, mut period_end, mut stall_seconds) = (0.0, origin, scenario.stall_seconds);
+    while seconds < END_SECONDS {
+        let now = get_instant(seconds);
+        while let Some(&Reverse((time, event))) = events.peek()
+            && time <= now
+        {
+            events.pop();
+            match event {
+                Event::Connect { wake_index, refusal_count } => {
+                    let wake = &mut wakes[wake_index];
+                    if seconds > wake.start_seconds + AWAKE_SECONDS {
+                        continue;
+                    }
+                    let is_admitted = controller.admit_wake(WakeSource::Handshake);
+                    wake.was_refused |= !is_admitted;
+                    let (delay, event) = if is_admitted {
+                        (0.0, Event::Request { wake_index, request_index: 0 })
+                    } else {
+                        let delay = 0.3 * 3f64.powi(refusal_count) * random.random_range(0.7..1.3);
+                        (delay, Event::Connect { wake_index, refusal_count: refusal_count + 1 })
+                    };
+                    events
+                        .push(Reverse((get_instant(seconds + round_trip_seconds + delay), event)));
+                }
+                Event::Request { wake_index, request_index } => {
+                    let (waiter, kind) = ((wake_index, request_index), REQUESTS[request_index].0);
+                    if controller.try_start_request() {
+                        started.push(waiter);
+                    } else {
+                        let volume = wake_index as u64 % 100;
+                        controller.queue_request(Entry { volume, kind, arrival_time: now, waiter });
+                    }
+                }
+            }
+        }
+        if now >= period_end {
+            controller.record_delay(now - period_end);
+            controller.finish_period(now);
+            period_end = now + PERIOD;
+        }
+        seconds += if started.is_empty() { 0.001 } else { 0.0 };
+        if seconds >= BURST_SECONDS.start {
+            seconds += std::mem::take(&mut stall_seconds);
+        }
+        for (wake_index, request_index) in started.drain(..) {
+            seconds += REQUESTS[request_index].1 / capacity;
+            if request_index + 1 < REQUESTS.len() {
+                let event = Event::Request { wake_index, request_index: request_index + 1 };
+                events.push(Reverse((get_instant(seconds + round_trip_seconds), event)));
+            } else if seconds <= wakes[wake_index].start_seconds + AWAKE_SECONDS {
+                wakes[wake_index].end_seconds = Some(seconds);
+            }
+        }
+        controller.start_round(get_instant(seconds), |waiter| {
+            started.push(waiter);
+            true
+        });
+    }
+    wakes
+}
+
+fn list_scenarios(base_load: f64, burst_load: f64) -> impl Iterator<Item = Scenario> {
+    let create_scenario = move |(capacity, round_trip_seconds)| Scenario {
+        capacity,
+        base_load,
+        burst_load,
+        round_trip_seconds,
+        stall_seconds: 0.0,
+    };
+    [(100.0, 0.3), (400.0, 0.3), (400.0, 0.001), (400.0, 0.6)].into_iter().map(create_scenario)
+}
+
+#[test]
+fn goodput_stays_near_capacity_under_overload_and_the_node_recovers() {
+    for (base_load, burst_load, min_goodput) in
+        [(0.05, 1.5, 0.9), (0.5, 1.5, 0.9), (0.05, 3.0, 0.85), (0.5, 10.0, 0.7), (0.05, 10.0, 0.7)]
+    {
+        for scenario in list_scenarios(base_load, burst_load) {
+            let wakes = run_model(scenario);
+            let window = BURST_SECONDS.start + 3.0..BURST_SECONDS.end;
+            let end_times = wakes.iter().filter_map(|wake| wake.end_seconds);
+            let goodput = end_times.filter(|seconds| window.contains(seconds)).count() as f64
+                / (scenario.capacity * (window.end - window.start));
+            assert!(goodput >= min_goodput, "{scenario:?}: goodput {goodput}");
+            let max_seconds = 3.0 * scenario.round_trip_seconds + 0.5;
+            for wake in wakes.iter().filter(|it| it.start_seconds > BURST_SECONDS.end + 10.0) {
+                let seconds = wake.end_seconds.map(|end| end - wake.start_seconds);
+                assert!(seconds.is_some_and(|it| it < max_seconds), "{scenario:?}: {seconds:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn load_below_capacity_is_never_refused_even_after_a_stall() {
+    for stall_seconds in [0.0, 0.3] {
+        for scenario in list_scenarios(0.1, 0.8).chain(list_scenarios(0.6, 0.6)) {
+            let wakes = run_model(Scenario { stall_seconds, ..scenario });
+            let is_served = |wake: &Wake| !wake.was_refused && wake.end_seconds.is_some();
+            assert!(wakes.iter().all(is_served), "{scenario:?}, stall of {stall_seconds} s");
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Sets the rate of new wakes from the node's queueing delay. No I/O or clock.
+//!
+//! A wake's requests arrive during the seconds after its admission, so a limit that opened whenever
+//! the queue was short would admit many times the capacity. Instead, the rate is the recent mean of
+//! the admitted rate, scaled by how far the delay is from its target. While the node is saturated,
+//! that mean is its capacity. `journal/overload.md` explains the constants.
+//!
+//! Invariant: no wake is refused unless the delay has exceeded [`TARGET_DELAY`].
+
+use std::time::Duration;
+
+/// The queueing delay of a saturated node. A shorter queue would run empty between bursts.
+pub const TARGET_DELAY: Duration = Duration::from_millis(150);
+/// A delay above the target is removed within about this time. It is longer than the time from a
+/// wake's admission to most of its load, or the rate would oscillate.
+const DRAIN_SECONDS: f64 = 1.0;
+/// The time constants of the two means of the admitted rate.
+const CAPACITY_MEAN_SECONDS: f64 = 2.0;
+const RECENT_MEAN_SECONDS: f64 = 0.3;
+/// Below this delay the node has spare capacity.
+const IDLE_DELAY: Duration = Duration::from_millis(20);
+/// With spare capacity, the rate doubles in this time.
+const DOUBLING_SECONDS: f64 = 1.0;
+/// The limit ends after this long with spare capacity and without a refusal.
+const RELEASE_SECONDS: f64 = 1.0;
+/// Unused credit is kept for this long, since arrivals are uneven.
+const BURST_SECONDS: f64 = 0.25;
+/// The wakes per second that are always admitted.
+const MIN_RATE: f64 = 10.0;
+
+/// How a wake reaches this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WakeSource {
+    /// A device asks for a handshake.
+    Handshake,
+    /// Another node has already spent a handshake on it, so it may overdraw the credit.
+    Forward,
+}
+
+#[derive(Default)]
+pub struct WakeLimiter {
+    /// The wakes admitted in this period.
+    admitted_count: u32,
+    recent_rate: f64,
+    limit: Option<Limit>,
+}
+
+struct Limit {
+    /// The mean of the admitted wakes per second.
+    capacity: f64,
+    rate: f64,
+    /// The wakes that may start now.
+    credit: f64,
+    /// For how long the delay has been below [`IDLE_DELAY`].
+    idle_seconds: f64,
+    /// The part of `idle_seconds` since the last refusal.
+    unrefused_seconds: f64,
+}
+
+fn update_mean(mean: &mut f64, value: f64, elapsed_seconds: f64, mean_seconds: f64) {
+    *mean += (value - *mean) * (1.0 - (-elapsed_seconds / mean_seconds).exp());
+}
+
+impl WakeLimiter {
+    /// Returns whether one more wake may start.
+    pub fn admit_wake(&mut self, source: WakeSource) -> bool {
+        if let Some(limit) = &mut self.limit {
+            let overdraft = match source {
+                WakeSource::Handshake => 0.0,
+                WakeSource::Forward => limit.capacity * BURST_SECONDS,
+            };
+            if limit.credit + overdraft < 1.0 {
+                limit.unrefused_seconds = 0.0;
+                return false;
+            }
+            limit.credit -= 1.0;
+        }
+        self.admitted_count += 1;
+        true
+    }
+
+    /// Returns the wakes per second that are admitted, if they are limited.
+    pub fn get_rate_limit(&self) -> Option<f64> {
+        self.limit.as_ref().map(|limit| limit.rate)
+    }
+
+    /// Ends a period of length `elapsed`, at whose end requests wait for `delay`.
+    pub fn finish_period(&mut self, elapsed: Duration, delay: Duration) {
+        let seconds = elapsed.as_secs_f64().max(f64::EPSILON);
+        let admitted_rate = f64::from(std::mem::take(&mut self.admitted_count)) / seconds;
+        update_mean(&mut self.recent_rate, admitted_rate, seconds, RECENT_MEAN_SECONDS);
+        if self.limit.is_none() && delay > TARGET_DELAY {
+            self.limit = Some(Limit {
+                capacity: self.recent_rate,
+                rate: self.recent_rate,
+                credit: self.recent_rate * BURST_SECONDS,
+                idle_seconds: 0.0,
+                unrefused_seconds: 0.0,
+            });
+        }
+        let Some(limit) = &mut self.limit else { return };
+        update_mean(&mut limit.capacity, admitted_rate, seconds, CAPACITY_MEAN_SECONDS);
+        (limit.idle_seconds, limit.unrefused_seconds) = match delay < IDLE_DELAY {
+            true => (limit.idle_seconds + seconds, limit.unrefused_seconds + seconds),
+            false => (0.0, 0.0),
+        };
+        let correction = (TARGET_DELAY.as_secs_f64() - delay.as_secs_f64()) / DRAIN_SECONDS;
+        let growth = (limit.idle_seconds / DOUBLING_SECONDS).exp2();
+        limit.rate = (limit.capacity * (1.0 + correction)).max(MIN_RATE) * growth;
+        limit.credit = (limit.credit + limit.rate * seconds).min(limit.rate * BURST_SECONDS);
+        self.limit.take_if(|limit| limit.unrefused_seconds >= RELEASE_SECONDS);
+    }
+}
