@@ -53,6 +53,11 @@ impl MemoryBudget {
         Reservation { budget: self.clone(), volume, byte_count: Mutex::new(0) }
     }
 
+    /// Returns the size of the budget.
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.capacity_bytes
+    }
+
     /// Returns the sum of all reservations.
     pub fn get_used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
@@ -82,6 +87,11 @@ impl Reservation {
     /// Adds `byte_count`, or fails with `Overloaded`.
     pub fn add_bytes(&self, byte_count: usize) -> Result<()> {
         self.grow(byte_count).map(drop)
+    }
+
+    /// Returns the reserved bytes.
+    pub fn get_bytes(&self) -> usize {
+        *self.byte_count.lock()
     }
 
     /// Returns an empty part of this reservation, for memory that one step of the request holds.

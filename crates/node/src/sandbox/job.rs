@@ -30,8 +30,11 @@ pub async fn run_job(
     options: &RunOptions,
 ) -> Result<ScriptResult, Interruption> {
     let script_bytes = count_message_bytes(script);
-    let limits = options.sandbox.unwrap_or_default().extend_for_parameters(script_bytes);
-    let job = create_job(shared, script, options, limits.max_cpu_time);
+    let mut limits = options.sandbox.unwrap_or_default();
+    limits.max_memory_bytes = limits.max_memory_bytes.min(lease.get_max_heap_bytes());
+    let options = RunOptions { sandbox: Some(limits), ..options.clone() };
+    let limits = limits.extend_for_parameters(script_bytes);
+    let job = create_job(shared, script, &options, limits.max_cpu_time);
     let max_window = MAX_READ_AHEAD_BYTES / job.page_size.as_usize();
     let encode_job = || encode_message(&NodeMessage::Run(Box::new(job)));
     let is_large = script_bytes > LARGE_SCRIPT_BYTES;

@@ -145,9 +145,10 @@ impl<'a> SqlSession<'a> {
         Ok(())
     }
 
-    /// Makes the following scripts run in a worker outside the pool and the memory budget.
+    /// Makes the following scripts run in a worker outside the pool.
     pub fn start_dedicated_worker(&mut self) -> Result<()> {
-        self.worker = Some(WorkerLease::start_dedicated()?);
+        self.worker =
+            Some(WorkerLease::start_dedicated(&self.context.node.memory, self.info.volume_id)?);
         Ok(())
     }
 

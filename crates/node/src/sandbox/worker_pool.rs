@@ -7,16 +7,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lazypage_core::{Result, VolumeId};
+use lazypage_core::{Result, VolumeId, page::compute_checksum};
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
 use super::worker::Worker;
-use crate::admission::create_overload_error;
+use crate::{
+    admission::create_overload_error,
+    memory::{MemoryBudget, Reservation},
+};
 
 /// The memory of a worker under the default limits: SQLite's heap, and the buffers of changed pages
 /// and temporary files.
 pub const WORKER_MEMORY_BYTES: usize = 192 << 20;
+/// The part of a worker's memory that is not SQLite's heap.
+const WORKER_BUFFER_BYTES: usize = 64 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The limits on the waiting scripts of a node, of a volume, and of a device on that volume.
@@ -29,7 +34,7 @@ struct State {
     /// Least recently used first.
     idle_workers: Vec<(Worker, Instant)>,
     slot_owners: Vec<Owner>,
-    /// In the order of their arrival.
+    /// In the order of their arrival, except that a volume that gets a slot moves to the end.
     waiters: Vec<(Owner, oneshot::Sender<Slot>)>,
 }
 
@@ -50,7 +55,13 @@ pub struct WorkerLease {
     worker: Option<Worker>,
     /// Whether the worker waits for a job, and holds nothing of the last one.
     pub is_reusable: bool,
-    slot: Option<Slot>,
+    allowance: Allowance,
+}
+
+/// What accounts for the memory of a worker.
+enum Allowance {
+    Slot(Slot),
+    Reserved(Reservation),
 }
 
 /// Returns how many of `owners` have the volume of `owner`, and how many equal it.
@@ -70,7 +81,7 @@ impl WorkerPool {
         let idle = self.state.lock().idle_workers.pop();
         let idle = idle.and_then(|(mut worker, _)| worker.is_running().then_some(worker));
         let worker = Some(idle.map_or_else(Worker::start, Ok)?);
-        Ok(WorkerLease { worker, is_reusable: true, slot: Some(slot) })
+        Ok(WorkerLease { worker, is_reusable: true, allowance: Allowance::Slot(slot) })
     }
 
     async fn acquire_slot(self: &Arc<Self>, owner: Owner) -> Result<Slot> {
@@ -109,6 +120,7 @@ impl WorkerPool {
             .min_by_key(|(_, (owner, _))| count_owners(slot_owners.iter().chain(released), owner));
         let Some((index, _)) = next else { return };
         let (owner, waiter) = waiters.remove(index);
+        waiters.sort_by_key(|(other, _)| other.0 == owner.0);
         slot_owners.push(owner.clone());
         drop(guard);
         let _ = waiter.send(Slot { pool: self.clone(), owner });
@@ -133,9 +145,22 @@ impl Drop for Slot {
 }
 
 impl WorkerLease {
-    /// Starts a worker outside the pool, which ends with the lease.
-    pub fn start_dedicated() -> Result<Self> {
-        Ok(Self { worker: Some(Worker::start()?), is_reusable: false, slot: None })
+    /// Starts a worker outside the pool, which ends with the lease. It takes a third of `budget`,
+    /// or fails with `Overloaded`.
+    pub fn start_dedicated(budget: &Arc<MemoryBudget>, volume_id: VolumeId) -> Result<Self> {
+        let reservation = budget.create_reservation(compute_checksum(&volume_id.0));
+        reservation.add_bytes(WORKER_MEMORY_BYTES.max(budget.get_capacity_bytes() / 3))?;
+        let allowance = Allowance::Reserved(reservation);
+        Ok(Self { worker: Some(Worker::start()?), is_reusable: false, allowance })
+    }
+
+    /// Returns the memory that SQLite may allocate in this worker.
+    pub fn get_max_heap_bytes(&self) -> usize {
+        let worker_bytes = match &self.allowance {
+            Allowance::Slot(_) => WORKER_MEMORY_BYTES,
+            Allowance::Reserved(reservation) => reservation.get_bytes(),
+        };
+        worker_bytes.saturating_sub(WORKER_BUFFER_BYTES)
     }
 
     /// Returns the worker, after replacing its process if that has ended.
@@ -147,7 +172,8 @@ impl WorkerLease {
 
 impl Drop for WorkerLease {
     fn drop(&mut self) {
-        if let Some((worker, slot)) = self.worker.take().zip(self.slot.as_ref())
+        if let Some(worker) = self.worker.take()
+            && let Allowance::Slot(slot) = &self.allowance
             && self.is_reusable
         {
             slot.pool.state.lock().idle_workers.push((worker, Instant::now()));
@@ -185,5 +211,33 @@ mod tests {
         let held = other_device.now_or_never().unwrap().unwrap();
         drop((flood, held));
         assert_eq!(pool.count_scripts(), (1, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_volume_waits_for_one_script_of_each_flooded_volume() {
+        let pool = WorkerPool::new(1);
+        let acquire = |volume| pool.acquire_slot(create_owner(volume, "device")).boxed();
+        let mut held = acquire(9).await.unwrap();
+        let mut waiters = Vec::from_iter((0..30).map(|index| index % 3).chain([3]).map(acquire));
+        for waiter in &mut waiters {
+            assert!(poll!(waiter).is_pending());
+        }
+        for expected_volume in 0..4 {
+            drop(held);
+            let (slot, _, remaining) = futures::future::select_all(waiters).await;
+            (held, waiters) = (slot.unwrap(), remaining);
+            assert_eq!(held.owner, create_owner(expected_volume, "device"));
+        }
+    }
+
+    #[tokio::test]
+    async fn dedicated_workers_are_charged_to_the_budget() {
+        let budget = MemoryBudget::new(900 << 20);
+        let start = |volume| WorkerLease::start_dedicated(&budget, VolumeId([volume; 16]));
+        let leases = [start(1).unwrap(), start(2).unwrap()];
+        assert_eq!(leases[0].get_max_heap_bytes(), (300 - 64) << 20);
+        assert_eq!(start(3).err().unwrap().kind, ErrorKind::Overloaded);
+        drop(leases);
+        assert_eq!(budget.get_used_bytes(), 0);
     }
 }

@@ -195,10 +195,31 @@ impl WorkerProcess {
     }
 }
 
+/// Confines this process to half of the processors that the node can use. A low priority is not
+/// enough: a thread that wakes on a busy processor still waits for it (`journal/sandbox.md`).
+#[cfg(target_os = "linux")]
+fn restrict_processors() -> std::io::Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let allowed = sched_getaffinity(None)?;
+    let allowed = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|index| allowed.is_set(*index)));
+    let usable_count = std::thread::available_parallelism()?.get().min(allowed.len());
+    let groups = Vec::from_iter(allowed.rchunks_exact((usable_count / 2).max(1)));
+    // Under a CPU quota, the nodes of other containers have the same processors to choose from.
+    let has_quota = usable_count < allowed.len();
+    let host_name = std::fs::read("/proc/sys/kernel/hostname").unwrap_or_default();
+    let seed = if has_quota { lazypage_core::page::compute_checksum(&host_name) } else { 0 };
+    let mut chosen = CpuSet::new();
+    groups[seed as usize % groups.len()].iter().for_each(|index| chosen.set(*index));
+    Ok(sched_setaffinity(None, &chosen)?)
+}
+
 /// Serves the node at the other end of the standard input, and ends the process when that has gone.
 pub fn run_sql_worker() -> Result<std::convert::Infallible> {
     let socket = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-    // The worker still works if one of these two is not permitted.
+    // The worker still works if one of these three is not permitted.
+    #[cfg(target_os = "linux")]
+    let _ = restrict_processors();
     let _ = rustix::process::nice(NICENESS);
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     // SAFETY: this only restores the default action, in case the node's parent ignored the signal.

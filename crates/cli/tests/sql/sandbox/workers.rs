@@ -208,3 +208,18 @@ fn transaction_with_100_mb_of_parameters_commits_with_a_submit_token() {
     let sql = "SELECT sum(length(image)) + count(DISTINCT substr(image, -1)) FROM photo";
     assert_eq!(volume.read_verified(sql), 100_000_020.into());
 }
+
+#[test]
+fn worker_leaves_half_of_the_processors_to_its_node() {
+    let volume = create_isolated_volume();
+    let outcome = Connection::open(&volume)
+        .decide_script("UPDATE job SET visits = length(printf('%.*c', 3000000, 'a')) WHERE id = 1");
+    assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
+    let [worker_pid] = list_workers(&volume)[..] else { panic!("expected one worker") };
+    let status = std::fs::read_to_string(format!("/proc/{worker_pid}/status")).unwrap();
+    let mask = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed:")).unwrap();
+    let allowed_count: u32 =
+        mask.chars().filter_map(|it| it.to_digit(16)).map(u32::count_ones).sum();
+    let core_count = std::thread::available_parallelism().unwrap().get() as u32;
+    assert_eq!(allowed_count, (core_count / 2).max(1));
+}
