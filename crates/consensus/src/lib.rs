@@ -53,6 +53,7 @@ pub use group::{Group, GroupHandle, GroupOptions};
 pub use host::Host;
 pub use network::Network;
 pub use proposal::Proposal;
+pub use shared::rank_leaders;
 pub use state_machine::{BoxError, SnapshotFuture, StateMachine};
 pub use thread::ConsensusThread;
 pub use types::{

@@ -254,13 +254,14 @@ impl RunningReplica {
         }
     }
 
-    /// Offers leadership to the preferred voter, or to any if this node is about to stop.
+    /// Offers leadership to the voters that rank above this node, or to any if this node is about to stop.
     fn balance_leadership(&mut self, context: &Context) {
         let is_settled = self.published.is_membership_committed
             && self.raft.get_membership().configuration.voter_sets.len() == 1;
-        let candidate_count =
-            if context.is_releasing_leadership { usize::MAX } else { usize::from(is_settled) };
-        for target in self.shared.rank_voters().into_iter().take(candidate_count) {
+        let is_candidate = |target: &NodeId| {
+            context.is_releasing_leadership || (is_settled && *target != context.node_id)
+        };
+        for target in self.shared.rank_voters().into_iter().take_while(is_candidate) {
             self.raft.offer_leadership(context, target);
         }
     }

@@ -56,20 +56,34 @@ impl SharedReplica {
 
     /// Returns the voters in the order of preference for leadership.
     pub fn rank_voters(&self) -> Vec<NodeId> {
-        let mut ranking = Vec::from_iter(self.status.borrow().membership.voters.iter().copied());
-        let voter_count = ranking.len().max(1);
-        let group_id = self.group_id as usize;
         let preferred = self.settings.lock().preferred_leader;
-        let preferred_index = ranking.iter().position(|voter| Some(*voter) == preferred);
-        ranking.rotate_left(preferred_index.unwrap_or(group_id % voter_count));
-        // The groups of an absent node are spread over the other voters.
-        if let [_, others @ ..] = &mut ranking[..] {
-            others.rotate_left(group_id / voter_count % others.len().max(1));
-        }
+        let membership = &self.status.borrow().membership;
+        // The order of the others stays the same when an absent voter is demoted.
+        let members = &membership.voters | &membership.learners;
+        let mut ranking = rank_leaders(self.group_id, &members, preferred);
+        ranking.retain(|node_id| membership.voters.contains(node_id));
         ranking
     }
 
     pub async fn wait_until_stopped(&self) {
         let _ = self.is_stopped.subscribe().wait_for(|is_stopped| *is_stopped).await;
     }
+}
+
+/// Returns `members` in the order in which they should lead a group. The first that is up to date
+/// gets the leadership, so a client can know in advance who succeeds an absent leader.
+pub fn rank_leaders(
+    group_id: GroupId,
+    members: &BTreeSet<NodeId>,
+    preferred: Option<NodeId>,
+) -> Vec<NodeId> {
+    let mut ranking = Vec::from_iter(members.iter().copied());
+    let (group_id, member_count) = (group_id as usize, ranking.len().max(1));
+    let preferred_index = ranking.iter().position(|member| Some(*member) == preferred);
+    ranking.rotate_left(preferred_index.unwrap_or(group_id % member_count));
+    // The groups of an absent node are spread over the other members.
+    if let [_, others @ ..] = &mut ranking[..] {
+        others.rotate_left(group_id / member_count % others.len().max(1));
+    }
+    ranking
 }
