@@ -34,9 +34,15 @@ impl MovePacer {
         now: Instant,
     ) -> BTreeMap<NodeId, usize> {
         let compute_limit = |node_id| {
-            let replica_count = topology.groups.values().filter(|it| it.has_host(node_id)).count();
+            let mut groups = topology.groups.values().filter(|it| it.has_host(node_id));
+            let replica_count = groups.clone().count();
             let interval = MAX_MOVE_INTERVAL.min(MAX_REPAIR_DURATION / replica_count.max(1) as u32);
-            let elapsed = self.start_times.get(&node_id).map_or(interval, |time| now - *time);
+            let elapsed = match self.start_times.get(&node_id) {
+                Some(time) => now - *time,
+                // An earlier controller has started this move, at an unknown time.
+                None if groups.any(|it| it.moving_since.is_some()) => Duration::ZERO,
+                None => interval,
+            };
             elapsed.min(MAX_MOVE_INTERVAL).div_duration_f64(interval) as usize
         };
         let busy_nodes = utilizations.filter(|(_, utilization)| *utilization >= BUSY_UTILIZATION);

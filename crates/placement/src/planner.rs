@@ -47,7 +47,7 @@ pub fn plan_topology(topology: &Topology, observation: &Observation) -> Topology
     }
     forget_removed_nodes(&mut next);
 
-    let usable_nodes = &next.list_active_nodes() - &observation.dead_nodes;
+    let usable_nodes = list_usable_nodes(&next, observation);
     let ring = build_ring(&usable_nodes);
     assign_default_leaders(&mut next, &ring);
     let mut planner = Planner::new(&mut next, &ring, observation);
@@ -79,6 +79,18 @@ pub(crate) fn assign_initial_replicas(topology: &mut Topology) {
     }
 }
 
+/// Lists the active nodes that are not dead. A node that an earlier plan has left without a default
+/// leadership stays dead until it is heard, although a new controller has not yet seen its silence.
+fn list_usable_nodes(topology: &Topology, observation: &Observation) -> BTreeSet<NodeId> {
+    let mut nodes = &topology.list_active_nodes() - &observation.dead_nodes;
+    let shards = topology.groups.range(..METADATA_GROUP_ID);
+    let leaders = BTreeSet::from_iter(shards.clone().filter_map(|(_, it)| it.default_leader));
+    if shards.count() >= nodes.len() {
+        nodes.retain(|id| leaders.contains(id) || observation.live_nodes.contains(id));
+    }
+    nodes
+}
+
 fn forget_removed_nodes(topology: &mut Topology) {
     let Topology { nodes, groups, removed_nodes, .. } = topology;
     nodes.retain(|&node_id, node| {
@@ -100,9 +112,11 @@ fn build_ring(usable_nodes: &BTreeSet<NodeId>) -> Ring {
 }
 
 /// Evens out the numbers of shards per default leader, changing as few as possible. Among equal
-/// choices it takes the one that moves the fewest replicas.
+/// choices it takes the one that moves the fewest replicas, and then the standby, which leads already.
 fn assign_default_leaders(topology: &mut Topology, ring: &Ring) {
     let mut counts: BTreeMap<NodeId, usize> = ring.keys().map(|node_id| (*node_id, 0)).collect();
+    let find_standby = |(id, it): (&GroupId, &Assignment)| it.find_standby(*id, it.default_leader?);
+    let standbys = Vec::from_iter(topology.groups.range(..METADATA_GROUP_ID).map(find_standby));
     let mut shards =
         Vec::from_iter(topology.groups.range_mut(..METADATA_GROUP_ID).map(|(_, it)| it));
     let count_kept_replicas =
@@ -110,10 +124,13 @@ fn assign_default_leaders(topology: &mut Topology, ring: &Ring) {
     for shard in &mut shards {
         shard.default_leader.take_if(|id| counts.get_mut(id).map(|count| *count += 1).is_none());
     }
-    for shard in shards.iter_mut().filter(|shard| shard.default_leader.is_none()) {
-        let candidates = counts.iter_mut();
-        let target =
-            candidates.min_by_key(|(id, count)| (**count, Reverse(count_kept_replicas(shard, id))));
+    for (shard, standby) in shards.iter_mut().zip(standbys) {
+        if shard.default_leader.is_some() {
+            continue;
+        }
+        let target = counts.iter_mut().min_by_key(|(id, count)| {
+            (**count, Reverse(count_kept_replicas(shard, id)), Some(**id) != standby)
+        });
         let Some((&target, count)) = target else { return };
         *count += 1;
         shard.default_leader = Some(target);

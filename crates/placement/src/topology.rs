@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_consensus::{GroupId, NodeId};
+use lazypage_consensus::{GroupId, NodeId, rank_leaders};
 use lazypage_core::RecentIds;
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,12 @@ impl Assignment {
     /// Returns the replica that should lead.
     pub fn get_preferred_leader(&self) -> Option<NodeId> {
         self.temporary_leader.or(self.default_leader).filter(|id| self.replicas.contains(id))
+    }
+
+    /// Returns the replica of `group_id` that leads while `leader` is absent.
+    pub fn find_standby(&self, group_id: GroupId, leader: NodeId) -> Option<NodeId> {
+        let ranking = rank_leaders(group_id, &self.replicas, self.get_preferred_leader());
+        ranking.into_iter().find(|node_id| *node_id != leader)
     }
 
     /// Lists the nodes that hold a replica, the most likely leader first.

@@ -289,6 +289,32 @@ async fn dead_voter_is_demoted_and_is_not_ready_until_it_is_promoted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn standbys_share_the_shards_of_a_dead_node_and_keep_them() {
+    for dead_id in 1..=3 {
+        let fixture = Fixture::start(3).await;
+        let topology = fixture.get_node(dead_id).directory.get_topology();
+        let mut expected_leaders = BTreeMap::<NodeId, Vec<GroupId>>::new();
+        for (&shard_id, assignment) in topology.groups.range(..SHARD_COUNT) {
+            let leader = assignment.find_standby(shard_id, dead_id).unwrap();
+            expected_leaders.entry(leader).or_default().push(shard_id);
+        }
+        assert_eq!(Vec::from_iter(expected_leaders.values().map(Vec::len)), [6, 6]);
+        fixture.crash_node(dead_id).await;
+        sleep(Duration::from_secs(2)).await;
+        // This spans the demotion of the dead node, and the choice of new default leaders.
+        for second in 2..45 {
+            for (node_id, expected_ids) in &expected_leaders {
+                let groups = fixture.get_node(*node_id).shards.1.lock().clone();
+                let led_ids = groups.iter().filter(|(_, it)| it.get_status().is_serving);
+                let led_ids = Vec::from_iter(led_ids.map(|(id, _)| *id));
+                assert_eq!(led_ids, *expected_ids, "node {node_id} after {second} s");
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn busy_nodes_repair_one_shard_at_a_time_and_finish() {
     for (busy_ms, expected_move_count) in [(10, 4), (90, 1)] {
         let fixture = Fixture::start(4).await;
