@@ -89,9 +89,8 @@ impl<T> Controller<T> {
             self.period.dequeued_count += 1;
             self.remaining_start_count -= usize::from(start_request(entry.waiter));
         }
-        let is_queue_empty = self.queue.count_shared() == 0;
-        self.period.was_queue_empty |= is_queue_empty;
-        !is_queue_empty
+        self.period.was_queue_empty |= !self.has_waiters();
+        self.has_waiters()
     }
 
     /// Records that work has waited for `delay` in another queue that all volumes share.
@@ -117,6 +116,11 @@ impl<T> Controller<T> {
         let delay = latest_delay.min(std::mem::replace(&mut self.previous_delay, latest_delay));
         self.limiter.finish_period(elapsed, delay);
         delay
+    }
+
+    /// Returns whether any request waits.
+    pub fn has_waiters(&self) -> bool {
+        self.queue.count_shared() > 0
     }
 
     /// Returns the number of waiting requests.

@@ -12,6 +12,7 @@ use lazypage_core::{
     page::compute_checksum,
     wire::{Operation, VolumeRef},
 };
+use lazypage_transport::batch::is_in_batch;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -93,7 +94,8 @@ impl Admission {
         operation: &Operation,
     ) -> Option<impl Future<Output = Result<()>> + use<>> {
         let mut controller = self.shared.controller.lock();
-        if controller.try_start_request() {
+        // A batch bounds its own time, and passes its excess to the runtime, whose rounds are counted.
+        if (is_in_batch() && !controller.has_waiters()) || controller.try_start_request() {
             return None;
         }
         let (waiter, turn) = oneshot::channel();
