@@ -27,8 +27,8 @@ pub struct PageVersion {
 
 /// Where a version is stored. A zero page from a truncation, or never written, has no chain.
 #[derive(Clone, Copy, Default)]
-struct VersionLocation<'a> {
-    lsn: Lsn,
+pub(crate) struct VersionLocation<'a> {
+    pub lsn: Lsn,
     chain: Option<ChainPosition<'a>>,
 }
 
@@ -156,44 +156,47 @@ impl LayerStore {
         lsn: Lsn,
         page: PageIndex,
     ) -> Option<PageVersion> {
-        let (lsn, page) = self.try_read_stored_page(manifest, lsn, page)?;
-        Some(PageVersion { lsn, page: page.into_compressed() })
+        let location = self.try_locate_version(manifest, lsn, page)?;
+        let page = self.try_read_version(&location)?.into_compressed();
+        Some(PageVersion { lsn: location.lsn, page })
     }
 
-    pub(crate) fn try_read_stored_page(
-        &self,
-        manifest: &Manifest,
-        lsn: Lsn,
-        page: PageIndex,
-    ) -> Option<(Lsn, PageBytes)> {
-        let location = self.try_locate_version(manifest, 0, lsn, page)?;
-        Some((location.lsn, self.try_read_version(&location)?))
-    }
-
-    /// Returns the version of `page` as of `lsn` from memory alone, or a lower LSN if that version
-    /// is not above `since`.
-    pub(crate) fn try_find_version(
+    /// Returns those of `pages` that have a version in (`since`, `lsn`]. It reads an index only in a
+    /// layer that one of the two LSNs divides.
+    pub async fn find_changed_pages(
         &self,
         manifest: &Manifest,
         since: Lsn,
         lsn: Lsn,
-        page: PageIndex,
-    ) -> Option<Lsn> {
-        Some(self.try_locate_version(manifest, since, lsn, page)?.lsn)
+        mut pages: Vec<PageIndex>,
+    ) -> Result<Vec<PageIndex>> {
+        let layers = iter_visible_layers(manifest, lsn, &pages);
+        let layers =
+            self.open_layers(layers.take_while(|it| it.last_lsn > since).collect()).await?;
+        let (mut changed, mut divided_layers) = (Vec::new(), Vec::new());
+        for (layer, root) in layers {
+            if since < layer.first_lsn && layer.last_lsn <= lsn {
+                changed.extend(pages.extract_if(.., |page| root.has_changed_page(*page)));
+            } else {
+                divided_layers.push((layer, root));
+            }
+        }
+        pages.retain(|page| divided_layers.iter().any(|(_, root)| root.has_changed_page(*page)));
+        let locations = self.locate_in_layers(&divided_layers, lsn, &pages).await?;
+        let versions = pages.into_iter().zip(locations);
+        changed.extend(versions.filter(|(_, it)| it.lsn > since).map(|(page, _)| page));
+        Ok(changed)
     }
 
-    /// Searches only the layers that end above `since`.
-    fn try_locate_version<'a>(
+    /// Returns where the version of `page` as of `lsn` is, if memory alone tells.
+    pub(crate) fn try_locate_version<'a>(
         &self,
         manifest: &'a Manifest,
-        since: Lsn,
         lsn: Lsn,
         page: PageIndex,
     ) -> Option<VersionLocation<'a>> {
         let (mut location, mut layer_count) = (VersionLocation::default(), 0);
-        for layer in
-            iter_visible_layers(manifest, lsn, &[page]).take_while(|it| it.last_lsn > since)
-        {
+        for layer in iter_visible_layers(manifest, lsn, &[page]) {
             layer_count += 1;
             let root: Arc<Root> =
                 self.get_cached_metadata(&layer.resolve_blob(layer.root).ok()?)?;
@@ -209,8 +212,6 @@ impl LayerStore {
         Some(location)
     }
 
-    /// Resolves all pages in rounds. Each round loads, in parallel, one index block for each page
-    /// that is still unresolved.
     async fn locate_versions<'a>(
         &self,
         manifest: &'a Manifest,
@@ -221,6 +222,17 @@ impl LayerStore {
             return Ok(Vec::new());
         }
         let layers = self.open_layers(iter_visible_layers(manifest, lsn, pages).collect()).await?;
+        self.locate_in_layers(&layers, lsn, pages).await
+    }
+
+    /// Resolves all pages in rounds. Each round loads, in parallel, one index block for each page
+    /// that is still unresolved. `layers` are newest first.
+    async fn locate_in_layers<'a>(
+        &self,
+        layers: &[(&'a Layer, Arc<Root>)],
+        lsn: Lsn,
+        pages: &[PageIndex],
+    ) -> Result<Vec<VersionLocation<'a>>> {
         let mut locations = vec![VersionLocation::default(); pages.len()];
         // The slot of each unresolved page, and the depth of the layer at which it continues.
         let mut unresolved: Vec<_> = (0..pages.len()).map(|slot| (slot, 0)).collect();
@@ -260,7 +272,7 @@ impl LayerStore {
         }
     }
 
-    fn try_read_version(&self, location: &VersionLocation) -> Option<PageBytes> {
+    pub(crate) fn try_read_version(&self, location: &VersionLocation) -> Option<PageBytes> {
         let Some(chain) = &location.chain else { return Some(PageBytes::default()) };
         let payload = verify_checksum(self.blocks.try_read_extent(&chain.extent)?).ok()?;
         extract_version(chain, &payload).ok()

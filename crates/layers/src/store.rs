@@ -4,15 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use lazypage_core::{Lsn, VolumeId};
 use object_store::ObjectStore;
 
 use crate::cache::BlockCache;
 use crate::cache::decoded::DecodedCache;
+use crate::cache::pages::PageCache;
+use crate::cache::tables::TableBudget;
 use crate::compaction::throttle::Throttle;
 use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata, verify_checksum};
 use crate::{
-    CacheOptions, Extent, Layer, LayerError, ObjectId, PageCache, Result, StorageStatistics,
+    CacheOptions, Extent, Layer, LayerError, ObjectId, PageTable, Result, StorageStatistics,
 };
 
 /// With a shorter step, neighbouring random reads would pass for a scan.
@@ -26,7 +29,7 @@ pub struct LayerStore {
     pub(crate) blocks: Arc<BlockCache>,
     pub(crate) decoded: Arc<DecodedCache>,
     pub(crate) throttle: Arc<Throttle>,
-    pages: Arc<PageCache>,
+    pages: Arc<TableBudget>,
     lookup_counts: Arc<LookupCounts>,
 }
 
@@ -40,14 +43,23 @@ impl LayerStore {
     /// Creates empty caches in front of `store`.
     pub fn open(store: Arc<dyn ObjectStore>, options: CacheOptions) -> Result<Self> {
         let decoded = Arc::new(DecodedCache::new(options.get_decoded_bytes()));
-        let pages = Arc::new(PageCache::new(options.get_page_bytes()));
+        let pages = Arc::new(TableBudget::new(
+            options.get_table_bytes(),
+            PageCache::new(options.get_older_page_bytes()),
+        ));
         let blocks = Arc::new(BlockCache::new(store, options)?);
         Ok(Self { blocks, decoded, pages, throttle: Arc::default(), lookup_counts: Arc::default() })
     }
 
-    /// Returns the cache of uncompressed pages, which also serves those that are not yet in a layer.
-    pub fn get_page_cache(&self) -> &PageCache {
-        &self.pages
+    /// Returns an empty table for a volume whose applied head is `head_lsn`, and whose snapshots are
+    /// all retained from `floor_lsn` on.
+    pub fn create_page_table(
+        &self,
+        volume_id: VolumeId,
+        head_lsn: Lsn,
+        floor_lsn: Lsn,
+    ) -> PageTable {
+        PageTable::new(self.pages.clone(), volume_id, head_lsn, floor_lsn)
     }
 
     /// Returns the request counters and the cache's memory use.

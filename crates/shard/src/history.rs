@@ -70,10 +70,10 @@ impl Shard {
         Box::pin(async move {
             let info =
                 proposal?.await?.ok_or_else(|| error!(Internal, "a lease has no snapshot"))?;
-            let slot = slot_owner.and_then(|owner| {
-                shard.lock_state().get_volume(volume_id).ok()?.slots.get_slot(owner)
-            });
-            Ok((SnapshotView { shard, info }, slot))
+            let state = shard.lock_state();
+            let volume = state.get_stored_volume(volume_id)?;
+            let slot = slot_owner.and_then(|owner| volume.slots.get_slot(owner));
+            Ok((shard.create_view(volume, info), slot))
         })
     }
 

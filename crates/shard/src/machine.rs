@@ -150,6 +150,8 @@ impl StateMachine for ShardMachine {
     fn install_snapshot(&self, checkpoint: Checkpoint, _position: LogPosition) {
         let restored = ShardState::restore(checkpoint.header, checkpoint.volumes);
         let mut state = self.state.write();
+        let tables = state.iter_volumes().filter_map(|volume| volume.page_table.get());
+        tables.for_each(|table| table.close());
         *state = restored;
         let watched: Vec<_> = self.head_senders.lock().keys().copied().collect();
         self.publish_heads(&state, &watched);

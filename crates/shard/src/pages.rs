@@ -1,8 +1,9 @@
-//! Reads of the pages of one snapshot, over the tail, the page cache and the layers.
+//! Reads of the pages of one snapshot, over the page table, the tail and the layers.
 //!
-//! Each call looks its pages up in the tail under the state lock, and decodes them after it has
-//! released the lock. Only applied commits are read, so only they enter the page cache.
+//! A hit in the page table needs no state lock. Any other page is looked up in the tail under that
+//! lock, and decoded without it. Only applied commits are read, so only they enter a cache.
 
+use bytes::Bytes;
 use lazypage_core::{CompressedPage, Lsn, PageIndex, PageSet, Result, bail};
 use lazypage_layers::{Manifest, VolumeReader};
 
@@ -19,13 +20,6 @@ const VERSION_BATCH_LENGTH: usize = 8192;
 const MAX_VERSION_LOOKUP_COUNT: u64 = 2048;
 /// A lookup in the tail costs about as much as summarizing this many of its versions.
 const WRITES_PER_LOOKUP: usize = 8;
-
-/// The layers of one applied state.
-struct Layers {
-    /// It includes the staged commits in the tail.
-    manifest: Manifest,
-    flushed_lsn: Lsn,
-}
 
 /// What the tail has of a page, and whether the layers must be read too.
 type Lookup<T> = (T, bool);
@@ -62,28 +56,26 @@ impl SnapshotView {
         Ok(())
     }
 
-    /// Fails if the snapshot has expired in the state that has `volume`.
-    fn get_layers(&self, volume: &Volume) -> Result<Layers> {
+    /// Returns the manifest with the staged commits in the tail. Fails if the snapshot has expired
+    /// in the state that has `volume`.
+    fn get_manifest(&self, volume: &Volume) -> Result<Manifest> {
         volume.check_readable(self.info.id.lsn)?;
-        let manifest = volume.get_read_manifest(self.info.id.lsn)?;
-        Ok(Layers { manifest, flushed_lsn: volume.manifest.get_last_lsn() })
+        volume.get_read_manifest(self.info.id.lsn)
     }
 
-    fn open_reader<'a>(&'a self, layers: &'a Layers) -> VolumeReader<'a> {
+    fn open_reader<'a>(&'a self, manifest: &'a Manifest) -> VolumeReader<'a> {
         VolumeReader {
             store: &self.shard.layer_store,
-            volume_id: self.info.volume_id,
+            table: Some(&self.table),
             page_size: self.info.page_size,
-            manifest: &layers.manifest,
+            manifest,
             lsn: self.info.id.lsn,
-            complete_lsn: layers.flushed_lsn,
         }
     }
 
     fn look_up_page(&self, volume: &Volume, index: PageIndex) -> Lookup<TailPage> {
-        let (cache, lsn) = (self.shard.layer_store.get_page_cache(), self.info.id.lsn);
-        let get_cached = |version| cache.get_page(self.info.volume_id, index, version);
-        let page = volume.tail.find_page(index, lsn, get_cached);
+        let lsn = self.info.id.lsn;
+        let page = volume.tail.find_page(index, lsn, |it| self.table.find_version(index, it));
         let needs_layers = page.base.is_none() || has_staged_after(volume, page.version, lsn);
         (page, needs_layers)
     }
@@ -95,62 +87,87 @@ impl SnapshotView {
         }
     }
 
-    /// Returns the page of `in_tail`, and caches it. Without a base, it starts from `in_layer`.
-    fn resolve_tail_page(
-        &self,
-        index: PageIndex,
-        in_tail: TailPage,
-        in_layer: CompressedPage,
-    ) -> Result<RawPage> {
-        let TailPage { version, base, is_base_cached, deltas } = in_tail;
-        let bytes =
-            resolve_deltas(base.unwrap_or(in_layer).decompress(self.info.page_size)?, &deltas)?;
-        if !(is_base_cached && deltas.is_empty()) {
-            let cache = self.shard.layer_store.get_page_cache();
-            cache.insert_page(self.info.volume_id, index, version, bytes.clone());
-        }
-        Ok(RawPage { version, bytes })
+    /// Returns the page of `in_tail`. Without a base, it starts from `in_layer`.
+    fn resolve_tail_page(&self, in_tail: TailPage, in_layer: CompressedPage) -> Result<RawPage> {
+        let TailPage { version, base, deltas, .. } = in_tail;
+        let base = base.unwrap_or(in_layer).decompress(self.info.page_size)?;
+        Ok(RawPage { version, bytes: resolve_deltas(base, &deltas)? })
     }
 
-    /// Returns the newer of the two versions. An older one in a layer may be the base of the other.
+    /// Returns the newer of the two versions, and caches it. An older one in a layer may be the
+    /// base of the other.
     fn merge_raw_versions(
         &self,
         index: PageIndex,
         in_tail: TailPage,
         in_layer: RawPage,
     ) -> Result<RawPage> {
-        self.shard.background.read_samples.record_read(self.info.volume_id, index);
-        if in_layer.version > in_tail.version || in_tail.version == 0 {
-            return Ok(in_layer);
-        }
-        self.resolve_tail_page(index, in_tail, CompressedPage(in_layer.bytes))
+        let page = match in_layer.version > in_tail.version || in_tail.version == 0 {
+            true => in_layer,
+            false => self.resolve_tail_page(in_tail, CompressedPage(in_layer.bytes))?,
+        };
+        self.table.insert_page(index, self.info.id.lsn, &page);
+        Ok(page)
+    }
+
+    fn find_in_table(&self, index: PageIndex) -> Option<RawPage> {
+        let clone_page = |version, bytes: &Bytes| RawPage { version, bytes: bytes.clone() };
+        self.table.read_page(index, self.info.id.lsn, clone_page)
+    }
+
+    /// Reads a page that the table lacks, if that needs no I/O.
+    fn try_load_page(&self, index: PageIndex) -> Result<Option<RawPage>> {
+        let (manifest, (in_tail, needs_layers)) = {
+            let state = self.shard.lock_state();
+            let volume = state.get_stored_volume(self.info.volume_id)?;
+            (self.get_manifest(volume)?, self.look_up_page(volume, index))
+        };
+        let in_layer = match needs_layers {
+            true => self.open_reader(&manifest).try_read_page(index),
+            false => Some(RawPage::default()),
+        };
+        in_layer.map(|in_layer| self.merge_raw_versions(index, in_tail, in_layer)).transpose()
     }
 
     /// Returns an uncompressed page if that needs no I/O. On `None`, call [`Self::read_raw_pages`].
     pub fn try_read_raw_page(&self, index: PageIndex) -> Result<Option<RawPage>> {
         self.check_indexes(&[index])?;
-        let (layers, (in_tail, needs_layers)) = {
-            let state = self.shard.lock_state();
-            let volume = state.get_stored_volume(self.info.volume_id)?;
-            (self.get_layers(volume)?, self.look_up_page(volume, index))
-        };
-        let in_layer = match needs_layers {
-            true => self.open_reader(&layers).try_read_page(index),
-            false => Some(RawPage::default()),
-        };
-        in_layer.map(|in_layer| self.merge_raw_versions(index, in_tail, in_layer)).transpose()
+        self.find_in_table(index).map_or_else(|| self.try_load_page(index), |page| Ok(Some(page)))
+    }
+
+    /// Like [`Self::try_read_raw_page`], but fills `output`, which has the page size, and returns
+    /// whether it did. It touches no reference count.
+    pub fn try_copy_page(&self, index: PageIndex, output: &mut [u8]) -> Result<bool> {
+        self.check_indexes(&[index])?;
+        let copy_page = |_, bytes: &Bytes| output.copy_from_slice(bytes);
+        if self.table.read_page(index, self.info.id.lsn, copy_page).is_some() {
+            return Ok(true);
+        }
+        Ok(self.try_load_page(index)?.map(|page| output.copy_from_slice(&page.bytes)).is_some())
     }
 
     /// Returns uncompressed pages in the order of `indexes`, and caches them. `PageOutOfRange` if
     /// one is past the end.
     pub async fn read_raw_pages(&self, indexes: &[PageIndex]) -> Result<Vec<RawPage>> {
         self.check_indexes(indexes)?;
+        let found: Vec<_> = indexes.iter().map(|index| self.find_in_table(*index)).collect();
+        let missing = indexes.iter().zip(&found).filter(|(_, page)| page.is_none());
+        let missing: Vec<_> = missing.map(|(index, _)| *index).collect();
+        let mut loaded = match missing.is_empty() && !indexes.is_empty() {
+            true => Vec::new().into_iter(),
+            // The box keeps the future of a hit small.
+            false => Box::pin(self.load_pages(&missing)).await?.into_iter(),
+        };
+        Ok(found.into_iter().filter_map(|page| page.or_else(|| loaded.next())).collect())
+    }
+
+    async fn load_pages(&self, indexes: &[PageIndex]) -> Result<Vec<RawPage>> {
         let read = self.shard.read_volume(self.info.volume_id, |volume| {
-            let layers = self.get_layers(volume)?;
+            let manifest = self.get_manifest(volume)?;
             let lookups: Vec<_> = indexes.iter().map(|it| self.look_up_page(volume, *it)).collect();
             Ok(async move {
                 let layer_indexes = list_layer_indexes(indexes, &lookups);
-                let in_layers = self.open_reader(&layers).read_pages(&layer_indexes).await?;
+                let in_layers = self.open_reader(&manifest).read_pages(&layer_indexes).await?;
                 Ok(pair_with_layers(lookups, in_layers))
             })
         });
@@ -161,11 +178,11 @@ impl SnapshotView {
     }
 
     /// Returns pages compressed singly, for a scan. A page in a layer is neither decompressed nor
-    /// put in the page cache, but one in the tail may be compressed for each call.
+    /// cached, but one in the tail may be compressed for each call.
     pub async fn read_pages(&self, indexes: &[PageIndex]) -> Result<Vec<PageVersion>> {
         self.check_indexes(indexes)?;
         let read = self.shard.read_volume(self.info.volume_id, |volume| {
-            let Layers { manifest, .. } = self.get_layers(volume)?;
+            let manifest = self.get_manifest(volume)?;
             let lookups: Vec<_> = indexes.iter().map(|it| self.look_up_page(volume, *it)).collect();
             Ok(async move {
                 let (store, lsn) = (&self.shard.layer_store, self.info.id.lsn);
@@ -186,26 +203,14 @@ impl SnapshotView {
             {
                 return Ok(PageVersion { version: in_tail.version, page });
             }
-            let RawPage { version, bytes } =
-                self.resolve_tail_page(index, in_tail, in_layer.page)?;
-            Ok(PageVersion { version, page: CompressedPage::compress(&bytes) })
+            let page = self.resolve_tail_page(in_tail, in_layer.page)?;
+            self.table.insert_page(index, self.info.id.lsn, &page);
+            Ok(PageVersion { version: page.version, page: CompressedPage::compress(&page.bytes) })
         };
         let pairs = indexes.iter().zip(read.await?);
         pairs
             .map(|(index, (in_tail, in_layer))| merge_versions(*index, in_tail, in_layer))
             .collect()
-    }
-
-    /// Returns the version of a page, which may be past the end, if that needs no I/O.
-    pub fn try_get_version(&self, index: PageIndex) -> Result<Option<Lsn>> {
-        let (layers, (in_tail, needs_layers)) = {
-            let state = self.shard.lock_state();
-            let volume = state.get_stored_volume(self.info.volume_id)?;
-            (self.get_layers(volume)?, self.look_up_version(volume, index))
-        };
-        let in_layer =
-            if needs_layers { self.open_reader(&layers).try_get_version(index) } else { Some(0) };
-        Ok(in_layer.map(|in_layer| in_layer.max(in_tail)))
     }
 
     /// Returns those of `pages` whose version is newer than `since`, which may have expired.
@@ -214,7 +219,8 @@ impl SnapshotView {
             return Ok(PageSet(self.summarize_changes(since).await?.0 & &pages.0));
         }
         let read = self.shard.read_volume(self.info.volume_id, |volume| {
-            let (layers, tail, lsn) = (self.get_layers(volume)?, &volume.tail, self.info.id.lsn);
+            let (manifest, tail, lsn) =
+                (self.get_manifest(volume)?, &volume.tail, self.info.id.lsn);
             let mut changed = if tail.count_writes(since)
                 <= WRITES_PER_LOOKUP * pages.len() as usize
             {
@@ -223,14 +229,11 @@ impl SnapshotView {
                 pages.iter().filter(|index| tail.find_version(*index, lsn) > Some(since)).collect()
             };
             Ok(async move {
-                let reader = self.open_reader(&layers);
-                let is_candidate =
-                    |it: &_| reader.may_have_changed(*it, since) && !changed.contains(*it);
-                let indexes: Vec<_> = pages.iter().filter(is_candidate).collect();
-                let versions = indexes.iter().zip(reader.get_versions(&indexes).await?);
-                changed.extend(
-                    versions.filter(|(_, version)| *version > since).map(|(index, _)| *index),
-                );
+                if manifest.get_last_lsn() > since {
+                    let indexes = pages.iter().filter(|it| !changed.contains(*it)).collect();
+                    let store = &self.shard.layer_store;
+                    changed.extend(store.find_changed_pages(&manifest, since, lsn, indexes).await?);
+                }
                 Ok(PageSet(changed))
             })
         });
@@ -242,12 +245,16 @@ impl SnapshotView {
         let mut versions = Vec::with_capacity(indexes.len());
         for batch in indexes.chunks(VERSION_BATCH_LENGTH) {
             let read = self.shard.read_volume(self.info.volume_id, |volume| {
-                let layers = self.get_layers(volume)?;
+                let manifest = self.get_manifest(volume)?;
                 let lookups: Vec<_> =
                     batch.iter().map(|it| self.look_up_version(volume, *it)).collect();
                 Ok(async move {
                     let layer_indexes = list_layer_indexes(batch, &lookups);
-                    let in_layers = self.open_reader(&layers).get_versions(&layer_indexes).await?;
+                    let in_layers = self
+                        .shard
+                        .layer_store
+                        .get_versions(&manifest, self.info.id.lsn, &layer_indexes)
+                        .await?;
                     Ok(pair_with_layers(lookups, in_layers))
                 })
             });

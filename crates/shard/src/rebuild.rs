@@ -246,9 +246,7 @@ impl Shard {
     ) -> Result<()> {
         let (entries, mut manifest) = (volume.tail.get_entries(), volume.manifest.clone());
         if !entries.is_empty() {
-            let bases =
-                read_bases(&self.layer_store, volume.head.snapshot, manifest.clone(), entries)
-                    .await;
+            let bases = read_bases(&self.layer_store, volume, entries).await;
             let bases = bases.map_err(convert_layer_error)?;
             let flush = convert_tail(volume.head.snapshot.page_size, entries, bases)?;
             for layer in self.layer_store.write_flush(vec![flush], names).await?.concat() {

@@ -51,6 +51,9 @@ pub struct PageChange {
     /// Further pages, in ascending order, as deltas against the base snapshot. They are allowed
     /// only without `staged`, and if [`crate::Shard::accepts_deltas`].
     pub deltas: Vec<(PageIndex, PageDelta)>,
+    /// The content of any of `pages` and `deltas`, in ascending order. The leader caches these when
+    /// it applies the commit. None may be a slice of a larger buffer.
+    pub uncompressed: Vec<(PageIndex, bytes::Bytes)>,
     /// The result of [`crate::Shard::seal_chunks`], disjoint from `pages`.
     pub staged: Option<StagedPages>,
     /// The rowids that the commit inserts and deletes. The default means that they are unknown.

@@ -1,9 +1,12 @@
 //! Opening a snapshot, and summarizing its changes. `pages` reads its pages.
 //!
-//! A view pins nothing. Each call checks retention and takes the tail and the manifest from one
-//! applied state, so it returns the snapshot's exact bytes or `SnapshotExpired`.
+//! A view pins nothing. Each call is served by the page table, which knows the retention floor, or
+//! takes retention, tail and manifest from one applied state. So it returns the snapshot's exact bytes or `SnapshotExpired`.
+
+use std::sync::Arc;
 
 use lazypage_core::{Lsn, PageSet, Result, SnapshotId, VolumeId, error, wire::SnapshotInfo};
+use lazypage_layers::PageTable;
 
 use crate::{Shard, state::Volume};
 
@@ -12,12 +15,24 @@ use crate::{Shard, state::Volume};
 pub struct SnapshotView {
     pub(crate) shard: Shard,
     pub(crate) info: SnapshotInfo,
+    pub(crate) table: Arc<PageTable>,
 }
 
 impl Shard {
     /// Opens the applied head. Call [`Self::read_barrier`] first for a linearizable read.
     pub fn open_head(&self, volume_id: VolumeId) -> Result<SnapshotView> {
-        Ok(SnapshotView { shard: self.clone(), info: self.get_head(volume_id)?.snapshot })
+        let state = self.lock_state();
+        let volume = state.get_volume(volume_id)?;
+        Ok(self.create_view(volume, volume.head.snapshot))
+    }
+
+    /// `volume` must be in the locked state, and `info` one of its applied snapshots.
+    pub(crate) fn create_view(&self, volume: &Volume, info: SnapshotInfo) -> SnapshotView {
+        let table = volume.page_table.get_or_init(|| {
+            let (head, floor) = (volume.head.snapshot, volume.retention.get_snapshot_floor());
+            Arc::new(self.layer_store.create_page_table(head.volume_id, head.id.lsn, floor))
+        });
+        SnapshotView { shard: self.clone(), info, table: table.clone() }
     }
 
     /// Opens a retained snapshot, on any replica.
@@ -33,7 +48,7 @@ impl Shard {
         let info = info.ok_or_else(|| {
             error!(Corrupt, "retained snapshot {lsn} of volume {volume_id} has no commit record")
         })?;
-        Ok(SnapshotView { shard: self.clone(), info })
+        Ok(self.create_view(self.lock_state().get_stored_volume(volume_id)?, info))
     }
 
     /// Describes the snapshot `lsn`, which may have expired, if its commit record is still kept.

@@ -63,7 +63,12 @@ impl Shard {
     pub fn propose_write(&self, proposal: WriteProposal) -> Result<Pending<()>> {
         let WriteProposal { term, volume_id, base, base_outcome_count, mut record, change } =
             proposal;
-        let unflushed_bytes = self.lock_state().get_unflushed_bytes();
+        let (unflushed_bytes, table) = {
+            let state = self.lock_state();
+            let table =
+                state.get_volume(volume_id).ok().and_then(|it| it.page_table.get().cloned());
+            (state.get_unflushed_bytes(), table)
+        };
         if unflushed_bytes >= self.config.flush_bytes {
             self.background.flush_signal.notify_one();
         }
@@ -77,6 +82,9 @@ impl Shard {
             let PageChange { page_count, content, pages, deltas, staged, .. } = change;
             rowid_changes = change.rowid_changes;
             let id = base.derive_next(record.transaction_id, page_count, content);
+            if let Some(table) = table.filter(|_| !change.uncompressed.is_empty()) {
+                table.propose_commit(id, change.uncompressed);
+            }
             let layer;
             (layer, reservation) = staged.map(|staged| (staged.layer, staged.reservation)).unzip();
             let deltas = deltas.into_iter().map(|(index, delta)| (index, Arc::new(delta)));

@@ -8,6 +8,7 @@ pub(crate) mod decoded;
 mod disk;
 mod options;
 pub(crate) mod pages;
+pub(crate) mod tables;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -132,8 +133,10 @@ impl BlockCache {
                 })
             })
             .transpose()?;
-        let memory_bytes =
-            options.memory_bytes - options.get_decoded_bytes() - options.get_page_bytes();
+        let memory_bytes = options.memory_bytes
+            - options.get_decoded_bytes()
+            - options.get_table_bytes()
+            - options.get_older_page_bytes();
         Ok(Self {
             store,
             memory: options::build_cache(

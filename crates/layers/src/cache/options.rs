@@ -10,7 +10,8 @@ use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
 /// Budgets and request sizes of a [`crate::LayerStore`].
 #[derive(Debug, Clone)]
 pub struct CacheOptions {
-    /// Memory for object blocks (10/16), decoded indexes (3/16) and uncompressed pages (3/16).
+    /// Memory for object blocks (9/16), decoded indexes (3/16), the uncompressed pages of heads
+    /// (3/16) and older ones (1/16).
     pub memory_bytes: u64,
     /// Where the disk tier keeps its unlinked file. `None` disables the tier.
     pub disk_directory: Option<PathBuf>,
@@ -60,7 +61,11 @@ impl CacheOptions {
         self.memory_bytes / 16 * 3
     }
 
-    pub(crate) fn get_page_bytes(&self) -> u64 {
+    pub(crate) fn get_older_page_bytes(&self) -> u64 {
+        self.memory_bytes / 16
+    }
+
+    pub(crate) fn get_table_bytes(&self) -> u64 {
         self.memory_bytes / 16 * 3
     }
 

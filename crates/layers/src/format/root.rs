@@ -72,6 +72,11 @@ impl Root {
         encode_value(&(FORMAT_VERSION, self))
     }
 
+    /// Returns whether the layer wrote or truncated `page`.
+    pub fn has_changed_page(&self, page: PageIndex) -> bool {
+        self.pages.contains(page) || self.truncations.pages.contains(page)
+    }
+
     /// Returns the only index block that can hold the version of `page` at `lsn_offset`.
     pub fn find_index_block(&self, page: PageIndex, lsn_offset: u64) -> Option<BlobRange> {
         if !self.pages.contains(page) {

@@ -5,7 +5,7 @@ use std::{mem::replace, sync::Arc};
 use futures::{StreamExt, stream};
 use lazypage_core::{CompressedPage, PageSize, Result, SnapshotId, wire::SnapshotInfo};
 use lazypage_layers::{
-    CommitRecord, FlushCommit, Layer, LayerError, LayerStore, Manifest, VolumeFlush, VolumeReader,
+    CommitRecord, FlushCommit, Layer, LayerError, LayerStore, VolumeFlush, VolumeReader,
 };
 use tokio::time::{Instant, timeout};
 
@@ -27,20 +27,22 @@ fn iter_commits(entries: &[Arc<TailEntry>]) -> impl Iterator<Item = &TailCommit>
     entries.iter().filter_map(|entry| entry.commit.as_ref())
 }
 
-/// Reads from `manifest` the bases of the deltas in `entries`, which are the oldest of its tail.
-pub(crate) async fn read_bases(
-    store: &LayerStore,
-    head: SnapshotInfo,
-    manifest: Manifest,
-    entries: &[Arc<TailEntry>],
-) -> Result<CommitResolver, LayerError> {
-    let (indexes, lsn) = (list_base_indexes(iter_commits(entries)), manifest.get_last_lsn());
-    let SnapshotInfo { volume_id, page_size, .. } = head;
-    let reader =
-        VolumeReader { store, volume_id, page_size, manifest: &manifest, lsn, complete_lsn: lsn };
-    let pages =
-        reader.read_pages(&indexes).await?.into_iter().map(|page| CompressedPage(page.bytes));
-    Ok(CommitResolver { latest_pages: indexes.into_iter().zip(pages).collect() })
+/// Reads from the layers of `volume` the bases of the deltas in `entries`, which are the oldest of
+/// its tail.
+pub(crate) fn read_bases<'a>(
+    store: &'a LayerStore,
+    volume: &Volume,
+    entries: &'a [Arc<TailEntry>],
+) -> impl Future<Output = Result<CommitResolver, LayerError>> + use<'a> {
+    let (manifest, table) = (volume.manifest.clone(), volume.page_table.get().cloned());
+    let (page_size, lsn) = (volume.head.snapshot.page_size, manifest.get_last_lsn());
+    async move {
+        let (indexes, table) = (list_base_indexes(iter_commits(entries)), table.as_deref());
+        let reader = VolumeReader { store, table, page_size, manifest: &manifest, lsn };
+        let pages = reader.read_pages(&indexes).await?;
+        let pages = pages.into_iter().map(|page| CompressedPage(page.bytes));
+        Ok(CommitResolver { latest_pages: indexes.into_iter().zip(pages).collect() })
+    }
 }
 
 /// Converts the oldest entries of a tail to the input of the layer writer.
@@ -119,7 +121,7 @@ impl Shard {
         let convert_selection = |selection: Selection| async move {
             let (head, _, entries) = &selection;
             let read = self.read_volume(head.volume_id, |volume| {
-                Ok(read_bases(&self.layer_store, *head, volume.manifest.clone(), entries))
+                Ok(read_bases(&self.layer_store, volume, entries))
             });
             let flush = read.await.and_then(|bases| convert_tail(head.page_size, entries, bases));
             if let Err(error) = &flush {

@@ -56,7 +56,6 @@ pub(crate) struct Background {
     pub log_bytes: AtomicU64,
     /// Notified when the tails reach the flush size.
     pub flush_signal: Notify,
-    pub read_samples: warming::ReadSamples,
     flush_lock: tokio::sync::Mutex<()>,
     checkpoint_lock: tokio::sync::Mutex<()>,
     /// The parts of a requested collection before and after the volume's own compaction.

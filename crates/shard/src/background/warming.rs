@@ -1,27 +1,19 @@
 //! Keeps the pages that the leader reads most in the caches of the other replicas.
 //!
-//! The leader samples its reads and logs the hottest pages. That command changes no state: each
+//! The leader counts its reads and logs the hottest pages. That command changes no state: each
 //! follower reads those pages, so that it does not start cold if it becomes the leader.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, stream};
-use lazypage_core::{PageIndex, PageSet, Result, VolumeId, wire::WriteRef};
-use parking_lot::Mutex;
+use lazypage_core::{PageSet, Result, VolumeId, wire::WriteRef};
 use tokio::time::sleep;
 
 use crate::{Shard, command::Operation};
 
-/// One read in this many is counted. It is prime, so that it does not follow a script's pattern.
-const SAMPLE_PERIOD: u32 = 17;
-/// A page is hot with this many samples in an interval: about one read per second.
-const MIN_SAMPLE_COUNT: u32 = 2;
+/// A page is hot with this many reads in an interval: about one per second.
+const MIN_READ_COUNT: u16 = 30;
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
-const MAX_SAMPLED_PAGE_COUNT: usize = 16_384;
 /// A node follows about twice as many shards as it leads, and their pages share its cache.
 const MAX_HOT_PAGE_COUNT: usize = 1024;
 const VOLUMES_IN_FLIGHT: usize = 4;
@@ -29,41 +21,29 @@ const VOLUMES_IN_FLIGHT: usize = 4;
 /// Pages by volume, ascending by id like the layers in an object.
 pub(crate) type HotPages = Vec<(VolumeId, PageSet)>;
 
-/// The reads of one replica since its last report.
-#[derive(Default)]
-pub(crate) struct ReadSamples {
-    read_count: AtomicU32,
-    sample_counts: Mutex<HashMap<(VolumeId, PageIndex), u32>>,
-}
-
-impl ReadSamples {
-    pub fn record_read(&self, volume_id: VolumeId, index: PageIndex) {
-        if self.read_count.fetch_add(1, Relaxed).is_multiple_of(SAMPLE_PERIOD) {
-            let (mut counts, key) = (self.sample_counts.lock(), (volume_id, index));
-            if counts.len() < MAX_SAMPLED_PAGE_COUNT || counts.contains_key(&key) {
-                let count = counts.entry(key).or_default();
-                *count = count.saturating_add(1);
-            }
-        }
-    }
-
+impl Shard {
+    /// Returns the pages that this replica has read most since the last call.
     fn take_hot_pages(&self) -> HotPages {
-        let counts = std::mem::take(&mut *self.sample_counts.lock());
-        let mut pages: Vec<_> = counts.into_iter().filter(|it| it.1 >= MIN_SAMPLE_COUNT).collect();
-        pages.sort_unstable_by_key(|&(key, count)| (std::cmp::Reverse(count), key));
+        let tables: Vec<_> = (self.lock_state().iter_volumes())
+            .filter_map(|it| Some((it.head.snapshot.volume_id, it.page_table.get()?.clone())))
+            .collect();
+        let mut pages = Vec::new();
+        for (volume_id, table) in tables {
+            let counts = table.take_read_counts(MIN_READ_COUNT).into_iter();
+            pages.extend(counts.map(|(index, count)| (Reverse(count), volume_id, index)));
+        }
+        pages.sort_unstable();
         let mut volumes = BTreeMap::<_, PageSet>::new();
-        for ((volume_id, index), _) in pages.into_iter().take(MAX_HOT_PAGE_COUNT) {
+        for (_, volume_id, index) in pages.into_iter().take(MAX_HOT_PAGE_COUNT) {
             volumes.entry(volume_id).or_default().insert(index);
         }
         volumes.into_iter().collect()
     }
-}
 
-impl Shard {
     pub(super) async fn run_hot_page_loop(&self, term: u64) {
         loop {
             sleep(REPORT_INTERVAL).await;
-            let pages = self.background.read_samples.take_hot_pages();
+            let pages = self.take_hot_pages();
             if !pages.is_empty() && self.check_log_size().is_ok() {
                 // The next report replaces a lost one.
                 _ = self.propose_in_term(term, Operation::ReportHotPages(pages)).await;

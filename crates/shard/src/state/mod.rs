@@ -367,7 +367,10 @@ impl ShardState {
         let volume = Arc::make_mut(volume);
         let (old_fields, old_head) = (IndexedFields::extract(volume), volume.head);
         let old_release_count = volume.retention.get_release_count();
+        let old_floor = volume.retention.get_snapshot_floor();
         let result = update(volume);
+        let floor = volume.retention.get_snapshot_floor();
+        volume.page_table.get().filter(|_| floor != old_floor).inspect(|it| it.set_floor(floor));
         self.indexes.update_volume(volume, old_fields, IndexedFields::extract(volume));
         self.change_counts.storage += volume.retention.get_release_count() - old_release_count;
         if volume.head != old_head || volume.is_named() != old_fields.is_named {
@@ -384,6 +387,7 @@ impl ShardState {
 
     fn remove_volume(&mut self, id: VolumeId) {
         if let Some(volume) = self.volumes.remove(&id) {
+            volume.page_table.get().inspect(|table| table.close());
             let fields = IndexedFields::extract(&volume);
             self.indexes.update_volume(&volume, fields, IndexedFields::default());
             self.change_counts.storage += 1;

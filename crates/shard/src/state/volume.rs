@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use lazypage_core::{
@@ -15,7 +15,7 @@ use lazypage_core::{
     script::RowidHistory,
     wire::{SnapshotInfo, VolumeInfo},
 };
-use lazypage_layers::{Extent, Layer, Manifest, ObjectId};
+use lazypage_layers::{Extent, Layer, Manifest, ObjectId, PageTable};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -65,6 +65,10 @@ pub(crate) struct Volume {
     pub slots: RowidSlots,
     pub values: StagedValues,
     pub rowid_history: RowidHistory,
+    /// This replica's cache of the head, from its first read on. It is not replicated, and no
+    /// command's result depends on it.
+    #[serde(skip)]
+    pub page_table: OnceLock<Arc<PageTable>>,
 }
 
 impl Volume {
@@ -164,6 +168,7 @@ impl Volume {
         self.retention.release_matching_leases(|_| true);
         self.drop_uploads();
         self.slots.skip_lost_slots();
+        self.page_table = OnceLock::new();
     }
 
     /// Drops the staged chunks and values, which their devices upload again.
@@ -341,6 +346,12 @@ impl Volume {
             self.head.snapshot =
                 SnapshotInfo { id: commit.id, page_count: commit.page_count, ..previous };
             self.rowid_history.apply_commit(commit.id.lsn, &write.rowid_changes);
+            if let Some(table) = self.page_table.get() {
+                match commit.staged.is_some() || commit.page_count < previous.page_count {
+                    true => table.clear_slots(commit.id.lsn),
+                    false => table.apply_commit(commit.id, commit.iter_indexes()),
+                }
+            }
             self.head.is_importing = false;
             self.import_deadline_ms = None;
             self.uploads.retain(|key, _| key.base_lsn >= commit.id.lsn);

@@ -55,7 +55,12 @@ impl ModelWrite {
     /// Returns the change with every page inline.
     pub fn to_change(&self) -> PageChange {
         let pages = Self::compress_pages(&self.seeds);
+        // The leader reads the other pages from the tail.
+        let cached = self.seeds.iter().filter(|(_, seed)| seed % 3 != 0);
         PageChange {
+            uncompressed: cached
+                .map(|&(index, seed)| (index, generate_page(seed).into()))
+                .collect(),
             page_count: self.page_count,
             content: self.compute_content(),
             pages,
@@ -253,7 +258,8 @@ impl VolumeModel {
             for ((index, page), &(version, seed)) in (0..).zip(pages).zip(&expected.pages) {
                 let expected = RawPage { version, bytes: generate_page(seed).into() };
                 assert!(page.is_none_or(|page| page == expected), "raw page {index} at LSN {lsn}");
-                assert!(view.try_get_version(index)?.is_none_or(|found| found == version));
+                let mut copy = vec![1; expected.bytes.len()];
+                assert!(!view.try_copy_page(index, &mut copy)? || copy == expected.bytes);
             }
         }
         let versions: Vec<_> = expected.pages.iter().map(|&(version, _)| version).collect();
