@@ -1,4 +1,5 @@
-//! The copies on one store's disk, with an index in memory. All functions may block.
+//! The copies on one store's disk, with an index in memory. Its functions may block unless
+//! they say otherwise.
 //!
 //! A copy enters the index only after its file and directory entry are fsynced. A corrupt copy
 //! stays on disk until an intact one replaces it, since its other blocks may be the last ones.
@@ -17,8 +18,10 @@ use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::object_file::{
-    MAX_HEADER_BYTES, decode_header, encode_header, encode_preamble, read_verified, verify_header,
+    MAX_HEADER_BYTES, decode_header, encode_header, encode_preamble, read_verified,
+    read_verified_with, verify_header,
 };
+use super::page_cache;
 use super::tombstones::Tombstones;
 use crate::membership::Membership;
 use crate::protocol::{ByteRange, CopyState, MAX_BATCH_LENGTH, ObjectInfo};
@@ -28,6 +31,8 @@ const OBJECTS_DIRECTORY: &str = "objects";
 const MEMBERSHIP_FILE: &str = "membership";
 const TEMPORARY_EXTENSION: &str = "tmp";
 const KEY_LOCK_COUNT: usize = 1024;
+/// A read of at most this size is taken to be random.
+const MAX_SMALL_READ_BYTES: u64 = 256 << 10;
 const VERIFY_STEP_BYTES: u64 = 64 << 10;
 /// Nodes and repair repeat a failed write, so one that has not failed for this long is obsolete.
 const WRITE_FAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -172,8 +177,25 @@ impl Disk {
     /// Returns `None` if there is no copy.
     pub fn read_object(&self, key: &str, range: &ByteRange) -> Result<Option<(ObjectInfo, Bytes)>> {
         self.inspect_file(key, |file, info| {
-            read_verified(file, info, range.resolve_range(info.size))
+            let range = range.resolve_range(info.size);
+            if range.end - range.start <= MAX_SMALL_READ_BYTES {
+                page_cache::disable_read_ahead(file);
+            }
+            read_verified(file, info, range)
         })
+    }
+
+    /// Returns a small range of an intact copy if it is in the kernel's page cache. It never blocks.
+    pub fn try_read_object(&self, key: &str, range: &ByteRange) -> Option<(ObjectInfo, Bytes)> {
+        let Entry { info, .. } = self.get_entry(key)?;
+        let range = range.resolve_range(info.size);
+        if range.end - range.start > MAX_SMALL_READ_BYTES {
+            return None;
+        }
+        let file = page_cache::open_cached(&self.get_path(key)).ok()?;
+        page_cache::disable_read_ahead(&file);
+        let read_file = |range| Ok(page_cache::read_cached(&file, range)?);
+        read_verified_with(read_file, &info, range).ok().map(|content| (info, content))
     }
 
     /// Verifies a whole copy, if there is one.

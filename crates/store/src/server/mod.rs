@@ -2,6 +2,7 @@
 
 mod disk;
 mod object_file;
+mod page_cache;
 mod plan;
 mod repair;
 mod tombstones;
@@ -22,7 +23,9 @@ use tokio::task::JoinSet;
 
 use self::disk::Disk;
 use crate::membership::Membership;
-use crate::protocol::{MAX_BATCH_LENGTH, Reply, Request, decode_message, encode_message};
+use crate::protocol::{
+    MAX_BATCH_LENGTH, ObjectInfo, Reply, Request, decode_message, encode_message,
+};
 use crate::topology::Topology;
 use crate::{StoreConfig, StoreState, StoreStatus, StoreTuning, serve_monitoring};
 
@@ -95,9 +98,8 @@ impl StoreServer {
 
         let peer_server = PeerServer::bind(config.listen, &identity).await?;
         let handler_store = store.clone();
-        let handle_request = move |request, responder| {
-            tokio::spawn(handler_store.clone().serve_request(request, responder));
-        };
+        let handle_request =
+            move |request, responder| handler_store.handle_request(request, responder);
         peer_server.register_handler(Service::Store, Arc::new(handle_request));
         let mut tasks = JoinSet::new();
         if let Some(address) = config.metrics_listen {
@@ -131,6 +133,11 @@ impl StoreServer {
     }
 }
 
+fn build_content_reply((info, content): (ObjectInfo, Bytes)) -> (Reply, Bytes) {
+    metrics::counter!("lazypage_store_read_bytes_total").increment(content.len() as u64);
+    (Reply::Content(info), content)
+}
+
 async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -148,11 +155,27 @@ impl Store {
         run_blocking(move || operation(&store)).await
     }
 
-    async fn serve_request(self: Arc<Self>, request: Bytes, responder: Responder) {
+    /// Answers a small read from the page cache on the connection's thread, since two thread
+    /// switches would cost more than the read.
+    fn handle_request(self: &Arc<Self>, request: Bytes, responder: Responder) {
         let (request, payload) = match decode_message::<Request>(&request) {
             Ok(decoded) => decoded,
             Err(error) => return self.send_reply(responder, Err(error)),
         };
+        if let Request::Get { key, range } = &request
+            && let Some(found) = self.disk.try_read_object(key, range)
+        {
+            return self.send_reply(responder, Ok(build_content_reply(found)));
+        }
+        tokio::spawn(self.clone().serve_request(request, payload, responder));
+    }
+
+    async fn serve_request(
+        self: Arc<Self>,
+        request: Request,
+        payload: Bytes,
+        responder: Responder,
+    ) {
         let Ok(_byte_permits) = self.put_byte_permits.try_acquire_many(payload.len() as u32) else {
             return self
                 .send_reply(responder, Err(error!(Overloaded, "its queue of puts is full")));
@@ -193,11 +216,7 @@ impl Store {
                 if is_stored { Reply::Stored } else { Reply::Conflict }
             }
             Request::Get { key, range } => match self.disk.read_object(&key, &range)? {
-                Some((info, content)) => {
-                    metrics::counter!("lazypage_store_read_bytes_total")
-                        .increment(content.len() as u64);
-                    return Ok((Reply::Content(info), content));
-                }
+                Some(found) => return Ok(build_content_reply(found)),
                 None => Reply::Absent,
             },
             Request::List { prefix, after } => {

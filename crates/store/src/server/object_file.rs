@@ -76,6 +76,15 @@ pub(super) fn verify_header(file: &File, info: &ObjectInfo) -> Result<()> {
 
 /// Returns `range` of the content, which must be within its size, after verifying its blocks.
 pub(super) fn read_verified(file: &File, info: &ObjectInfo, range: Range<u64>) -> Result<Bytes> {
+    read_verified_with(|range| read_exact(file, range), info, range)
+}
+
+/// Like [`read_verified`], with `read_file` returning each range of the file.
+pub(super) fn read_verified_with(
+    read_file: impl Fn(Range<u64>) -> Result<Vec<u8>>,
+    info: &ObjectInfo,
+    range: Range<u64>,
+) -> Result<Bytes> {
     if range.is_empty() {
         return Ok(Bytes::new());
     }
@@ -85,8 +94,8 @@ pub(super) fn read_verified(file: &File, info: &ObjectInfo, range: Range<u64>) -
     let (start, end) = (blocks.start * BLOCK_BYTES, (blocks.end * BLOCK_BYTES).min(info.size));
     let table_range =
         table_offset + blocks.start * CHECKSUM_BYTES..table_offset + blocks.end * CHECKSUM_BYTES;
-    let checksums = read_exact(file, table_range)?;
-    let content = read_exact(file, content_offset + start..content_offset + end)?;
+    let checksums = read_file(table_range)?;
+    let content = read_file(content_offset + start..content_offset + end)?;
     let expected_checksums = checksums.chunks(CHECKSUM_BYTES as usize);
     for ((block_index, block), expected) in
         blocks.zip(content.chunks(BLOCK_BYTES as usize)).zip(expected_checksums)
