@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{BLOCK_SIZE, BlockKey};
+use super::BlockKey;
 use crate::ObjectId;
 
 /// Blocks that may wait for the writer thread. Further blocks are not cached on disk.
@@ -30,6 +30,7 @@ pub(super) struct DiskCache {
 
 struct SlotFile {
     file: File,
+    slot_bytes: u64,
     table: Mutex<SlotTable>,
 }
 
@@ -52,16 +53,16 @@ struct SlotEntry {
 impl DiskCache {
     /// Creates an unlinked file in `directory`, which grows to at most `byte_limit`.
     #[allow(clippy::disallowed_methods, reason = "the simulation does not reach it")]
-    pub fn create(directory: &Path, byte_limit: u64) -> std::io::Result<Self> {
+    pub fn create(directory: &Path, byte_limit: u64, slot_bytes: u64) -> std::io::Result<Self> {
         std::fs::create_dir_all(directory)?;
         let table = SlotTable {
-            slot_limit: (byte_limit / BLOCK_SIZE).max(1) as usize,
+            slot_limit: (byte_limit / slot_bytes).max(1) as usize,
             entries: HashMap::new(),
             owners: Vec::new(),
             clock_hand: 0,
         };
         let file = tempfile::tempfile_in(directory)?;
-        let file = Arc::new(SlotFile { file, table: Mutex::new(table) });
+        let file = Arc::new(SlotFile { file, slot_bytes, table: Mutex::new(table) });
         let (write_queue, receiver) = sync_channel::<(BlockKey, Bytes)>(WRITE_QUEUE_LENGTH);
         let writer_file = file.clone();
         std::thread::Builder::new().name("layer-disk-cache".into()).spawn(move || {
@@ -100,7 +101,8 @@ impl DiskCache {
             *entry
         };
         let mut block = vec![0; entry.length as usize];
-        let result = self.file.file.read_exact_at(&mut block, entry.slot as u64 * BLOCK_SIZE);
+        let result =
+            self.file.file.read_exact_at(&mut block, entry.slot as u64 * self.file.slot_bytes);
         if result.is_err() || xxh3_64(&block) != entry.checksum {
             self.remove_block(key);
             return None;
@@ -112,7 +114,7 @@ impl DiskCache {
 impl SlotFile {
     fn write_block(&self, key: BlockKey, block: &[u8]) -> std::io::Result<()> {
         let Some(slot) = self.table.lock().allocate_slot(key) else { return Ok(()) };
-        self.file.write_all_at(block, slot as u64 * BLOCK_SIZE)?;
+        self.file.write_all_at(block, slot as u64 * self.slot_bytes)?;
         let (length, checksum) = (block.len() as u32, xxh3_64(block));
         let entry = SlotEntry { slot, length, checksum, is_referenced: false };
         self.table.lock().entries.insert(key, entry);

@@ -8,6 +8,7 @@ pub(crate) mod decoded;
 mod disk;
 mod options;
 pub(crate) mod pages;
+mod resident;
 pub(crate) mod tables;
 
 use std::collections::{BTreeMap, HashMap};
@@ -27,11 +28,10 @@ use self::disk::DiskCache;
 pub use self::options::{CacheOptions, StorageStatistics};
 use crate::{Extent, LayerError, ObjectId, Result, create_object};
 
-const BLOCK_SIZE: u64 = 32 << 10;
-/// The most blocks in one request. Longer ranges are split into parallel requests.
-const MAX_REQUEST_BLOCKS: usize = 64;
-/// Read-ahead is skipped while this many blocks are being fetched.
-const READ_AHEAD_PENDING_LIMIT: usize = 4096;
+/// The most bytes in one request. Longer ranges are split into parallel requests.
+const MAX_REQUEST_BYTES: u64 = 2 << 20;
+/// Read-ahead is skipped while this many bytes are being fetched.
+const READ_AHEAD_PENDING_BYTES: u64 = 128 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct BlockKey {
@@ -97,40 +97,19 @@ pub(crate) struct BlockCache {
     statistics: Mutex<StorageStatistics>,
 }
 
-fn iter_block_keys(extent: &Extent) -> impl Iterator<Item = BlockKey> + use<> {
-    let object = extent.object;
-    (extent.offset / BLOCK_SIZE..extent.get_end().div_ceil(BLOCK_SIZE))
-        .map(move |index| BlockKey { object, index })
-}
-
-/// Returns the bytes of `extent`, without a copy if they lie in one block.
-fn assemble_extent(
-    extent: &Extent,
-    mut get_block: impl FnMut(&BlockKey) -> Option<Bytes>,
-) -> Option<Bytes> {
-    let mut assembled = Vec::new();
-    for key in iter_block_keys(extent) {
-        let block = get_block(&key)?;
-        let block_offset = key.index * BLOCK_SIZE;
-        let start = extent.offset.saturating_sub(block_offset) as usize;
-        let end = (extent.get_end() - block_offset).min(BLOCK_SIZE) as usize;
-        let part = block.get(start..end)?;
-        if part.len() as u64 == extent.length {
-            return Some(block.slice(start..end));
-        }
-        assembled.reserve_exact(extent.length as usize - assembled.len());
-        assembled.extend_from_slice(part);
-    }
-    Some(assembled.into())
-}
-
 impl BlockCache {
     pub fn new(store: Arc<dyn ObjectStore>, options: CacheOptions) -> Result<Self> {
+        assert!(options.block_bytes > 0, "block_bytes is 0");
         let disk = (options.disk_directory.as_deref().filter(|_| options.disk_bytes > 0))
             .map(|directory| {
-                DiskCache::create(directory, options.disk_bytes).map_err(|error| {
-                    LayerError::storage(format!("disk cache in {}: {error}", directory.display()))
-                })
+                DiskCache::create(directory, options.disk_bytes, options.block_bytes).map_err(
+                    |error| {
+                        LayerError::storage(format!(
+                            "disk cache in {}: {error}",
+                            directory.display()
+                        ))
+                    },
+                )
             })
             .transpose()?;
         let memory_bytes = options.memory_bytes
@@ -141,7 +120,7 @@ impl BlockCache {
             store,
             memory: options::build_cache(
                 memory_bytes,
-                BLOCK_SIZE,
+                options.block_bytes,
                 BlockWeighter,
                 BlockLifecycle(disk.clone()),
             ),
@@ -151,6 +130,35 @@ impl BlockCache {
             statistics: Mutex::default(),
             options,
         })
+    }
+
+    fn iter_block_keys(&self, extent: &Extent) -> impl Iterator<Item = BlockKey> + use<> {
+        let object = extent.object;
+        (extent.offset / self.options.block_bytes
+            ..extent.get_end().div_ceil(self.options.block_bytes))
+            .map(move |index| BlockKey { object, index })
+    }
+
+    /// Returns the bytes of `extent`, without a copy if they lie in one block.
+    fn assemble_extent(
+        &self,
+        extent: &Extent,
+        mut get_block: impl FnMut(&BlockKey) -> Option<Bytes>,
+    ) -> Option<Bytes> {
+        let mut assembled = Vec::new();
+        for key in self.iter_block_keys(extent) {
+            let block = get_block(&key)?;
+            let block_offset = key.index * self.options.block_bytes;
+            let start = extent.offset.saturating_sub(block_offset) as usize;
+            let end = (extent.get_end() - block_offset).min(self.options.block_bytes) as usize;
+            let part = block.get(start..end)?;
+            if part.len() as u64 == extent.length {
+                return Some(block.slice(start..end));
+            }
+            assembled.reserve_exact(extent.length as usize - assembled.len());
+            assembled.extend_from_slice(part);
+        }
+        Some(assembled.into())
     }
 
     pub fn get_options(&self) -> &CacheOptions {
@@ -163,12 +171,13 @@ impl BlockCache {
 
     /// Returns the bytes of `extent` if all of them are in memory.
     pub fn try_read_extent(&self, extent: &Extent) -> Option<Bytes> {
-        assemble_extent(extent, |key| self.memory.get(key))
+        self.assemble_extent(extent, |key| self.memory.get(key))
     }
 
     /// Returns whether the first byte of `extent` is in memory or being loaded.
     pub fn is_resident(&self, extent: &Extent) -> bool {
-        let key = BlockKey { object: extent.object, index: extent.offset / BLOCK_SIZE };
+        let key =
+            BlockKey { object: extent.object, index: extent.offset / self.options.block_bytes };
         self.memory.contains_key(&key) || self.pending.lock().contains_key(&key)
     }
 
@@ -183,7 +192,7 @@ impl BlockCache {
             blocks.insert(key, block);
         }
         let assemble = |extent: &Extent| {
-            assemble_extent(extent, |key| blocks.get(key).cloned())
+            self.assemble_extent(extent, |key| blocks.get(key).cloned())
                 .ok_or_else(|| LayerError::corrupt(format!("{extent:?} exceeds its object")))
         };
         extents.iter().map(assemble).collect()
@@ -191,14 +200,14 @@ impl BlockCache {
 
     /// Starts loading `extents` in the background, unless many blocks are already being loaded.
     pub fn prefetch_extents(self: &Arc<Self>, extents: &[Extent]) {
-        if self.pending.lock().len() < READ_AHEAD_PENDING_LIMIT {
+        if self.permits_read_ahead(self.pending.lock().len()) {
             self.locate_blocks(extents);
         }
     }
 
     /// Evicts the blocks of `extent`, so that the next read fetches them again.
     pub fn evict_extent(&self, extent: &Extent) {
-        for key in iter_block_keys(extent) {
+        for key in self.iter_block_keys(extent) {
             self.memory.remove(&key);
             if let Some(disk) = &self.disk {
                 disk.remove_block(&key);
@@ -232,7 +241,7 @@ impl BlockCache {
             statistics.put_requests += 1;
             statistics.put_bytes += data.len() as u64;
         }
-        for (index, block) in (0..).zip(data.chunks(BLOCK_SIZE as usize)) {
+        for (index, block) in (0..).zip(data.chunks(self.options.block_bytes as usize)) {
             self.insert_block(BlockKey { object, index }, block);
             tokio::task::coop::consume_budget().await;
         }
@@ -246,6 +255,10 @@ impl BlockCache {
         block
     }
 
+    fn permits_read_ahead(&self, pending_block_count: usize) -> bool {
+        pending_block_count as u64 * self.options.block_bytes < READ_AHEAD_PENDING_BYTES
+    }
+
     fn is_on_disk(&self, key: &BlockKey) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.contains_block(key))
     }
@@ -255,7 +268,7 @@ impl BlockCache {
         let mut sources = HashMap::new();
         let mut missing = BTreeMap::new();
         for extent in extents {
-            for key in iter_block_keys(extent) {
+            for key in self.iter_block_keys(extent) {
                 if sources.contains_key(&key) || missing.contains_key(&key) {
                     continue;
                 }
@@ -279,7 +292,7 @@ impl BlockCache {
             source.map(|source| sources.insert(*key, source)).is_none()
         });
         let mut requested = missing.clone();
-        if pending.len() < READ_AHEAD_PENDING_LIMIT {
+        if self.permits_read_ahead(pending.len()) {
             let is_cached = |key: &BlockKey| {
                 pending.contains_key(key) || self.memory.contains_key(key) || self.is_on_disk(key)
             };
@@ -305,15 +318,15 @@ impl BlockCache {
         is_cached: impl Fn(&BlockKey) -> bool,
         requested: &mut BTreeMap<BlockKey, u64>,
     ) {
-        let group_blocks = (self.options.min_fetch_bytes / BLOCK_SIZE).max(1);
-        let block_limit =
-            missing.len() + (self.options.get_read_ahead_limit() / BLOCK_SIZE) as usize;
+        let group_blocks = (self.options.min_fetch_bytes / self.options.block_bytes).max(1);
+        let block_limit = missing.len()
+            + (self.options.get_read_ahead_limit() / self.options.block_bytes) as usize;
         for (key, &object_length) in missing.iter().filter(|(key, _)| !self.is_on_disk(key)) {
             if requested.len() >= block_limit {
                 break;
             }
             let start = key.index - key.index % group_blocks;
-            let end = (start + group_blocks).min(object_length.div_ceil(BLOCK_SIZE));
+            let end = (start + group_blocks).min(object_length.div_ceil(self.options.block_bytes));
             let keys = (start..end).map(|index| BlockKey { index, ..*key });
             requested.extend(keys.filter(|key| !is_cached(key)).map(|key| (key, object_length)));
         }
@@ -328,7 +341,8 @@ impl BlockCache {
                     if run.first.object == key.object
                         && run.first.index + run.block_count as u64 == key.index
                         && run.is_on_disk == is_on_disk
-                        && run.block_count < MAX_REQUEST_BLOCKS =>
+                        && (run.block_count as u64)
+                            < MAX_REQUEST_BYTES / self.options.block_bytes =>
                 {
                     run.block_count += 1;
                 }
@@ -357,8 +371,9 @@ impl BlockCache {
         }
         let _permit = self.request_permits.acquire().await.map_err(LayerError::storage)?;
         let object = run.first.object;
-        let start = run.first.index * BLOCK_SIZE;
-        let end = (start + run.block_count as u64 * BLOCK_SIZE).min(run.object_length);
+        let start = run.first.index * self.options.block_bytes;
+        let end =
+            (start + run.block_count as u64 * self.options.block_bytes).min(run.object_length);
         let path = object.to_path();
         let request = self.store.get_range(&path, start..end);
         let data = match tokio::time::timeout(self.options.request_timeout, request).await {
@@ -375,14 +390,14 @@ impl BlockCache {
             statistics.get_bytes += data.len() as u64;
         }
         if start + data.len() as u64 != end
-            || data.len().div_ceil(BLOCK_SIZE as usize) != run.block_count
+            || data.len().div_ceil(self.options.block_bytes as usize) != run.block_count
         {
             let length = data.len();
             return Err(LayerError::corrupt(format!(
                 "{object}: {length} bytes for {start}..{end}"
             )));
         }
-        let blocks = run.iter_keys().zip(data.chunks(BLOCK_SIZE as usize));
+        let blocks = run.iter_keys().zip(data.chunks(self.options.block_bytes as usize));
         Ok(blocks.map(|(key, block)| self.insert_block(key, block)).collect())
     }
 

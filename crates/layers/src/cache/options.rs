@@ -13,10 +13,13 @@ pub struct CacheOptions {
     /// Memory for object blocks (9/16), decoded indexes (3/16), the uncompressed pages of heads
     /// (3/16) and older ones (1/16).
     pub memory_bytes: u64,
-    /// Where the disk tier keeps its unlinked file. `None` disables the tier.
+    /// Where the disk tier keeps its unlinked file, and the list of cached blocks is kept for the
+    /// next start. `None` disables both.
     pub disk_directory: Option<PathBuf>,
     /// The size limit of the disk tier.
     pub disk_bytes: u64,
+    /// The unit of the cache of object bytes.
+    pub block_bytes: u64,
     /// A miss fetches the aligned range of this size around it.
     pub min_fetch_bytes: u64,
     /// A layer of at most this size is fetched whole when it is first opened.
@@ -39,6 +42,7 @@ impl Default for CacheOptions {
             memory_bytes: 1 << 30,
             disk_directory: None,
             disk_bytes: 8 << 30,
+            block_bytes: 32 << 10,
             min_fetch_bytes: 128 << 10,
             whole_layer_bytes: 1 << 20,
             max_read_ahead_bytes: 16 << 20,
@@ -52,9 +56,14 @@ impl Default for CacheOptions {
 
 impl CacheOptions {
     /// Returns the options for storage that answers within a millisecond, where the bytes of a
-    /// request cost more than its round trip (journal/layer-reads.md).
+    /// request cost more than its round trip (journal/cold-start.md).
     pub fn for_low_latency() -> Self {
-        Self { min_fetch_bytes: 32 << 10, whole_layer_bytes: 128 << 10, ..Self::default() }
+        Self {
+            block_bytes: 8 << 10,
+            min_fetch_bytes: 8 << 10,
+            whole_layer_bytes: 32 << 10,
+            ..Self::default()
+        }
     }
 
     pub(crate) fn get_decoded_bytes(&self) -> u64 {

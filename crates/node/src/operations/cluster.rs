@@ -78,9 +78,11 @@ pub async fn run_cluster_operation(
     }
 }
 
-/// Probes object storage, follows its owner and throttles compaction, until it is dropped.
+/// Probes object storage, follows its owner, throttles compaction and refills the cache, until
+/// it is dropped.
 pub async fn run_storage_monitor(node: &Node) {
-    tokio::join!(run_ownership_monitor(node), throttle_compaction(node));
+    let cache_persistence = node.layer_store.run_cache_persistence();
+    tokio::join!(run_ownership_monitor(node), throttle_compaction(node), cache_persistence);
 }
 
 async fn throttle_compaction(node: &Node) {
