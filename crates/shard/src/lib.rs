@@ -38,6 +38,7 @@ mod revocations;
 mod shard;
 mod staging;
 mod state;
+mod statistics;
 pub mod testing;
 mod types;
 mod values;

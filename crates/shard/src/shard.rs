@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    ShardConfig, ShardMachine, ShardStatistics,
+    ShardConfig, ShardMachine,
     background::Background,
     clock::ShardClock,
     command::{Command, Operation, Timestamp, VolumeOperation},
@@ -115,23 +115,6 @@ impl Shard {
         self.group.read_barrier().await.map_err(|cause| convert_propose_error(self.id, cause))?;
         self.check_fence()?;
         self.group.get_state_machine().check_running()
-    }
-
-    /// Returns gauges and counters. Its cost is proportional to the number of volumes.
-    pub fn get_statistics(&self) -> ShardStatistics {
-        let mut statistics = self.background.counters.lock().clone();
-        statistics.log_bytes = self.group.get_metrics().log_bytes;
-        for volume in self.lock_state().iter_volumes() {
-            let layer_count = volume.manifest.get_layers().len() as u64;
-            statistics.volume_count += u64::from(volume.deletion.is_none());
-            statistics.deleted_volume_count += u64::from(volume.deletion.is_some());
-            statistics.lease_count += volume.retention.get_leases().len() as u64;
-            statistics.layer_count += layer_count;
-            statistics.max_layers_per_volume = statistics.max_layers_per_volume.max(layer_count);
-            statistics.stored_bytes += volume.get_stored_bytes();
-            statistics.unflushed_bytes += volume.tail.get_byte_count();
-        }
-        statistics
     }
 
     pub(crate) fn lock_state(&self) -> RwLockReadGuard<'_, ShardState> {

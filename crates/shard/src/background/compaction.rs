@@ -30,6 +30,8 @@ const LONG_TASK_BYTES: u64 = 64 << 20;
 const MAX_LONG_TASK_COUNT: usize = 2;
 /// The rounds that a requested collection spends on objects that other volumes share.
 const MAX_FOLLOW_UP_ROUNDS: usize = 4;
+/// While releases continue, they cause one plan in this many times the idle delay.
+const RELEASE_DELAY_MULTIPLE: u32 = 5;
 const FAILED_TASK_DELAY: Duration = Duration::from_secs(10 * 60);
 
 type Task = CompactionTask<VolumeId>;
@@ -84,6 +86,7 @@ fn describe_volume(volume: &Volume) -> VolumeState<VolumeId> {
 impl Shard {
     pub(super) async fn run_compaction_loop(&self, term: u64) {
         let mut tracker = ChangeTracker::default();
+        let mut release_tracker = ChangeTracker::default();
         let mut long_tasks = JoinSet::new();
         let mut policy = self.config.compaction.clone();
         let interval_ms = convert_to_millis(self.config.worst_case_interval).max(1);
@@ -104,14 +107,20 @@ impl Shard {
                 tracker = ChangeTracker::default();
                 self.finish_step("compaction", joined.unwrap_or(Ok(()))).await;
             }
-            tracker.observe_count(self.lock_state().change_counts.storage, Instant::now());
+            let (counts, now) = (self.lock_state().change_counts, Instant::now());
+            tracker.observe_count(counts.storage, now);
+            release_tracker.observe_count(counts.releases, now);
             let delay = self.get_poll_interval();
-            if tracker.is_due(delay * 2, delay, Instant::now())
+            // Nearly every sync releases a snapshot, and a plan visits every layer of the shard.
+            let release_delay = self.config.idle_delay * RELEASE_DELAY_MULTIPLE;
+            if (tracker.is_due(delay * 2, delay, now)
+                || release_tracker.is_due(release_delay, delay * 2, now))
                 && !self.config.compaction_pause_file.as_ref().is_some_and(|file| file.exists())
             {
                 let result = self.run_plan(&policy, Some(&mut long_tasks)).await;
                 if self.finish_step("compaction", result).await == Some(false) {
                     tracker.clear_pending();
+                    release_tracker.clear_pending();
                 }
                 // One plan only: on a busy shard, the worst case would always find more work.
                 policy = self.config.compaction.clone();

@@ -30,7 +30,7 @@ use tokio::{
     runtime::Handle,
     sync::{Notify, watch},
     task::AbortHandle,
-    time::sleep,
+    time::{Instant, sleep},
 };
 pub(crate) use warming::HotPages;
 
@@ -52,6 +52,8 @@ const CLOCK_LOG_INTERVAL_MS: u64 = 10 * 60 * 1000;
 pub(crate) struct Background {
     /// The counters of [`ShardStatistics`]; its gauges stay zero.
     pub counters: Mutex<ShardStatistics>,
+    /// The last sums over the volumes, with their time and the count of storage changes.
+    pub volume_sums: Mutex<Option<(Instant, u64, ShardStatistics)>>,
     /// The size of the log at the last poll.
     pub log_bytes: AtomicU64,
     /// Notified when the tails reach the flush size.

@@ -79,8 +79,10 @@ pub(crate) struct ShardHeader {
 pub(crate) struct ChangeCounts {
     /// Writes that entered a tail.
     pub writes: u64,
-    /// Changes that may give compaction work.
+    /// Changes of the layers, which may give compaction work.
     pub storage: u64,
+    /// Expiries and releases, which may make stored versions garbage.
+    pub releases: u64,
     /// All commands but reports of hot pages, and watermark changes, which only a checkpoint causes.
     pub commands: u64,
 }
@@ -372,7 +374,7 @@ impl ShardState {
         let floor = volume.retention.get_snapshot_floor();
         volume.page_table.get().filter(|_| floor != old_floor).inspect(|it| it.set_floor(floor));
         self.indexes.update_volume(volume, old_fields, IndexedFields::extract(volume));
-        self.change_counts.storage += volume.retention.get_release_count() - old_release_count;
+        self.change_counts.releases += volume.retention.get_release_count() - old_release_count;
         if volume.head != old_head || volume.is_named() != old_fields.is_named {
             self.changed_heads.push(id);
         }
