@@ -8,6 +8,7 @@ use lazypage_layers::{
     plan_compaction_during,
 };
 use object_store::ObjectStoreExt;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use support::*;
 
 /// Returns a flush of one commit that writes new content to `pages`.
@@ -242,4 +243,34 @@ async fn the_layer_count_levels_off_without_quadratic_rewriting() {
     }
     let amplification = fixture.store.get_statistics().put_bytes / fixture.get_stored_bytes().await;
     assert!(amplification < 10, "each byte was written {amplification} times");
+}
+
+/// A flush stands for 30 s. Snapshots expire after 15 minutes, except one for each hour.
+#[tokio::test(start_paused = true)]
+async fn the_layers_per_read_level_off_during_a_day_of_writes() {
+    const PAGE_COUNT: u32 = 20_000;
+    const FLUSHES_PER_HOUR: u64 = 120;
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut fixture = Fixture::new(1, CacheOptions::default());
+    fixture.flush_volumes(vec![write_pages(1, PAGE_COUNT, 0..PAGE_COUNT)]).await;
+    let mut layers_per_read = Vec::new();
+    for hour in 0..24 {
+        let before = fixture.store.get_statistics();
+        for lsn in (2..).skip((hour * FLUSHES_PER_HOUR) as usize).take(FLUSHES_PER_HOUR as usize) {
+            let pages: Vec<_> = (0..128).map(|_| rng.random_range(0..PAGE_COUNT)).collect();
+            fixture.flush_volumes(vec![write_pages(lsn, PAGE_COUNT, pages.into_iter())]).await;
+            let hourly_lsns = (1..lsn).step_by(FLUSHES_PER_HOUR as usize);
+            fixture.volumes[0].retention = Retention::new(lsn.saturating_sub(30), hourly_lsns, 0);
+            fixture.compact_volumes(&CompactionPolicy::default()).await;
+            let pages: Vec<_> = (0..16).map(|_| rng.random_range(0..PAGE_COUNT)).collect();
+            fixture.store.get_versions(&fixture.volumes[0].manifest, lsn, &pages).await.unwrap();
+        }
+        let after = fixture.store.get_statistics();
+        let layer_count = after.probed_layers - before.probed_layers;
+        layers_per_read
+            .push(layer_count as f64 / (after.page_lookups - before.page_lookups) as f64);
+    }
+    println!("layers per read in each hour: {layers_per_read:.1?}");
+    let get_mean = |hours: std::ops::Range<usize>| layers_per_read[hours].iter().sum::<f64>() / 8.0;
+    assert!(get_mean(16..24) <= get_mean(2..10) * 1.1, "{layers_per_read:.1?}");
 }

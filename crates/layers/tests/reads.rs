@@ -180,3 +180,40 @@ async fn the_highest_page_indexes_are_summarized_and_truncated() {
     assert_eq!(store.summarize(manifest, 2, 3).await.unwrap().len(), u64::from(last_page));
     assert_eq!(store.get_versions(manifest, 3, &[0, last_page]).await.unwrap(), [1, 3]);
 }
+
+#[tokio::test]
+async fn a_restarted_store_fetches_the_blocks_that_it_had() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk_directory = Some(directory.path().to_owned());
+    let options = CacheOptions { disk_directory, ..CacheOptions::for_low_latency() };
+    let mut fixture = create_volume(20_000, options).await;
+    let run_persistence = async |fixture: &Fixture, expected_bytes| {
+        let refill = async {
+            while fixture.store.get_statistics().get_bytes < expected_bytes {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! { biased; () = fixture.store.run_cache_persistence() => {}, () = refill => {} }
+    };
+    fixture.reopen_store();
+    let pages = [0, 7000, 19_999];
+    for page in pages {
+        read_page(&fixture, page).await.unwrap();
+    }
+    let byte_count = fixture.store.get_statistics().get_bytes;
+    assert!(byte_count <= 128 << 10, "three pages took {byte_count} bytes");
+    run_persistence(&fixture, 0).await;
+
+    fixture.reopen_store();
+    let refill = run_persistence(&fixture, byte_count);
+    tokio::time::timeout(std::time::Duration::from_secs(60), refill).await.unwrap();
+    for page in pages {
+        assert_eq!(read_page(&fixture, page).await, Ok(create_page(page.into())));
+    }
+    assert_eq!(fixture.store.get_statistics().get_bytes, byte_count);
+
+    std::fs::write(directory.path().join("resident-blocks"), "damaged").unwrap();
+    fixture.reopen_store();
+    run_persistence(&fixture, 0).await;
+    assert_eq!(read_page(&fixture, 7000).await, Ok(create_page(7000)));
+}
