@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use common::{Fixture, wait_until};
-use lazypage_consensus::testing::DiskImage;
+use lazypage_consensus::{RecoveryBlocker, testing::DiskImage};
 use tokio::time::{sleep, timeout};
 
 /// Node 3 is isolated, and has not learnt of its demotion. It lacks "b".
@@ -49,6 +49,25 @@ async fn wiped_voter_and_a_demoted_one_do_not_continue_without_a_commit() {
     fixture.assert_halted(&[1, 3]).await;
     fixture.cluster.heal_network();
     fixture.wait_for_commands(&[1, 2, 3], &["a", "b"]).await;
+}
+
+/// The learner's report names the right voters, but lacks "c", which only nodes 1 and 2 hold.
+#[tokio::test(start_paused = true)]
+async fn one_of_two_voters_does_not_recover_from_the_learner() {
+    let mut fixture = demote_node_3().await;
+    fixture.cluster.heal_network();
+    fixture.wait_for_commands(&[3], &["a", "b"]).await;
+    fixture.cluster.isolate_node(3);
+    fixture.commit_on(1, "c").await;
+    fixture.cluster.crash_node(1).await;
+    fixture.cluster.heal_network();
+    fixture.cluster.isolate_node(2);
+    fixture.restart_with_image(1, DiskImage::new()).await;
+    fixture.assert_halted(&[1, 3]).await;
+    let blocker = fixture.replicas[&1].get_status().recovery_blocker;
+    assert_eq!(blocker, Some(RecoveryBlocker::MissingVoters([2].into())));
+    fixture.cluster.heal_network();
+    fixture.wait_for_commands(&[1, 2, 3], &["a", "b", "c"]).await;
 }
 
 /// Otherwise node 2 would know only voters 1 and 2, and a wiped node 1 would not ask node 3.

@@ -183,6 +183,8 @@ impl Manifest {
             .ok_or(LayerError::StaleReplacement)?;
         let (older, newer) = (&self.layers[..start], &self.layers[start + inputs.len()..]);
         self.layers = older.iter().chain([output]).chain(newer).cloned().collect();
+        let is_ordered = |older: &Layer, newer: &Layer| older.last_lsn <= newer.first_lsn;
+        debug_assert!(self.layers.is_sorted_by(is_ordered), "layers overlap: {:?}", self.layers);
         Ok(())
     }
 }

@@ -36,6 +36,7 @@ impl Leader {
 
 impl Raft {
     pub(super) fn start_leading(&mut self, context: &mut Context, first_entry: EntryPayload) {
+        assert!(self.leader.is_none(), "term {} is led once", self.vote.term);
         self.leader = Some(Leader {
             node_id: context.node_id,
             followers: BTreeMap::new(),

@@ -260,7 +260,10 @@ impl Wal {
         state.statistics.sync_time += start_time.map(|time| time.elapsed()).unwrap_or_default();
         state.statistics.sync_count += 1;
         drop(state);
-        self.sync_state.send_modify(|state| state.synced_sequence = sequence);
+        self.sync_state.send_modify(|state| {
+            assert!(state.synced_sequence <= sequence, "frames become durable in order");
+            state.synced_sequence = sequence;
+        });
     }
 
     pub fn get_statistics(&self) -> SyncStatistics {

@@ -84,6 +84,10 @@ impl Shard {
 
     pub(super) async fn sweep_objects(&self, checkpoint: &CheckpointSummary) -> Result<()> {
         self.background.counters.lock().list_count += 2;
+        debug_assert!(
+            checkpoint.watermark <= self.lock_state().header.watermark,
+            "the watermark of a checkpoint is committed"
+        );
         self.confirm_storage_owner().await?;
         // Older checkpoints go first, so that none remains whose objects are gone.
         let checkpoints = list_checkpoints(&*self.object_store, self.id).await?;

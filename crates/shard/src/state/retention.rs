@@ -48,6 +48,7 @@ impl Pins {
     }
 
     fn remove_reference(&mut self, lsn: Lsn) {
+        debug_assert!(self.0.contains_key(&lsn), "the holder of LSN {lsn} has no pin");
         if let Entry::Occupied(mut entry) = self.0.entry(lsn) {
             entry.get_mut().reference_count -= 1;
             if entry.get().reference_count == 0 {
@@ -169,6 +170,7 @@ impl Retention {
             );
         }
         self.lease_counts.insert(device.clone(), lease_count + 1);
+        debug_assert!(self.is_retained(head.id.lsn), "an expired snapshot gets no lease");
         self.leases.insert((lease_id, head.id.lsn), Lease { device, deadline_ms });
         self.pins.add_reference(head);
         self.lease_deadline_ms = self.lease_deadline_ms.into_iter().chain([deadline_ms]).min();
@@ -239,6 +241,7 @@ impl Retention {
             None => {}
         }
         check_limit("the number of named snapshots", self.names.len() + 1, MAX_NAMED_SNAPSHOTS)?;
+        debug_assert!(self.is_retained(lsn), "an expired snapshot gets no name");
         self.names.insert(name.to_owned(), (lsn, wall_ms));
         self.pins.add_reference(snapshot);
         Ok(())

@@ -48,6 +48,7 @@ impl RowidSlots {
             self.next_slot = (self.next_slot + 1) % SLOT_COUNT;
         }
         self.owners.insert(owner, (self.next_slot, deadline_ms));
+        debug_assert_eq!(self.used_slots.len(), self.owners.len() as u64, "slots are distinct");
         self.next_slot = (self.next_slot + 1) % SLOT_COUNT;
     }
 

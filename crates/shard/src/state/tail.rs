@@ -110,6 +110,10 @@ impl Tail {
     pub fn push_entry(&mut self, entry: Arc<TailEntry>) {
         if let Some(commit) = &entry.commit {
             let lsn = commit.id.lsn;
+            debug_assert!(
+                commit.deltas.is_empty() || self.staged_layers.is_empty(),
+                "the deltas of LSN {lsn} follow a staged commit"
+            );
             for (index, page) in &commit.pages {
                 self.push_version(*index, lsn, StoredPage::Whole(page.clone()));
             }

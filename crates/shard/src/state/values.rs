@@ -97,6 +97,8 @@ impl StagedValues {
             value.charged_bytes += part.get_charged_bytes();
             self.charged_bytes += part.get_charged_bytes();
         }
+        let values = self.devices.values().flat_map(|values| values.values());
+        debug_assert_eq!(self.charged_bytes, values.map(|it| it.charged_bytes).sum::<u64>());
         self.lower_deadline(deadline_ms);
         while let Some(evicted_digest) = self.select_evicted_value(device, digest) {
             self.remove_value(device, evicted_digest);

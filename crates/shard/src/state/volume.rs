@@ -378,6 +378,14 @@ impl Volume {
         }
         self.manifest = manifest;
         self.tail.remove_entries((end_count - start_count) as usize);
+        let (flushed_lsn, entries) = (self.manifest.get_last_lsn(), self.tail.get_entries());
+        debug_assert!(
+            entries.first().map_or(flushed_lsn == self.head.snapshot.id.lsn, |entry| {
+                entry.record.lsn == flushed_lsn + u64::from(entry.commit.is_some())
+            }),
+            "the tail of {:?} does not continue at LSN {flushed_lsn}",
+            self.name
+        );
         Ok(())
     }
 
