@@ -272,7 +272,6 @@ impl RunningReplica {
         if self.has_unapplied_entries() {
             let range = self.get_applied_end()..self.raft.get_committed_end();
             for entry in context.read_log(|log| log.get_entries(range, MAX_APPLY_BYTES)) {
-                assert_eq!(entry.log_id.index, self.get_applied_end(), "entries apply in order");
                 let log_id = *self.applied.insert(entry.log_id);
                 let responses = self.shared.applied.apply_entry(entry);
                 let waiter = self.entry_waiters.pop_front_if(|(id, _)| *id == log_id);

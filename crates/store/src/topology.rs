@@ -24,6 +24,8 @@ const GOSSIP_FANOUT: usize = 4;
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store that is connected but does not answer has a stuck disk; a dead one fails sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// For this long, a store that has lost a hedged read is asked last.
+const OVERTAKEN_DURATION: Duration = Duration::from_secs(2);
 /// At full speed, an upload delays the Raft messages that share its network interface
 /// (journal/layer-upload-pacing.md).
 const PACED_UPLOAD_BYTES_PER_SECOND: u32 = 50_000_000;
@@ -51,6 +53,8 @@ struct Health {
     unreachable_since: Option<Instant>,
     /// Set when a read was hedged, and cleared by any reply.
     is_slow: bool,
+    /// When another store last overtook this one. A slow disk still answers gossip at once.
+    overtaken_time: Option<Instant>,
     is_local: bool,
     status: Option<StoreStatus>,
 }
@@ -116,7 +120,13 @@ impl StoreHandle {
     }
 
     pub fn is_slow(&self) -> bool {
-        self.health.lock().is_slow
+        let health = self.health.lock();
+        health.is_slow || health.overtaken_time.is_some_and(|it| it.elapsed() < OVERTAKEN_DURATION)
+    }
+
+    /// Records that a hedged read was answered by another store first.
+    pub fn mark_overtaken(&self) {
+        self.health.lock().overtaken_time = Some(Instant::now());
     }
 
     /// Whether the store runs on this machine.

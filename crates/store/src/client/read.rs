@@ -63,7 +63,7 @@ impl StoreClient {
         let mut required_stores = self.topology.list_required_stores();
         let mut stores = stores.into_iter().map(|store| store.0);
         let mut reads = FuturesUnordered::new();
-        let mut last_error = None;
+        let (mut last_error, mut hedged_stores) = (None, Vec::new());
         loop {
             let latest_store = stores.next();
             if let Some(store) = latest_store.clone() {
@@ -74,12 +74,16 @@ impl StoreClient {
                 biased;
                 finished = reads.next() => finished,
                 () = tokio::time::sleep(hedge_delay), if stores.len() > 0 => {
-                    latest_store.inspect(|store| store.mark_slow());
+                    hedged_stores.extend(latest_store.inspect(|store| store.mark_slow()));
                     continue;
                 }
             };
             match finished {
-                Some((Ok((Reply::Content(info), content)), _)) => return Ok(Some((info, content))),
+                Some((Ok((Reply::Content(info), content)), store)) => {
+                    let overtaken = hedged_stores.iter().take_while(|it| !Arc::ptr_eq(it, &store));
+                    overtaken.for_each(|store| store.mark_overtaken());
+                    return Ok(Some((info, content)));
+                }
                 Some((Ok((Reply::Absent, _)), store)) => {
                     required_stores.retain(|required| !Arc::ptr_eq(required, &store));
                     if required_stores.is_empty() {

@@ -31,7 +31,7 @@ const OBJECTS_DIRECTORY: &str = "objects";
 const MEMBERSHIP_FILE: &str = "membership";
 const TEMPORARY_EXTENSION: &str = "tmp";
 const KEY_LOCK_COUNT: usize = 1024;
-/// A read of at most this size is taken to be random.
+/// A longer read would hold up the other requests of its connection.
 const MAX_SMALL_READ_BYTES: u64 = 256 << 10;
 const VERIFY_STEP_BYTES: u64 = 64 << 10;
 /// Nodes and repair repeat a failed write, so one that has not failed for this long is obsolete.
@@ -177,11 +177,8 @@ impl Disk {
     /// Returns `None` if there is no copy.
     pub fn read_object(&self, key: &str, range: &ByteRange) -> Result<Option<(ObjectInfo, Bytes)>> {
         self.inspect_file(key, |file, info| {
-            let range = range.resolve_range(info.size);
-            if range.end - range.start <= MAX_SMALL_READ_BYTES {
-                page_cache::disable_read_ahead(file);
-            }
-            read_verified(file, info, range)
+            page_cache::disable_read_ahead(file);
+            read_verified(file, info, range.resolve_range(info.size))
         })
     }
 
@@ -311,8 +308,9 @@ impl Disk {
 /// Returns `None` for a corrupt or unreadable file, which the other stores will replace.
 fn read_header<T: serde::de::DeserializeOwned>(path: &Path, max_length: u64) -> Result<Option<T>> {
     let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES as usize);
-    let read_result =
-        File::open(path).and_then(|file| file.take(max_length).read_to_end(&mut bytes));
+    // Read-ahead would also mark a page, from which a later read continues it.
+    let file = File::open(path).inspect(page_cache::disable_read_ahead);
+    let read_result = file.and_then(|file| file.take(max_length).read_to_end(&mut bytes));
     match read_result.map_err(Error::from).and_then(|_| decode_header(&bytes)) {
         Ok(header) => Ok(Some(header)),
         Err(error) if error.kind == ErrorKind::UnsupportedVersion => {
