@@ -16,6 +16,7 @@ use crate::{
     RebuildReport,
     background::HotPages,
     format::{append_value, decode_value, split_version},
+    shared_input::{deserialize_deltas, share_input},
     state::{ValuePart, Volume, version1},
 };
 
@@ -53,10 +54,10 @@ impl Command {
         append_value(output, self).into()
     }
 
-    pub fn decode(input: &[u8]) -> Result<Self> {
+    pub fn decode(input: &Bytes) -> Result<Self> {
         match split_version(FORMAT_NAME, COMMAND_VERSION, input)? {
             (1, body) => decode_value::<version1::Command>(FORMAT_NAME, body).map(Into::into),
-            (_, body) => decode_value(FORMAT_NAME, body),
+            (_, body) => share_input(input, || decode_value(FORMAT_NAME, body)),
         }
     }
 }
@@ -217,7 +218,8 @@ pub(crate) struct TailCommit {
     pub page_size: PageSize,
     pub page_count: u32,
     pub pages: Vec<(PageIndex, CompressedPage)>,
-    pub deltas: Vec<(PageIndex, Arc<PageDelta>)>,
+    #[serde(deserialize_with = "deserialize_deltas")]
+    pub deltas: Vec<(PageIndex, PageDelta)>,
     pub staged: Option<Box<StagedLayer>>,
 }
 

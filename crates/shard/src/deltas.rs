@@ -6,18 +6,14 @@
 //! Invariant: in a tail, every delta precedes every staged commit, so no base is in a staged layer.
 //! See `journal/log-deltas.md`.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
-
 use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
 use lazypage_core::{CompressedPage, PageDelta, PageIndex, Result};
 
 use crate::command::TailCommit;
 
 /// Applies `deltas`, which are newest first, to the uncompressed `base`.
-pub(crate) fn resolve_deltas(base: Bytes, deltas: &[Arc<PageDelta>]) -> Result<Bytes> {
+pub(crate) fn resolve_deltas(base: Bytes, deltas: &[PageDelta]) -> Result<Bytes> {
     deltas.iter().rev().try_fold(base, |page, delta| delta.apply(&page))
 }
 
@@ -25,7 +21,7 @@ pub(crate) fn resolve_deltas(base: Bytes, deltas: &[Arc<PageDelta>]) -> Result<B
 pub(crate) fn list_base_indexes<'a>(
     commits: impl Iterator<Item = &'a TailCommit>,
 ) -> Vec<PageIndex> {
-    let (mut written, mut indexes) = (HashSet::new(), Vec::new());
+    let (mut written, mut indexes) = (HashSet::default(), Vec::new());
     for commit in commits {
         written.extend(commit.pages.iter().map(|(index, _)| *index));
         indexes.extend(commit.deltas.iter().map(|it| it.0).filter(|index| written.insert(*index)));

@@ -36,6 +36,7 @@ mod rebuild;
 mod records;
 mod revocations;
 mod shard;
+mod shared_input;
 mod staging;
 mod state;
 mod statistics;

@@ -1,7 +1,7 @@
 //! Connects the pure state to the Raft group: locking, head watches and checkpoints.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -10,6 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use foldhash::HashMap;
 use lazypage_consensus::{BoxError, LogPosition, SnapshotFuture, StateMachine};
 use lazypage_core::{Error, Result, VolumeId, error};
 use lazypage_layers::ObjectId;
@@ -43,7 +44,7 @@ pub struct ShardMachine {
     object_store: Arc<dyn ObjectStore>,
     pub(crate) state: RwLock<ShardState>,
     /// Locked after `state`, so that a watch misses no change and sees none out of order.
-    head_senders: Mutex<BTreeMap<VolumeId, watch::Sender<VolumeHead>>>,
+    head_senders: Mutex<HashMap<VolumeId, watch::Sender<VolumeHead>>>,
     /// Set by a command that this build cannot decode. No later command is applied.
     halt_error: OnceLock<Error>,
     checkpoint_sequence: AtomicU64,
@@ -153,7 +154,8 @@ impl StateMachine for ShardMachine {
         let tables = state.iter_volumes().filter_map(|volume| volume.page_table.get());
         tables.for_each(|table| table.close());
         *state = restored;
-        let watched: Vec<_> = self.head_senders.lock().keys().copied().collect();
+        let mut watched: Vec<_> = self.head_senders.lock().keys().copied().collect();
+        watched.sort_unstable();
         self.publish_heads(&state, &watched);
     }
 }

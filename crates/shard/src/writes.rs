@@ -1,7 +1,5 @@
 //! Proposing writes, and looking up their outcomes.
 
-use std::sync::Arc;
-
 use lazypage_core::{
     Outcome, OutcomeRecord, Result, SnapshotId, VolumeId, bail,
     limits::{MAX_PAGE_COUNT, check_limit},
@@ -87,8 +85,6 @@ impl Shard {
             }
             let layer;
             (layer, reservation) = staged.map(|staged| (staged.layer, staged.reservation)).unzip();
-            let deltas = deltas.into_iter().map(|(index, delta)| (index, Arc::new(delta)));
-            let deltas = deltas.collect();
             commit = Some(TailCommit {
                 id,
                 page_count,

@@ -22,6 +22,7 @@ use std::{
     sync::Arc,
 };
 
+use foldhash::HashMap;
 use lazypage_core::{
     Error, ErrorKind, LeaseId, PageSize, RecentIds, Result, SnapshotId, TransactionId, VolumeId,
     bail, error,
@@ -93,7 +94,8 @@ pub(crate) type Response = Result<Option<SnapshotInfo>>;
 #[derive(Debug, Default)]
 pub(crate) struct ShardState {
     pub header: ShardHeader,
-    volumes: BTreeMap<VolumeId, Arc<Volume>>,
+    /// Its order differs between replicas, so only `Indexes::volume_ids` is iterated.
+    volumes: HashMap<VolumeId, Arc<Volume>>,
     pub change_counts: ChangeCounts,
     /// The volumes whose head changed or that were deleted, until the caller takes them.
     pub changed_heads: Vec<VolumeId>,
@@ -103,6 +105,7 @@ pub(crate) struct ShardState {
 /// Derived from the volumes.
 #[derive(Debug, Default)]
 struct Indexes {
+    volume_ids: BTreeSet<VolumeId>,
     names: BTreeMap<Arc<str>, VolumeId>,
     deadlines: BTreeSet<(u64, VolumeId)>,
     unflushed_volumes: BTreeSet<VolumeId>,
@@ -183,7 +186,7 @@ impl ShardState {
     }
 
     pub fn iter_volumes(&self) -> impl ExactSizeIterator<Item = &Arc<Volume>> {
-        self.volumes.values()
+        self.indexes.volume_ids.iter().map(|id| &self.volumes[id])
     }
 
     pub fn iter_unflushed_volumes(&self) -> impl Iterator<Item = &Arc<Volume>> {
@@ -384,12 +387,14 @@ impl ShardState {
     fn insert_volume(&mut self, volume: Arc<Volume>) {
         let fields = IndexedFields::extract(&volume);
         self.indexes.update_volume(&volume, IndexedFields::default(), fields);
+        self.indexes.volume_ids.insert(volume.head.snapshot.volume_id);
         self.volumes.insert(volume.head.snapshot.volume_id, volume);
     }
 
     fn remove_volume(&mut self, id: VolumeId) {
         if let Some(volume) = self.volumes.remove(&id) {
             volume.page_table.get().inspect(|table| table.close());
+            self.indexes.volume_ids.remove(&id);
             let fields = IndexedFields::extract(&volume);
             self.indexes.update_volume(&volume, fields, IndexedFields::default());
             self.change_counts.storage += 1;
@@ -446,14 +451,14 @@ impl ShardState {
     }
 
     fn revoke_device(&mut self, device: &str) {
-        let holders = self.volumes.iter().filter(|(_, volume)| volume.has_device(device));
-        for id in holders.map(|(&id, _)| id).collect::<Vec<_>>() {
+        let holders = self.iter_volumes().filter(|volume| volume.has_device(device));
+        for id in holders.map(|volume| volume.head.snapshot.volume_id).collect::<Vec<_>>() {
             _ = self.update_volume(id, |volume| volume.remove_device(device));
         }
     }
 
     fn reissue_volume_ids(&mut self, nonce: &[u8]) {
-        for volume in self.volumes.values().cloned().collect::<Vec<_>>() {
+        for volume in self.iter_volumes().cloned().collect::<Vec<_>>() {
             self.purge_volume(volume.head.snapshot.volume_id);
             if !volume.head.is_importing {
                 let mut volume = Arc::unwrap_or_clone(volume);

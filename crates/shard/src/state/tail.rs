@@ -1,8 +1,11 @@
 //! The applied writes of a volume that are not yet in a layer.
 //!
-//! The indexes are derived from `entries`, and are rebuilt rather than stored.
+//! The index is derived from `entries` by the first read, so most followers never build one.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -31,7 +34,7 @@ impl TailEntry {
 #[derive(Clone, Debug)]
 enum StoredPage {
     Whole(CompressedPage),
-    Delta(Arc<PageDelta>),
+    Delta(PageDelta),
 }
 
 /// One inline version of a page.
@@ -46,7 +49,7 @@ struct PageWrite {
 #[derive(Clone, Debug)]
 struct StoredVersion {
     lsn: Lsn,
-    /// Its position in `Tail::writes`.
+    /// Its position in `TailIndex::writes`.
     write_index: usize,
     page: StoredPage,
 }
@@ -60,7 +63,39 @@ pub(crate) struct TailPage {
     /// Whether `base` is the uncompressed page from the cache.
     pub is_base_cached: bool,
     /// Newest first.
-    pub deltas: Vec<Arc<PageDelta>>,
+    pub deltas: Vec<PageDelta>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct TailIndex {
+    /// The inline versions of each page, ascending by LSN.
+    pages: HashMap<PageIndex, Vec<StoredVersion>>,
+    /// All inline versions, ascending by LSN, so that a summary scans consecutive memory.
+    writes: Vec<PageWrite>,
+    entry_indexes: HashMap<TransactionId, usize>,
+}
+
+impl TailIndex {
+    fn add_entry(&mut self, entry_index: usize, entry: &TailEntry) {
+        if let Some(commit) = &entry.commit {
+            for (index, page) in &commit.pages {
+                self.push_version(*index, commit.id.lsn, StoredPage::Whole(page.clone()));
+            }
+            for (index, delta) in &commit.deltas {
+                self.push_version(*index, commit.id.lsn, StoredPage::Delta(delta.clone()));
+            }
+        }
+        self.entry_indexes.entry(entry.record.transaction_id).or_insert(entry_index);
+    }
+
+    fn push_version(&mut self, index: PageIndex, lsn: Lsn, page: StoredPage) {
+        let versions = self.pages.entry(index).or_default();
+        if let Some(previous) = versions.last() {
+            self.writes[previous.write_index].next_lsn = lsn;
+        }
+        versions.push(StoredVersion { lsn, write_index: self.writes.len(), page });
+        self.writes.push(PageWrite { lsn, next_lsn: Lsn::MAX, index });
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,11 +104,7 @@ pub(crate) struct Tail {
     /// In the order applied, so ascending by `record.lsn`.
     entries: Vec<Arc<TailEntry>>,
     byte_count: u64,
-    /// The inline versions of each page, ascending by LSN.
-    pages: HashMap<PageIndex, Vec<StoredVersion>>,
-    /// All inline versions, ascending by LSN, so that a summary scans consecutive memory.
-    writes: Vec<PageWrite>,
-    entry_indexes: HashMap<TransactionId, usize>,
+    index: OnceLock<TailIndex>,
     /// The pages that each shrinking commit removed, ascending by LSN.
     truncations: Vec<(Lsn, Range<PageIndex>)>,
     /// The staged part of each large commit, ascending by LSN.
@@ -114,34 +145,29 @@ impl Tail {
                 commit.deltas.is_empty() || self.staged_layers.is_empty(),
                 "the deltas of LSN {lsn} follow a staged commit"
             );
-            for (index, page) in &commit.pages {
-                self.push_version(*index, lsn, StoredPage::Whole(page.clone()));
-            }
-            for (index, delta) in &commit.deltas {
-                self.push_version(*index, lsn, StoredPage::Delta(delta.clone()));
-            }
             if commit.page_count < commit.previous_page_count {
                 self.truncations.push((lsn, commit.page_count..commit.previous_page_count));
             }
             self.staged_layers.extend(commit.staged.iter().map(|layer| (lsn, (**layer).clone())));
         }
         self.byte_count += entry.get_byte_count();
-        self.entry_indexes.entry(entry.record.transaction_id).or_insert(self.entries.len());
+        if let Some(index) = self.index.get_mut() {
+            index.add_entry(self.entries.len(), &entry);
+        }
         self.entries.push(entry);
     }
 
-    fn push_version(&mut self, index: PageIndex, lsn: Lsn, page: StoredPage) {
-        let versions = self.pages.entry(index).or_insert_with(|| Vec::with_capacity(1));
-        if let Some(previous) = versions.last() {
-            self.writes[previous.write_index].next_lsn = lsn;
-        }
-        versions.push(StoredVersion { lsn, write_index: self.writes.len(), page });
-        self.writes.push(PageWrite { lsn, next_lsn: Lsn::MAX, index });
+    fn get_index(&self) -> &TailIndex {
+        self.index.get_or_init(|| {
+            let mut index = TailIndex::default();
+            self.entries.iter().enumerate().for_each(|(it, entry)| index.add_entry(it, entry));
+            index
+        })
     }
 
     /// Returns the inline versions of a page at or below `lsn`.
     fn get_versions(&self, index: PageIndex, lsn: Lsn) -> &[StoredVersion] {
-        let versions = self.pages.get(&index).map_or(&[][..], Vec::as_slice);
+        let versions = self.get_index().pages.get(&index).map_or(&[][..], Vec::as_slice);
         match versions.last() {
             Some(newest) if newest.lsn > lsn => {
                 &versions[..versions.partition_point(|it| it.lsn <= lsn)]
@@ -156,7 +182,10 @@ impl Tail {
     }
 
     pub fn find_record(&self, transaction_id: TransactionId) -> Option<&OutcomeRecord> {
-        self.entry_indexes.get(&transaction_id).map(|&index| &self.entries[index].record)
+        self.get_index()
+            .entry_indexes
+            .get(&transaction_id)
+            .map(|&index| &self.entries[index].record)
     }
 
     /// Returns the commits above `since` and at or below `until`, ascending.
@@ -218,13 +247,17 @@ impl Tail {
 
     /// Returns the number of inline versions above `since`.
     pub fn count_writes(&self, since: Lsn) -> usize {
-        self.writes.len() - self.writes.partition_point(|write| write.lsn <= since)
+        self.get_writes_after(since).len()
+    }
+
+    fn get_writes_after(&self, lsn: Lsn) -> &[PageWrite] {
+        let writes = &self.get_index().writes;
+        &writes[writes.partition_point(|write| write.lsn <= lsn)..]
     }
 
     /// Returns the inline and truncated pages of the commits in (`since`, `until`].
     pub fn summarize_changes(&self, since: Lsn, until: Lsn) -> PageSet {
-        let writes = &self.writes[self.writes.partition_point(|write| write.lsn <= since)..];
-        let writes = writes.iter().take_while(|write| write.lsn <= until);
+        let writes = self.get_writes_after(since).iter().take_while(|write| write.lsn <= until);
         // Only the last version in the range, so each page occurs once.
         let mut indexes: Vec<_> =
             writes.filter(|it| it.next_lsn > until).map(|it| it.index).collect();

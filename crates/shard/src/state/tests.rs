@@ -184,7 +184,7 @@ fn a_captured_checkpoint_is_unaffected_by_later_commands() {
 #[test]
 fn formats_round_trip_and_refuse_an_unknown_version() {
     let mut command = create_commit(&create_state(), 1).encode().to_vec();
-    assert_eq!(Command::decode(&command).unwrap().encode(), command);
+    assert_eq!(Command::decode(&command.clone().into()).unwrap().encode(), command);
     let mut checkpoint = encode_sample_checkpoint();
     let decoded = block_on(Checkpoint::decode(&checkpoint)).unwrap();
     let restored = ShardState::restore(decoded.header, decoded.volumes);
@@ -196,7 +196,7 @@ fn formats_round_trip_and_refuse_an_unknown_version() {
 
     (command[0], checkpoint[0], pointer[0]) = (200, 200, 200);
     let errors = [
-        Command::decode(&command).unwrap_err(),
+        Command::decode(&command.clone().into()).unwrap_err(),
         block_on(Checkpoint::decode(&checkpoint)).unwrap_err(),
         CheckpointId::decode_pointer(&pointer).unwrap_err(),
     ];
@@ -207,7 +207,7 @@ proptest! {
     #[test]
     fn arbitrary_bytes_never_panic_a_decoder(body in vec(any::<u8>(), 0..200)) {
         let mut input = [&[1], &body[..]].concat();
-        if let Ok(command) = Command::decode(&input) {
+        if let Ok(command) = Command::decode(&input.clone().into()) {
             prop_assert!(Command::decode(&command.encode()).is_ok());
         }
         _ = CheckpointId::decode_pointer(&input);
@@ -228,7 +228,7 @@ proptest! {
         let mut state = create_state();
         let mut input = create_commit(&state, 1).encode().to_vec();
         *index.get_mut(&mut input) ^= mask;
-        let is_applied = Command::decode(&input).is_ok_and(|c| state.apply_command(c).is_ok());
+        let is_applied = Command::decode(&input.clone().into()).is_ok_and(|c| state.apply_command(c).is_ok());
         prop_assert_eq!(state.get_volume(ID).unwrap().head.outcome_count, u64::from(is_applied));
     }
 }
