@@ -25,7 +25,7 @@ mod verification;
 mod volume_reader;
 mod writer;
 
-pub use cache::{CacheOptions, StorageStatistics, tables::PageTable};
+pub use cache::{CacheOptions, LocalReader, StorageStatistics, tables::PageTable};
 pub use compaction::{
     CompactionPolicy, CompactionTask, Retention, VolumeState, plan_compaction,
     plan_compaction_during,

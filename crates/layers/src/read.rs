@@ -114,7 +114,7 @@ impl LayerStore {
         let mut versions = Vec::with_capacity(pages.len());
         let mut missing = Vec::new();
         for (slot, location) in locations.iter().enumerate() {
-            let page = self.try_read_version(location).unwrap_or_else(|| {
+            let page = self.try_read_version(location, true).unwrap_or_else(|| {
                 missing.extend(location.chain.map(|chain| (slot, chain)));
                 PageBytes::default()
             });
@@ -157,7 +157,7 @@ impl LayerStore {
         page: PageIndex,
     ) -> Option<PageVersion> {
         let location = self.try_locate_version(manifest, lsn, page)?;
-        let page = self.try_read_version(&location)?.into_compressed();
+        let page = self.try_read_version(&location, false)?.into_compressed();
         Some(PageVersion { lsn: location.lsn, page })
     }
 
@@ -198,9 +198,8 @@ impl LayerStore {
         let (mut location, mut layer_count) = (VersionLocation::default(), 0);
         for layer in iter_visible_layers(manifest, lsn, &[page]) {
             layer_count += 1;
-            let root: Arc<Root> =
-                self.get_cached_metadata(&layer.resolve_blob(layer.root).ok()?)?;
-            let get_block = |extent: &Extent| self.get_cached_metadata(extent);
+            let root: Arc<Root> = self.try_load_metadata(&layer.resolve_blob(layer.root).ok()?)?;
+            let get_block = |extent: &Extent| self.try_load_metadata(extent);
             match probe_layer((layer, &root), page, lsn, get_block).ok()? {
                 Probe::Found(found) => location = found,
                 Probe::Absent => continue,
@@ -246,7 +245,7 @@ impl LayerStore {
                         continue;
                     }
                     let get_block = |extent: &Extent| {
-                        self.get_cached_metadata(extent).or_else(|| loaded.get(extent).cloned())
+                        self.try_load_metadata(extent).or_else(|| loaded.get(extent).cloned())
                     };
                     let probe = probe_layer((layer, root), pages[slot], lsn, get_block)?;
                     layer_count += usize::from(!matches!(probe, Probe::NeedsBlock(_)));
@@ -272,9 +271,18 @@ impl LayerStore {
         }
     }
 
-    pub(crate) fn try_read_version(&self, location: &VersionLocation) -> Option<PageBytes> {
+    /// A scan does not read local files page by page, since it fetches long ranges.
+    pub(crate) fn try_read_version(
+        &self,
+        location: &VersionLocation,
+        is_scan: bool,
+    ) -> Option<PageBytes> {
         let Some(chain) = &location.chain else { return Some(PageBytes::default()) };
-        let payload = verify_checksum(self.blocks.try_read_extent(&chain.extent)?).ok()?;
+        let blob = match is_scan {
+            true => self.blocks.try_read_extent(&chain.extent),
+            false => self.blocks.try_read_locally(&chain.extent),
+        };
+        let payload = verify_checksum(blob?).ok()?;
         extract_version(chain, &payload).ok()
     }
 }

@@ -15,7 +15,8 @@ use crate::compaction::throttle::Throttle;
 use crate::format::root::Root;
 use crate::format::{BlobRange, Metadata, verify_checksum};
 use crate::{
-    CacheOptions, Extent, Layer, LayerError, ObjectId, PageTable, Result, StorageStatistics,
+    CacheOptions, Extent, Layer, LayerError, LocalReader, ObjectId, PageTable, Result,
+    StorageStatistics,
 };
 
 /// With a shorter step, neighbouring random reads would pass for a scan.
@@ -49,6 +50,12 @@ impl LayerStore {
         ));
         let blocks = Arc::new(BlockCache::new(store, options)?);
         Ok(Self { blocks, decoded, pages, throttle: Arc::default(), lookup_counts: Arc::default() })
+    }
+
+    /// Lets reads that miss the cache try `reader` before they wait for object storage. Only the
+    /// first call has an effect.
+    pub fn set_local_reader(&self, reader: LocalReader) {
+        self.blocks.local_reader.get_or_init(|| reader);
     }
 
     /// Returns an empty table for a volume whose applied head is `head_lsn`, and whose snapshots are
@@ -118,8 +125,12 @@ impl LayerStore {
         }
     }
 
-    pub(crate) fn get_cached_metadata<T: Metadata>(&self, extent: &Extent) -> Option<Arc<T>> {
-        self.decoded.get_value((extent.object, extent.offset))
+    /// Returns the decoded blob at `extent` if that needs no waiting.
+    pub(crate) fn try_load_metadata<T: Metadata>(&self, extent: &Extent) -> Option<Arc<T>> {
+        self.decoded.get_value((extent.object, extent.offset)).or_else(|| {
+            let payload = verify_checksum(self.blocks.try_read_locally(extent)?).ok()?;
+            self.decode_metadata(extent, &payload).ok()
+        })
     }
 
     /// Returns the decoded blob at each extent. Those not cached are fetched in parallel.
@@ -128,7 +139,7 @@ impl LayerStore {
         extents: &[Extent],
     ) -> Result<Vec<Arc<T>>> {
         let mut values: Vec<_> =
-            extents.iter().map(|extent| self.get_cached_metadata(extent)).collect();
+            extents.iter().map(|extent| self.try_load_metadata(extent)).collect();
         let missing: Vec<_> = (0..values.len()).filter(|&slot| values[slot].is_none()).collect();
         if !missing.is_empty() {
             let missing_extents: Vec<_> = missing.iter().map(|&slot| extents[slot]).collect();
@@ -142,7 +153,7 @@ impl LayerStore {
 
     fn decode_metadata<T: Metadata>(&self, extent: &Extent, payload: &[u8]) -> Result<Arc<T>> {
         // Another reader that waited for the same fetch may have decoded it already.
-        if let Some(value) = self.get_cached_metadata(extent) {
+        if let Some(value) = self.decoded.get_value((extent.object, extent.offset)) {
             return Ok(value);
         }
         let value = Arc::new(T::decode_payload(payload)?);
@@ -171,7 +182,7 @@ impl LayerStore {
         let mut whole_extents = Vec::new();
         for layer in layers {
             let extent = layer.resolve_blob(layer.root)?;
-            let root = self.get_cached_metadata(&extent);
+            let root = self.try_load_metadata(&extent);
             if root.is_none() {
                 root_extents.push(extent);
                 if layer.get_byte_count() <= self.blocks.get_options().whole_layer_bytes {

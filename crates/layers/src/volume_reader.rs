@@ -31,7 +31,7 @@ impl VolumeReader<'_> {
         let version = location.lsn;
         let bytes =
             (self.table.and_then(|table| table.find_version(index, version))).or_else(|| {
-                self.store.try_read_version(&location)?.to_owned_raw(self.page_size).ok()
+                self.store.try_read_version(&location, false)?.to_owned_raw(self.page_size).ok()
             })?;
         Some(RawPage { version, bytes })
     }

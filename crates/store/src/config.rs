@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use lazypage_core::Result;
 use lazypage_transport::keys::PeerIdentity;
 use object_store::ObjectStore;
@@ -89,15 +91,39 @@ pub enum ObjectStorageConfig {
     S3(S3Config),
 }
 
-/// Creates the client for `config` on the current tokio runtime, without waiting for the network.
+/// Calls [`StoreClient::try_read_local`].
+pub type LocalReader = Arc<dyn Fn(&str, Range<u64>) -> Option<Bytes> + Send + Sync>;
+
+/// A node's access to its object storage.
+pub struct ObjectStorage {
+    /// Serves every kind of request.
+    pub store: Arc<dyn ObjectStore>,
+    /// Absent on S3.
+    pub local_reader: Option<LocalReader>,
+}
+
+impl ObjectStorage {
+    /// Creates the client for `config` on the current tokio runtime, without waiting for the network.
+    pub fn open(config: &ObjectStorageConfig, key_dir: &Path) -> Result<Self> {
+        Ok(match config {
+            ObjectStorageConfig::Store { stores } => {
+                let client = StoreClient::new(stores, &PeerIdentity::load(key_dir)?)?;
+                client.enable_local_reads();
+                let store = Arc::new(client.clone());
+                let read_range = move |key: &str, range| client.try_read_local(key, range);
+                Self { store, local_reader: Some(Arc::new(read_range)) }
+            }
+            ObjectStorageConfig::S3(config) => {
+                Self { store: open_bucket(config, AmazonS3Builder::from_env)?, local_reader: None }
+            }
+        })
+    }
+}
+
+/// Returns the `store` of [`ObjectStorage::open`].
 pub fn open_object_storage(
     config: &ObjectStorageConfig,
     key_dir: &Path,
 ) -> Result<Arc<dyn ObjectStore>> {
-    match config {
-        ObjectStorageConfig::Store { stores } => {
-            Ok(Arc::new(StoreClient::new(stores, &PeerIdentity::load(key_dir)?)?))
-        }
-        ObjectStorageConfig::S3(config) => open_bucket(config, AmazonS3Builder::from_env),
-    }
+    ObjectStorage::open(config, key_dir).map(|storage| storage.store)
 }

@@ -6,8 +6,11 @@
 
 mod client;
 mod config;
+mod local_files;
 mod membership;
 mod monitoring;
+mod object_file;
+mod page_cache;
 mod protocol;
 mod s3;
 mod server;
@@ -17,7 +20,8 @@ mod topology;
 
 pub use client::{StoreClient, StoreReport};
 pub use config::{
-    ObjectStorageConfig, StoreAddress, StoreConfig, StoreTuning, open_object_storage,
+    LocalReader, ObjectStorage, ObjectStorageConfig, StoreAddress, StoreConfig, StoreTuning,
+    open_object_storage,
 };
 pub use membership::StoreState;
 pub use monitoring::serve_monitoring;

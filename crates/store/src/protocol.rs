@@ -71,6 +71,7 @@ pub(crate) enum Reply {
         status: StoreStatus,
         membership: Membership,
         dead_timeout: Duration,
+        directory: Option<DirectoryId>,
     },
     Stored,
     /// The key already has other content.
@@ -82,6 +83,14 @@ pub(crate) enum Reply {
     Deleted,
     CopyStates(Vec<CopyState>),
     Failed(lazypage_core::Error),
+}
+
+/// Identifies a store's data directory to the processes on its machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DirectoryId {
+    pub path: String,
+    pub device: u64,
+    pub inode: u64,
 }
 
 /// What a store has of an object that another store holds.

@@ -1,6 +1,7 @@
 //! A process's view of the stores: membership, reachability and channels, refreshed by gossip.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,8 +15,9 @@ use parking_lot::{Mutex, RwLock};
 use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::watch;
 
+use crate::local_files::LocalFiles;
 use crate::membership::{Member, Membership, rank_stores};
-use crate::protocol::{Reply, Request, decode_message, encode_message};
+use crate::protocol::{DirectoryId, Reply, Request, decode_message, encode_message};
 use crate::{StoreAddress, StoreState, StoreStatus, StoreTuning};
 
 const GOSSIP_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,6 +59,10 @@ struct Health {
     overtaken_time: Option<Instant>,
     is_local: bool,
     status: Option<StoreStatus>,
+    /// From the last gossip, if that succeeded.
+    directory: Option<DirectoryId>,
+    /// Present in a client that can read `directory`.
+    local_files: Option<Arc<LocalFiles>>,
 }
 
 /// A store that is not removed, with its state.
@@ -67,6 +73,8 @@ pub(crate) struct Topology {
     configured_addresses: HashMap<String, String>,
     /// Only stores spread their view, so a node's configuration cannot add a member.
     is_store: bool,
+    /// Whether this client reads the files of the stores on its machine.
+    pub reads_local_files: AtomicBool,
     view: RwLock<View>,
     /// Signals each change of membership, of reachability or of a store's repair epoch.
     pub changes: watch::Sender<()>,
@@ -134,6 +142,28 @@ impl StoreHandle {
         self.health.lock().is_local
     }
 
+    /// Returns the store's files, if it is running and this process can read them.
+    pub fn get_local_files(&self) -> Option<Arc<LocalFiles>> {
+        self.health.lock().local_files.clone()
+    }
+
+    /// Opens the reported directory, or closes the files that were opened since the last call.
+    async fn refresh_local_files(&self) {
+        let (directory, files) = {
+            let health = self.health.lock();
+            (health.directory.clone().filter(|_| health.is_local), health.local_files.clone())
+        };
+        let Some(directory) = directory else { return };
+        let id = directory.clone();
+        let refresh = tokio::task::spawn_blocking(move || {
+            files.inspect(|it| it.close_files()).or_else(|| LocalFiles::open(&id).map(Arc::new))
+        });
+        let (files, mut health) = (refresh.await.ok().flatten(), self.health.lock());
+        if health.directory == Some(directory) {
+            health.local_files = files;
+        }
+    }
+
     /// An address is this machine's if it is its own source address. No packet is sent.
     async fn detect_locality(&self) -> std::io::Result<()> {
         for address in lookup_host(&self.address).await? {
@@ -176,6 +206,7 @@ impl Topology {
             peers: PeerClient::new(identity),
             configured_addresses,
             is_store: store_tuning.is_some(),
+            reads_local_files: AtomicBool::new(false),
             view: RwLock::new(view),
             changes: watch::Sender::new(()),
         });
@@ -237,6 +268,11 @@ impl Topology {
             .collect()
     }
 
+    /// Returns the files of the stores on this machine.
+    pub fn list_local_files(&self) -> Vec<Arc<LocalFiles>> {
+        self.view.read().handles.values().filter_map(|store| store.get_local_files()).collect()
+    }
+
     /// Returns the stores that are not removed, in their order for `key`.
     pub fn rank_stores(&self, key: &str) -> Vec<Placement> {
         let mut stores = self.list_stores();
@@ -296,8 +332,10 @@ impl Topology {
         membership: Membership,
     ) -> Result<StoreStatus> {
         let request = encode_message(&Request::Gossip(membership), []);
+        let mut reported_directory = None;
         let result = match store.send_with_timeout(Lane::Small, request, GOSSIP_TIMEOUT).await {
-            Ok((Reply::Status { status, membership, dead_timeout }, _)) => {
+            Ok((Reply::Status { status, membership, dead_timeout, directory }, _)) => {
+                reported_directory = directory;
                 self.merge_membership(membership);
                 let mut view = self.view.write();
                 view.has_heard_from_store = true;
@@ -317,6 +355,9 @@ impl Topology {
                 tracing::warn!(store = store.name, %error, "a store is unreachable");
             }
         }
+        if health.directory != reported_directory {
+            (health.directory, health.local_files) = (reported_directory, None);
+        }
         health.status = result.as_ref().ok().cloned();
         health.unreachable_since =
             result.is_err().then(|| health.unreachable_since.unwrap_or_else(Instant::now));
@@ -331,6 +372,9 @@ async fn run_gossip(topology: Weak<Topology>, store: Weak<StoreHandle>) {
         let membership =
             if topology.is_store { topology.get_membership() } else { Membership::default() };
         let _ = topology.exchange_gossip(&store, membership).await;
+        if topology.reads_local_files.load(Relaxed) {
+            store.refresh_local_files().await;
+        }
         let is_dead = topology.is_dead(&store);
         if std::mem::replace(&mut was_dead, is_dead) != is_dead {
             topology.changes.send_replace(());

@@ -12,7 +12,9 @@ mod resident;
 pub(crate) mod tables;
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -30,6 +32,8 @@ use crate::{Extent, LayerError, ObjectId, Result, create_object};
 
 /// The most bytes in one request. Longer ranges are split into parallel requests.
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
+/// A longer read would delay the other work of its thread.
+const MAX_LOCAL_BYTES: u64 = 256 << 10;
 /// Read-ahead is skipped while this many bytes are being fetched.
 const READ_AHEAD_PENDING_BYTES: u64 = 128 << 20;
 
@@ -87,7 +91,12 @@ enum BlockSource {
     Pending(RunFuture, usize),
 }
 
+/// Returns a range of the object with the given name, unverified, if that needs no waiting.
+pub type LocalReader = Arc<dyn Fn(&str, Range<u64>) -> Option<Bytes> + Send + Sync>;
+
 pub(crate) struct BlockCache {
+    pub local_reader: OnceLock<LocalReader>,
+    local_read_count: AtomicU64,
     store: Arc<dyn ObjectStore>,
     options: CacheOptions,
     memory: Cache<BlockKey, Bytes, BlockWeighter, DefaultHashBuilder, BlockLifecycle>,
@@ -117,6 +126,8 @@ impl BlockCache {
             - options.get_table_bytes()
             - options.get_older_page_bytes();
         Ok(Self {
+            local_reader: OnceLock::new(),
+            local_read_count: AtomicU64::new(0),
             store,
             memory: options::build_cache(
                 memory_bytes,
@@ -166,12 +177,28 @@ impl BlockCache {
     }
 
     pub fn get_statistics(&self) -> StorageStatistics {
-        StorageStatistics { memory_bytes: self.memory.weight(), ..*self.statistics.lock() }
+        StorageStatistics {
+            memory_bytes: self.memory.weight(),
+            local_reads: self.local_read_count.load(Relaxed),
+            ..*self.statistics.lock()
+        }
     }
 
     /// Returns the bytes of `extent` if all of them are in memory.
     pub fn try_read_extent(&self, extent: &Extent) -> Option<Bytes> {
         self.assemble_extent(extent, |key| self.memory.get(key))
+    }
+
+    /// Like [`Self::try_read_extent`], but also tries the files of a store on this machine. The
+    /// kernel caches those, so the bytes do not enter this cache.
+    pub fn try_read_locally(&self, extent: &Extent) -> Option<Bytes> {
+        self.try_read_extent(extent).or_else(|| {
+            let read_range =
+                self.local_reader.get().filter(|_| extent.length <= MAX_LOCAL_BYTES)?;
+            let bytes = read_range(&extent.object.to_string(), extent.offset..extent.get_end())?;
+            self.local_read_count.fetch_add(1, Relaxed);
+            Some(bytes)
+        })
     }
 
     /// Returns whether the first byte of `extent` is in memory or being loaded.

@@ -90,6 +90,8 @@ pub struct StorageStatistics {
     pub get_bytes: u64,
     pub put_requests: u64,
     pub put_bytes: u64,
+    /// Reads from the files of a store on the same machine that needed no waiting.
+    pub local_reads: u64,
     /// Blocks read from the disk tier.
     pub disk_hits: u64,
     /// Searches for the version of a page, and the layers whose bitmap they tested.

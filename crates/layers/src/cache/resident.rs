@@ -7,8 +7,10 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use lazypage_core::PageSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -21,7 +23,10 @@ const FILE_NAME: &str = "resident-blocks";
 const FILE_VERSION: u8 = 1;
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 /// The blocks that are requested together.
-const BATCH_BLOCK_COUNT: usize = 64;
+const BATCH_BLOCK_COUNT: usize = 16;
+const OBJECTS_IN_FLIGHT: usize = 4;
+/// More page lookups in one [`RETRY_DELAY`] pause the refill.
+const MAX_IDLE_LOOKUP_COUNT: u64 = 250;
 /// The pause while the node is busy or object storage is down.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -88,6 +93,7 @@ impl Drop for SaveGuard {
 impl LayerStore {
     /// Fetches the blocks that the previous process had cached, and then keeps their list up to
     /// date until it is dropped. Without a `disk_directory`, it returns at once.
+    #[allow(clippy::disallowed_methods, reason = "the simulation has no disk directory")]
     pub async fn run_cache_persistence(&self) {
         let options = self.blocks.get_options();
         let Some(path) = options.disk_directory.as_ref().map(|it| it.join(FILE_NAME)) else {
@@ -112,25 +118,43 @@ impl LayerStore {
         }
     }
 
-    /// Stops when the cache is full, so that it evicts nothing that requests have read.
+    /// Stops when the cache is full, so that it evicts nothing that requests have read. It pauses
+    /// while requests read pages, because it would compete with them for blocks they may not need.
     async fn refill_cache(&self, extents: Vec<Extent>) {
-        let memory = &self.blocks.memory;
-        for object_extents in extents.chunk_by(|left, right| left.object == right.object) {
-            let mut batches = object_extents.chunks(BATCH_BLOCK_COUNT).peekable();
-            while let Some(batch) = batches.peek() {
-                if memory.weight() >= memory.capacity() / 16 * 15 {
-                    return;
-                }
-                if self.throttle.is_busy() {
-                    sleep(RETRY_DELAY).await;
-                    continue;
-                }
-                match self.blocks.read_extents(batch).await {
-                    Ok(_) => _ = batches.next(),
-                    Err(LayerError::Storage(_)) => sleep(RETRY_DELAY).await,
-                    // Compaction has replaced the object.
-                    Err(_) => break,
-                }
+        let is_paused = AtomicBool::new(false);
+        let follow_requests = async {
+            loop {
+                let lookup_count = self.get_statistics().page_lookups;
+                sleep(RETRY_DELAY).await;
+                let recent_count = self.get_statistics().page_lookups - lookup_count;
+                is_paused.store(recent_count > MAX_IDLE_LOOKUP_COUNT, Relaxed);
+            }
+        };
+        let objects = extents.chunk_by(|left, right| left.object == right.object);
+        let refill = stream::iter(objects)
+            .for_each_concurrent(OBJECTS_IN_FLIGHT, |it| self.refill_object(it, &is_paused));
+        tokio::select! {
+            biased;
+            () = follow_requests => {}
+            () = refill => {}
+        }
+    }
+
+    async fn refill_object(&self, extents: &[Extent], is_paused: &AtomicBool) {
+        let (memory, mut batches) =
+            (&self.blocks.memory, extents.chunks(BATCH_BLOCK_COUNT).peekable());
+        while let Some(batch) = batches.peek()
+            && memory.weight() < memory.capacity() / 16 * 15
+        {
+            if is_paused.load(Relaxed) {
+                sleep(RETRY_DELAY).await;
+                continue;
+            }
+            match self.blocks.read_extents(batch).await {
+                Ok(_) => _ = batches.next(),
+                Err(LayerError::Storage(_)) => sleep(RETRY_DELAY).await,
+                // Compaction has replaced the object.
+                Err(_) => return,
             }
         }
     }

@@ -24,13 +24,9 @@ impl Throttle {
         self.is_busy.store(is_busy, Relaxed);
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.is_busy.load(Relaxed)
-    }
-
     /// Waits for the start of the next slice, if the node is busy.
     pub async fn wait_for_slice(&self) {
-        if self.is_busy() {
+        if self.is_busy.load(Relaxed) {
             let start = {
                 let mut next_start = self.next_start.lock();
                 let start = next_start.map_or_else(Instant::now, |it| it.max(Instant::now()));

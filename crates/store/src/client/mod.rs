@@ -57,6 +57,11 @@ impl StoreClient {
         })
     }
 
+    /// From the next gossip on, reads the copies of the stores on this machine from their files.
+    pub fn enable_local_reads(&self) {
+        self.topology.reads_local_files.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Asks every store for its status.
     pub async fn list_stores(&self) -> Result<Vec<StoreReport>> {
         self.topology.refresh_membership().await?;

@@ -24,6 +24,13 @@ const MAX_SMALL_READ_BYTES: u64 = 256 << 10;
 const MAX_ESTIMATED_READ_BYTES: u64 = 32 << 20;
 
 impl StoreClient {
+    /// Returns `range` of an object if a store on this machine has it in the kernel's page cache.
+    /// It never waits. The caller must verify the bytes.
+    pub fn try_read_local(&self, key: &str, range: std::ops::Range<u64>) -> Option<Bytes> {
+        let local_files = self.topology.list_local_files();
+        local_files.iter().find_map(|files| files.try_read_range(key, range.clone()))
+    }
+
     /// Returns `None` if the object does not exist.
     pub(super) async fn get_object(
         &self,
@@ -68,7 +75,14 @@ impl StoreClient {
             let latest_store = stores.next();
             if let Some(store) = latest_store.clone() {
                 let request = request.clone();
-                reads.push(async move { (store.send_request(lane, request).await, store) });
+                reads.push(async move {
+                    if let Some(files) = store.get_local_files()
+                        && let Some((info, content)) = files.read_object(key, range.clone()).await
+                    {
+                        return (Ok((Reply::Content(info), content)), store);
+                    }
+                    (store.send_request(lane, request).await, store)
+                });
             }
             let finished = tokio::select! {
                 biased;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -17,17 +17,16 @@ use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::object_file::{
-    MAX_HEADER_BYTES, decode_header, encode_header, encode_preamble, read_verified,
-    read_verified_with, verify_header,
-};
-use super::page_cache;
 use super::tombstones::Tombstones;
 use crate::membership::Membership;
-use crate::protocol::{ByteRange, CopyState, MAX_BATCH_LENGTH, ObjectInfo};
+use crate::object_file::{
+    MAX_HEADER_BYTES, OBJECTS_DIRECTORY, decode_header, encode_header, encode_preamble,
+    get_object_path, read_header_bytes, read_verified, read_verified_with, verify_header,
+};
+use crate::page_cache;
+use crate::protocol::{ByteRange, CopyState, DirectoryId, MAX_BATCH_LENGTH, ObjectInfo};
 use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreStatus};
 
-const OBJECTS_DIRECTORY: &str = "objects";
 const MEMBERSHIP_FILE: &str = "membership";
 const TEMPORARY_EXTENSION: &str = "tmp";
 const KEY_LOCK_COUNT: usize = 1024;
@@ -39,6 +38,7 @@ const WRITE_FAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Disk {
     data_directory: PathBuf,
+    pub directory_id: Option<DirectoryId>,
     index: Mutex<Index>,
     /// Serialize the changes to one key's file and index entry.
     key_locks: Vec<Mutex<()>>,
@@ -97,6 +97,7 @@ impl Disk {
             .map_err(|cause| error!(Io, "another store is using it: {cause}"))?;
         let disk = Self {
             data_directory: data_directory.to_owned(),
+            directory_id: DirectoryId::read_from(data_directory),
             index: Mutex::default(),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::default()).collect(),
             _process_lock: process_lock,
@@ -121,7 +122,7 @@ impl Disk {
     }
 
     fn get_path(&self, key: &str) -> PathBuf {
-        self.data_directory.join(format!("{OBJECTS_DIRECTORY}/{:032x}", xxh3_128(key.as_bytes())))
+        get_object_path(&self.data_directory, key)
     }
 
     fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
@@ -307,11 +308,8 @@ impl Disk {
 
 /// Returns `None` for a corrupt or unreadable file, which the other stores will replace.
 fn read_header<T: serde::de::DeserializeOwned>(path: &Path, max_length: u64) -> Result<Option<T>> {
-    let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES as usize);
-    // Read-ahead would also mark a page, from which a later read continues it.
-    let file = File::open(path).inspect(page_cache::disable_read_ahead);
-    let read_result = file.and_then(|file| file.take(max_length).read_to_end(&mut bytes));
-    match read_result.map_err(Error::from).and_then(|_| decode_header(&bytes)) {
+    let read_result = File::open(path).and_then(|file| read_header_bytes(&file, max_length));
+    match read_result.map_err(Error::from).and_then(|bytes| decode_header(&bytes)) {
         Ok(header) => Ok(Some(header)),
         Err(error) if error.kind == ErrorKind::UnsupportedVersion => {
             bail!(UnsupportedVersion, "{}: {}", path.display(), error.message)

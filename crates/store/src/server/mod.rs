@@ -1,8 +1,6 @@
 //! `lazypage store`: serves requests from its disk, and runs repair and scrubbing.
 
 mod disk;
-mod object_file;
-mod page_cache;
 mod plan;
 mod repair;
 mod tombstones;
@@ -264,6 +262,11 @@ impl Store {
             unconfirmed_object_count: last_round.map(|round| round.1),
             ..self.disk.get_status()
         };
-        Reply::Status { status, membership, dead_timeout: self.tuning.dead_timeout }
+        Reply::Status {
+            status,
+            membership,
+            dead_timeout: self.tuning.dead_timeout,
+            directory: self.disk.directory_id.clone(),
+        }
     }
 }

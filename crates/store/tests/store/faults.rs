@@ -121,6 +121,37 @@ async fn corrupt_copies_are_never_returned_and_are_replaced() {
         .await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn local_files_serve_reads_only_while_intact_present_and_of_a_running_store() {
+    let mut cluster = TestCluster::start(3).await;
+    let (client, content) = (cluster.client.clone(), build_content(0, 100_000));
+    let paths = [0, 1].map(build_path);
+    for path in &paths {
+        client.put(path, content.clone().into()).await.unwrap();
+    }
+    cluster.wait_for_three_copies(2).await;
+    let try_read = |index: usize, range| client.try_read_local(paths[index].as_ref(), range);
+    assert_eq!(try_read(0, 0..10), None);
+    client.enable_local_reads();
+    wait_until(async || try_read(0, 5000..7000).is_some()).await;
+    assert_eq!(try_read(0, 5000..7000).unwrap(), content[5000..7000]);
+    assert_eq!(try_read(0, 99_999..100_001), None);
+
+    // Whichever store ranks first, a get verifies its copy and then asks the next.
+    (0..2).for_each(|index| corrupt_files(&cluster.stores[index], 1));
+    for path in &paths {
+        assert!(client.get(path).await.unwrap().bytes().await.unwrap() == content);
+    }
+    cluster.wait_for_three_copies(2).await;
+    client.delete(&paths[0]).await.unwrap();
+    wait_until(async || client.get(&paths[0]).await.is_err() && try_read(0, 0..10).is_none()).await;
+    for store in &mut cluster.stores {
+        store.stop().await;
+    }
+    wait_until(async || try_read(1, 0..10).is_none()).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn object_with_no_intact_copy_keeps_its_intact_blocks() {
     let mut cluster = TestCluster::start(3).await;

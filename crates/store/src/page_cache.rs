@@ -1,7 +1,7 @@
 //! Reads that only the kernel's page cache may answer. They fail instead of waiting for the disk,
 //! and always fail on systems other than Linux.
 
-pub(super) use platform::{disable_read_ahead, open_cached, read_cached};
+pub(crate) use platform::{disable_read_ahead, open_cached, read_cached};
 
 #[cfg(target_os = "linux")]
 mod platform {

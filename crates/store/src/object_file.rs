@@ -6,13 +6,16 @@
 //! Integers are little-endian.
 
 use std::fs::File;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use lazypage_core::{Result, bail, error};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+use crate::page_cache;
 use crate::protocol::ObjectInfo;
 
 const MAGIC: &[u8; 4] = b"LPOB";
@@ -20,14 +23,37 @@ const FORMAT_VERSION: u8 = 1;
 const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 8;
 /// Holds the header of an object with the longest key.
-pub(super) const MAX_HEADER_BYTES: u64 = 1200;
+pub(crate) const MAX_HEADER_BYTES: u64 = 1200;
+
+pub(crate) const OBJECTS_DIRECTORY: &str = "objects";
+
+pub(crate) fn get_object_path(data_directory: &Path, key: &str) -> PathBuf {
+    data_directory.join(format!("{OBJECTS_DIRECTORY}/{:032x}", xxh3_128(key.as_bytes())))
+}
+
+/// Returns the first `max_length` bytes of `file`, and turns its read-ahead off. Read-ahead would
+/// also mark a page, from which a later read continues it.
+pub(crate) fn read_header_bytes(file: &File, max_length: u64) -> io::Result<Vec<u8>> {
+    page_cache::disable_read_ahead(file);
+    let mut bytes = Vec::with_capacity(MAX_HEADER_BYTES as usize);
+    file.take(max_length).read_to_end(&mut bytes).map(|_| bytes)
+}
+
+fn count_table_bytes(info: &ObjectInfo) -> u64 {
+    info.size.div_ceil(BLOCK_BYTES) * CHECKSUM_BYTES
+}
+
+/// Returns where the content starts in the file.
+pub(crate) fn get_content_offset(info: &ObjectInfo) -> u64 {
+    encode_header(info).len() as u64 + count_table_bytes(info)
+}
 
 fn compute_block_checksum(info: &ObjectInfo, block_index: u64, block: &[u8]) -> [u8; 8] {
     xxh3_64_with_seed(block, info.put_id as u64 ^ block_index).to_le_bytes()
 }
 
 /// Wraps `body` as the header of an object file. The membership file has the same framing.
-pub(super) fn encode_header(body: &impl serde::Serialize) -> Vec<u8> {
+pub(crate) fn encode_header(body: &impl serde::Serialize) -> Vec<u8> {
     let body = postcard::to_stdvec(body).expect("headers hold only types that postcard can encode");
     let mut header =
         [&MAGIC[..], &[FORMAT_VERSION], &(body.len() as u32).to_le_bytes(), &body].concat();
@@ -36,7 +62,7 @@ pub(super) fn encode_header(body: &impl serde::Serialize) -> Vec<u8> {
 }
 
 /// Decodes the header at the start of `input`. Only an intact header can be `UnsupportedVersion`.
-pub(super) fn decode_header<T: serde::de::DeserializeOwned>(input: &[u8]) -> Result<T> {
+pub(crate) fn decode_header<T: serde::de::DeserializeOwned>(input: &[u8]) -> Result<T> {
     let split_header = || {
         let (&[version, length @ ..], rest) =
             input.strip_prefix(MAGIC)?.split_first_chunk::<5>()?;
@@ -57,7 +83,7 @@ pub(super) fn decode_header<T: serde::de::DeserializeOwned>(input: &[u8]) -> Res
 }
 
 /// Returns the bytes that precede `content` in the file.
-pub(super) fn encode_preamble(info: &ObjectInfo, content: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_preamble(info: &ObjectInfo, content: &[u8]) -> Vec<u8> {
     let mut preamble = encode_header(info);
     for (block_index, block) in (0..).zip(content.chunks(BLOCK_BYTES as usize)) {
         preamble.extend(compute_block_checksum(info, block_index, block));
@@ -66,7 +92,7 @@ pub(super) fn encode_preamble(info: &ObjectInfo, content: &[u8]) -> Vec<u8> {
 }
 
 /// Fails unless `file` starts with the header of `info`.
-pub(super) fn verify_header(file: &File, info: &ObjectInfo) -> Result<()> {
+pub(crate) fn verify_header(file: &File, info: &ObjectInfo) -> Result<()> {
     let header = encode_header(info);
     if read_exact(file, 0..header.len() as u64)? != header {
         bail!(Corrupt, "the header of {} has changed", info.key);
@@ -75,12 +101,12 @@ pub(super) fn verify_header(file: &File, info: &ObjectInfo) -> Result<()> {
 }
 
 /// Returns `range` of the content, which must be within its size, after verifying its blocks.
-pub(super) fn read_verified(file: &File, info: &ObjectInfo, range: Range<u64>) -> Result<Bytes> {
+pub(crate) fn read_verified(file: &File, info: &ObjectInfo, range: Range<u64>) -> Result<Bytes> {
     read_verified_with(|range| read_exact(file, range), info, range)
 }
 
 /// Like [`read_verified`], with `read_file` returning each range of the file.
-pub(super) fn read_verified_with(
+pub(crate) fn read_verified_with(
     read_file: impl Fn(Range<u64>) -> Result<Vec<u8>>,
     info: &ObjectInfo,
     range: Range<u64>,
@@ -88,8 +114,8 @@ pub(super) fn read_verified_with(
     if range.is_empty() {
         return Ok(Bytes::new());
     }
-    let table_offset = encode_header(info).len() as u64;
-    let content_offset = table_offset + info.size.div_ceil(BLOCK_BYTES) * CHECKSUM_BYTES;
+    let content_offset = get_content_offset(info);
+    let table_offset = content_offset - count_table_bytes(info);
     let blocks = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
     let (start, end) = (blocks.start * BLOCK_BYTES, (blocks.end * BLOCK_BYTES).min(info.size));
     let table_range =
