@@ -1,8 +1,8 @@
 //! Writes the unflushed commits of many volumes into one object.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use lazypage_core::{CompressedPage, Lsn, OutcomeRecord, PageIndex, PageSet, PageSize};
+use lazypage_core::{CompressedPage, Lsn, OutcomeRecord, PageDelta, PageIndex, PageSet, PageSize};
 
 use crate::format::chain::PageBytes;
 use crate::format::records::Record;
@@ -21,6 +21,8 @@ pub struct FlushCommit {
     /// Written pages in any order, all below `record.page_count`. The last duplicate wins.
     /// The flush compresses those that are uncompressed.
     pub pages: Vec<(PageIndex, CompressedPage)>,
+    /// Further pages, as deltas against their previous version. No earlier commit is staged.
+    pub deltas: Vec<(PageIndex, PageDelta)>,
     /// The pages of a large commit. They become a layer of their own and are not rewritten.
     pub staged: Option<StagedLayer>,
 }
@@ -33,27 +35,52 @@ pub struct VolumeFlush {
     pub commits: Vec<FlushCommit>,
     /// By ascending LSN, including the records that have no commit.
     pub outcomes: Vec<OutcomeRecord>,
+    /// The previous version of each page whose first version in `commits` is a delta.
+    pub bases: BTreeMap<PageIndex, CompressedPage>,
+}
+
+/// Writes one volume after another, so that only one volume's pages are in memory.
+pub struct FlushWriter<'a> {
+    sink: ObjectSink<'a>,
+    layers: Vec<Vec<Layer>>,
+}
+
+impl FlushWriter<'_> {
+    /// Adds one layer, plus up to two for each staged commit, or none if `volume` adds nothing.
+    /// After an error other than `Storage`, the flush may continue without this volume.
+    ///
+    /// Compaction reads fewest ranges if volumes come in the same order in flushes and in plans.
+    pub async fn add_volume(&mut self, volume: &VolumeFlush) -> Result<()> {
+        self.layers.push(write_volume(&mut self.sink, volume).await?);
+        tokio::task::coop::consume_budget().await;
+        Ok(())
+    }
+
+    /// Returns, once they are durable, the layers to append to each added volume's manifest.
+    pub async fn finish_flush(mut self) -> Result<Vec<Vec<Layer>>> {
+        let objects = self.sink.finish_uploads().await?;
+        self.layers.iter_mut().flatten().for_each(|layer| objects.complete_layer(layer));
+        Ok(self.layers)
+    }
 }
 
 impl LayerStore {
-    /// Stores `volumes` durably, and returns the layers to append to each one's manifest, in order.
-    ///
-    /// A volume gets one layer, plus up to two for each staged commit, or none if it adds nothing.
-    /// Compaction reads fewest ranges if volumes come in the same order in flushes and in plans.
+    /// Starts a flush whose objects `namer` names.
+    pub fn start_flush<'a>(&self, namer: &'a dyn ObjectNamer) -> FlushWriter<'a> {
+        FlushWriter { sink: ObjectSink::new(self, namer), layers: Vec::new() }
+    }
+
+    /// Runs a whole flush of `volumes`.
     pub async fn write_flush(
         &self,
         volumes: Vec<VolumeFlush>,
         namer: &dyn ObjectNamer,
     ) -> Result<Vec<Vec<Layer>>> {
-        let mut sink = ObjectSink::new(self, namer);
-        let mut layers = Vec::with_capacity(volumes.len());
+        let mut writer = self.start_flush(namer);
         for volume in volumes {
-            layers.push(write_volume(&mut sink, &volume).await?);
-            tokio::task::coop::consume_budget().await;
+            writer.add_volume(&volume).await?;
         }
-        let objects = sink.finish_uploads().await?;
-        layers.iter_mut().flatten().for_each(|layer| objects.complete_layer(layer));
-        Ok(layers)
+        writer.finish_flush().await
     }
 }
 
@@ -74,19 +101,20 @@ async fn write_volume(sink: &mut ObjectSink<'_>, volume: &VolumeFlush) -> Result
             commits.split_at(position + commits.len() - volume.commits.len());
         (older_outcomes, outcomes) =
             outcomes.split_at(outcomes.partition_point(|outcome| outcome.lsn < lsn));
-        layers.extend(write_layer(sink, volume.page_size, older_commits, older_outcomes).await?);
+        layers.extend(write_layer(sink, volume, older_commits, older_outcomes).await?);
         layers.push(staged.to_layer_over(lsn, commit.previous_page_count));
     }
-    layers.extend(write_layer(sink, volume.page_size, commits, outcomes).await?);
+    layers.extend(write_layer(sink, volume, commits, outcomes).await?);
     Ok(layers)
 }
 
 async fn write_layer(
     sink: &mut ObjectSink<'_>,
-    page_size: PageSize,
+    volume: &VolumeFlush,
     commits: &[FlushCommit],
     outcomes: &[OutcomeRecord],
 ) -> Result<Option<Layer>> {
+    let page_size = volume.page_size;
     let commit_records = commits.iter().map(|commit| Record::Commit(commit.record));
     let mut records: Vec<_> =
         commit_records.chain(outcomes.iter().cloned().map(Record::Outcome)).collect();
@@ -101,17 +129,29 @@ async fn write_layer(
         ..LayerStatistics::default()
     };
     let truncations = Truncations::new(commits.iter().filter_map(get_truncation).collect());
-    let header = LayerHeader { first_lsn, last_lsn, page_size, truncations, statistics };
+    let header = LayerHeader {
+        first_lsn,
+        last_lsn,
+        page_size,
+        truncations: truncations.clone(),
+        statistics,
+    };
     let mut writer = LayerWriter::new(sink, header);
     for record in &records {
         writer.add_record(record).await?;
     }
-    for (page, lsn, content) in sort_versions(commits) {
-        let content = match content.0.len() == page_size.as_usize() {
-            true => PageBytes::Raw(content.0.clone()),
-            false => PageBytes::Compressed(content.clone()),
-        };
-        writer.add_version(page, lsn, content).await?;
+    for versions in sort_versions(commits).chunk_by(|older, newer| older.page == newer.page) {
+        let (page, mut end) = (versions[0].page, versions.len());
+        // One run of deltas at a time, so that a page with many versions takes little memory.
+        while end > 0 {
+            let is_whole = |version: &Version| matches!(version.content, Content::Whole(_));
+            let start = versions[..end].iter().rposition(is_whole).unwrap_or(0);
+            let run = resolve_run(&versions[start..end], volume, &truncations)?;
+            for (lsn, content) in run.into_iter().rev() {
+                writer.add_version(page, lsn, content).await?;
+            }
+            end = start;
+        }
     }
     writer.finish_layer().await.map(Some)
 }
@@ -129,13 +169,59 @@ fn get_truncation(commit: &FlushCommit) -> Option<Truncation> {
     (!pages.is_empty()).then_some(Truncation { lsn: commit.record.lsn, pages })
 }
 
-/// Returns the versions of `commits` in the order of a layer.
-fn sort_versions(commits: &[FlushCommit]) -> Vec<(PageIndex, Lsn, &CompressedPage)> {
+#[derive(Clone, Copy)]
+enum Content<'a> {
+    Whole(&'a CompressedPage),
+    Delta(&'a PageDelta),
+}
+
+struct Version<'a> {
+    page: PageIndex,
+    lsn: Lsn,
+    content: Content<'a>,
+}
+
+/// Returns the versions of `commits` by ascending page, then ascending LSN.
+fn sort_versions(commits: &[FlushCommit]) -> Vec<Version<'_>> {
     let mut versions = Vec::new();
-    for FlushCommit { record, pages, .. } in commits {
-        versions.extend(pages.iter().rev().map(|(page, content)| (*page, record.lsn, content)));
+    for FlushCommit { record, pages, deltas, .. } in commits {
+        let whole = pages.iter().rev().map(|(page, it)| (*page, Content::Whole(it)));
+        let contents = whole.chain(deltas.iter().map(|(page, it)| (*page, Content::Delta(it))));
+        versions.extend(contents.map(|(page, content)| Version { page, lsn: record.lsn, content }));
     }
-    versions.sort_by_key(|&(page, lsn, _)| (page, Reverse(lsn)));
-    versions.dedup_by_key(|&mut (page, lsn, _)| (page, lsn));
+    versions.sort_by_key(|version| version.page);
+    versions.dedup_by_key(|version| (version.page, version.lsn));
     versions
+}
+
+/// Decodes consecutive versions of one page, oldest first. If the first is a delta, it is the
+/// page's first version in the flush.
+fn resolve_run(
+    run: &[Version],
+    volume: &VolumeFlush,
+    truncations: &Truncations,
+) -> Result<Vec<(Lsn, PageBytes)>> {
+    let mut resolved: Vec<(Lsn, PageBytes)> = Vec::with_capacity(run.len());
+    for &Version { page, lsn, content } in run {
+        let delta = match content {
+            Content::Whole(whole) if whole.0.len() == volume.page_size.as_usize() => {
+                resolved.push((lsn, PageBytes::Raw(whole.0.clone())));
+                continue;
+            }
+            Content::Whole(whole) => {
+                resolved.push((lsn, PageBytes::Compressed(whole.clone())));
+                continue;
+            }
+            Content::Delta(delta) => delta,
+        };
+        let read_base =
+            || (0, PageBytes::Compressed(volume.bases.get(&page).cloned().unwrap_or_default()));
+        let (base_lsn, mut base) = resolved.last().cloned().unwrap_or_else(read_base);
+        if truncations.find_next(page, base_lsn).is_some_and(|truncation| truncation < lsn) {
+            base = PageBytes::default();
+        }
+        let bytes = delta.apply(&base.to_raw(volume.page_size)?).map_err(LayerError::corrupt)?;
+        resolved.push((lsn, PageBytes::Raw(bytes)));
+    }
+    Ok(resolved)
 }

@@ -31,7 +31,7 @@ pub use compaction::{
     plan_compaction_during,
 };
 pub use error::{LayerError, Result};
-pub use flush::{FlushCommit, VolumeFlush};
+pub use flush::{FlushCommit, FlushWriter, VolumeFlush};
 pub use format::FORMAT_VERSION;
 pub use format::records::CommitRecord;
 pub use manifest::{Layer, Manifest, Replacement};

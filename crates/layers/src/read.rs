@@ -18,6 +18,9 @@ use crate::{Extent, Layer, LayerStore, Manifest, Result};
 /// Missing pages that are fetched together. Each may hold two cache blocks meanwhile.
 const FETCH_BATCH_PAGES: usize = 1024;
 
+/// A read of this many pages is a scan if they are nearly consecutive.
+const MIN_SCAN_PAGES: usize = 64;
+
 /// The content of a page and the LSN that wrote or truncated it, or 0 if none did.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct PageVersion {
@@ -113,8 +116,10 @@ impl LayerStore {
         let locations = self.locate_versions(manifest, lsn, pages).await?;
         let mut versions = Vec::with_capacity(pages.len());
         let mut missing = Vec::new();
+        let span = pages.first().zip(pages.last()).map_or(0, |(first, last)| first.abs_diff(*last));
+        let is_scan = pages.len() >= MIN_SCAN_PAGES && (span as usize) < 2 * pages.len();
         for (slot, location) in locations.iter().enumerate() {
-            let page = self.try_read_version(location, true).unwrap_or_else(|| {
+            let page = self.try_read_version(location, is_scan).unwrap_or_else(|| {
                 missing.extend(location.chain.map(|chain| (slot, chain)));
                 PageBytes::default()
             });

@@ -18,7 +18,7 @@ pub struct RawPage {
 pub struct VolumeReader<'a> {
     pub store: &'a LayerStore,
     /// A version that it has is neither fetched nor decompressed.
-    pub table: Option<&'a PageTable>,
+    pub table: &'a PageTable,
     pub page_size: PageSize,
     pub manifest: &'a Manifest,
     pub lsn: Lsn,
@@ -29,10 +29,9 @@ impl VolumeReader<'_> {
     pub fn try_read_page(&self, index: PageIndex) -> Option<RawPage> {
         let location = self.store.try_locate_version(self.manifest, self.lsn, index)?;
         let version = location.lsn;
-        let bytes =
-            (self.table.and_then(|table| table.find_version(index, version))).or_else(|| {
-                self.store.try_read_version(&location, false)?.to_owned_raw(self.page_size).ok()
-            })?;
+        let bytes = self.table.find_version(index, version).or_else(|| {
+            self.store.try_read_version(&location, false)?.to_owned_raw(self.page_size).ok()
+        })?;
         Some(RawPage { version, bytes })
     }
 

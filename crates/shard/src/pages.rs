@@ -66,7 +66,7 @@ impl SnapshotView {
     fn open_reader<'a>(&'a self, manifest: &'a Manifest) -> VolumeReader<'a> {
         VolumeReader {
             store: &self.shard.layer_store,
-            table: Some(&self.table),
+            table: &self.table,
             page_size: self.info.page_size,
             manifest,
             lsn: self.info.id.lsn,

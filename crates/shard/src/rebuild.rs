@@ -12,7 +12,7 @@ use lazypage_layers::{LayerError, ObjectId};
 
 use crate::{
     RebuildFailure, RebuildReport, RebuiltVolume, Shard,
-    background::{convert_tail, list_layer_objects, read_bases},
+    background::{convert_tail, list_layer_objects},
     checkpoint::{Checkpoint, list_checkpoints},
     command::Operation,
     naming::{NameReservation, extract_generation},
@@ -246,9 +246,8 @@ impl Shard {
     ) -> Result<()> {
         let (entries, mut manifest) = (volume.tail.get_entries(), volume.manifest.clone());
         if !entries.is_empty() {
-            let bases = read_bases(&self.layer_store, volume, entries).await;
-            let bases = bases.map_err(convert_layer_error)?;
-            let flush = convert_tail(volume.head.snapshot.page_size, entries, bases)?;
+            let flush = convert_tail(&self.layer_store, volume, entries).await;
+            let flush = flush.map_err(convert_layer_error)?;
             for layer in self.layer_store.write_flush(vec![flush], names).await?.concat() {
                 manifest.append_layer(layer)?;
             }

@@ -43,7 +43,7 @@ impl PageBytes {
         }
     }
 
-    fn to_raw(&self, page_size: PageSize) -> Result<Bytes> {
+    pub fn to_raw(&self, page_size: PageSize) -> Result<Bytes> {
         match self {
             Self::Compressed(page) => page.decompress(page_size).map_err(LayerError::corrupt),
             Self::Raw(page) => Ok(page.clone()),

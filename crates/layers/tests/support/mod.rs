@@ -44,7 +44,7 @@ pub fn create_commit(
 ) -> FlushCommit {
     let hash = lazypage_core::SnapshotHash(Digest::hash_bytes(&lsn.to_le_bytes()).0);
     let record = CommitRecord { lsn, hash, page_count };
-    FlushCommit { record, previous_page_count, pages, staged: None }
+    FlushCommit { record, previous_page_count, pages, ..FlushCommit::default() }
 }
 
 /// Returns the outcome record of `commit`. Its transaction number is the LSN.
@@ -62,7 +62,7 @@ pub fn create_outcome(commit: &CommitRecord) -> OutcomeRecord {
 
 pub fn create_flush(commits: Vec<FlushCommit>) -> VolumeFlush {
     let outcomes = commits.iter().map(|commit| create_outcome(&commit.record)).collect();
-    VolumeFlush { page_size: get_page_size(), commits, outcomes }
+    VolumeFlush { page_size: get_page_size(), commits, outcomes, ..VolumeFlush::default() }
 }
 
 #[derive(Default)]

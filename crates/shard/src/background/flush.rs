@@ -3,17 +3,16 @@
 use std::{mem::replace, sync::Arc};
 
 use futures::{StreamExt, stream};
-use lazypage_core::{CompressedPage, PageSize, Result, SnapshotId, wire::SnapshotInfo};
-use lazypage_layers::{
-    CommitRecord, FlushCommit, Layer, LayerError, LayerStore, VolumeFlush, VolumeReader,
-};
+use lazypage_core::{Result, SnapshotId, wire::SnapshotInfo};
+use lazypage_layers::{CommitRecord, FlushCommit, Layer, LayerError, LayerStore, VolumeFlush};
 use tokio::time::{Instant, timeout};
 
 use super::schedule::ChangeTracker;
 use crate::{
     Shard,
     command::{Operation, TailCommit, TailEntry, VolumeOperation},
-    deltas::{CommitResolver, list_base_indexes},
+    deltas::list_base_indexes,
+    naming::NameReservation,
     state::Volume,
 };
 
@@ -27,41 +26,34 @@ fn iter_commits(entries: &[Arc<TailEntry>]) -> impl Iterator<Item = &TailCommit>
     entries.iter().filter_map(|entry| entry.commit.as_ref())
 }
 
-/// Reads from the layers of `volume` the bases of the deltas in `entries`, which are the oldest of
-/// its tail.
-pub(crate) fn read_bases<'a>(
+/// Converts `entries`, the oldest of the tail of `volume`, to the input of the layer writer. That
+/// needs the bases of their deltas from the volume's layers.
+pub(crate) fn convert_tail<'a>(
     store: &'a LayerStore,
     volume: &Volume,
     entries: &'a [Arc<TailEntry>],
-) -> impl Future<Output = Result<CommitResolver, LayerError>> + use<'a> {
-    let (manifest, table) = (volume.manifest.clone(), volume.page_table.get().cloned());
-    let (page_size, lsn) = (volume.head.snapshot.page_size, manifest.get_last_lsn());
+) -> impl Future<Output = Result<VolumeFlush, LayerError>> + use<'a> {
+    let (manifest, page_size) = (volume.manifest.clone(), volume.head.snapshot.page_size);
     async move {
-        let (indexes, table) = (list_base_indexes(iter_commits(entries)), table.as_deref());
-        let reader = VolumeReader { store, table, page_size, manifest: &manifest, lsn };
-        let pages = reader.read_pages(&indexes).await?;
-        let pages = pages.into_iter().map(|page| CompressedPage(page.bytes));
-        Ok(CommitResolver { latest_pages: indexes.into_iter().zip(pages).collect() })
-    }
-}
-
-/// Converts the oldest entries of a tail to the input of the layer writer.
-pub(crate) fn convert_tail(
-    page_size: PageSize,
-    entries: &[Arc<TailEntry>],
-    mut resolver: CommitResolver,
-) -> Result<VolumeFlush> {
-    let commits = iter_commits(entries).map(|commit| {
-        let SnapshotId { lsn, hash } = commit.id;
-        Ok(FlushCommit {
-            record: CommitRecord { lsn, hash, page_count: commit.page_count },
-            previous_page_count: commit.previous_page_count,
-            pages: resolver.resolve_commit(commit)?,
-            staged: commit.staged.as_deref().cloned(),
+        let indexes = list_base_indexes(iter_commits(entries));
+        let pages = store.read_pages(&manifest, manifest.get_last_lsn(), &indexes).await?;
+        let commits = iter_commits(entries).map(|commit| {
+            let SnapshotId { lsn, hash } = commit.id;
+            FlushCommit {
+                record: CommitRecord { lsn, hash, page_count: commit.page_count },
+                previous_page_count: commit.previous_page_count,
+                pages: commit.pages.clone(),
+                deltas: commit.deltas.clone(),
+                staged: commit.staged.as_deref().cloned(),
+            }
+        });
+        Ok(VolumeFlush {
+            page_size,
+            commits: commits.collect(),
+            outcomes: entries.iter().map(|entry| entry.record.clone()).collect(),
+            bases: indexes.into_iter().zip(pages.into_iter().map(|it| it.page)).collect(),
         })
-    });
-    let outcomes = entries.iter().map(|entry| entry.record.clone()).collect();
-    Ok(VolumeFlush { page_size, commits: commits.collect::<Result<_>>()?, outcomes })
+    }
 }
 
 /// The head of a volume, the outcome count before its tail, and the entries to flush.
@@ -113,29 +105,46 @@ impl Shard {
         }
     }
 
-    /// Leaves out each volume whose bases cannot be read, unless that leaves none.
-    async fn convert_selections(
+    /// Returns the written selections with their layers. It leaves out each volume whose bases
+    /// cannot be read or do not fit its deltas, unless that leaves none.
+    async fn write_selections(
         &self,
         selections: Vec<Selection>,
-    ) -> Result<(Vec<Selection>, Vec<VolumeFlush>)> {
+        names: &NameReservation,
+    ) -> Result<(Vec<Selection>, Vec<Vec<Layer>>)> {
         let convert_selection = |selection: Selection| async move {
             let (head, _, entries) = &selection;
             let read = self.read_volume(head.volume_id, |volume| {
-                Ok(read_bases(&self.layer_store, volume, entries))
+                Ok(convert_tail(&self.layer_store, volume, entries))
             });
-            let flush = read.await.and_then(|bases| convert_tail(head.page_size, entries, bases));
-            if let Err(error) = &flush {
-                tracing::warn!(shard = self.id, volume = %head.volume_id, %error, "cannot flush");
-                self.background.counters.lock().background_error_count += 1;
-            }
-            flush.map(|flush| (selection, flush))
+            (read.await, selection)
         };
-        let results = stream::iter(selections).map(convert_selection).buffered(VOLUMES_IN_FLIGHT);
-        let mut results: Vec<Result<_>> = results.collect().await;
-        if results.iter().any(Result::is_ok) {
-            results.retain(Result::is_ok);
+        let mut flushes =
+            stream::iter(selections).map(convert_selection).buffered(VOLUMES_IN_FLIGHT);
+        let mut writer = self.layer_store.start_flush(names);
+        let (mut written, mut first_error) = (Vec::new(), None);
+        while let Some((flush, selection)) = flushes.next().await {
+            let result = match flush {
+                Ok(flush) => match writer.add_volume(&flush).await {
+                    Err(error @ LayerError::Storage(_)) => return Err(error.into()),
+                    result => result.map_err(Into::into),
+                },
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(()) => written.push(selection),
+                Err(error) => {
+                    let volume = selection.0.volume_id;
+                    tracing::warn!(shard = self.id, %volume, %error, "cannot flush");
+                    self.background.counters.lock().background_error_count += 1;
+                    first_error.get_or_insert(error);
+                }
+            }
         }
-        results.into_iter().collect()
+        match first_error.filter(|_| written.is_empty()) {
+            Some(error) => Err(error),
+            None => Ok((written, writer.finish_flush().await?)),
+        }
     }
 
     /// Flushes the applied writes. Above `byte_limit`, it takes an equal share of each tail.
@@ -154,8 +163,7 @@ impl Shard {
             return Ok(());
         }
         let names = self.reserve_names().await?;
-        let (selections, flushes) = self.convert_selections(selections).await?;
-        let layers = self.layer_store.write_flush(flushes, &names).await?;
+        let (selections, layers) = self.write_selections(selections, &names).await?;
 
         let flushed_bytes =
             names.count_new_bytes(layers.iter().flatten().flat_map(Layer::iter_extents));

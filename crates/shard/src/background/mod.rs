@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use flush::{convert_tail, read_bases};
+pub(crate) use flush::convert_tail;
 use lazypage_core::{Error, Result, VolumeId};
 use parking_lot::Mutex;
 use shared_step::SharedStep;
