@@ -105,25 +105,26 @@ pub struct ObjectStorage {
 impl ObjectStorage {
     /// Creates the client for `config` on the current tokio runtime, without waiting for the network.
     pub fn open(config: &ObjectStorageConfig, key_dir: &Path) -> Result<Self> {
-        Ok(match config {
-            ObjectStorageConfig::Store { stores } => {
-                let client = StoreClient::new(stores, &PeerIdentity::load(key_dir)?)?;
-                client.enable_local_reads();
-                let store = Arc::new(client.clone());
-                let read_range = move |key: &str, range| client.try_read_local(key, range);
-                Self { store, local_reader: Some(Arc::new(read_range)) }
-            }
-            ObjectStorageConfig::S3(config) => {
-                Self { store: open_bucket(config, AmazonS3Builder::from_env)?, local_reader: None }
-            }
-        })
+        let ObjectStorageConfig::Store { stores } = config else {
+            return Ok(Self { store: open_object_storage(config, key_dir)?, local_reader: None });
+        };
+        let client = StoreClient::new(stores, &PeerIdentity::load(key_dir)?)?;
+        client.enable_local_reads();
+        let store = Arc::new(client.clone());
+        let read_range = move |key: &str, range| client.try_read_local(key, range);
+        Ok(Self { store, local_reader: Some(Arc::new(read_range)) })
     }
 }
 
-/// Returns the `store` of [`ObjectStorage::open`].
+/// Like [`ObjectStorage::open`], for a client that reads no store's files.
 pub fn open_object_storage(
     config: &ObjectStorageConfig,
     key_dir: &Path,
 ) -> Result<Arc<dyn ObjectStore>> {
-    ObjectStorage::open(config, key_dir).map(|storage| storage.store)
+    match config {
+        ObjectStorageConfig::Store { stores } => {
+            Ok(Arc::new(StoreClient::new(stores, &PeerIdentity::load(key_dir)?)?))
+        }
+        ObjectStorageConfig::S3(config) => open_bucket(config, AmazonS3Builder::from_env),
+    }
 }

@@ -137,7 +137,13 @@ fn flushed_pages_are_read_from_object_storage() {
     cluster.kill_all().unwrap();
     cluster.start_all().unwrap();
     cluster.list_names(Role::Store).iter().for_each(|name| cluster.kill_process(name).unwrap());
+    // A node reads the files of a store on its machine until it notices that the store has died.
+    let directories = cluster.list_names(Role::Store);
+    let directories = directories.iter().map(|name| cluster.layout().data_directory(name));
+    let moves: Vec<_> = directories.map(|it| (it.with_extension("moved"), it)).collect();
+    moves.iter().for_each(|(moved, original)| std::fs::rename(original, moved).unwrap());
     cli.run("page read v 0 --timeout 2s").expect_error(6, "Unavailable");
+    moves.iter().for_each(|(moved, original)| std::fs::rename(moved, original).unwrap());
     cluster.start_all().unwrap();
     assert_eq!(cli.read_page_byte("v 0"), 7);
 }

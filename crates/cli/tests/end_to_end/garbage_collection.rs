@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 
 use crate::{
-    support::{TestCluster, build_jobs_sql, wait_until},
+    support::{JsonOutput, PAGE_SIZE, TestCluster, build_jobs_sql, wait_until},
     transfer_load::{ACCOUNT_COUNT, INITIAL_BALANCE, TransferLoad, open_replica},
 };
 
@@ -79,12 +79,26 @@ fn collected_pages_are_read_cold_and_a_missing_object_fails_reads() {
 
     ObjectStorage::connect(&cluster).delete_largest_layer();
     restart_all_processes(&cluster);
-    for command in
-        ["export jobs lost.db", "page read jobs 7", "sql jobs 'SELECT * FROM job' --replica new"]
-    {
-        let error = cli.run(command).expect_error(1, "Corrupt");
+    let expect_missing_object = |output: JsonOutput| {
+        let error = output.expect_error(1, "Corrupt");
         assert!(error["message"].as_str().unwrap().contains("missing"), "{error}");
+    };
+    for command in ["export jobs lost.db", "sql jobs 'SELECT * FROM job' --replica new"] {
+        expect_missing_object(cli.run(command));
     }
+    // A page in an intact layer may still be read, and is then exact.
+    let (exported, mut failure_count) = (std::fs::read(cli.get_path("exported.db")).unwrap(), 0);
+    for (index, page) in exported.chunks(PAGE_SIZE).enumerate().skip(1).take(24) {
+        let output = cli.run(&format!("page read jobs {index}"));
+        if output.exit_code == 0 {
+            let expected_hex: String = page.iter().map(|byte| format!("{byte:02x}")).collect();
+            assert!(output.json["hex"] == expected_hex, "page {index} has other content");
+        } else {
+            expect_missing_object(output);
+            failure_count += 1;
+        }
+    }
+    assert!(failure_count > 0, "no page was in the deleted layer");
 }
 
 #[test]
