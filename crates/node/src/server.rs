@@ -9,7 +9,7 @@ use lazypage_consensus::{ConsensusThread, FileDisk, GroupId, Host, HostConfig};
 use lazypage_layers::{CacheOptions, LayerStore};
 use lazypage_placement::{Directory, METADATA_GROUP_ID, bootstrap_cluster};
 use lazypage_shard::{Ownership, ShardConfig, WallClock, encode_forced_recovery_command};
-use lazypage_store::{ObjectStorageConfig, open_object_storage, serve_monitoring};
+use lazypage_store::{ObjectStorage, ObjectStorageConfig, serve_monitoring};
 use lazypage_transport::{
     keys::PeerIdentity,
     peer::{PeerClient, PeerError, PeerServer, Responder, Service},
@@ -187,7 +187,8 @@ fn start_node(
         tuning.request_memory_bytes
     );
     let storage_delay = hooks.map_or(Duration::ZERO, TestHooks::read_storage_delay);
-    let object_store = open_object_store(config, storage_delay)?;
+    let storage = ObjectStorage::open(&config.object_storage, &config.key_dir)?;
+    let object_store = add_storage_delay(storage.store, storage_delay);
     let cache_directory = config.data_dir.join("cache");
     std::fs::create_dir_all(&cache_directory)?;
     let cache_options = CacheOptions {
@@ -202,6 +203,9 @@ fn start_node(
         }
     };
     let layer_store = LayerStore::open(object_store.clone(), cache_options)?;
+    if let Some(reader) = storage.local_reader.filter(|_| storage_delay.is_zero()) {
+        layer_store.set_local_reader(reader);
+    }
     let shard_clock = clock.clone();
     let shard_config = ShardConfig {
         shard_count: config.shard_count,
@@ -252,10 +256,9 @@ impl Forwarder for PeerClient {
     }
 }
 
-fn open_object_store(config: &NodeConfig, delay: Duration) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    let store = open_object_storage(&config.object_storage, &config.key_dir)?;
+fn add_storage_delay(store: Arc<dyn ObjectStore>, delay: Duration) -> Arc<dyn ObjectStore> {
     if delay.is_zero() {
-        return Ok(store);
+        return store;
     }
     let throttle = ThrottleConfig {
         wait_delete_per_call: delay,
@@ -264,7 +267,7 @@ fn open_object_store(config: &NodeConfig, delay: Duration) -> anyhow::Result<Arc
         wait_put_per_call: delay,
         ..ThrottleConfig::default()
     };
-    Ok(Arc::new(ThrottledStore::new(store, throttle)))
+    Arc::new(ThrottledStore::new(store, throttle))
 }
 
 fn register_peer_handlers(server: &PeerServer, node: &Arc<Node>) {

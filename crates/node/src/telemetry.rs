@@ -18,6 +18,7 @@ pub fn update_gauges(node: &Node) {
     counter!("lazypage_object_get_bytes_total").absolute(storage.get_bytes);
     counter!("lazypage_object_put_requests_total").absolute(storage.put_requests);
     counter!("lazypage_object_put_bytes_total").absolute(storage.put_bytes);
+    counter!("lazypage_object_local_reads_total").absolute(storage.local_reads);
     counter!("lazypage_disk_cache_hits_total").absolute(storage.disk_hits);
     counter!("lazypage_page_lookups_total").absolute(storage.page_lookups);
     counter!("lazypage_probed_layers_total").absolute(storage.probed_layers);
@@ -26,7 +27,7 @@ pub fn update_gauges(node: &Node) {
     for shard in node.topology.list_shards() {
         let labels = [("shard", shard.get_group().get_group_id().to_string())];
         gauge!("lazypage_shard_is_leader", &labels).set(u8::from(shard.get_status().is_serving));
-        let statistics = serde_json::json!(shard.get_statistics());
+        let statistics = serde_json::json!(shard.get_recent_statistics());
         for (name, value) in statistics.as_object().into_iter().flatten() {
             gauge!(format!("lazypage_shard_{name}"), &labels).set(value.as_f64().unwrap_or(0.0));
         }
