@@ -58,8 +58,13 @@ impl RequestHandler for Node {
     fn list_shard_leaders(&self) -> Vec<Vec<String>> {
         let list_leaders = |shard_id| {
             self.topology.refresh_leader_hint(shard_id);
-            let leader = self.topology.list_leader_candidates(shard_id).into_iter().take(1);
-            leader.map(|node| node.device_address).collect()
+            let leader = self.topology.list_leader_candidates(shard_id).into_iter().next();
+            let directory = &self.topology.directory;
+            let standby = leader.as_ref().and_then(|leader| {
+                let assignment = directory.get_topology().groups.get(&shard_id).cloned()?;
+                directory.get_address(assignment.find_standby(shard_id, leader.id)?)
+            });
+            leader.into_iter().chain(standby).map(|node| node.device_address).collect()
         };
         (0..self.topology.get_shard_count()).map(list_leaders).collect()
     }
