@@ -7,7 +7,6 @@ mod environment;
 mod faults;
 mod process;
 mod state;
-mod store;
 mod warm;
 
 use std::path::PathBuf;
@@ -307,9 +306,9 @@ impl Device {
         let (plan, on_wake) = (self.get_plan(), &self.get_group().on_wake);
         let schema = self.environment.plan.get_schema(plan.database_index);
         let summary = inner.state.summarize_run(on_wake, |step| schema.is_write_only(step));
-        if let Some(process) = inner.process.as_ref().filter(|it| it.history.is_enabled()) {
-            let outbox = process.replica.list_outbox();
-            process.history.record_outbox(outbox.iter().map(|write| write.transaction_id));
+        if let Some(process) = inner.process.as_ref().filter(|it| it.driver.history.is_enabled()) {
+            let outbox = process.driver.replica.list_outbox();
+            process.driver.history.record_outbox(outbox.iter().map(|write| write.transaction_id));
         }
         let (start, end) = (inner.link_counters_at_start, inner.link_counters_at_end);
         let log = &mut inner.state.log;

@@ -8,6 +8,7 @@ mod clock;
 mod cluster;
 pub mod database;
 mod device;
+mod driver;
 pub mod faults;
 pub mod framing;
 pub mod link;

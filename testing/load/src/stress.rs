@@ -16,6 +16,5 @@ mod references;
 mod run;
 mod sleepers;
 mod sql;
-mod store;
 
 pub use run::{Options, Report, run_stress};

@@ -7,8 +7,8 @@ use crate::link::Link;
 use rand::Rng;
 
 use super::process::{Process, ProcessStart};
-use super::store::StoreImage;
 use super::{Device, Inner};
+use crate::driver::StoreImage;
 use crate::random::{RandomStream, draw_interarrival_s};
 
 /// A commit or a sync changes the store about this often.
@@ -46,7 +46,7 @@ impl DeviceFaults {
         let backup = self.backup.clone().filter(|_| std::mem::take(&mut self.is_restore_due));
         let is_restored = backup.is_some();
         let power_loss = self.random.random_bool(0.5).then_some(&mut self.random);
-        let image = backup.unwrap_or_else(|| process.store.crash_store(power_loss));
+        let image = backup.unwrap_or_else(|| process.driver.store.crash_store(power_loss));
         ProcessStart { image, copy_name: None, is_restored, clock_offset_ms }
     }
 }
@@ -55,16 +55,17 @@ impl Device {
     pub(super) fn inject_fault(self: &Arc<Self>, inner: &mut Inner) {
         let (Some(faults), Some(process)) = (&mut inner.faults, &inner.process) else { return };
         inner.state.log.counters.device_fault_count += 1;
-        let image = process.store.copy_image();
+        let image = process.driver.store.copy_image();
         match faults.random.random_range(0..5) {
-            0 => drop(process.store.crash_store(None)),
+            0 => drop(process.driver.store.crash_store(None)),
             1 | 2 => process
+                .driver
                 .store
                 .crash_after(faults.random.random_range(0..MAX_OPERATIONS_BEFORE_CRASH)),
             3 => {
                 faults.is_restore_due = true;
                 faults.backup.get_or_insert(image);
-                process.store.crash_store(None);
+                process.driver.store.crash_store(None);
                 return;
             }
             _ => {

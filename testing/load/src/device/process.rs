@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use crate::link::Link;
 use lazypage_client::{
-    Client, DeviceStore, EarlyRows, Error, ErrorKind, FileStore, Outcome, PendingWrite, Platform,
-    QueryResult, ReadOptions, Replica, ReplicaOptions, Result, Script, SnapshotInfo, Statement,
-    SystemPlatform, TransactionId, Value, WriteMode, WriteOptions, WriteResult, WriteStatus,
+    Client, EarlyRows, Error, ErrorKind, Outcome, PendingWrite, Platform, QueryResult, ReadOptions,
+    Result, Script, SnapshotInfo, Statement, SystemPlatform, TransactionId, Value, WriteMode,
+    WriteOptions, WriteResult, WriteStatus,
 };
 use lazypage_core::bail;
-use lazypage_history::{ReplicaRecorder, read_clock};
+use lazypage_history::read_clock;
 
 use super::Device;
-use super::store::{SimulatedStore, StoreImage};
+use crate::driver::{DeviceDriver, DriverOptions, SimulatedStore, StoreImage};
 use crate::faults::messages::DeviceTransport;
 use crate::options::Mode;
 use crate::transaction::DrawnTransaction;
@@ -107,13 +107,10 @@ pub struct ProcessStart {
 /// An open replica with its transport and store.
 pub struct Process {
     pub client: Client,
-    pub replica: Replica,
-    /// Unused if the replica is on disk.
-    pub store: SimulatedStore,
+    pub driver: DeviceDriver,
     transport: Arc<DeviceTransport>,
     pub mode: WriteMode,
     max_backoff_ms: Option<u32>,
-    pub history: ReplicaRecorder,
 }
 
 /// Runs the statements of `transaction` one by one, after their delays if `has_delays`.
@@ -145,37 +142,24 @@ impl Process {
         if environment.options.variations.pages_first {
             client = client.with_early_rows(EarlyRows::Never);
         }
-        let store = SimulatedStore::from_image(start.image, device.has_faults);
-        let volume = device.format_volume_name();
-        let replica_name = start.copy_name.as_ref().unwrap_or(&device.name);
-        let history = environment.recorder.create_replica_recorder(&volume, replica_name);
-        if start.is_restored {
-            history.record_restore();
-        }
-        let options =
-            ReplicaOptions { page_observer: history.create_page_observer(), ..Default::default() };
-        let device_store: Arc<dyn DeviceStore> = match &device.replica_directory {
-            Some(directory) => Arc::new(FileStore::open(directory)?),
-            None => Arc::new(store.clone()),
+        let options = DriverOptions {
+            volume: &device.format_volume_name(),
+            name: start.copy_name.as_ref().unwrap_or(&device.name),
+            store: SimulatedStore::from_image(start.image, device.has_faults),
+            directory: device.replica_directory.as_deref(),
+            is_restored: start.is_restored,
+            cache_bytes: None,
         };
-        let replica = client.open_replica_in(&volume, device_store, options)?;
-        replica.set_offline(true);
+        let driver = DeviceDriver::open_replica(&client, &environment.recorder, options)?;
+        driver.replica.set_offline(true);
+        driver.record_snapshot();
         let mode = match environment.options.get_group_mode(&device.get_group().name) {
             Mode::Strict => WriteMode::Strict,
             Mode::Checked => WriteMode::Checked,
             Mode::Script => WriteMode::Script,
         };
         let max_backoff_ms = environment.options.variations.max_backoff_ms;
-        let process = Self { max_backoff_ms, client, replica, store, transport, mode, history };
-        process.record_snapshot();
-        Ok(process)
-    }
-
-    fn record_snapshot(&self) {
-        if self.history.is_enabled() {
-            let start = read_clock();
-            self.history.record_snapshot(start, self.replica.get_status().snapshot);
-        }
+        Ok(Self { max_backoff_ms, client, driver, transport, mode })
     }
 
     /// Syncs the replica, and returns its snapshot.
@@ -184,16 +168,14 @@ impl Process {
     }
 
     fn sync_for_read(&self, read: Option<&DrawnTransaction>) -> Result<SnapshotInfo> {
-        let (start, script) = (read_clock(), read.map(|read| read.script.clone()));
-        let snapshot = self.replica.sync_and_prefetch(script.as_slice())?.snapshot;
-        self.history.record_sync(start, &snapshot);
-        Ok(snapshot)
+        self.driver.sync_replica(read.map(|read| read.script.clone()).as_slice())
     }
 
     fn sync_and_read(&self, read: &DrawnTransaction) -> Result<Reply> {
         let start = read_clock();
-        let (report, result) = self.replica.sync_and_query(&read.script, ReadOptions::default())?;
-        self.history.record_sync(start, &report.snapshot);
+        let (report, result) =
+            self.driver.replica.sync_and_query(&read.script, ReadOptions::default())?;
+        self.driver.history.record_sync(start, &report.snapshot);
         Ok(Reply::SyncedAndRead(result.and_then(|result| self.verify_rows(read, result))))
     }
 
@@ -201,11 +183,13 @@ impl Process {
     /// check also covers rows that the server has computed.
     fn verify_rows(&self, read: &DrawnTransaction, result: QueryResult) -> Result<()> {
         let view = result.view;
-        if !self.history.is_enabled() || view.included_write_count + view.missing_write_count > 0 {
+        if !self.driver.history.is_enabled()
+            || view.included_write_count + view.missing_write_count > 0
+        {
             return Ok(());
         }
         let (mut open, mut expected) =
-            (self.replica.begin_read(ReadOptions::default())?, Vec::new());
+            (self.driver.replica.begin_read(ReadOptions::default())?, Vec::new());
         if open.get_view() != view {
             return Ok(());
         }
@@ -229,20 +213,20 @@ impl Process {
         let Some(transaction_id) = result.transaction_id else { return finished };
         match result.status {
             WriteStatus::Queued => {
-                self.history.record_queued(transaction_id);
+                self.driver.history.record_queued(transaction_id);
                 return Reply::Submitted { transaction_id, handle: None };
             }
             WriteStatus::Committed(snapshot) => {
-                self.history.record_applied(transaction_id, Some(snapshot.lsn))
+                self.driver.history.record_applied(transaction_id, Some(snapshot.lsn))
             }
-            _ => self.history.record_applied(transaction_id, None),
+            _ => self.driver.history.record_applied(transaction_id, None),
         }
         finished
     }
 
     /// Returns whether the process has been killed.
     pub fn has_crashed(&self) -> bool {
-        self.store.has_crashed()
+        self.driver.store.has_crashed()
     }
 
     /// Returns whether the process may use the network.
@@ -255,12 +239,12 @@ impl Process {
         match (self.is_online(), is_online) {
             (false, true) => {
                 self.transport.set_online(true);
-                self.replica.set_offline(false);
+                self.driver.replica.set_offline(false);
             }
             (true, false) => {
                 // In this order, the replica does not wait for pages on a link that is down.
                 self.transport.set_online(false);
-                self.replica.set_offline(true);
+                self.driver.replica.set_offline(true);
             }
             _ => {}
         }
@@ -286,19 +270,20 @@ impl Process {
             }
         };
         if let (Call::Wait { transaction_id, .. }, Ok(Reply::Refused(_))) = (call, &result) {
-            self.history.record_refused(*transaction_id);
+            self.driver.history.record_refused(*transaction_id);
         }
-        self.record_snapshot();
+        self.driver.record_snapshot();
         result.unwrap_or_else(Reply::Failed)
     }
 
     /// Runs a read as one script, or statement by statement if the workload gives it delays.
     pub fn run_read(&self, transaction: &DrawnTransaction, has_delays: bool) -> Result<()> {
         if !transaction.has_delays() {
-            let result = self.replica.query_script(&transaction.script, ReadOptions::default())?;
+            let result =
+                self.driver.replica.query_script(&transaction.script, ReadOptions::default())?;
             return self.verify_rows(transaction, result);
         }
-        let mut open = self.replica.begin_read(ReadOptions::default())?;
+        let mut open = self.driver.replica.begin_read(ReadOptions::default())?;
         run_statements(transaction, has_delays, |it, parameters| {
             open.run_statement(it, parameters)
         })?;
@@ -319,15 +304,17 @@ impl Process {
             ..WriteOptions::default()
         };
         let pending = if transaction.has_delays() && self.mode != WriteMode::Script {
-            let mut open = self.replica.begin_write(&options)?;
+            let mut open = self.driver.replica.begin_write(&options)?;
             run_statements(transaction, true, |it, parameters| open.run_statement(it, parameters))?;
             open.submit()?
         } else {
             // A script is never open on the device, so its delays come first.
             run_statements(transaction, transaction.has_delays(), |_, _| Ok(()))?;
             match method {
-                Method::Queue => self.replica.queue_script(&transaction.script, &options)?,
-                Method::Submit => self.replica.submit_script(&transaction.script, &options)?,
+                Method::Queue => self.driver.replica.queue_script(&transaction.script, &options)?,
+                Method::Submit => {
+                    self.driver.replica.submit_script(&transaction.script, &options)?
+                }
                 Method::Retry => return self.run_with_retry(transaction, options),
             }
         };
@@ -347,7 +334,9 @@ impl Process {
         let script = &transaction.script;
         let result = match self.max_backoff_ms.filter(|_| self.mode == WriteMode::Strict) {
             Some(max_backoff_ms) => self.execute_with_backoff(script, &options, max_backoff_ms),
-            None => self.replica.execute_script(script, &WriteOptions { retry: true, ..options }),
+            None => {
+                self.driver.replica.execute_script(script, &WriteOptions { retry: true, ..options })
+            }
         };
         // `wait_for_write` looks up what became of such a write.
         let is_undecided = |error: &Error| {
@@ -370,7 +359,7 @@ impl Process {
     ) -> Result<WriteResult> {
         let mut bound_ms = FIRST_BACKOFF_MS.min(max_backoff_ms);
         loop {
-            match self.replica.execute_script(script, options) {
+            match self.driver.replica.execute_script(script, options) {
                 Err(error) if error.kind == ErrorKind::StaleSnapshot => {}
                 result => return result,
             }
@@ -385,9 +374,9 @@ impl Process {
         id: TransactionId,
         handle: &Option<Arc<PendingWrite>>,
     ) -> Result<Reply> {
-        let handle = handle.clone().or_else(|| self.replica.watch_write(id).map(Arc::new));
+        let handle = handle.clone().or_else(|| self.driver.replica.watch_write(id).map(Arc::new));
         let Some(handle) = handle else {
-            return Ok(match self.replica.find_outcome(id)? {
+            return Ok(match self.driver.replica.find_outcome(id)? {
                 Some(Outcome::Refused(error)) => Reply::Refused(error),
                 Some(_) => Reply::Finished { attempt_count: 1 },
                 None => Reply::Missing,
@@ -400,8 +389,8 @@ impl Process {
             result => result,
         };
         result.map(|it| self.convert_result(it)).or_else(|error| {
-            let is_in_outbox = self.replica.watch_write(id).is_some();
-            match is_in_outbox.then(|| self.replica.discard_write(id)) {
+            let is_in_outbox = self.driver.replica.watch_write(id).is_some();
+            match is_in_outbox.then(|| self.driver.replica.discard_write(id)) {
                 // A discard that a crash interrupts may be durable, so the refusal is kept.
                 Some(Err(discard_error)) if !self.has_crashed() => return Err(discard_error),
                 _ => {}

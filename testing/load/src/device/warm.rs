@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 
 use super::Device;
 use super::process::{Process, ProcessStart};
-use super::store::StoreImage;
+use crate::driver::StoreImage;
 use crate::random::create_stream;
 use crate::transaction::EmptyResult;
 use crate::workload::TransactionKind;
@@ -33,9 +33,13 @@ impl Device {
             page_count,
             (page_count as f64 * percent / 100.0) as usize,
         );
-        process.replica.begin_pages()?.prefetch_pages(indexes.into_iter().map(|it| it as u32))?;
+        process
+            .driver
+            .replica
+            .begin_pages()?
+            .prefetch_pages(indexes.into_iter().map(|it| it as u32))?;
         process.set_online(false);
-        let store = process.store.clone();
+        let store = process.driver.store.clone();
         drop(process);
         Ok(store.copy_image())
     }
@@ -59,7 +63,7 @@ impl Device {
             let result = match transaction.kind {
                 TransactionKind::Read => process.run_read(&transaction, false),
                 TransactionKind::Write => {
-                    process.replica.dry_run_write(&transaction.script, process.mode)
+                    process.driver.replica.dry_run_write(&transaction.script, process.mode)
                 }
             };
             match result {
@@ -68,7 +72,7 @@ impl Device {
             }
         }
         // The link stays up until the pages that follow a read have arrived.
-        process.replica.set_offline(true);
+        process.driver.replica.set_offline(true);
         process.set_online(false);
         self.inner.lock().process = Some(Arc::new(process));
         Ok(())

@@ -41,7 +41,7 @@ fn increment_from_screen(
     key: i64,
     options: WriteOptions,
 ) -> Result<()> {
-    let screen = device.replica.query(READ_VALUE, params![counter_id])?;
+    let screen = device.driver.replica.query(READ_VALUE, params![counter_id])?;
     if device.random.random_bool(0.2) {
         device.sync_replica()?;
     }
@@ -57,7 +57,7 @@ fn increment_in_transaction(
     key: i64,
     options: WriteOptions,
 ) -> Result<PendingWrite> {
-    let mut transaction = device.replica.begin_write(&options)?;
+    let mut transaction = device.driver.replica.begin_write(&options)?;
     let rows = transaction.execute(READ_VALUE, params![counter_id])?;
     let value = read_scalar(&rows).unwrap_or(-1) + 1;
     transaction.execute(SET_VALUE, params![counter_id, value])?;
@@ -80,7 +80,7 @@ impl Workload for Counters {
 
     fn run_step(&self, device: &mut Device) -> Result<()> {
         if device.random.random_bool(0.25) {
-            return self.check_read(&device.replica, &mut device.random);
+            return self.check_read(&device.driver.replica, &mut device.random);
         }
         let options = device.draw_sql_options();
         let (counter_id, key) = (device.random.random_range(0..COUNTER_COUNT), generate_key());

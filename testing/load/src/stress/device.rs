@@ -1,27 +1,24 @@
 //! A device that runs the steps of a workload, and is restarted, restored and cloned in between.
 
 use std::{
-    collections::{BTreeMap, HashSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    collections::HashSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use anyhow::Context as _;
 use lazypage_client::{
-    Client, Error, ErrorKind, MemoryStore, Replica, ReplicaOptions, Result, Script, TransactionId,
-    WriteOptions, parse_script,
+    Client, DeviceStore, Error, ErrorKind, Replica, Result, Script, TransactionId, WriteOptions,
+    parse_script,
 };
-use lazypage_history::{ReplicaRecorder, read_clock};
+use lazypage_history::read_clock;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
+use crate::driver::{DeviceDriver, DriverOptions, SimulatedStore, StoreImage};
 use crate::stress::{
     ledger::Ledger,
     outcomes::TrackedWrite,
     run::{Context, SETTLING_TIMEOUT, Volume},
-    store::InstanceStore,
 };
 
 /// Short, so that a fault leaves many calls undecided.
@@ -64,52 +61,30 @@ pub trait Workload: Sync {
     fn check_volume(&self, context: &Context, volume: &str) -> anyhow::Result<Vec<i64>>;
 }
 
-type Files = BTreeMap<String, Vec<u8>>;
-
 pub struct Device<'a> {
     pub context: &'a Context,
-    pub replica: Replica,
+    pub driver: DeviceDriver,
     pub random: StdRng,
     pub name: String,
     pub workload: &'a dyn Workload,
     pub ledger: &'a Ledger,
-    pub history: ReplicaRecorder,
     pub pending_writes: Vec<TrackedWrite>,
     /// The writes without expectations whose snapshot had no lease, and so may expire.
     pub unleased_ids: HashSet<TransactionId>,
     volume: &'a Volume,
     client: Client,
-    store: InstanceStore,
     /// Some are old enough for their writes to be flushed and their snapshots to have expired.
-    backups: Vec<Files>,
+    backups: Vec<StoreImage>,
     /// A restored replica's lease may have been released, until its next sync.
     has_lease: bool,
 }
 
-/// Opens a replica whose page reads are recorded.
-pub fn open_replica(
-    context: &Context,
-    client: &Client,
-    volume: &str,
-    store: InstanceStore,
-    cache_bytes: u64,
-) -> Result<Replica> {
-    let page_observer = context.recorder.create_replica_recorder(volume, "").create_page_observer();
-    client.open_replica_in(volume, Arc::new(store), ReplicaOptions { cache_bytes, page_observer })
-}
-
 /// Opens an empty replica at the head.
 pub fn open_new_replica(context: &Context, volume: &str) -> anyhow::Result<Replica> {
-    let cache_bytes = ReplicaOptions::default().cache_bytes;
-    let replica = open_replica(
-        context,
-        &context.create_client()?,
-        volume,
-        InstanceStore::default(),
-        cache_bytes,
-    )?;
-    replica.sync()?;
-    Ok(replica)
+    let options = DriverOptions { volume, ..DriverOptions::default() };
+    let driver = DeviceDriver::open_replica(&context.create_client()?, &context.recorder, options)?;
+    driver.replica.sync()?;
+    Ok(driver.replica)
 }
 
 impl<'a> Device<'a> {
@@ -121,7 +96,7 @@ impl<'a> Device<'a> {
         let client = context.create_faulty_client(index)?.with_timeout(LOAD_TIMEOUT);
         let (name, random) =
             (format!("device {index} of {}", volume.name), context.create_random(index));
-        Ok(Self::open_copy(context, volume, name, client, random, Files::default())?)
+        Ok(Self::open_copy(context, volume, name, client, random, None)?)
     }
 
     fn open_copy(
@@ -130,20 +105,19 @@ impl<'a> Device<'a> {
         name: String,
         client: Client,
         random: StdRng,
-        files: Files,
+        image: Option<StoreImage>,
     ) -> Result<Self> {
-        let has_lease = files.is_empty();
-        let store =
-            InstanceStore { files: MemoryStore::from_files(files), instance_id: rand::random() };
+        let has_lease = image.is_none();
+        let options = DriverOptions {
+            volume: &volume.name,
+            name: &name,
+            store: SimulatedStore::from_image(image.unwrap_or_default(), false)
+                .with_instance_id(rand::random()),
+            cache_bytes: Some(CACHE_BYTE_CHOICES[0]),
+            ..DriverOptions::default()
+        };
         Ok(Self {
-            replica: open_replica(
-                context,
-                &client,
-                &volume.name,
-                store.clone(),
-                CACHE_BYTE_CHOICES[0],
-            )?,
-            history: context.recorder.create_replica_recorder(&volume.name, &name),
+            driver: DeviceDriver::open_replica(&client, &context.recorder, options)?,
             workload: &*volume.workload,
             ledger: &volume.ledger,
             backups: Vec::new(),
@@ -155,7 +129,6 @@ impl<'a> Device<'a> {
             name,
             volume,
             client,
-            store,
         })
     }
 
@@ -165,23 +138,27 @@ impl<'a> Device<'a> {
             self.context.increment_count("steps");
             self.run_random_step().unwrap_or_else(|error| self.handle_error(&error));
             self.resolve_refusals(true).unwrap_or_else(|error| self.handle_error(&error));
-            self.history.record_snapshot(read_clock(), self.replica.get_status().snapshot);
+            self.driver.record_snapshot();
         }
         self.client = self.context.create_client()?.with_timeout(SETTLING_TIMEOUT);
         self.restart_replica(None)?;
         self.sync_replica().with_context(|| format!("the last sync of {}", self.name))?;
         self.resolve_refusals(false)?;
-        anyhow::ensure!(self.replica.list_outbox().is_empty(), "{} has writes left", self.name);
+        anyhow::ensure!(
+            self.driver.replica.list_outbox().is_empty(),
+            "{} has writes left",
+            self.name
+        );
         Ok(())
     }
 
     fn run_random_step(&mut self) -> Result<()> {
-        let is_online = !self.replica.get_status().is_offline;
+        let is_online = !self.driver.replica.get_status().is_offline;
         match self.random.random_range(0..100) {
             _ if self.pending_writes.len() >= MAX_PENDING_WRITE_COUNT => self.sync_replica(),
             0..20 => self.sync_replica(),
             20..26 => {
-                self.replica.set_offline(true);
+                self.driver.replica.set_offline(true);
                 Ok(())
             }
             26..28 => self.restart_replica(None),
@@ -189,12 +166,12 @@ impl<'a> Device<'a> {
                 if self.backups.len() == MAX_BACKUP_COUNT {
                     self.backups.swap_remove(self.random.random_range(0..MAX_BACKUP_COUNT));
                 }
-                self.backups.push(self.store.files.copy_files());
+                self.backups.push(self.driver.store.copy_image());
                 Ok(())
             }
             30 => self.restore_backup(),
             31..35 => self.sync_clone(),
-            35 if is_online => self.replica.revalidate_cache(),
+            35 if is_online => self.driver.replica.revalidate_cache(),
             36 if is_online => self.wait_for_snapshot(),
             37 => self.run_step_on_full_disk(),
             38..42 => self.run_steps_beside_reader(),
@@ -206,25 +183,27 @@ impl<'a> Device<'a> {
 
     /// Goes online and syncs.
     pub fn sync_replica(&mut self) -> Result<()> {
-        self.replica.set_offline(false);
-        let start = read_clock();
-        self.history.record_sync(start, &self.replica.sync()?.snapshot);
+        self.driver.replica.set_offline(false);
+        self.driver.sync_replica(&[])?;
         self.has_lease = true;
         Ok(())
     }
 
     fn wait_for_snapshot(&mut self) -> Result<()> {
         let start = read_clock();
-        if let Some(report) = self.replica.subscribe().wait_for_snapshot(SUBSCRIPTION_TIMEOUT)? {
+        if let Some(report) =
+            self.driver.replica.subscribe().wait_for_snapshot(SUBSCRIPTION_TIMEOUT)?
+        {
             self.context.increment_count("subscription_syncs");
-            self.history.record_sync(start, &report.snapshot);
+            self.driver.history.record_sync(start, &report.snapshot);
         }
         Ok(())
     }
 
     /// Writes and syncs while a second thread reads the same replica.
     fn run_steps_beside_reader(&mut self) -> Result<()> {
-        let (replica, workload, had_lease) = (self.replica.clone(), self.workload, self.has_lease);
+        let (replica, workload, had_lease) =
+            (self.driver.replica.clone(), self.workload, self.has_lease);
         let (mut random, is_finished) =
             (StdRng::from_rng(&mut self.random), AtomicBool::new(false));
         let context = self.context;
@@ -258,22 +237,22 @@ impl<'a> Device<'a> {
     /// A pinned query must be readable offline after a sync and a restart.
     fn check_pinned_query(&mut self) -> Result<()> {
         let Some(sql) = self.workload.get_read_sql() else { return Ok(()) };
-        self.replica.pin_query(PIN_NAME, &parse_script(sql, &[]))?;
+        self.driver.replica.pin_query(PIN_NAME, &parse_script(sql, &[]))?;
         self.sync_replica()?;
         if self.random.random() {
             self.restart_replica(None)?;
         }
-        self.replica.set_offline(true);
+        self.driver.replica.set_offline(true);
         self.context.increment_count("pinned_reads");
-        if let Err(error) = self.workload.check_read(&self.replica, &mut self.random) {
+        if let Err(error) = self.workload.check_read(&self.driver.replica, &mut self.random) {
             self.context.add_violation(format!("{}: a pinned query failed: {error}", self.name));
         }
-        if self.random.random() { self.replica.unpin_query(PIN_NAME) } else { Ok(()) }
+        if self.random.random() { self.driver.replica.unpin_query(PIN_NAME) } else { Ok(()) }
     }
 
     fn download_pages(&mut self) -> Result<()> {
         self.context.increment_count("downloads");
-        match self.replica.download_volume(|_, _| true) {
+        match self.driver.replica.download_volume(|_, _| true) {
             // The volume is larger than the cache.
             Err(error) if error.kind == ErrorKind::LimitExceeded => Ok(()),
             result => result,
@@ -282,10 +261,10 @@ impl<'a> Device<'a> {
 
     fn run_step_on_full_disk(&mut self) -> Result<()> {
         self.context.increment_count("device_full_disks");
-        self.store.files.set_full(true);
+        self.driver.store.set_full(true);
         let result =
             if self.random.random() { self.sync_replica() } else { self.workload.run_step(self) };
-        self.store.files.set_full(false);
+        self.driver.store.set_full(false);
         result.or_else(|error| if error.kind == ErrorKind::Io { Ok(()) } else { Err(error) })
     }
 
@@ -313,20 +292,23 @@ impl<'a> Device<'a> {
 
     /// Continues on `backup`, or else on a copy of the current files as after a crash, and follows
     /// the writes in that outbox.
-    fn restart_replica(&mut self, backup: Option<Files>) -> Result<()> {
+    fn restart_replica(&mut self, backup: Option<StoreImage>) -> Result<()> {
         self.context.increment_count("device_restarts");
-        self.replica.set_offline(true);
+        self.driver.replica.set_offline(true);
         self.report_outcomes();
-        if backup.is_some() {
-            self.history.record_restore();
-            self.has_lease = false;
-        }
-        let cache_bytes = *CACHE_BYTE_CHOICES.choose(&mut self.random).expect("there are choices");
-        self.store.files =
-            MemoryStore::from_files(backup.unwrap_or_else(|| self.store.files.copy_files()));
-        let store = self.store.clone();
-        self.replica =
-            open_replica(self.context, &self.client, &self.volume.name, store, cache_bytes)?;
+        let is_restored = backup.is_some();
+        self.has_lease &= !is_restored;
+        let image = backup.unwrap_or_else(|| self.driver.store.copy_image());
+        let options = DriverOptions {
+            volume: &self.volume.name,
+            name: &self.name,
+            store: SimulatedStore::from_image(image, false)
+                .with_instance_id(self.driver.store.get_instance_id()),
+            directory: None,
+            is_restored,
+            cache_bytes: CACHE_BYTE_CHOICES.choose(&mut self.random).copied(),
+        };
+        self.driver = DeviceDriver::open_replica(&self.client, &self.context.recorder, options)?;
         self.pending_writes.clear();
         self.track_outbox(|_| true);
         Ok(())
@@ -343,16 +325,17 @@ impl<'a> Device<'a> {
         self.context.increment_count("device_clones");
         let backup =
             self.backups.choose(&mut self.random).filter(|_| self.random.random_bool(0.75));
-        let files = backup.cloned().unwrap_or_else(|| self.store.files.copy_files());
+        let image = backup.cloned().unwrap_or_else(|| self.driver.store.copy_image());
         let name = format!("clone {:08x} of {}", self.random.random::<u32>(), self.name);
         let (client, random) = (self.client.clone(), self.random.clone());
-        let mut clone = Self::open_copy(self.context, self.volume, name, client, random, files)?;
+        let mut clone =
+            Self::open_copy(self.context, self.volume, name, client, random, Some(image))?;
         clone.track_outbox(|_| true);
         // The second sync releases what the clone takes for its old lease.
         let result = clone.sync_replica().and_then(|()| clone.sync_replica());
         clone.report_outcomes();
-        let outbox = clone.replica.list_outbox();
-        clone.history.record_outbox(outbox.iter().map(|write| write.transaction_id));
+        let outbox = clone.driver.replica.list_outbox();
+        clone.driver.history.record_outbox(outbox.iter().map(|write| write.transaction_id));
         // The server may have recorded the clone's refusal, which the device then gets too.
         self.unleased_ids.extend(clone.unleased_ids);
         result

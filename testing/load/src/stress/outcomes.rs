@@ -38,7 +38,7 @@ impl Device<'_> {
     pub fn track_write(&mut self, key: Option<i64>, write: Result<PendingWrite>) -> Result<()> {
         let handle = write.inspect_err(|_| self.ledger.record_refused(key))?;
         let Some(id) = handle.get_transaction_id() else { return Ok(()) };
-        self.history.record_queued(id);
+        self.driver.history.record_queued(id);
         self.record_unleased_writes();
         if self.random.random() {
             // An outcome is reported after the step.
@@ -55,14 +55,14 @@ impl Device<'_> {
         is_selected: fn(WriteState) -> bool,
     ) -> Vec<(TransactionId, Option<i64>)> {
         let mut added = Vec::new();
-        for write in self.replica.list_outbox() {
+        for write in self.driver.replica.list_outbox() {
             let (id, key) = (write.transaction_id, write.script.as_ref().and_then(find_key));
             if is_selected(write.state)
                 && !self.is_tracked(id)
-                && let Some(handle) = self.replica.watch_write(id)
+                && let Some(handle) = self.driver.replica.watch_write(id)
             {
                 if write.state == WriteState::Queued {
-                    self.history.record_queued(id);
+                    self.driver.history.record_queued(id);
                 }
                 self.pending_writes.push(TrackedWrite { id, key, handle });
                 added.push((id, key));
@@ -79,7 +79,7 @@ impl Device<'_> {
     /// Records the writes that need a snapshot which no lease retains.
     pub fn record_unleased_writes(&mut self) {
         if !self.has_lease() {
-            let writes = self.replica.list_outbox().into_iter().filter(needs_snapshot);
+            let writes = self.driver.replica.list_outbox().into_iter().filter(needs_snapshot);
             self.unleased_ids.extend(writes.map(|write| write.transaction_id));
         }
     }
@@ -99,7 +99,7 @@ impl Device<'_> {
     pub fn report_success(&self, key: Option<i64>, result: &WriteResult) {
         let Some(id) = result.transaction_id else { return };
         let is_commit = matches!(result.status, WriteStatus::Committed(_));
-        self.history.record_applied(id, is_commit.then_some(result.lsn));
+        self.driver.history.record_applied(id, is_commit.then_some(result.lsn));
         self.ledger.record_applied(key);
         self.context.increment_count("applied_writes");
     }
@@ -107,7 +107,7 @@ impl Device<'_> {
     fn report_refusal(&self, id: TransactionId, key: Option<i64>, error: &Error) {
         use ErrorKind::*;
         self.context.increment_count(format!("refused_{}", error.kind));
-        self.history.record_refused(id);
+        self.driver.history.record_refused(id);
         self.ledger.record_refused(key);
         // `SnapshotNotFound` refuses a strict write that was built on two stale ones.
         let is_expected =
@@ -123,7 +123,7 @@ impl Device<'_> {
         self.track_outbox(|state| state == WriteState::Queued);
         loop {
             self.report_outcomes();
-            let mut outbox = self.replica.list_outbox().into_iter();
+            let mut outbox = self.driver.replica.list_outbox().into_iter();
             let is_reported = |write: &OutboxWrite| {
                 write.state != WriteState::Queued && !self.is_tracked(write.transaction_id)
             };
@@ -131,7 +131,7 @@ impl Device<'_> {
             if may_retry && self.random.random() {
                 self.retry_write(&write)?;
             } else {
-                self.replica.discard_write(write.transaction_id)?;
+                self.driver.replica.discard_write(write.transaction_id)?;
             }
         }
     }
@@ -139,20 +139,20 @@ impl Device<'_> {
     /// Retries, forces or repeats `write`. Each of them must be safe from any copy of a replica.
     fn retry_write(&mut self, write: &OutboxWrite) -> Result<()> {
         let id = write.transaction_id;
-        let earlier_outbox = self.replica.list_outbox();
+        let earlier_outbox = self.driver.replica.list_outbox();
         let script = write.script.as_ref().filter(|script| self.workload.permits_force(script));
         let (kind, result) = match (script, self.random.random_range(0..3)) {
-            (Some(_), 0) => ("forced_writes", self.replica.force_write(id).map(drop)),
+            (Some(_), 0) => ("forced_writes", self.driver.replica.force_write(id).map(drop)),
             (Some(script), 1) => ("repeated_writes", self.repeat_write(id, write.mode, script)),
-            _ if needs_snapshot(write) => return self.replica.discard_write(id),
-            _ => ("retried_writes", self.replica.retry_write(id).map(drop)),
+            _ if needs_snapshot(write) => return self.driver.replica.discard_write(id),
+            _ => ("retried_writes", self.driver.replica.retry_write(id).map(drop)),
         };
         self.context.increment_count(kind);
         self.report_outcomes();
         for (id, key) in self.track_outbox(|state| state == WriteState::Queued) {
             self.ledger.record_retried(key);
             if earlier_outbox.iter().any(|earlier| earlier.transaction_id == id) {
-                self.history.record_retried(id);
+                self.driver.history.record_retried(id);
             }
         }
         result
@@ -160,8 +160,11 @@ impl Device<'_> {
 
     /// Discards a write, and queues its SQL again under the same id.
     fn repeat_write(&self, id: TransactionId, mode: WriteMode, script: &Script) -> Result<()> {
-        self.replica.discard_write(id)?;
+        self.driver.replica.discard_write(id)?;
         let options = WriteOptions { transaction_id: Some(id), ..WriteOptions::default() };
-        self.replica.queue_script(&remove_recording(script), &options.with_mode(mode)).map(drop)
+        self.driver
+            .replica
+            .queue_script(&remove_recording(script), &options.with_mode(mode))
+            .map(drop)
     }
 }

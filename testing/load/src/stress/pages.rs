@@ -71,7 +71,7 @@ impl Workload for Pages {
     }
 
     fn run_step(&self, device: &mut Device) -> Result<()> {
-        let mut transaction = device.replica.begin_pages()?;
+        let mut transaction = device.driver.replica.begin_pages()?;
         match device.random.random_range(0..400) {
             0 if device.has_lease() => {
                 // Only the transaction's hold keeps the lease of its snapshot from being released.

@@ -40,7 +40,7 @@ pub struct References;
 
 /// Reads the rowid of a job that may still be queued, and names it in a later write.
 fn add_note(device: &mut Device, key: i64, options: WriteOptions) -> Result<()> {
-    let rows = device.replica.query(READ_NEWEST_JOBS, &[])?.rows.rows;
+    let rows = device.driver.replica.query(READ_NEWEST_JOBS, &[])?.rows.rows;
     let Some(job) = rows.choose(&mut device.random) else { return Ok(()) };
     let parameters = [job[0].clone(), job[1].clone(), Value::Integer(key)];
     device.start_script(&create_script(&[(INSERT_NOTE, &parameters)]), options)
@@ -48,7 +48,7 @@ fn add_note(device: &mut Device, key: i64, options: WriteOptions) -> Result<()> 
 
 fn add_ticket_from_screen(device: &mut Device, key: i64, options: WriteOptions) -> Result<()> {
     let queue_id = device.random.random_range(0..QUEUE_COUNT);
-    let screen = device.replica.query(COUNT_TICKETS, params![queue_id])?;
+    let screen = device.driver.replica.query(COUNT_TICKETS, params![queue_id])?;
     let number = read_scalar(&screen.rows).unwrap_or(-1);
     let script = create_script(&[(INSERT_TICKET, params![queue_id, number, key])]);
     device.start_script(&script, WriteOptions { based_on: Some(screen.read_token), ..options })
@@ -60,7 +60,7 @@ fn add_ticket_in_transaction(
     options: WriteOptions,
 ) -> Result<PendingWrite> {
     let queue_id = device.random.random_range(0..QUEUE_COUNT);
-    let mut transaction = device.replica.begin_write(&options)?;
+    let mut transaction = device.driver.replica.begin_write(&options)?;
     let rows = transaction.execute(COUNT_TICKETS, params![queue_id])?;
     transaction.execute(INSERT_TICKET, params![queue_id, read_scalar(&rows).unwrap_or(-1), key])?;
     transaction.submit()
@@ -88,7 +88,7 @@ impl Workload for References {
     fn run_step(&self, device: &mut Device) -> Result<()> {
         let (options, key) = (device.draw_sql_options(), generate_key());
         match device.random.random_range(0..200) {
-            0 if !device.replica.get_status().is_offline => change_schema(device),
+            0 if !device.driver.replica.get_status().is_offline => change_schema(device),
             0..70 => device.start_script(&create_script(&[(INSERT_JOB, params![key])]), options),
             70..140 => add_note(device, key, options),
             140..170 if options.mode != Some(WriteMode::Script) => {

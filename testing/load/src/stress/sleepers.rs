@@ -5,11 +5,8 @@ use std::time::{Duration, Instant};
 use lazypage_client::{Replica, Result};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
-use crate::stress::{
-    device::{LOAD_TIMEOUT, open_replica},
-    run::Context,
-    store::InstanceStore,
-};
+use crate::driver::{DeviceDriver, DriverOptions};
+use crate::stress::{device::LOAD_TIMEOUT, run::Context};
 
 const SLEEPER_COUNT: usize = 24;
 /// So small that nearly every read reaches a node.
@@ -25,8 +22,11 @@ pub fn run_sleepers(
     end: Instant,
 ) -> anyhow::Result<()> {
     let client = context.create_client()?.with_timeout(LOAD_TIMEOUT);
-    let open_sleeper =
-        |_| open_replica(context, &client, volume, InstanceStore::default(), CACHE_BYTES);
+    let open_sleeper = |_| {
+        let options =
+            DriverOptions { volume, cache_bytes: Some(CACHE_BYTES), ..Default::default() };
+        DeviceDriver::open_replica(&client, &context.recorder, options).map(|driver| driver.replica)
+    };
     let sleepers: Vec<_> = (0..SLEEPER_COUNT).map(open_sleeper).collect::<Result<_>>()?;
     while Instant::now() < end {
         let sleeper = sleepers.choose(&mut random).expect("there are sleepers");

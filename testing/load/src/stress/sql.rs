@@ -40,19 +40,19 @@ impl Device<'_> {
 
     /// Queues or submits `script`, or has the library retry it until it commits.
     pub fn start_script(&mut self, script: &Script, options: WriteOptions) -> Result<()> {
-        let write = if self.replica.get_status().is_offline {
-            self.replica.queue_script(script, &options)
+        let write = if self.driver.replica.get_status().is_offline {
+            self.driver.replica.queue_script(script, &options)
         } else if self.random.random_bool(LIBRARY_RETRY_PROBABILITY) {
             return self.execute_script(script, &WriteOptions { retry: true, ..options });
         } else {
-            self.replica.submit_script(script, &options)
+            self.driver.replica.submit_script(script, &options)
         };
         self.track_write(find_key(script), write)
     }
 
     /// Runs `script` to its outcome. After an error, the outbox has the write if it is undecided.
     pub fn execute_script(&mut self, script: &Script, options: &WriteOptions) -> Result<()> {
-        let (key, result) = (find_key(script), self.replica.execute_script(script, options));
+        let (key, result) = (find_key(script), self.driver.replica.execute_script(script, options));
         match &result {
             Ok(result) => self.report_success(key, result),
             Err(error) if error.transaction_id.is_none() => self.ledger.record_refused(key),

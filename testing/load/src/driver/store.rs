@@ -78,6 +78,8 @@ struct StoreState {
     synced: Option<StoreImage>,
     /// The store has crashed once this reaches 0.
     remaining_operation_count: Option<u32>,
+    is_full: bool,
+    instance_id: u64,
 }
 
 impl StoreState {
@@ -101,6 +103,17 @@ impl SimulatedStore {
     pub fn from_image(image: StoreImage, can_lose_power: bool) -> Self {
         let synced = can_lose_power.then(|| image.clone());
         Self(Arc::new(Mutex::new(StoreState { current: image, synced, ..Default::default() })))
+    }
+
+    /// Sets the identity that a directory has on a disk: a restore in place keeps it, a clone does not.
+    pub fn with_instance_id(self, instance_id: u64) -> Self {
+        self.0.lock().instance_id = instance_id;
+        self
+    }
+
+    /// While the store is full, each write stores half of its bytes and fails.
+    pub fn set_full(&self, is_full: bool) {
+        self.0.lock().is_full = is_full;
     }
 
     /// Returns the current content, as an atomic backup would.
@@ -139,6 +152,10 @@ impl DeviceStore for SimulatedStore {
         self.0.lock().current.0.entry(name.to_owned()).or_default();
         Ok(Box::new(SimulatedFile { store: self.clone(), name: name.to_owned() }))
     }
+
+    fn get_instance_id(&self) -> u64 {
+        self.0.lock().instance_id
+    }
 }
 
 struct SimulatedFile {
@@ -169,13 +186,19 @@ impl DeviceFile for SimulatedFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let is_full = self.store.0.lock().is_full;
+        let bytes = if is_full { &bytes[..bytes.len() / 2] } else { bytes };
         self.change_file(|file| {
             file.set_length(file.length.max(offset as usize + bytes.len()));
             visit_blocks(offset as usize, bytes.len(), |index, block_range, buffer_range| {
                 Arc::make_mut(&mut file.blocks[index])[block_range]
                     .copy_from_slice(&bytes[buffer_range]);
             });
-        })
+        })?;
+        if is_full {
+            bail!(Io, "no space left for file {}", self.name);
+        }
+        Ok(())
     }
 
     fn get_length(&self) -> Result<u64> {
