@@ -34,7 +34,7 @@ KERNEL_EVENTS = {
 PROBED_FUNCTIONS = {
     "Statements": ["sqlite3VdbeHalt"],
     "Compilations": ["sqlite3RunParser"],
-    "Allocations of Rust": ["mi_malloc_aligned", "mi_zalloc_aligned", "mi_realloc_aligned"],
+    "Allocations of Rust": ["__rust_alloc", "__rust_alloc_zeroed", "__rust_realloc"],
     "Allocations of SQLite": ["sqlite3Malloc"],
     "zstd compressions": ["ZSTD_compressEnd_public"],
     "zstd decompressions": ["ZSTD_decompressDCtx", "ZSTD_decompress_usingDict"],
@@ -77,11 +77,14 @@ def run_command(*arguments: object) -> str:
 def add_probes(executable: pathlib.Path) -> Iterator[dict[str, str]]:
     """Yields the pattern of the perf events for each row of PROBED_FUNCTIONS."""
     group = f"lazypage_counts_{os.getpid()}"
+    symbols = run_command("nm", "--format=just-symbols", executable).split()
     try:
         for row_index, functions in enumerate(PROBED_FUNCTIONS.values()):
             for function in functions:
-                probe = f"{group}:row{row_index}_{function}={function}"
-                run_command("perf", "probe", "--exec", executable, "--add", probe)
+                # A Rust symbol has a prefix that depends on the compiler.
+                mangled = (it for it in symbols if it.startswith("_R") and it.endswith(function))
+                probe = f"{group}:row{row_index}_{function}={next(mangled, function)}"
+                run_command("perf", "probe", "--no-demangle", "--exec", executable, "--add", probe)
         yield {name: f"{group}:row{index}_*" for index, name in enumerate(PROBED_FUNCTIONS)}
     finally:
         run_command("perf", "probe", "--del", f"{group}:*")
