@@ -95,6 +95,22 @@ impl Pages {
         let page = self.view.try_read_raw_page(index).map_err(Interruption::Fault)?;
         page.map(|page| page.bytes).ok_or(Interruption::PageMiss(index))
     }
+
+    /// Like [`Self::find_page`], for SQLite's reads, which count against `remaining_bytes`.
+    fn copy_page(&mut self, index: PageIndex, output: &mut [u8]) -> Result<(), Interruption> {
+        let remaining_bytes = self.remaining_bytes.checked_sub(output.len());
+        self.remaining_bytes = remaining_bytes.ok_or(Interruption::LimitReached)?;
+        if self.is_applied(index) && !self.fetched.contains_key(&index) {
+            self.trace_page(index)?;
+            let is_copied = self.view.try_copy_page(index, output)?;
+            return is_copied.then_some(()).ok_or(Interruption::PageMiss(index));
+        }
+        match self.find_page(index)? {
+            page if page.is_empty() => output.fill(0),
+            page => output.copy_from_slice(&page),
+        }
+        Ok(())
+    }
 }
 
 /// A page source that never waits. Its connection and its owner share the state.
@@ -112,21 +128,9 @@ impl PageSource for SharedPages {
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
         let mut pages = self.0.lock();
-        let found = match pages.remaining_bytes.checked_sub(page.len()) {
-            Some(remaining_bytes) => {
-                pages.remaining_bytes = remaining_bytes;
-                pages.find_page(index)
-            }
-            None => Err(Interruption::LimitReached),
-        };
-        match found {
-            Ok(found) if found.is_empty() => page.fill(0),
-            Ok(found) => page.copy_from_slice(&found),
-            Err(interruption) => {
-                pages.interruption.get_or_insert(interruption);
-                return Err(error!(NotResident, "the read of page {index} was interrupted"));
-            }
-        }
-        Ok(())
+        pages.copy_page(index, page).map_err(|interruption| {
+            pages.interruption.get_or_insert(interruption);
+            error!(NotResident, "the read of page {index} was interrupted")
+        })
     }
 }

@@ -187,7 +187,8 @@ impl Turn {
             return self.propose_entry(Effect::Unchanged(output.rows), None);
         };
         assert!(!has_more, "a large change is staged");
-        let change = PageChange { rowid_changes, ..self.encode_pages(page_count, &pages) };
+        let change = self.encode_pages(page_count, &pages);
+        let change = PageChange { rowid_changes, uncompressed: pages.clone(), ..change };
         self.propose_commit(change, pages, output.rows)
     }
 
