@@ -1,6 +1,6 @@
 //! Decides the writes of one exchange in order, and sends their outcomes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::ready};
 use lazypage_core::{
@@ -8,6 +8,7 @@ use lazypage_core::{
     wire::{Frame, Write, WriteBody, WriteRef},
 };
 use lazypage_sequencer::{Disposition, TicketUse, rules::check_predecessor};
+use tokio::time::Instant;
 
 use super::{
     Context,
@@ -16,6 +17,9 @@ use super::{
     write::{Intent, Writer},
 };
 use crate::{request::check_script_size, sequencer::Decision};
+
+/// While later writes of an exchange wait, the outcomes of one interval share a datagram.
+const OUTCOME_INTERVAL: Duration = Duration::from_millis(250);
 
 pub type Decisions = Vec<(TransactionId, Result<Decision>)>;
 
@@ -69,12 +73,15 @@ pub async fn decide_writes(
     };
     let mut dispositions =
         Vec::from_iter(decisions.iter().map(|(id, it)| (*id, get_disposition(it))));
-    let write_count = writes.len();
+    let (write_count, mut send_time) = (writes.len(), Instant::now() + OUTCOME_INTERVAL);
     for (index, write) in writes.into_iter().enumerate() {
         // On a busy volume each write queues anew, and a device that hears nothing sends all again.
-        let successes_to_send = take_final_successes(&mut decisions);
-        if send_outcomes(context, successes_to_send, &mut Recordings::new()).await.is_err() {
-            break;
+        if index > 0 && Instant::now() >= send_time {
+            let successes = take_final_successes(&mut decisions);
+            if send_outcomes(context, successes, &mut Recordings::new()).await.is_err() {
+                break;
+            }
+            send_time = Instant::now() + OUTCOME_INTERVAL;
         }
         let id = write.reference.id;
         let ends_reservation = index + 1 == write_count;
