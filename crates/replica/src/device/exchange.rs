@@ -122,9 +122,13 @@ impl Device {
     fn choose_implicit_sync(&mut self, batch: &Batch) -> Option<SyncKind> {
         let running = self.iterate_exchanges().filter_map(|call| call.sync.as_ref());
         let kinds = Vec::from_iter(running.chain(self.syncs.iterate_received()).map(|it| it.kind));
+        // A sync would download those pages again.
+        let lsn = self.state.get_lsn().unwrap_or(0);
+        let has_arriving_pages = !self.list_arriving_pages(lsn).is_empty();
         // Until the replica moves, each further write would upload this prelude, and the server
         // would run it.
         let has_growing_prelude = !batch.record_prelude.is_empty()
+            && !has_arriving_pages
             && kinds.iter().all(|kind| *kind == SyncKind::IfRefused);
         if kinds.len() >= MAX_IMPLICIT_SYNC_COUNT && !has_growing_prelude {
             return None;
@@ -135,7 +139,8 @@ impl Device {
             return is_due.then_some(SyncKind::Implicit);
         }
         let pattern = &self.read_pattern;
-        let is_read_expected = pattern.has_read_since_sync && pattern.expects_read_after_write;
+        let is_read_expected =
+            pattern.has_read_since_sync && pattern.expects_read_after_write && !has_arriving_pages;
         let mut entries = batch.ids.iter().filter_map(|&id| self.state.find_entry(id));
         // The next strict write is built on the new snapshot. A read needs it only for a write that
         // the device cannot replay exactly.
