@@ -70,6 +70,7 @@ fn sql_seeds_show_no_violation_and_exercise_every_device_fault() {
         "checked_lease_lists",
         "concurrent_syncs",
         "commits_with_large_values",
+        "early_results",
         "leased_reads",
         "power_losses",
         "demotions",

@@ -6,11 +6,11 @@ mod writes;
 use std::{sync::Arc, time::Duration};
 
 use lazypage_client::{
-    Client, DeviceStore, Error, ErrorKind, Lsn, MemoryStore, ReadOptions, ReadToken, Replica,
-    ReplicaOptions, Result, SyncReport, parse_script,
+    Client, DeviceStore, EarlyRows, Error, ErrorKind, Lsn, MemoryStore, ReadOptions, ReadToken,
+    Replica, ReplicaOptions, Result, SyncReport, parse_script,
 };
 use lazypage_core::Access;
-use lazypage_history::{ReplicaRecorder, read_clock};
+use lazypage_history::{ReplicaRecorder, event::Timestamp, read_clock};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
@@ -129,6 +129,9 @@ impl<M: Machine> Application<M> {
         let inner = self.workload.recorder.wrap_transport(transport);
         let link = Arc::new(Link { inner, max_frame_count: None.into() });
         let mut client = Client::with_platform(link.clone(), &token, platform);
+        if self.random.random() {
+            client = client.with_early_rows(EarlyRows::Always);
+        }
         if self.workload.has_faults {
             let timeout_ms = FAULT_TIMEOUTS_MS.choose(&mut self.random).unwrap();
             client = client.with_timeout(Duration::from_millis(*timeout_ms));
@@ -175,11 +178,11 @@ impl<M: Machine> Application<M> {
             _ => {}
         }
         let result = match choice {
+            46..70 | 76..90 => self.run_query(),
             _ if self.view.rows.is_empty() => self.synchronize(),
             10..34 => self.synchronize(),
             34..40 => self.sync_once().map(drop),
             40..46 => self.lose_reply(),
-            46..70 => self.run_query(),
             70..72 => self.discard_unsent_write(),
             _ => Ok(()),
         };
@@ -215,6 +218,11 @@ impl<M: Machine> Application<M> {
         self.get_replica().set_offline(false);
         let start_time = read_clock();
         let report = self.get_replica().sync()?;
+        self.record_sync(start_time, &report);
+        Ok(report)
+    }
+
+    fn record_sync(&mut self, start_time: Timestamp, report: &SyncReport) {
         tracing::debug!(device = self.index, lsn = report.snapshot.id.lsn, ?report.committed, "synced");
         if !self.machine.has_crashed() {
             self.recorder.record_sync(start_time, &report.snapshot);
@@ -224,7 +232,6 @@ impl<M: Machine> Application<M> {
             self.workload.log.lock().get_fate(*id).reported_lsns.push(snapshot.lsn);
             self.acknowledged_lsn = self.acknowledged_lsn.max(snapshot.lsn);
         }
-        Ok(report)
     }
 
     /// Syncs and handles the refused writes until the outbox is empty, and then fills the cache.
@@ -274,7 +281,17 @@ impl<M: Machine> Application<M> {
         let options = ReadOptions { confirmed_only: self.random.random_ratio(1, 4) };
         let is_offline = self.random.random_ratio(1, 4);
         self.set_offline(is_offline);
-        let result = self.get_replica().query_script(&parse_script(&sql, &[]), options)?;
+        let (script, start_time) = (parse_script(&sql, &[]), read_clock());
+        let result = if !is_offline && self.random.random() {
+            let (report, result) = self.get_replica().sync_and_query(&script, options)?;
+            self.record_sync(start_time, &report);
+            let result = result?;
+            let (lsn, synced_lsn) = (result.view.snapshot.id.lsn, report.snapshot.id.lsn);
+            assert!(lsn >= synced_lsn, "P4: a read is at LSN {lsn} after a sync to {synced_lsn}");
+            result
+        } else {
+            self.get_replica().query_script(&script, options)?
+        };
         let (query, view) = (Query { sql, rows: result.rows.rows }, result.view);
         let lsn = view.snapshot.id.lsn;
         tracing::debug!(device = self.index, ?query, ?view, "read");

@@ -42,7 +42,12 @@ pub fn generate_query(random: &mut StdRng, view: &Content) -> String {
         generator.draw_rowid("job"),
         generator.draw_rowid("customer"),
     );
-    match random.random_range(0..7) {
+    match random.random_range(0..10) {
+        6 => "SELECT count(*), sum(length(text)), max(rowid) FROM note".into(),
+        7 => format!("SELECT id, tag FROM job WHERE hours = {value} ORDER BY id LIMIT 5"),
+        8 => {
+            "SELECT count(*), sum(hours), sum(job.id) FROM job JOIN note ON job.id = job_id".into()
+        }
         0 | 1 => format!("SELECT status, hours FROM job WHERE id = {job}"),
         2 => format!("SELECT id, code, name FROM open_job WHERE hours = {value} ORDER BY id"),
         3 => format!("SELECT rowid, body FROM memo WHERE memo MATCH 'word{value}' ORDER BY 1"),

@@ -167,6 +167,8 @@ impl DeviceTransport {
                 Frame::Route { .. } | Frame::KeepAlive => {}
                 frame => {
                     has_yielded = true;
+                    matches!(frame, Frame::Rows(_))
+                        .then(|| self.world.count_event("early_results"));
                     if matches!(frame, Frame::Snapshot(_)) {
                         self.world.lease_log.lock().released_ids.extend(released_ids.drain(..));
                     }

@@ -107,10 +107,11 @@ impl<M: Machine> Application<M> {
 
     fn resolve_conflict(&mut self, outbox: &[OutboxWrite]) -> Result<()> {
         let get_lsn = |it: &Self| it.get_replica().get_status().snapshot.map_or(0, |it| it.id.lsn);
-        let lsn = get_lsn(self);
+        let view = self.get_replica().query("SELECT 1", &[])?.view;
+        let lsn = view.snapshot.id.lsn;
         let conflicts = self.get_replica().list_conflicts()?;
         assert!(!conflicts.is_empty(), "P7: no conflict is listed for {outbox:#?}");
-        if outbox.iter().all(|entry| entry.state != WriteState::Queued) && lsn == get_lsn(self) {
+        if view.included_write_count + view.missing_write_count == 0 && lsn == get_lsn(self) {
             // The later writes of a conflict are compared with the rebased earlier ones.
             let single_writes = conflicts.iter().filter(|conflict| conflict.blocked_ids.is_empty());
             let rows = single_writes.flat_map(|conflict| conflict.rows.clone());

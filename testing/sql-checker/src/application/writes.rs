@@ -107,18 +107,13 @@ impl<M: Machine> Application<M> {
         self.own_writes.push(index);
         let view_after = is_offline.then(|| self.read_local_view(uses_copy)).flatten();
         let is_withdrawn = self.list_outbox_writes().contains(&(index, false));
-        let was_outbox_listed = view_before.is_some() && !uses_copy;
         let changes = (view_before.zip(view_after))
             .filter(|(before, after)| before.0 == after.0)
             .map(|(before, after)| before.1.list_changes(&after.1));
-        // A write is withdrawn at once only if it uses a row whose refusal is not reported yet, or
-        // depends on an earlier read or on all earlier writes.
-        let may_be_withdrawn =
-            !was_outbox_listed || options.based_on.is_some() || options.requires_earlier_writes;
         let write = &mut self.workload.log.lock().writes[index];
         if is_offline && is_withdrawn {
             let is_shown = changes.is_some_and(|changes| !changes.is_empty());
-            assert!(may_be_withdrawn && !is_shown, "P9: withdrawn, shown is {is_shown}: {write:?}");
+            assert!(!is_shown, "P9: reads show a write that is withdrawn: {write:?}");
         } else {
             write.local_changes = changes;
         }

@@ -96,7 +96,10 @@ impl Audit<'_> {
                     Some(shown_key) if shown_key != *key => false,
                     // It stands for more differences than a listing holds.
                     None if row.key.is_empty() && row.columns.is_empty() => true,
-                    _ => row.columns.iter().any(|column| Some(&column.theirs) == value),
+                    _ => {
+                        let theirs = row.columns.iter().map(|column| &column.theirs);
+                        theirs.chain(row.key.iter().map(|(_, it)| it)).any(|it| Some(it) == value)
+                    }
                 };
                 let is_known =
                     write.fate.resolutions.iter().flat_map(|it| &it.rows).any(shows_value);
