@@ -33,7 +33,7 @@ type PageObserver = Arc<dyn Fn(&SnapshotInfo, PageIndex, &[u8]) + Send + Sync>;
 pub fn read_clock() -> Timestamp {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is a valid `timespec`, and the call only writes it.
-    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC_RAW, &mut time) };
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 pub const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 
 static START_TIME: OnceLock<Instant> = OnceLock::new();
+static EVENT_COUNT: AtomicU64 = AtomicU64::new(0);
 static ELAPSED_NS: AtomicU64 = AtomicU64::new(0);
 
 /// Must be called on the paused runtime.
@@ -23,14 +24,15 @@ pub fn start_clock() {
 /// Follows the runtime's clock, which advances only while the runtime is parked.
 pub fn follow_runtime_clock() {
     let elapsed = START_TIME.get().map(Instant::elapsed).unwrap_or_default();
-    ELAPSED_NS.fetch_max(elapsed.as_nanos() as u64, Relaxed);
+    ELAPSED_NS.store(elapsed.as_nanos() as u64, Relaxed);
 }
 
 pub fn get_elapsed_time() -> Duration {
     Duration::from_nanos(ELAPSED_NS.load(Relaxed))
 }
 
-/// Each call advances the time by 1 ns, so that a history orders the events of one instant.
+/// The history's clock also advances by 1 ns with each call, which orders the events of one instant.
+/// No other clock does, so a run does not depend on how often SQLite checks its CPU limit.
 ///
 /// # Safety
 /// `output` must be valid for a write.
@@ -44,7 +46,10 @@ unsafe extern "C" fn clock_gettime(
         // SAFETY: the caller's arguments are passed on.
         return unsafe { libc::syscall(libc::SYS_clock_gettime, clock_id, output) } as libc::c_int;
     }
-    let time = START_UNIX_TIME + Duration::from_nanos(ELAPSED_NS.fetch_add(1, Relaxed));
+    let mut time = START_UNIX_TIME + get_elapsed_time();
+    if clock_id == libc::CLOCK_MONOTONIC_RAW {
+        time += Duration::from_nanos(EVENT_COUNT.fetch_add(1, Relaxed));
+    }
     let time = libc::timespec { tv_sec: time.as_secs() as _, tv_nsec: time.subsec_nanos() as _ };
     // SAFETY: the caller guarantees it.
     unsafe { output.write(time) };

@@ -57,9 +57,7 @@ impl Platform for DevicePlatform {
     }
 
     fn get_monotonic_time(&self) -> Duration {
-        // Whole milliseconds are independent of how often other code has read the clock.
-        let elapsed = Duration::from_millis(get_elapsed_time().as_millis() as u64);
-        elapsed + Duration::from_nanos(self.skipped_ns.load(Relaxed))
+        get_elapsed_time() + Duration::from_nanos(self.skipped_ns.load(Relaxed))
     }
 
     fn generate_random_bytes(&self) -> [u8; 16] {
