@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 
@@ -30,7 +31,7 @@ impl Weighter<DecodedKey, Entry> for EntryWeighter {
     }
 }
 
-pub(crate) struct DecodedCache(Cache<DecodedKey, Entry, EntryWeighter>);
+pub(crate) struct DecodedCache(Cache<DecodedKey, Entry, EntryWeighter, FixedState>);
 
 impl DecodedCache {
     pub fn new(byte_limit: u64) -> Self {

@@ -17,13 +17,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use lazypage_core::UploadPriority;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use quick_cache::{DefaultHashBuilder, Lifecycle, Weighter};
+use quick_cache::{Lifecycle, Weighter};
 use tokio::sync::Semaphore;
 
 use self::disk::DiskCache;
@@ -99,7 +100,7 @@ pub(crate) struct BlockCache {
     local_read_count: AtomicU64,
     store: Arc<dyn ObjectStore>,
     options: CacheOptions,
-    memory: Cache<BlockKey, Bytes, BlockWeighter, DefaultHashBuilder, BlockLifecycle>,
+    memory: Cache<BlockKey, Bytes, BlockWeighter, FixedState, BlockLifecycle>,
     disk: Option<DiskCache>,
     pending: Mutex<HashMap<BlockKey, (RunFuture, usize)>>,
     request_permits: Semaphore,

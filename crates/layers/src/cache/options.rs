@@ -1,11 +1,13 @@
 //! Configuration and counters of the node-wide cache.
 
 use std::hash::Hash;
+use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use quick_cache::sync::Cache;
-use quick_cache::{DefaultHashBuilder, Lifecycle, OptionsBuilder, Weighter};
+use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 
 /// Budgets and request sizes of a [`crate::LayerStore`].
 #[derive(Debug, Clone)]
@@ -112,7 +114,7 @@ pub(super) fn build_cache<
     mean_item_bytes: u64,
     weighter: W,
     lifecycle: L,
-) -> Cache<K, V, W, DefaultHashBuilder, L> {
+) -> Cache<K, V, W, FixedState, L> {
     let options = OptionsBuilder::new()
         .weight_capacity(byte_limit)
         // New blocks share the other half. With the default 3%, blocks that were flushed or read
@@ -122,5 +124,7 @@ pub(super) fn build_cache<
         .shards(1 << (byte_limit >> 23).clamp(1, 64).ilog2())
         .build()
         .expect("both capacities are set");
-    Cache::with_options(options, weighter, DefaultHashBuilder::default(), lifecycle)
+    // The default hasher's seed depends on addresses, so a seeded simulation would not reproduce.
+    let hasher = FixedState::with_seed(RandomState::new().hash_one(0));
+    Cache::with_options(options, weighter, hasher, lifecycle)
 }

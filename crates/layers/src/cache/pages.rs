@@ -4,6 +4,7 @@
 //! may be used again gets a new id. See `journal/storage-cpu.md`.
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use lazypage_core::{Lsn, PageIndex, VolumeId};
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -24,7 +25,7 @@ impl Weighter<PageKey, Bytes> for EntryWeighter {
     }
 }
 
-pub(crate) struct PageCache(Cache<PageKey, Bytes, EntryWeighter>);
+pub(crate) struct PageCache(Cache<PageKey, Bytes, EntryWeighter, FixedState>);
 
 impl PageCache {
     pub fn new(byte_limit: u64) -> Self {
