@@ -178,7 +178,13 @@ impl QuicEndpoint {
         // A tick that has not elapsed yet is no backlog.
         self.backlog_start_time.take_if(|time| *time > start_time);
         self.backlog_start_time.get_or_insert(start_time);
+        // The last quarter of a tick is for sending.
+        let batch_deadline = start_time + tick.map_or(MIN_BATCH_TIME, |tick| tick * 3 / 4);
+        // Other threads can run the requests, but only this one can empty the socket.
         let mut has_more_work = self.receive_datagrams(context, &mut work.handles)?;
+        while has_more_work && tick.is_some() && Instant::now() < batch_deadline {
+            has_more_work = self.receive_datagrams(context, &mut work.handles)?;
+        }
         if !has_more_work {
             self.backlog_start_time = tick.map(|tick| Instant::now() + tick);
         }
@@ -195,8 +201,7 @@ impl QuicEndpoint {
         }
         self.run_drivers(&mut work.handles);
         if let Some(listener) = &mut self.listener {
-            // The last quarter of a tick is for sending.
-            listener.batch.run_tasks(start_time + tick.map_or(MIN_BATCH_TIME, |it| it * 3 / 4));
+            listener.batch.run_tasks(batch_deadline);
             self.take_inbox(Instant::now(), &mut work);
             self.run_drivers(&mut work.handles);
         }
