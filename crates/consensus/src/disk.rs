@@ -1,7 +1,8 @@
 //! The storage under the write-ahead log: numbered, append-only segments.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Lists the segment numbers, in any order.
     async fn list_segments(&self) -> io::Result<Vec<u64>>;
 
-    /// Reads a whole segment.
+    /// Reads a whole segment. The one that was appended to last may end with further zeros.
     async fn read_segment(&self, segment: u64) -> io::Result<Vec<u8>>;
 
     /// Appends `data`, creating the segment if necessary, and returns once both are durable.
@@ -28,6 +29,20 @@ pub trait Disk: Send + Sync + 'static {
     async fn quarantine_segment(&self, segment: u64) -> io::Result<()>;
 }
 
+/// A short append that extends a file adds this many zeros. The appends that overwrite them change
+/// no metadata, so their fsync needs no commit of the file system's journal (journal/raft-cpu.md).
+const PADDING_BYTES: usize = 512 << 10;
+/// Longer appends would write most bytes twice, for few saved commits.
+const MAX_PADDED_APPEND_BYTES: usize = 64 << 10;
+
+struct OpenSegment {
+    number: u64,
+    file: File,
+    data_length: u64,
+    /// With the padding.
+    file_length: u64,
+}
+
 /// Segment files in a directory.
 pub struct FileDisk(Arc<Directory>);
 
@@ -35,7 +50,7 @@ struct Directory {
     path: PathBuf,
     /// Holds the lock, and makes the creation of a segment durable.
     handle: File,
-    open_segment: Mutex<Option<(u64, File)>>,
+    open_segment: Mutex<Option<OpenSegment>>,
 }
 
 impl FileDisk {
@@ -71,17 +86,37 @@ impl Directory {
 
     fn append_and_sync(&self, segment: u64, data: &[u8]) -> io::Result<()> {
         let mut open_segment = self.open_segment.lock();
-        let file = match &mut *open_segment {
-            Some((number, file)) if *number == segment => file,
-            other => {
-                let path = self.get_segment_path(segment);
-                let file = File::options().create(true).append(true).open(path)?;
+        if let Some(previous) = open_segment.take_if(|open| open.number != segment) {
+            // Replay takes zeros before a later segment for damage.
+            previous.file.set_len(previous.data_length)?;
+            previous.file.sync_all()?;
+        }
+        let open = match &mut *open_segment {
+            Some(open) => open,
+            empty => {
+                let mut options = File::options();
+                let file = options
+                    .create(true)
+                    .truncate(false)
+                    .write(true)
+                    .open(self.get_segment_path(segment))?;
                 self.handle.sync_all()?;
-                &mut other.insert((segment, file)).1
+                let length = file.metadata()?.len();
+                empty.insert(OpenSegment {
+                    number: segment,
+                    file,
+                    data_length: length,
+                    file_length: length,
+                })
             }
         };
-        file.write_all(data)?;
-        file.sync_data()
+        open.file.write_all_at(data, open.data_length)?;
+        open.data_length += data.len() as u64;
+        if open.data_length > open.file_length && data.len() <= MAX_PADDED_APPEND_BYTES {
+            open.file.write_all_at(&vec![0; PADDING_BYTES], open.data_length)?;
+            open.file_length = open.data_length + PADDING_BYTES as u64;
+        }
+        open.file.sync_data()
     }
 }
 

@@ -194,5 +194,15 @@ async fn files_survive_reopening_and_are_locked() {
     let disk = Arc::new(FileDisk::open(directory.path().join("wal")).unwrap());
     assert!(FileDisk::open(directory.path().join("wal")).is_err());
     let history = write_operations(&*open_wal(disk.clone()).await, vec![(1, 5, 200); 12]).await;
-    assert_eq!(Some(&read_content(&*open_wal(disk).await)), history.last());
+    // A copy is what a crash leaves: several segments, of which the last is padded.
+    let copy = directory.path().join("copy");
+    std::fs::create_dir(&copy).unwrap();
+    for entry in std::fs::read_dir(directory.path().join("wal")).unwrap().map(Result::unwrap) {
+        // An obsolete segment may be deleted meanwhile.
+        _ = std::fs::copy(entry.path(), copy.join(entry.file_name()));
+    }
+    assert!(std::fs::read_dir(&copy).unwrap().count() > 1);
+    for disk in [disk, Arc::new(FileDisk::open(copy).unwrap())] {
+        assert_eq!(Some(&read_content(&*open_wal(disk).await)), history.last());
+    }
 }
