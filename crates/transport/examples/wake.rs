@@ -7,21 +7,35 @@
 #[path = "../tests/transport/support.rs"]
 mod support;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
 
+use futures::StreamExt;
 use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_sim::link::{BlockedPeers, Link, LinkCounters, LinkProfile};
 use lazypage_transport::{ClientConfig, NativeTransport, Protocol, QuicTuning, TransportOptions};
 use support::{
-    LONG_TIMEOUT, ScriptedHandler, TestCluster, build_link_options, build_write_envelope,
-    run_exchange, verify_reply,
+    Behavior, LONG_TIMEOUT, ROWS_BYTES, ScriptedHandler, TestCluster, build_link_options,
+    build_write_envelope, verify_reply,
 };
 
-const WAKE_INTERVAL: Duration = Duration::from_millis(8);
+const WAKE_INTERVAL: Duration = Duration::from_millis(4);
 /// IP and UDP headers, and about 30 bytes of QUIC, per 1,200-byte datagram.
 const WIRE_OVERHEAD: f64 = 1228.0 / 1170.0;
+
+static SERVER_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+});
+
+/// Returns the CPU time of the servers' thread, or NaN on another system than Linux.
+async fn read_server_cpu_us() -> f64 {
+    let read_time_ns = async {
+        std::fs::read_to_string("/proc/thread-self/schedstat").ok()?.split(' ').next()?.parse().ok()
+    };
+    SERVER_RUNTIME.spawn(read_time_ns).await.unwrap().unwrap_or(f64::NAN) / 1e3
+}
 
 fn parse_link(name: &str) -> LinkProfile {
     let bad = LinkProfile::create_bad();
@@ -45,18 +59,21 @@ fn parse_link(name: &str) -> LinkProfile {
     }
 }
 
+/// In the wake `rows-first`, a reply starts with a short frame, and the next call waits only for that.
 /// Returns the bytes up and down of each sequential exchange.
 fn parse_wake(name: &str) -> Vec<(usize, usize)> {
     match name {
         "queued" => vec![(2500, 12_000)],
         "outcomes" => vec![(2500, 500)],
         "short" => vec![(1000, 2000), (500, 2000), (700, 100)],
+        "morning" => [&[(1000, 2000), (500, 2000)][..], &[(700, 100); 4]].concat(),
+        "rows-first" => vec![(600, 25_000), (500, 10_000), (700, 100)],
         "warm" => vec![(1000, 16_000), (1000, 2000), (1000, 1000)],
         "cold" => vec![(600, 5000), (1000, 60_000), (1000, 8000), (1000, 1000)],
         "download" => vec![(100, 2_000_000)],
         "upload" => vec![(500_000, 100)],
         _ => panic!(
-            "WAKE is {name}; expected queued, outcomes, short, warm, cold, download or upload"
+            "WAKE is {name}; expected queued, outcomes, short, morning, rows-first, warm, cold, download or upload"
         ),
     }
 }
@@ -112,6 +129,7 @@ fn parse_variant(changes: &str) -> Variant {
             "initial-rtt-ms" => variant.tuning.initial_rtt = Duration::from_millis(value),
             "hedge-ms" => variant.connect_hedge_delay = Some(Duration::from_millis(value)),
             "post-quantum" => variant.post_quantum = value > 0,
+            "head" => variant.tuning.protect_reply_head = value > 0,
             "first-flight" => variant.tuning.send_early_request = value > 0,
             "new-device" => variant.is_new_device = value > 0,
             "unknown-key" => variant.has_unknown_key = value > 0,
@@ -137,9 +155,17 @@ async fn measure_variant(
     exchanges: &[(usize, usize)],
     device_count: u32,
     changes: &str,
+    is_rows_first: bool,
 ) {
     let variant = parse_variant(changes);
-    let cluster = TestCluster::start_with(3, |config| config.tuning = variant.tuning.clone()).await;
+    let tuning = variant.tuning.clone();
+    let start_cluster = async move {
+        TestCluster::start_with(3, |it| (it.tuning, it.socket_count) = (tuning.clone(), 1)).await
+    };
+    let cluster = SERVER_RUNTIME.spawn(start_cluster).await.unwrap();
+    if is_rows_first {
+        cluster.handlers.iter().for_each(|it| *it.behavior.lock() = Behavior::SendRowsFirst);
+    }
     let key_owner = if variant.has_unknown_key { &TestCluster::start(1).await } else { &cluster };
     let mut stored_hints = Vec::new();
     for endpoint in &cluster.endpoints {
@@ -147,7 +173,10 @@ async fn measure_variant(
         let config = ClientConfig { endpoints, ..cluster.build_config(Protocol::Quic) };
         let link = Link::new(LinkProfile { loss_percent: 0.0, ..profile.clone() }, 1);
         let transport = NativeTransport::with_options(&config, build_link_options(&link)).unwrap();
-        run_exchange(&transport, 1, 1).await.unwrap();
+        transport
+            .start_call(build_write_envelope(1, 1), CallOptions::new(LONG_TIMEOUT))
+            .count()
+            .await;
         stored_hints.push(if variant.is_new_device {
             Vec::new()
         } else {
@@ -164,6 +193,7 @@ async fn measure_variant(
     if variant.has_dead_node {
         blocked_peers.set_addresses(vec![cluster.servers[0].get_local_address()]);
     }
+    let initial_cpu_us = read_server_cpu_us().await;
     let first_wake_time = Instant::now() + Duration::from_millis(200);
     let start_device = |index: u32| {
         let link =
@@ -184,9 +214,14 @@ async fn measure_variant(
                     if variant.omits_reply_bytes { 0 } else { down_bytes as u32 };
                 let options =
                     CallOptions { expected_reply_bytes, ..CallOptions::new(LONG_TIMEOUT) };
-                let frames =
+                let mut frames =
                     transport.start_call(build_write_envelope(up_bytes, down_bytes), options);
-                if verify_reply(frames, down_bytes).await.is_err() {
+                if is_rows_first
+                    && down_bytes > ROWS_BYTES
+                    && let Some(Ok(_)) = frames.next().await
+                {
+                    tokio::spawn(verify_reply(frames, down_bytes));
+                } else if verify_reply(frames, down_bytes).await.is_err() {
                     return (f64::INFINITY, link.get_counters());
                 }
             }
@@ -198,6 +233,7 @@ async fn measure_variant(
     };
     let mut results =
         futures::future::try_join_all((0..device_count).map(start_device)).await.unwrap();
+    let cpu_us = (read_server_cpu_us().await - initial_cpu_us) / f64::from(device_count);
     results.sort_by(|left, right| left.0.total_cmp(&right.0));
     let quantiles = [0.5, 0.9, 0.99, 0.999]
         .map(|quantile| results[(quantile * results.len() as f64) as usize].0);
@@ -218,7 +254,7 @@ async fn measure_variant(
     let request_count = count_per_wake(|handler| &handler.started_count);
     println!(
         "| {changes} | {p50:.0} | {p90:.0} | {p99:.0} | {p999:.0} | {down_kb:.1} | {up_kb:.1} | \
-         {down_count:.1} | {up_count:.1} | {handshake_count:.2} | {request_count:.2} |"
+         {down_count:.1} | {up_count:.1} | {handshake_count:.2} | {request_count:.2} | {cpu_us:.0} |"
     );
 }
 
@@ -234,10 +270,16 @@ async fn main() {
         compute_limit_ms(&profile, &exchanges)
     );
     println!(
-        "| Variant | p50 ms | p90 | p99 | p99.9 | KB down | KB up | Datagrams down | Up | Handshakes | Requests |"
+        "| Variant | p50 ms | p90 | p99 | p99.9 | KB down | KB up | Datagrams down | Up | Handshakes | Requests | Server CPU us |"
     );
     for changes in variants {
-        measure_variant(&profile, &exchanges, device_count.parse().expect("DEVICE_COUNT"), changes)
-            .await;
+        measure_variant(
+            &profile,
+            &exchanges,
+            device_count.parse().expect("DEVICE_COUNT"),
+            changes,
+            wake == "rows-first",
+        )
+        .await;
     }
 }

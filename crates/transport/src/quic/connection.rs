@@ -19,6 +19,11 @@ use crate::first_flight::Answer;
 
 /// How long the end of the handshake waits for the first request, or for its reply.
 const FIRST_REQUEST_DELAY: Duration = Duration::from_millis(10);
+/// How long the end of the handshake waits for the request that follows an early one.
+const SECOND_REQUEST_DELAY: Duration = Duration::from_millis(60);
+/// A client that has received more than this may be waiting for a reply that the amplification
+/// limit holds back, until the end of the handshake arrives.
+const MAX_UNLIMITED_REPLY_BYTES: u64 = 3600;
 const MAX_EARLY_DATAGRAMS: usize = 24;
 /// On a path with a long round trip, how long a short write waits for the rest of its stream.
 const PARTIAL_WRITE_DELAY: Duration = Duration::from_millis(8);
@@ -47,6 +52,10 @@ pub(super) struct ConnectionState {
     early_datagrams: Vec<ConnectionEvent>,
     /// A client's stream in 0-RTT packets, which is sent again if the server refuses them.
     early_stream: Option<(StreamId, Bytes)>,
+    /// `hold_deadline` delays the end of a client's handshake, after an early request.
+    is_holding_finished: bool,
+    /// The amplification limit has stopped the server's latest attempt to transmit.
+    pub is_amplification_blocked: bool,
     pub received_bytes: u64,
     pub receive_time: Option<Instant>,
     /// The checksum of the latest datagram, whose copy usually follows it.
@@ -83,6 +92,8 @@ impl QuicConnection {
             has_stalled: false,
             early_datagrams: Vec::new(),
             early_stream: None,
+            is_holding_finished: false,
+            is_amplification_blocked: false,
             received_bytes: first_datagram.len() as u64,
             receive_time: (!first_datagram.is_empty()).then(Instant::now),
             latest_checksum: compute_checksum(first_datagram),
@@ -238,11 +249,14 @@ impl ConnectionState {
 
     fn handle_connected(&mut self, now: Instant, coalesce_first_request: bool) {
         self.is_established = true;
-        // The reply to an early request may be waiting for the address to be proven.
-        let has_early_request = self.early_stream.is_some()
-            || (self.protocol.side().is_server() && self.protocol.has_0rtt());
-        if coalesce_first_request && !has_early_request {
+        if coalesce_first_request && self.early_stream.is_none() && !self.is_amplification_blocked {
             self.hold_deadline = Some(now + FIRST_REQUEST_DELAY);
+        } else if coalesce_first_request
+            && self.protocol.accepted_0rtt()
+            && self.protocol.rtt() >= MIN_PROTECTED_RTT
+        {
+            self.hold_deadline = Some(now + SECOND_REQUEST_DELAY);
+            self.is_holding_finished = true;
         }
         // After a refusal, quinn has forgotten the stream, and gives its id to the next one.
         if let Some((id, content)) = self.early_stream.take()
@@ -252,6 +266,14 @@ impl ConnectionState {
         {
             self.close_connection();
         }
+    }
+
+    /// Returns whether nothing may be transmitted at `now`.
+    pub fn update_hold(&mut self, now: Instant) -> bool {
+        let is_urgent = self.is_holding_finished && self.received_bytes > MAX_UNLIMITED_REPLY_BYTES;
+        self.hold_deadline.take_if(|deadline| *deadline <= now || is_urgent);
+        self.is_holding_finished &= self.hold_deadline.is_some();
+        self.hold_deadline.is_some()
     }
 
     pub fn close_connection(&mut self) {

@@ -142,8 +142,7 @@ impl Driver {
             state.close_connection();
         }
         let silence_deadline = self.check_silence(&mut state, now);
-        state.hold_deadline.take_if(|deadline| *deadline <= now);
-        if state.hold_deadline.is_none() {
+        if !state.update_hold(now) {
             self.transmit_datagrams(&mut state, transmitter, now);
         }
         self.transmit_redundancy(&mut state, transmitter, now);
@@ -218,13 +217,25 @@ impl Driver {
         let max_segments =
             transmitter.socket.get_max_segment_count().min(MAX_SEGMENTS_PER_TRANSMIT);
         for _ in 0..MAX_TRANSMITS_PER_STEP {
-            let max_segments = self.count_allowed_datagrams(state).min(max_segments);
+            let head_count = self.protect_reply_head(state, transmitter).unwrap_or(usize::MAX);
+            let max_segments =
+                self.count_allowed_datagrams(state).min(max_segments).min(head_count);
+            state.is_amplification_blocked = max_segments == 0;
             if self.blocked_transmit.is_some() || max_segments == 0 {
                 return;
             }
             transmitter.buffer.clear();
             let transmit = state.protocol.poll_transmit(now, max_segments, &mut transmitter.buffer);
-            let Some(transmit) = transmit else { return };
+            let Some(transmit) = transmit else {
+                // Nothing can join the flight of a complete reply, and a later round would run cold.
+                if state.is_established
+                    && state.protocol.side().is_server()
+                    && state.streams.is_empty()
+                {
+                    self.protector.end_short_flight(now);
+                }
+                return;
+            };
             self.sent_bytes += transmit.size as u64;
             debug_assert!(
                 state.is_established
@@ -238,6 +249,26 @@ impl Driver {
         }
         transmitter.has_more_data = true;
         state.wake_driver();
+    }
+
+    /// Sends the parity of a reply's head if it is due. Returns how many datagrams may precede it.
+    fn protect_reply_head(
+        &mut self,
+        state: &ConnectionState,
+        transmitter: &Transmitter,
+    ) -> Option<usize> {
+        let is_enabled = transmitter.tuning.send_parity && transmitter.tuning.protect_reply_head;
+        if !is_enabled
+            || state.protocol.side().is_client()
+            || state.protocol.rtt() < MIN_PROTECTED_RTT
+        {
+            return None;
+        }
+        let budget_bytes = self.get_budget_bytes(state).unwrap_or(usize::MAX);
+        if let Some(parity) = self.protector.take_head_parity(budget_bytes) {
+            self.send_redundant(state, transmitter, &parity);
+        }
+        self.protector.count_missing_head_datagrams()
     }
 
     /// Returns how many more bytes are within the amplification limit, if that applies.
@@ -294,6 +325,20 @@ impl Driver {
         }
     }
 
+    /// Sends a copy or parity, unless it exceeds the amplification limit.
+    fn send_redundant(
+        &mut self,
+        state: &ConnectionState,
+        transmitter: &Transmitter,
+        datagram: &[u8],
+    ) {
+        if self.get_budget_bytes(state).is_none_or(|budget_bytes| datagram.len() <= budget_bytes) {
+            self.sent_bytes += datagram.len() as u64;
+            let (address, local_ip) = (state.protocol.remote_address(), state.protocol.local_ip());
+            transmitter.send_unreliably(address, local_ip, datagram);
+        }
+    }
+
     fn transmit_redundancy(
         &mut self,
         state: &mut ConnectionState,
@@ -309,15 +354,8 @@ impl Driver {
         if state.error.is_some() {
             return;
         }
-        let (address, local_ip) = (state.protocol.remote_address(), state.protocol.local_ip());
         for datagram in redundancy.datagrams {
-            if self
-                .get_budget_bytes(state)
-                .is_none_or(|budget_bytes| datagram.len() <= budget_bytes)
-            {
-                self.sent_bytes += datagram.len() as u64;
-                transmitter.send_unreliably(address, local_ip, &datagram);
-            }
+            self.send_redundant(state, transmitter, &datagram);
         }
         if redundancy.needs_ping && state.is_established && state.hold_deadline.is_none() {
             state.protocol.ping();

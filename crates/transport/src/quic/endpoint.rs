@@ -20,6 +20,7 @@ use bytes::Bytes;
 use quinn_proto::{ClientConfig, ConnectionHandle, EndpointEvent, Incoming};
 
 use super::driver::{Driver, Transmitter};
+use super::flight::MIN_PROTECTED_RTT;
 use super::inbox::{Inbox, Work};
 use super::parity::ParityDecoder;
 use super::repeater::FlightRepeater;
@@ -136,8 +137,9 @@ impl QuicEndpoint {
         let QuicTuning { protect_client_hello, initial_rtt, .. } = self.transmitter.tuning;
         let driver = &mut self.add_route(handle, protocol, &[], None).driver;
         if protect_client_hello {
-            driver.repeater =
-                FlightRepeater::new(first_flight.rtt.unwrap_or(initial_rtt), reply_bytes);
+            // If the round trip is still that short, the handshake ends before the first copy.
+            let rtt = first_flight.rtt.filter(|rtt| *rtt >= MIN_PROTECTED_RTT);
+            driver.repeater = FlightRepeater::new(rtt.unwrap_or(initial_rtt), reply_bytes);
         }
         let connection = driver.connection.clone();
         let stream_id = request.and_then(|request| connection.state.lock().send_early(request));

@@ -1,7 +1,8 @@
 //! Decides what to send after a flight of data, so that its loss does not cost QUIC's probe timeout,
 //! which is about three round trips on a new connection. No I/O or clock.
 //!
-//! 1. When the flight has left the bottleneck: parity.
+//! 1. When the flight has left the bottleneck: parity. A long reply starts with what its caller
+//!    waits for, so its first datagrams get parity of their own at once.
 //! 2. After a long flight: a PING, whose acknowledgement reveals what parity could not repair.
 //! 3. After a short one, if it is not acknowledged after a round trip: the flight again. QUIC discards
 //!    duplicates.
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::QuicTuning;
-use super::parity::{MAX_FLIGHT_DATAGRAMS, bound_parity_bytes, encode_parity};
+use super::parity::{MAX_FLIGHT_DATAGRAMS, bound_parity_bytes, encode_parity, encode_row};
 use super::repeater::DATAGRAM_BYTES;
 use super::tuning::MAX_ACK_DELAY;
 
@@ -24,6 +25,7 @@ const MIN_FLIGHT_GAP: Duration = Duration::from_millis(10);
 const ACKNOWLEDGEMENT_MARGIN: Duration = MAX_ACK_DELAY.saturating_add(Duration::from_millis(20));
 /// The time for two copies of a client's first flight, of which one may be lost, at 256 kbit/s.
 const CREDIT_INTERVAL: Duration = Duration::from_millis(75);
+const HEAD_DATAGRAM_COUNT: usize = 3;
 const MAX_REPEATED_DATAGRAMS: usize = 3;
 /// A flight is repeated only after its parity has failed too, so losses are coming in bursts.
 const REPEAT_COPY_COUNT: usize = 3;
@@ -36,6 +38,8 @@ pub(super) struct FlightProtector {
     /// When the current flight will have left the bottleneck, so that parity delays no data.
     end_time: Option<Instant>,
     repeat: Option<Repeat>,
+    /// The first datagrams of the current flight have their parity, and are not in `datagrams`.
+    is_past_head: bool,
 }
 
 struct Repeat {
@@ -92,6 +96,37 @@ impl FlightProtector {
         self.end_time = self.end_time.map(|end_time| end_time.max(receive_time + CREDIT_INTERVAL));
     }
 
+    /// Returns how many more datagrams may be sent before the parity of the head, if that is due.
+    pub fn count_missing_head_datagrams(&self) -> Option<usize> {
+        // A short datagram is probably the last one.
+        let is_long = self
+            .datagrams
+            .iter()
+            .skip(HEAD_DATAGRAM_COUNT - 1)
+            .all(|it| it.len() == DATAGRAM_BYTES);
+        HEAD_DATAGRAM_COUNT
+            .checked_sub(self.datagrams.len())
+            .filter(|_| is_long && !self.is_past_head)
+    }
+
+    /// Returns the parity of the head, if the head is complete and the parity fits `budget_bytes`.
+    pub fn take_head_parity(&mut self, budget_bytes: usize) -> Option<Bytes> {
+        self.count_missing_head_datagrams().filter(|&count| count == 0)?;
+        let parity = encode_row(self.datagrams.make_contiguous(), 0);
+        (parity.len() <= budget_bytes).then(|| {
+            self.is_past_head = true;
+            self.datagrams.clear();
+            parity
+        })
+    }
+
+    /// Makes the parity of a short flight due at `now`.
+    pub fn end_short_flight(&mut self, now: Instant) {
+        if !self.is_past_head && (1..=MAX_REPEATED_DATAGRAMS).contains(&self.datagrams.len()) {
+            self.end_time = now.checked_sub(MIN_FLIGHT_GAP).or(self.end_time);
+        }
+    }
+
     /// When `take_redundancy` next has something to do.
     pub fn get_deadline(&self) -> Option<Instant> {
         let parity_deadline = self.end_time.map(|end_time| end_time + MIN_FLIGHT_GAP);
@@ -123,6 +158,7 @@ impl FlightProtector {
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return Redundancy::default();
         }
+        let is_long = std::mem::take(&mut self.is_past_head);
         let earlier_response_time = self.repeat.as_ref().map(|repeat| repeat.response_time);
         let (flight, remaining_count, mut redundancy) = match self.repeat.take() {
             Some(Repeat { datagrams: flight, remaining_count, .. }) => {
@@ -146,6 +182,7 @@ impl FlightProtector {
         };
         if let Some(rtt) = rtt
             && tuning.repeat_short_flights
+            && !is_long
             && flight.len() <= MAX_REPEATED_DATAGRAMS
             && remaining_count > 0
         {

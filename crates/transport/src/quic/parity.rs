@@ -75,7 +75,7 @@ pub(super) fn encode_parity(flight: &[Bytes]) -> Vec<Bytes> {
         .collect()
 }
 
-fn encode_row(block: &[Bytes], row_index: u8) -> Bytes {
+pub(super) fn encode_row(block: &[Bytes], row_index: u8) -> Bytes {
     let mut datagram = vec![PARITY_TAG, row_index, block.len() as u8];
     datagram.extend(block.iter().flat_map(|source| get_source_id(source)));
     let header_length = datagram.len();

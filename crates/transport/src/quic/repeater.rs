@@ -63,7 +63,7 @@ impl FlightRepeater {
             self.copy_count < self.datagrams.len() || self.sent_bytes < self.credit_bytes;
         let busy_rtts =
             self.sent_bytes as f64 / (DATAGRAM_BYTES as f64 * f64::from(DATAGRAMS_PER_RTT));
-        let start_time = self.start_time.filter(|_| is_needed && self.rtt >= MIN_PROTECTED_RTT)?;
+        let start_time = self.start_time.filter(|_| is_needed && !self.rtt.is_zero())?;
         Some(start_time + self.rtt.mul_f64(0.9 * busy_rtts))
     }
 
@@ -98,6 +98,6 @@ mod tests {
         assert_eq!(list_copies(300, 3, Some(2000)), [0, 1, 2]);
         assert_eq!(list_copies(300, 1, Some(2000)), [0, 0]);
         assert_eq!(list_copies(300, 3, Some(1 << 20)), [0, 1, 2, 0, 0]);
-        assert!(list_copies(1, 1, Some(1 << 20)).is_empty());
+        assert!(list_copies(0, 1, Some(1 << 20)).is_empty());
     }
 }

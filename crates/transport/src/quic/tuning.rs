@@ -37,6 +37,8 @@ pub struct QuicTuning {
     pub send_parity: bool,
     /// Follows a client's first flight with copies of it.
     pub protect_client_hello: bool,
+    /// Follows the first three datagrams of a long reply with a parity datagram of their own.
+    pub protect_reply_head: bool,
     /// Sends a connection's first request in its first flight (journal/first-flight.md).
     pub send_early_request: bool,
     /// Sends a flight of up to three datagrams again after one round trip of silence.
@@ -67,6 +69,7 @@ impl Default for QuicTuning {
         Self {
             send_parity: true,
             protect_client_hello: true,
+            protect_reply_head: true,
             send_early_request: true,
             repeat_short_flights: true,
             send_tail_probe: true,

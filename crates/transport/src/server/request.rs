@@ -218,3 +218,58 @@ impl RequestService {
 pub(super) fn build_upload_error(cause: impl std::fmt::Display) -> Error {
     error!(Unavailable, "the request was not received whole: {cause}")
 }
+
+#[cfg(test)]
+mod tests {
+    use lazypage_core::wire::{
+        Exchange, FrameDecoder, Operation, Request, SyncRequest, encode_envelope,
+    };
+    use lazypage_core::{Access, ErrorKind};
+
+    use super::*;
+
+    struct AcceptingHandler;
+
+    #[async_trait]
+    impl RequestHandler for AcceptingHandler {
+        fn verify_token(&self, _token: &str) -> Result<Arc<Claims>> {
+            Ok(Claims::new("device", Vec::new(), Access::Admin, 0).into())
+        }
+
+        async fn handle_request(&self, _: DeviceRequest, _: RequestContext, sink: FrameSink) {
+            sink.send_frame(&Frame::Done).await.unwrap();
+        }
+    }
+
+    async fn is_served(operation: Operation, may_be_replayed: bool) -> bool {
+        let address = ([127, 0, 0, 1], 0).into();
+        let service =
+            RequestService::new(Arc::new(AcceptingHandler), &DeviceServerConfig::new(address, ""));
+        let request = Request::Volume { volume: Default::default(), operation };
+        let bytes = encode_envelope(&Envelope { token: String::new(), request }).unwrap().into();
+        let upload = RequestBuffer { bytes, may_be_replayed, ..RequestBuffer::default() };
+        let context = RequestContext { remote_address: address, is_first_request: true, rtt: None };
+        let ((sink, mut frames), mut decoder) =
+            (FrameSink::create_channel(), FrameDecoder::default());
+        service.run_request(Ok(upload), context, Arc::default(), sink).await;
+        decoder.push_bytes(&frames.recv().await.unwrap());
+        match decoder.take_frame().unwrap().unwrap() {
+            Frame::Error(error) if error.kind == ErrorKind::InvalidArgument => false,
+            frame => frame == Frame::Done,
+        }
+    }
+
+    #[tokio::test]
+    async fn request_whose_replay_has_an_effect_is_refused_before_the_handshake() {
+        let build_sync = |is_replayable| {
+            let sync = Some(SyncRequest { is_replayable, ..SyncRequest::default() });
+            Operation::Exchange(Exchange { sync, ..Exchange::default() })
+        };
+        let with_ticket = Operation::Exchange(Exchange { ticket: Some(1), ..Exchange::default() });
+        for operation in [build_sync(false), with_ticket, Operation::Subscribe] {
+            assert!(is_served(operation.clone(), false).await);
+            assert!(!is_served(operation, true).await);
+        }
+        assert!(is_served(build_sync(true), true).await);
+    }
+}

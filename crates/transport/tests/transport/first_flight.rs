@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures::StreamExt;
 use lazypage_core::transport::{CallOptions, Transport};
 use lazypage_core::wire::{Envelope, Operation, Request};
 use lazypage_core::{ErrorKind, Result, error};
@@ -130,6 +131,21 @@ async fn long_reply_to_an_unproven_address_stays_within_three_times_the_request(
     wait_until(|| *relay.reply_bytes.lock() > 3 * 1200).await;
     tokio::time::sleep(2 * QUIET_PERIOD).await;
     relay.assert_amplification_limit();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_of_a_long_reply_needs_only_the_first_flight_whichever_datagram_is_lost() {
+    let cluster = TestCluster::start(1).await;
+    *cluster.handlers[0].behavior.lock() = Behavior::SendRowsFirst;
+    let hints = cluster.fetch_hints().await;
+    let run_case = async |index| {
+        let relay = Arc::new(Relay { lost_indexes: (None, Some(index)), ..Relay::default() });
+        let transport = relay.create_transport(&cluster, 0, &hints).await;
+        let envelope = build_write_envelope(1, 100_000);
+        let mut frames = transport.start_call(envelope, CallOptions::new(LONG_TIMEOUT));
+        frames.next().await.unwrap().unwrap();
+    };
+    futures::future::join_all((0..4).map(run_case)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -30,6 +30,7 @@ use rand::RngCore;
 use tempfile::TempDir;
 
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+pub const ROWS_BYTES: usize = 1200;
 pub const FRAME_BYTES: usize = 64 << 10;
 
 static RANDOM_BYTES: LazyLock<Bytes> = LazyLock::new(|| {
@@ -44,6 +45,8 @@ pub enum Behavior {
     /// Sends as many bytes as the request asks for.
     #[default]
     Answer,
+    /// Precedes a longer answer with a frame of [`ROWS_BYTES`].
+    SendRowsFirst,
     /// Sends a routing hint, and then answers.
     Route(String),
     Fail(Error),
@@ -114,6 +117,8 @@ impl ScriptedHandler {
         let behavior = self.behavior.lock().clone();
         match &behavior {
             Behavior::Answer | Behavior::Truncate => {}
+            Behavior::SendRowsFirst if reply_bytes as usize <= ROWS_BYTES => {}
+            Behavior::SendRowsFirst => sink.send_frame(&build_frame(0, ROWS_BYTES)).await?,
             Behavior::Route(endpoint) => {
                 sink.send_frame(&Frame::Route { endpoint: endpoint.clone() }).await?
             }
