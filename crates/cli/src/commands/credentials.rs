@@ -10,7 +10,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use lazypage_cluster::build_claims;
 use lazypage_core::{Access, TablePermissions, TransactionId, limits::check_name};
 use lazypage_transport::{
-    ClientConfig,
+    ClientConfig, NativeTransport,
     keys::{self, CertificateRole, RotationStep},
     token::{self, ALL_VOLUMES, Claims, TokenIssuer, TokenVerifier},
 };
@@ -141,7 +141,15 @@ pub fn run_token_command(global: &GlobalArguments, command: TokenCommand) -> Res
         ..build_claims(&device, &volumes, access, expires)?
     })?;
     if let Some(path) = write_config {
-        let config = ClientConfig { token: token.clone(), ..global.load_client_config()? };
+        let mut config = ClientConfig { token: token.clone(), ..global.load_client_config()? };
+        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+        match runtime.block_on(NativeTransport::new(&config)?.fetch_hints()) {
+            Ok(hints) => config.hints = hints,
+            Err(error) => eprintln!(
+                "warning: {} gets no new `hints`, so a device's first connection takes one more round trip: {error}",
+                path.display()
+            ),
+        }
         keys::write_private_file(&path, &config.encode_toml()?)?;
     }
     Ok(Report::new(json!({ "token": token, "device": device }), token))
