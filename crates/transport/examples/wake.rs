@@ -7,10 +7,9 @@
 #[path = "../tests/transport/support.rs"]
 mod support;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
-use tokio::runtime::Runtime;
 
 use futures::StreamExt;
 use lazypage_core::transport::{CallOptions, Transport};
@@ -25,16 +24,15 @@ const WAKE_INTERVAL: Duration = Duration::from_millis(4);
 /// IP and UDP headers, and about 30 bytes of QUIC, per 1,200-byte datagram.
 const WIRE_OVERHEAD: f64 = 1228.0 / 1170.0;
 
-static SERVER_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
-});
-
-/// Returns the CPU time of the servers' thread, or NaN on another system than Linux.
-async fn read_server_cpu_us() -> f64 {
-    let read_time_ns = async {
-        std::fs::read_to_string("/proc/thread-self/schedstat").ok()?.split(' ').next()?.parse().ok()
+/// Returns the CPU time of the servers' QUIC threads. Only Linux reports it.
+fn read_server_cpu_us() -> f64 {
+    let read_time_ns = |task: std::fs::DirEntry| {
+        let read_file = |name| std::fs::read_to_string(task.path().join(name)).ok();
+        read_file("comm").filter(|name| name.trim() == "lazypage-quic")?;
+        read_file("schedstat")?.split(' ').next()?.parse::<f64>().ok()
     };
-    SERVER_RUNTIME.spawn(read_time_ns).await.unwrap().unwrap_or(f64::NAN) / 1e3
+    let tasks = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    tasks.filter_map(read_time_ns).sum::<f64>() / 1e3
 }
 
 fn parse_link(name: &str) -> LinkProfile {
@@ -158,11 +156,10 @@ async fn measure_variant(
     is_rows_first: bool,
 ) {
     let variant = parse_variant(changes);
-    let tuning = variant.tuning.clone();
-    let start_cluster = async move {
-        TestCluster::start_with(3, |it| (it.tuning, it.socket_count) = (tuning.clone(), 1)).await
-    };
-    let cluster = SERVER_RUNTIME.spawn(start_cluster).await.unwrap();
+    let cluster = TestCluster::start_with(3, |config| {
+        (config.tuning, config.socket_count) = (variant.tuning.clone(), 1);
+    })
+    .await;
     if is_rows_first {
         cluster.handlers.iter().for_each(|it| *it.behavior.lock() = Behavior::SendRowsFirst);
     }
@@ -193,7 +190,7 @@ async fn measure_variant(
     if variant.has_dead_node {
         blocked_peers.set_addresses(vec![cluster.servers[0].get_local_address()]);
     }
-    let initial_cpu_us = read_server_cpu_us().await;
+    let initial_cpu_us = read_server_cpu_us();
     let first_wake_time = Instant::now() + Duration::from_millis(200);
     let start_device = |index: u32| {
         let link =
@@ -233,7 +230,7 @@ async fn measure_variant(
     };
     let mut results =
         futures::future::try_join_all((0..device_count).map(start_device)).await.unwrap();
-    let cpu_us = (read_server_cpu_us().await - initial_cpu_us) / f64::from(device_count);
+    let cpu_us = (read_server_cpu_us() - initial_cpu_us) / f64::from(device_count);
     results.sort_by(|left, right| left.0.total_cmp(&right.0));
     let quantiles = [0.5, 0.9, 0.99, 0.999]
         .map(|quantile| results[(quantile * results.len() as f64) as usize].0);
