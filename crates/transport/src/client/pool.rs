@@ -44,7 +44,7 @@ const FIRST_HEDGE_MARGIN: Duration = Duration::from_millis(55);
 const HANDSHAKE_HEDGE_MARGIN: Duration = Duration::from_millis(200);
 const HINTS_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The mean `retry_after` of the first refused connection. It triples with each further refusal.
+/// The least mean `retry_after` of a refused connection. It triples with each further refusal.
 const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(9);
 
@@ -324,11 +324,14 @@ impl ConnectionPool {
     /// Returns the delay before a call's second handshake, and before each further one.
     fn compute_hedge_delays(&self) -> (Duration, Duration) {
         let default_delay = self.options.connect_hedge_delay;
+        let was_refused = self.state.lock().refusal.is_some();
         let (first_delay, later_delay) = match self.memory.lock().get_rtt() {
             Some(rtt) => (rtt * 9 / 8 + FIRST_HEDGE_MARGIN, 2 * rtt + HANDSHAKE_HEDGE_MARGIN),
             None => (default_delay, default_delay.max(TransportOptions::DEFAULT_HEDGE_DELAY)),
         };
         match default_delay {
+            // The node is alive, and a hedge would add to the overload.
+            _ if was_refused => (2 * later_delay, later_delay),
             Duration::ZERO => (Duration::ZERO, later_delay),
             _ => (first_delay.max(HANDSHAKE_HEDGE_MARGIN.min(default_delay)), later_delay),
         }
@@ -343,7 +346,9 @@ impl ConnectionPool {
         let mut state = self.state.lock();
         let mean_delay = state
             .refusal
-            .map_or(MIN_REFUSAL_DELAY, |(_, delay)| (3 * delay).min(MAX_REFUSAL_DELAY));
+            .map_or(MIN_REFUSAL_DELAY, |(_, delay)| 3 * delay)
+            .max(Duration::from_millis(error.retry_after_ms.unwrap_or(0).into()))
+            .min(MAX_REFUSAL_DELAY);
         let delay = mean_delay.mul_f64(rand::random_range(0.8..1.2));
         state.refusal = Some((Instant::now() + delay, mean_delay));
         state.endpoint_order.sort_by_key(|index| *index != target.endpoint_index);
@@ -417,7 +422,12 @@ impl ConnectionPool {
             true => Tunnel::find(&self.options.build_proxy_matcher(), endpoint)?,
             false => None,
         };
-        let previous_address = self.state.lock().addresses.get(&target).copied();
+        let (previous_address, was_refused) = {
+            let state = self.state.lock();
+            (state.addresses.get(&target).copied(), state.refusal.is_some())
+        };
+        // A request and its copies would be more datagrams for an overloaded node to discard.
+        let request = request.filter(|_| !was_refused);
         let (key, rtt) = {
             let memory = self.memory.lock();
             (memory.get_key(), memory.get_rtt())

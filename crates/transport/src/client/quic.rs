@@ -71,7 +71,12 @@ pub(super) async fn connect_quic(
     };
     let (quic, early_stream) = start_connection().map_err(convert_network_error)?;
     let connection = ClientConnection { quic, kept_request: Mutex::default() };
-    connection.quic.wait_for_handshake().await.map_err(convert_handshake_error)?;
+    connection.quic.wait_for_handshake().await.map_err(|error| {
+        match connection.quic.get_retry_delay() {
+            Some(delay) => Error::overloaded(build_refusal_error().message, delay),
+            None => convert_handshake_error(error),
+        }
+    })?;
     if let Some(((_, request, encoded), stream)) = early_request.zip(early_stream) {
         *connection.kept_request.lock() = Some(KeptRequest::new(request, encoded));
         request.early_streams.lock().push(stream);

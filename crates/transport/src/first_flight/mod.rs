@@ -7,7 +7,7 @@
 //! Invariants:
 //! - The 0-RTT keys depend on the client's key share, so a request cannot be moved to another
 //!   handshake. Its reply uses the 1-RTT keys, which a party that replays the flight does not have.
-//! - A node accepts a flight once, and only within [`MAX_AGE_ERROR`] of its creation.
+//! - A node's process accepts a flight once, and only within [`MAX_AGE_ERROR`] of its creation.
 //! - A node serves only requests that satisfy [`is_replay_safe`] before the handshake has ended.
 
 #[cfg(feature = "server")]

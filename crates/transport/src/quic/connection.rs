@@ -56,6 +56,8 @@ pub(super) struct ConnectionState {
     is_holding_finished: bool,
     /// The amplification limit has stopped the server's latest attempt to transmit.
     pub is_amplification_blocked: bool,
+    /// The delay that the server has asked for with its refusal.
+    retry_delay: Option<Duration>,
     pub received_bytes: u64,
     pub receive_time: Option<Instant>,
     /// The checksum of the latest datagram, whose copy usually follows it.
@@ -92,6 +94,7 @@ impl QuicConnection {
             has_stalled: false,
             early_datagrams: Vec::new(),
             early_stream: None,
+            retry_delay: None,
             is_holding_finished: false,
             is_amplification_blocked: false,
             received_bytes: first_datagram.len() as u64,
@@ -195,6 +198,20 @@ impl QuicConnection {
         }
         state.is_scheduled = true;
         Some(state.protocol.rtt() >= MIN_PROTECTED_RTT / 2)
+    }
+
+    /// Ends a client's connection, unless the server has already answered otherwise.
+    pub(super) fn receive_refusal(&self, retry_delay: Duration) {
+        let mut state = self.state.lock();
+        if state.receive_time.is_none() {
+            state.retry_delay = Some(retry_delay);
+            state.set_error(ConnectionError::VersionMismatch);
+        }
+    }
+
+    /// Returns the delay before a retry, if the server has refused the connection with one.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        self.state.lock().retry_delay
     }
 
     /// Handles the Initial packet of a server's first flight, and drops its acknowledgement. A

@@ -17,12 +17,13 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::{ClientConfig, ConnectionHandle, EndpointEvent, Incoming};
+use quinn_proto::{ClientConfig, ConnectionHandle, ConnectionId, EndpointEvent, Incoming};
 
 use super::driver::{Driver, Transmitter};
 use super::flight::MIN_PROTECTED_RTT;
 use super::inbox::{Inbox, Work};
 use super::parity::ParityDecoder;
+use super::refusal::{InitialId, WakeGate};
 use super::repeater::FlightRepeater;
 use super::tick::TickController;
 use super::{QuicConnection, QuicStream, QuicTuning, Socket};
@@ -52,12 +53,11 @@ pub(crate) enum Admission {
     Refuse,
 }
 
-/// Takes a connection attempt, and for how long the socket has had a backlog.
-type AdmitConnection = Box<dyn Fn(&Incoming, Duration) -> Admission + Send>;
-
 /// What only a server's endpoint has.
 pub(crate) struct Listener {
-    pub admit_connection: AdmitConnection,
+    pub gate: WakeGate,
+    /// Applies the limits on connections to one that has passed `gate`.
+    pub admit_connection: Box<dyn Fn(&Incoming) -> Admission + Send>,
     /// The inboxes of all endpoints on this port, by the index in their connection ids.
     pub inboxes: Arc<[Arc<Inbox>]>,
     pub endpoint_index: usize,
@@ -77,6 +77,8 @@ pub(crate) struct QuicEndpoint {
     protocol: quinn_proto::Endpoint,
     transmitter: Transmitter,
     listener: Option<Listener>,
+    /// The destination id of a client's first flight.
+    initial_id: Option<InitialId>,
     inbox: Arc<Inbox>,
     work: Work,
     /// By connection handle. quinn reuses handles, so they are dense.
@@ -113,6 +115,7 @@ impl QuicEndpoint {
             tick: TickController::new(tuning.max_tick, Instant::now()),
             transmitter: Transmitter::new(socket, tuning, counters),
             listener,
+            initial_id: None,
             inbox: inbox.unwrap_or_default(),
             work: Work::default(),
             routes: Vec::new(),
@@ -126,10 +129,12 @@ impl QuicEndpoint {
     /// Returns the stream of the request in `first_flight`, if the session has 0-RTT keys.
     pub fn start_connection(
         mut self,
-        config: ClientConfig,
+        mut config: ClientConfig,
         address: SocketAddr,
         first_flight: FirstFlight,
     ) -> io::Result<(Arc<QuicConnection>, Option<QuicStream>)> {
+        let id = ConnectionId::new(self.initial_id.insert(rand::random()));
+        config.initial_dst_cid_provider(Arc::new(move || id));
         let (handle, protocol) = (self.protocol)
             .connect(Instant::now(), config, address, DEVICE_SERVER_NAME)
             .map_err(io::Error::other)?;

@@ -15,6 +15,7 @@ mod flight;
 mod galois;
 mod inbox;
 mod parity;
+mod refusal;
 mod repeater;
 mod silence;
 mod socket;
@@ -28,6 +29,8 @@ pub(crate) use connection_id::RoutedIdGenerator;
 #[cfg(feature = "server")]
 pub(crate) use endpoint::{Admission, ConnectionHandler, Listener};
 pub(crate) use endpoint::{FirstFlight, QuicEndpoint};
+#[cfg(feature = "server")]
+pub(crate) use refusal::WakeGate;
 pub(crate) use socket::Socket;
 pub(crate) use stream::{QuicStream, StreamInput};
 pub use tuning::QuicTuning;

@@ -62,7 +62,7 @@ async fn serve_connection(
     service: Arc<RequestService>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    if !service.handler.admit_connection(Duration::ZERO) {
+    if service.handler.admit_handshake(Duration::ZERO).is_err() {
         return timeout(REFUSAL_TIMEOUT, refuse_connection(socket)).await?;
     }
     let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);

@@ -1,9 +1,7 @@
 //! The QUIC listener: admits connections, and runs one task per request stream.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
@@ -23,10 +21,10 @@ use crate::batch::{Batch, spawn_task};
 use crate::first_flight::ServerCrypto;
 use crate::quic::{
     Admission, ConnectionHandler, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, Listener, QuicEndpoint,
-    QuicStream, RoutedIdGenerator, Side, Socket, StreamInput, build_endpoint_config, get_alpn,
+    QuicStream, RoutedIdGenerator, Side, Socket, StreamInput, WakeGate, build_endpoint_config,
+    get_alpn,
 };
 
-const REMEMBERED_REFUSAL_COUNT: usize = 4096;
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct QuicServer {
@@ -37,10 +35,6 @@ pub(super) struct QuicServer {
     handshake_permits: Arc<Semaphore>,
     /// With fewer handshake permits left, a client must prove its address first.
     retry_threshold: usize,
-    /// Hashes of recently refused connection ids. Accepting the copy of a refused ClientHello would
-    /// start a handshake that the client has abandoned.
-    refused_ids: Vec<AtomicU64>,
-    hasher: RandomState,
     service: Arc<RequestService>,
 }
 
@@ -65,8 +59,6 @@ impl QuicServer {
             connection_permits: Arc::new(Semaphore::new(config.max_connections)),
             handshake_permits: Arc::new(Semaphore::new(config.max_handshakes)),
             retry_threshold: config.max_handshakes / 2,
-            refused_ids: (0..REMEMBERED_REFUSAL_COUNT).map(|_| AtomicU64::new(0)).collect(),
-            hasher: RandomState::new(),
             service,
         }))
     }
@@ -81,11 +73,10 @@ impl QuicServer {
             config.reset_key(self.reset_key.clone()).min_reset_interval(Duration::from_millis(1));
             let server_config = Some(self.server_config.clone());
             let protocol = quinn_proto::Endpoint::new(config.into(), server_config, false, None);
-            let server = self.clone();
+            let (server, handler) = (self.clone(), self.service.handler.clone());
             let listener = Listener {
-                admit_connection: Box::new(move |incoming, receive_delay| {
-                    server.admit_connection(incoming, receive_delay)
-                }),
+                admit_connection: Box::new(move |incoming| server.admit_connection(incoming)),
+                gate: WakeGate::new(Box::new(move |delay| handler.admit_handshake(delay))),
                 inboxes: inboxes.clone(),
                 endpoint_index,
                 batch: Batch::new(tokio::runtime::Handle::current()),
@@ -95,18 +86,10 @@ impl QuicServer {
         sockets.into_iter().enumerate().map(create_endpoint).collect()
     }
 
-    fn admit_connection(&self, incoming: &Incoming, receive_delay: Duration) -> Admission {
+    fn admit_connection(&self, incoming: &Incoming) -> Admission {
         if self.handshake_permits.available_permits() < self.retry_threshold && incoming.may_retry()
         {
             return Admission::Retry;
-        }
-        let id_hash = self.hasher.hash_one(incoming.orig_dst_cid());
-        let refused_id = &self.refused_ids[id_hash as usize % REMEMBERED_REFUSAL_COUNT];
-        if refused_id.load(Relaxed) == id_hash
-            || !self.service.handler.admit_connection(receive_delay)
-        {
-            refused_id.store(id_hash, Relaxed);
-            return Admission::Refuse;
         }
         let connection_permit = self.connection_permits.clone().try_acquire_owned();
         let handshake_permit = self.handshake_permits.clone().try_acquire_owned();

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::StreamExt;
 use lazypage_core::transport::{CallOptions, Transport};
@@ -152,9 +153,11 @@ async fn refused_connection_is_overloaded_and_its_retry_goes_to_the_same_node() 
             NativeTransport::with_options(&cluster.build_config(protocol), options).unwrap();
         let error = run_exchange(&transport, 1, 1).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+        let retry_delay = Duration::from_millis(error.retry_after_ms.unwrap().into());
+        // The alert of HTTPS states no delay.
+        assert_eq!(retry_delay > REFUSAL_DELAY / 2, protocol == Protocol::Quic);
         set_refusal(false);
-        tokio::time::sleep(std::time::Duration::from_millis(error.retry_after_ms.unwrap().into()))
-            .await;
+        tokio::time::sleep(retry_delay).await;
         run_exchange(&transport, 1, 1).await.unwrap();
         let mut counts: Vec<_> =
             cluster.handlers.iter().map(|it| it.connection_count.load(SeqCst)).collect();

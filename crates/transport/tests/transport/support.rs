@@ -30,6 +30,7 @@ use rand::RngCore;
 use tempfile::TempDir;
 
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+pub const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 pub const ROWS_BYTES: usize = 1200;
 pub const FRAME_BYTES: usize = 64 << 10;
 
@@ -75,9 +76,9 @@ pub struct ScriptedHandler {
 
 #[async_trait]
 impl RequestHandler for ScriptedHandler {
-    fn admit_connection(&self, _receive_delay: Duration) -> bool {
+    fn admit_handshake(&self, _receive_delay: Duration) -> Result<(), Duration> {
         self.connection_count.fetch_add(1, SeqCst);
-        !self.refuses_connections.load(SeqCst)
+        if self.refuses_connections.load(SeqCst) { Err(REFUSAL_DELAY) } else { Ok(()) }
     }
 
     fn verify_token(&self, _token: &str) -> Result<Arc<Claims>> {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use quinn::udp::RecvMeta;
@@ -16,6 +16,7 @@ use quinn_proto::{
 use super::{Admission, QuicEndpoint};
 use crate::quic::connection_id::find_endpoint_index;
 use crate::quic::parity::is_parity;
+use crate::quic::refusal::{Screening, parse_refusal};
 
 const RECEIVE_BATCH_SIZE: usize = 8;
 /// Receiving comes before other tasks, so that a backlog forms in admission control, which orders
@@ -88,8 +89,38 @@ impl QuicEndpoint {
             && index != listener.endpoint_index
         {
             listener.inboxes[index].add_datagram(*metadata, datagram);
+        } else if let Some(delay) = self.initial_id.and_then(|id| parse_refusal(datagram, &id)) {
+            if let Some(&handle) = self.handles_by_address.get(&metadata.addr)
+                && let Some(route) = &self.routes[handle.0]
+            {
+                route.driver.connection.receive_refusal(delay);
+                handles.push(handle);
+            }
         } else {
-            self.handle_datagram(now, metadata, datagram, handles);
+            match self.screen_datagram(now, metadata, datagram) {
+                Screening::Pass => self.handle_datagram(now, metadata, datagram, handles),
+                Screening::Drop => {}
+                Screening::Respond(response) => {
+                    self.transmitter.send_unreliably(metadata.addr, metadata.dst_ip, &response)
+                }
+            }
+        }
+    }
+
+    fn get_receive_delay(&self, now: Instant) -> Duration {
+        now.saturating_duration_since(self.backlog_start_time.unwrap_or(now))
+    }
+
+    fn screen_datagram(&mut self, now: Instant, metadata: &RecvMeta, datagram: &[u8]) -> Screening {
+        let receive_delay = self.get_receive_delay(now);
+        let has_long_header = datagram.first().is_some_and(|byte| byte & 0x80 != 0);
+        match &mut self.listener {
+            Some(listener)
+                if has_long_header && !self.handles_by_address.contains_key(&metadata.addr) =>
+            {
+                listener.gate.screen_datagram(datagram, receive_delay)
+            }
+            _ => Screening::Pass,
         }
     }
 
@@ -155,9 +186,11 @@ impl QuicEndpoint {
         datagram: &[u8],
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        let receive_delay = now.saturating_duration_since(self.backlog_start_time.unwrap_or(now));
-        let admission =
-            self.listener.as_ref().map(|it| (it.admit_connection)(&incoming, receive_delay));
+        let receive_delay = self.get_receive_delay(now);
+        let admission = self.listener.as_mut().and_then(|listener| {
+            let is_admitted = listener.gate.is_admitted(incoming.orig_dst_cid(), receive_delay);
+            is_admitted.then(|| (listener.admit_connection)(&incoming))
+        });
         match admission.unwrap_or(Admission::Refuse) {
             Admission::Refuse => Some(self.protocol.refuse(incoming, buffer)),
             Admission::Retry => Some(match self.protocol.retry(incoming, buffer) {
