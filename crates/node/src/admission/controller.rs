@@ -40,6 +40,7 @@ pub struct Controller<T> {
     /// The requests that may still start in this round. It is 0 while any request waits.
     remaining_start_count: usize,
     limiter: WakeLimiter,
+    refused_wake_count: u64,
     period: Period,
     previous_delay: Duration,
     /// Decaying sums over the periods in which the queue never ran empty: their length, and the
@@ -54,6 +55,7 @@ impl<T> Controller<T> {
             queue: RequestQueue::default(),
             remaining_start_count: STARTS_PER_ROUND,
             limiter: WakeLimiter::default(),
+            refused_wake_count: 0,
             period: Period::new(now, true),
             previous_delay: Duration::ZERO,
             busy_time: Duration::ZERO,
@@ -61,9 +63,13 @@ impl<T> Controller<T> {
         }
     }
 
-    /// Returns whether a wake may start.
-    pub fn admit_wake(&mut self, source: WakeSource) -> bool {
-        self.limiter.admit_wake(source)
+    /// Admits a wake, or returns the delay before its next attempt.
+    pub fn admit_wake(&mut self, source: WakeSource) -> Result<(), Duration> {
+        if self.limiter.admit_wake(source) {
+            return Ok(());
+        }
+        self.refused_wake_count += 1;
+        Err(self.limiter.get_retry_delay())
     }
 
     /// Returns whether a request may start at once. Otherwise the caller must queue it.
@@ -121,6 +127,11 @@ impl<T> Controller<T> {
     /// Returns whether any request waits.
     pub fn has_waiters(&self) -> bool {
         self.queue.count_shared() > 0
+    }
+
+    /// Returns the number of refusals of wakes so far.
+    pub fn count_refused_wakes(&self) -> u64 {
+        self.refused_wake_count
     }
 
     /// Returns the number of waiting requests.

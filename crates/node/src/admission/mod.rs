@@ -33,6 +33,8 @@ mod wake_limiter;
 
 /// The range of `retry_after`, in milliseconds, which spreads the retries.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 300..1500;
+/// A socket drops datagrams before they have waited longer, however long it stays full.
+const MAX_RECEIVE_DELAY: Duration = Duration::from_millis(600);
 
 struct Shared {
     controller: Mutex<Controller<oneshot::Sender<()>>>,
@@ -68,22 +70,23 @@ impl Admission {
         self.tasks.lock().spawn_on(probe, runtime);
     }
 
-    /// Returns whether a device may start a handshake. Its datagram has waited for `receive_delay`.
-    pub fn admit_connection(&self, receive_delay: Duration) -> bool {
+    /// Admits a device's handshake, or returns the delay before its next attempt. The socket has
+    /// not been empty for `receive_delay`.
+    pub fn admit_handshake(&self, receive_delay: Duration) -> Result<(), Duration> {
         let mut controller = self.shared.controller.lock();
-        controller.record_delay(receive_delay);
-        let is_admitted = controller.admit_wake(WakeSource::Handshake);
-        drop(controller);
-        metrics::counter!("lazypage_refused_connections_total").increment(u64::from(!is_admitted));
-        is_admitted
+        controller.record_delay(receive_delay.min(MAX_RECEIVE_DELAY));
+        controller.admit_wake(WakeSource::Handshake)
+    }
+
+    /// Returns whether [`Self::admit_handshake`] succeeds.
+    pub fn admit_connection(&self, receive_delay: Duration) -> bool {
+        self.admit_handshake(receive_delay).is_ok()
     }
 
     /// Admits a wake whose connection another node has accepted, or fails with `Overloaded`.
     pub fn admit_forwarded_wake(&self) -> Result<()> {
-        let is_admitted = self.shared.controller.lock().admit_wake(WakeSource::Forward);
-        is_admitted
-            .then_some(())
-            .ok_or_else(|| create_overload_error("it admits no more wakes".into()))
+        let result = self.shared.controller.lock().admit_wake(WakeSource::Forward);
+        result.map_err(|delay| Error::overloaded("the node admits no more wakes", delay))
     }
 
     /// Returns `None` if `operation` may start at once. Otherwise the result completes when it may
@@ -153,7 +156,9 @@ async fn run_periods(shared: Arc<Shared>) {
         let mut controller = shared.controller.lock();
         let delay = controller.finish_period(Instant::now());
         let (waiting_count, rate_limit) = (controller.count_waiting(), controller.get_rate_limit());
+        let refused_count = controller.count_refused_wakes();
         drop(controller);
+        metrics::counter!("lazypage_refused_connections_total").absolute(refused_count);
         metrics::gauge!("lazypage_queueing_delay_seconds").set(delay);
         metrics::gauge!("lazypage_requests_waiting").set(waiting_count as f64);
         metrics::gauge!("lazypage_wake_rate_limit").set(rate_limit.unwrap_or(0.0));

@@ -14,6 +14,8 @@ use super::{
 /// The requests of a wake, one after another, with the share of its CPU time that each takes.
 const REQUESTS: [(RequestKind, f64); 3] =
     [(RequestKind::Read, 0.35), (RequestKind::Read, 0.1), (RequestKind::Write, 0.55)];
+/// The CPU time of a refusal, as a share of that of a wake.
+const REFUSAL_COST: f64 = 0.005;
 const AWAKE_SECONDS: f64 = 10.0;
 const BURST_SECONDS: std::ops::Range<f64> = 10.0..40.0;
 const END_SECONDS: f64 = 65.0;
@@ -32,7 +34,7 @@ struct Scenario {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
-    Connect { wake_index: usize, refusal_count: i32 },
+    Connect { wake_index: usize, previous_delay: Duration },
     Request { wake_index: usize, request_index: usize },
 }
 
@@ -48,7 +50,7 @@ fn run_model(scenario: Scenario) -> Vec<Wake> {
     let get_instant = |seconds| origin + Duration::from_secs_f64(seconds);
     let (mut wakes, mut events, mut seconds) = (Vec::new(), BinaryHeap::new(), 0.0);
     while seconds < END_SECONDS - AWAKE_SECONDS {
-        let event = Event::Connect { wake_index: wakes.len(), refusal_count: 0 };
+        let event = Event::Connect { wake_index: wakes.len(), previous_delay: Duration::ZERO };
         events.push(Reverse((get_instant(seconds), event)));
         let start_seconds = seconds;
         wakes.push(Wake { start_seconds, was_refused: false, end_seconds: None });
@@ -65,18 +67,22 @@ fn run_model(scenario: Scenario) -> Vec<Wake> {
         {
             events.pop();
             match event {
-                Event::Connect { wake_index, refusal_count } => {
+                Event::Connect { wake_index, previous_delay } => {
                     let wake = &mut wakes[wake_index];
                     if seconds > wake.start_seconds + AWAKE_SECONDS {
                         continue;
                     }
-                    let is_admitted = controller.admit_wake(WakeSource::Handshake);
-                    wake.was_refused |= !is_admitted;
-                    let (delay, event) = if is_admitted {
-                        (0.0, Event::Request { wake_index, request_index: 0 })
-                    } else {
-                        let delay = 0.3 * 3f64.powi(refusal_count) * random.random_range(0.7..1.3);
-                        (delay, Event::Connect { wake_index, refusal_count: refusal_count + 1 })
+                    let (delay, event) = match controller.admit_wake(WakeSource::Handshake) {
+                        Ok(()) => (0.0, Event::Request { wake_index, request_index: 0 }),
+                        Err(delay) => {
+                            wake.was_refused = true;
+                            seconds += REFUSAL_COST / capacity;
+                            let delay = delay.max(3 * previous_delay);
+                            let factor =
+                                random.random_range(0.8..1.2) * random.random_range(1.0..2.0);
+                            let event = Event::Connect { wake_index, previous_delay: delay };
+                            (delay.as_secs_f64() * factor, event)
+                        }
                     };
                     events
                         .push(Reverse((get_instant(seconds + round_trip_seconds + delay), event)));

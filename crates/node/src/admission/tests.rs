@@ -120,3 +120,21 @@ async fn idle_runtime_starts_every_queued_request_and_refuses_the_excess_of_a_vo
     let results = futures::future::join_all(turns).await;
     assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 16 + 4096);
 }
+
+#[test]
+fn retry_delay_grows_with_the_number_of_refusals() {
+    let compute_delay = |attempt_count: u32| {
+        let mut limiter = WakeLimiter::default();
+        for period_index in 0..60 {
+            let is_limited = period_index >= 30;
+            for _ in 0..if period_index > 30 { attempt_count } else { 20 } {
+                limiter.admit_wake(WakeSource::Handshake);
+            }
+            let delay = if is_limited { TARGET_DELAY.mul_f64(1.01) } else { Duration::ZERO };
+            limiter.finish_period(PERIOD, delay);
+        }
+        limiter.get_retry_delay().as_millis()
+    };
+    assert_eq!([21, 200].map(compute_delay), [200, 2500]);
+    assert!((500..1200).contains(&compute_delay(40)));
+}

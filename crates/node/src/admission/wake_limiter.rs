@@ -14,11 +14,13 @@ pub const TARGET_DELAY: Duration = Duration::from_millis(150);
 /// A delay above the target is removed within about this time. It is longer than the time from a
 /// wake's admission to most of its load, or the rate would oscillate.
 const DRAIN_SECONDS: f64 = 1.0;
-/// The time constants of the two means of the admitted rate.
-const CAPACITY_MEAN_SECONDS: f64 = 2.0;
+/// The range of the time constant of the mean that estimates the capacity.
+const MIN_MEAN_SECONDS: f64 = 1.0;
+const MAX_MEAN_SECONDS: f64 = 8.0;
+/// The time constant of the mean from which that estimate starts.
 const RECENT_MEAN_SECONDS: f64 = 0.3;
 /// Below this delay the node has spare capacity.
-const IDLE_DELAY: Duration = Duration::from_millis(20);
+const IDLE_DELAY: Duration = Duration::from_millis(50);
 /// With spare capacity, the rate doubles in this time.
 const DOUBLING_SECONDS: f64 = 1.0;
 /// The limit ends after this long with spare capacity and without a refusal.
@@ -27,6 +29,11 @@ const RELEASE_SECONDS: f64 = 1.0;
 const BURST_SECONDS: f64 = 0.25;
 /// The wakes per second that are always admitted.
 const MIN_RATE: f64 = 10.0;
+/// The delay of a retry when the node refuses as many wakes as it can serve.
+const RETRY_SECONDS_PER_EXCESS: f64 = 1.0;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// After a longer delay, most devices would go back to sleep before their wake could finish.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(2500);
 
 /// How a wake reaches this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,17 +48,21 @@ pub enum WakeSource {
 pub struct WakeLimiter {
     /// The wakes admitted in this period.
     admitted_count: u32,
+    refused_count: u32,
     recent_rate: f64,
+    recent_refusal_rate: f64,
     limit: Option<Limit>,
 }
 
 struct Limit {
     /// The mean of the admitted wakes per second.
     capacity: f64,
+    /// The time constant of that mean.
+    mean_seconds: f64,
     rate: f64,
     /// The wakes that may start now.
     credit: f64,
-    /// For how long the delay has been below [`IDLE_DELAY`].
+    /// For how long the delay has been below [`IDLE_DELAY`]. A short excess only reduces it.
     idle_seconds: f64,
     /// The part of `idle_seconds` since the last refusal.
     unrefused_seconds: f64,
@@ -71,12 +82,21 @@ impl WakeLimiter {
             };
             if limit.credit + overdraft < 1.0 {
                 limit.unrefused_seconds = 0.0;
+                self.refused_count += 1;
                 return false;
             }
             limit.credit -= 1.0;
         }
         self.admitted_count += 1;
         true
+    }
+
+    /// Returns how long a refused device should wait. Refusals also cost CPU time, so the delay
+    /// grows with their number.
+    pub fn get_retry_delay(&self) -> Duration {
+        let capacity = self.limit.as_ref().map_or(0.0, |limit| limit.capacity).max(MIN_RATE);
+        let seconds = RETRY_SECONDS_PER_EXCESS * self.recent_refusal_rate / capacity;
+        Duration::from_secs_f64(seconds).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
     }
 
     /// Returns the wakes per second that are admitted, if they are limited.
@@ -89,9 +109,12 @@ impl WakeLimiter {
         let seconds = elapsed.as_secs_f64().max(f64::EPSILON);
         let admitted_rate = f64::from(std::mem::take(&mut self.admitted_count)) / seconds;
         update_mean(&mut self.recent_rate, admitted_rate, seconds, RECENT_MEAN_SECONDS);
+        let refusal_rate = f64::from(std::mem::take(&mut self.refused_count)) / seconds;
+        update_mean(&mut self.recent_refusal_rate, refusal_rate, seconds, RECENT_MEAN_SECONDS);
         if self.limit.is_none() && delay > TARGET_DELAY {
             self.limit = Some(Limit {
                 capacity: self.recent_rate,
+                mean_seconds: MIN_MEAN_SECONDS,
                 rate: self.recent_rate,
                 credit: self.recent_rate * BURST_SECONDS,
                 idle_seconds: 0.0,
@@ -99,11 +122,18 @@ impl WakeLimiter {
             });
         }
         let Some(limit) = &mut self.limit else { return };
-        update_mean(&mut limit.capacity, admitted_rate, seconds, CAPACITY_MEAN_SECONDS);
-        (limit.idle_seconds, limit.unrefused_seconds) = match delay < IDLE_DELAY {
-            true => (limit.idle_seconds + seconds, limit.unrefused_seconds + seconds),
-            false => (0.0, 0.0),
-        };
+        // The mean spans a backlog's whole life, or it would forget the wakes that caused it.
+        let change = if delay > TARGET_DELAY { seconds } else { -seconds };
+        limit.mean_seconds =
+            (limit.mean_seconds + change).clamp(MIN_MEAN_SECONDS, MAX_MEAN_SECONDS);
+        update_mean(&mut limit.capacity, admitted_rate, seconds, limit.mean_seconds);
+        if delay < IDLE_DELAY {
+            limit.idle_seconds += seconds;
+            limit.unrefused_seconds += seconds;
+        } else {
+            limit.idle_seconds *= if delay > TARGET_DELAY { 0.0 } else { 0.8 };
+            limit.unrefused_seconds = 0.0;
+        }
         let correction = (TARGET_DELAY.as_secs_f64() - delay.as_secs_f64()) / DRAIN_SECONDS;
         let growth = (limit.idle_seconds / DOUBLING_SECONDS).exp2();
         limit.rate = (limit.capacity * (1.0 + correction)).max(MIN_RATE) * growth;
