@@ -145,11 +145,18 @@ impl<S: PageSource + 'static> DerefMut for PooledConnection<'_, S> {
 /// Returns whether SQLite's caches now follow from the schema's pages alone.
 #[cfg(not(target_family = "wasm"))]
 fn drop_volume_state<S: PageSource + 'static>(connection: &mut Connection<S>) -> bool {
+    const NOT_RESET: std::ffi::c_int = 0;
+    const SCHEMA_UNLOADED: std::ffi::c_int = 2;
     unsafe extern "C" {
-        fn lazypage_sqlite3_reset_virtual_tables(db: *mut std::ffi::c_void) -> std::ffi::c_int;
+        fn lazypage_sqlite3_reset_volume_state(db: *mut std::ffi::c_void) -> std::ffi::c_int;
     }
     // SAFETY: the connection is open, is borrowed exclusively, and has no transaction.
-    unsafe { lazypage_sqlite3_reset_virtual_tables(connection.session.handle.raw.cast()) != 0 }
+    let result =
+        unsafe { lazypage_sqlite3_reset_volume_state(connection.session.handle.raw.cast()) };
+    if result == SCHEMA_UNLOADED {
+        connection.session.handle_unloaded_schema();
+    }
+    result != NOT_RESET
 }
 
 #[cfg(target_family = "wasm")]

@@ -53,6 +53,8 @@ pub struct Session {
     schema_count: u64,
     /// Whether SQLite caches more than the schema's pages say: statistics or virtual tables.
     pub has_volume_state: bool,
+    /// Whether SQLite must parse the schema of `schema_cookie` again, to load other statistics.
+    is_schema_unloaded: bool,
     /// `PRAGMA cache_size` needs the schema, so it runs in the first transaction.
     pending_cache_bytes: Option<usize>,
     settings: Settings,
@@ -73,6 +75,7 @@ impl Session {
             schema_cookie,
             schema_count: 0,
             has_volume_state: false,
+            is_schema_unloaded: false,
             pending_cache_bytes: Some(cache_bytes),
             settings: Settings::default(),
             may_have_temporary_objects: false,
@@ -96,7 +99,11 @@ impl Session {
 
     /// Brings SQLite's schema and the caches to `cookie`, at the start of a transaction.
     pub fn synchronize_schema(&mut self, cookie: u32) -> Result<()> {
+        let is_unloaded = std::mem::take(&mut self.is_schema_unloaded);
         if self.schema_cookie == Some(cookie) {
+            if is_unloaded {
+                self.handle.query_rows("SELECT 1 FROM main.sqlite_schema LIMIT 1")?;
+            }
             return Ok(());
         }
         self.invalidate_schema();
@@ -116,6 +123,13 @@ impl Session {
     /// apart from `has_volume_state`.
     pub fn has_shareable_schema(&self) -> bool {
         self.schema_cookie.is_some() && self.schema_count == 1
+    }
+
+    /// Drops the statements, whose plans belong to the statistics that SQLite has just unloaded.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn handle_unloaded_schema(&mut self) {
+        self.statements.clear();
+        self.is_schema_unloaded = true;
     }
 
     pub fn invalidate_schema(&mut self) {

@@ -56,7 +56,6 @@ fn connection_is_not_shared_between_different_schemas() {
 #[test]
 fn connection_with_state_of_its_volume_is_closed() {
     let cases = [
-        (format!("{SCHEMA} ANALYZE;"), "SELECT 1"),
         (format!("{SCHEMA} CREATE VIRTUAL TABLE text USING fts4(body);"), "SELECT * FROM text"),
         (SCHEMA.to_owned(), "ALTER TABLE job ADD COLUMN added"),
     ];
@@ -64,6 +63,47 @@ fn connection_with_state_of_its_volume_is_closed() {
         let pool = ConnectionPool::new();
         query_pooled(&pool, &create_volumes(&schema)[0], sql).unwrap();
         assert_eq!(pool.count_idle_connections(), 0, "{schema} {sql}");
+    }
+}
+
+#[test]
+fn connection_with_statistics_is_shared_and_plans_with_those_of_its_volume() {
+    // The order of the rows shows which index the plan uses. The last volume has no statistics.
+    let statistics =
+        [("9000 1", "9000 9000"), ("9000 9000", "9000 1"), ("9 9 unordered", "9 9 sz=900")];
+    let inserts = statistics.map(|(a, b)| {
+        format!("INSERT INTO sqlite_stat1 VALUES ('item', 'by_a', '{a}'), ('item', 'by_b', '{b}');")
+    });
+    let volumes = Vec::from_iter(inserts.iter().chain([&String::new()]).map(|insert| {
+        Volume::create(&format!(
+            "CREATE TABLE item (id INTEGER PRIMARY KEY, a, b, rank);
+            CREATE INDEX by_a ON item (a, rank); CREATE INDEX by_b ON item (b, rank DESC);
+            CREATE VIRTUAL TABLE text USING fts5(body);
+            INSERT INTO item VALUES (1, 5, 5, 1), (2, 5, 5, 2);
+            ANALYZE; DELETE FROM sqlite_stat1; {insert}"
+        ))
+    }));
+    let (pool, sql) = (
+        ConnectionPool::new(),
+        "INSERT INTO text VALUES ('a'); SELECT id FROM item WHERE a = 5 AND b = 5",
+    );
+    let expected_rows = Vec::from_iter(
+        volumes.iter().map(|volume| query_pooled(&ConnectionPool::new(), volume, sql).unwrap()),
+    );
+    assert_eq!(expected_rows[..2], ["1;2", "2;1"]);
+    for index in [0, 1, 0, 3, 1, 3, 2, 3, 2, 0] {
+        assert_eq!(query_pooled(&pool, &volumes[index], sql).unwrap(), expected_rows[index]);
+        assert_eq!(pool.count_idle_connections(), 1);
+    }
+    // SQLite ignores a failed read of its statistics.
+    let root_page_sql = "SELECT rootpage - 1 FROM sqlite_schema WHERE name = 'sqlite_stat1'";
+    for (volume, expected) in volumes.iter().zip(&expected_rows) {
+        let index = query_pooled(&pool, volume, root_page_sql).unwrap().parse().unwrap();
+        let mut connection = pool.acquire_connection(volume.source.clone()).unwrap();
+        volume.source.inject_read_error(index, error!(NotResident, "the statistics"));
+        let mut run_script = || connection.run_script(&create_script(sql), &RunOptions::default());
+        assert_eq!(run_script().unwrap_err().kind, ErrorKind::NotResident);
+        assert_eq!(&format_rows(&run_script().unwrap().rows), expected);
     }
 }
 
