@@ -51,8 +51,8 @@ struct ForwardHeader {
 
 #[async_trait]
 impl RequestHandler for Node {
-    fn admit_connection(&self, receive_delay: Duration) -> bool {
-        self.admission.admit_connection(receive_delay)
+    fn admit_handshake(&self, receive_delay: Duration) -> Result<(), Duration> {
+        self.admission.admit_handshake(receive_delay)
     }
 
     fn list_shard_leaders(&self) -> Vec<Vec<String>> {

@@ -78,11 +78,6 @@ impl Admission {
         controller.admit_wake(WakeSource::Handshake)
     }
 
-    /// Returns whether [`Self::admit_handshake`] succeeds.
-    pub fn admit_connection(&self, receive_delay: Duration) -> bool {
-        self.admit_handshake(receive_delay).is_ok()
-    }
-
     /// Admits a wake whose connection another node has accepted, or fails with `Overloaded`.
     pub fn admit_forwarded_wake(&self) -> Result<()> {
         let result = self.shared.controller.lock().admit_wake(WakeSource::Forward);
