@@ -69,12 +69,14 @@ impl Generator<'_> {
         self.random.random_range(1..SMALL_VALUE_LIMIT)
     }
 
-    /// Prefers the highest rowids, which are those of recent and queued inserts.
+    /// Prefers the highest rowids, which are those of recent and queued inserts, and the lowest,
+    /// on which devices then conflict.
     fn draw_rowid(&mut self, table: &str) -> i64 {
         let rowids = self.view.list_rowids(table);
         let candidates = match self.random.random_range(0..8) {
             0 => &[][..],
             1..=3 => &rowids[rowids.len().saturating_sub(3)..],
+            4 | 5 => &rowids[..rowids.len().min(2)],
             _ => &rowids,
         };
         let rowid = candidates.choose(self.random).copied();

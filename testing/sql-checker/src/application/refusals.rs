@@ -1,5 +1,7 @@
 //! Retries, forces, resolves or discards the writes that were refused.
 
+use std::time::Duration;
+
 use lazypage_client::{
     ErrorKind, OutboxWrite, Resolution, Result, RowCause, RowConflict, TransactionId,
     WriteConflict, WriteState,
@@ -121,7 +123,8 @@ impl<M: Machine> Application<M> {
         let (resolution, row_resolutions) = self.draw_resolution(conflict);
         if self.random.random_ratio(1, 4) {
             // The user thinks, while other devices write.
-            self.machine.sleep(super::RETRY_DELAY);
+            let max_think_ms = if self.workload.has_faults { 6000 } else { 200 };
+            self.machine.sleep(Duration::from_millis(self.random.random_range(0..max_think_ms)));
             self.sync_once()?;
         }
         self.workload.log.lock().get_fate(conflict.transaction_id).repetition_count += 1;
