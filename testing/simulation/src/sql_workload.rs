@@ -13,6 +13,7 @@ use rand::{SeedableRng, random, random_bool, random_range, rngs::StdRng};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use crate::clock::get_elapsed_time;
 use crate::device::{
     SimulatedMachine,
     network::{DeviceTransport, MAX_REPLAY_DELAY},
@@ -26,6 +27,8 @@ const DEVICE_COUNT: usize = 4;
 /// Below the shortest retention of a snapshot.
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough for a node to treat the volume as hot.
+const BURST_STEP_COUNT: usize = 80;
 
 type Device = Application<SimulatedMachine>;
 
@@ -38,14 +41,19 @@ pub struct SqlWorkload {
     observer: Arc<tokio::sync::Mutex<Observer>>,
 }
 
-fn run_steps(mut device: Device, is_stopping: &AtomicBool) -> Device {
+/// From `burst_time` on, the device makes [`BURST_STEP_COUNT`] steps without a pause.
+fn run_steps(mut device: Device, burst_time: Duration, is_stopping: &AtomicBool) -> Device {
     let max_think_time = Duration::from_millis(random_range(200..1200));
+    let mut burst_steps = 0..BURST_STEP_COUNT;
     while !is_stopping.load(Relaxed) {
         device.run_step();
-        // A sleeping device keeps an old snapshot leased through many compactions.
-        let max_time = if random_bool(0.01) { Duration::from_secs(15) } else { max_think_time };
-        suspend_thread(&Arc::default(), random_range(Duration::ZERO..max_time));
+        if get_elapsed_time() < burst_time || burst_steps.next().is_none() {
+            // A sleeping device keeps an old snapshot leased through many compactions.
+            let max_time = if random_bool(0.01) { Duration::from_secs(15) } else { max_think_time };
+            suspend_thread(&Arc::default(), random_range(Duration::ZERO..max_time));
+        }
     }
+    device.stop_device();
     device
 }
 
@@ -88,13 +96,17 @@ impl SqlWorkload {
         };
         let mut loader = start_device(DEVICE_COUNT, "loader", Access::Write).await;
         run_thread(move || loader.load_database()).await;
+        let burst_time =
+            Duration::from_secs(if random_bool(0.2) { random_range(5..50) } else { u64::MAX });
         let access = if random_bool(0.3) { Access::Submit } else { Access::Write };
         for index in 0..DEVICE_COUNT {
             // Clones have one token. With `submit` access, another one would hide their results.
             let name = format!("device{}", if access == Access::Submit { 0 } else { index % 3 });
             let device = start_device(index, &name, access).await;
             let is_stopping = is_stopping.clone();
-            device_tasks.push(tokio::spawn(run_thread(move || run_steps(device, &is_stopping))));
+            device_tasks.push(tokio::spawn(run_thread(move || {
+                run_steps(device, burst_time, &is_stopping)
+            })));
         }
         tokio::spawn(check_leases(world.clone(), reader.clone()));
         let observer = Arc::new(tokio::sync::Mutex::new(Observer::new(reader)));

@@ -17,11 +17,14 @@ use crate::{
     content::{Content, list_table_queries},
     link::Link,
     machine::{Files, Hardware, Machine, copy_files},
+    schema::Template,
     statements::generate_query,
     workload::{Backup, INITIAL_LSN, Query, View, Workload, WriteIndex},
 };
 
 const MAX_BACKUP_COUNT: usize = 4;
+/// Above the batch sizes of uploads, recordings and stored views.
+const LONG_OUTBOX_WRITE_COUNT: usize = 80;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_FINAL_ATTEMPT_COUNT: usize = 20;
 /// With faults, a short timeout makes calls end while their requests are still in flight.
@@ -93,6 +96,7 @@ impl<M: Machine> Application<M> {
     pub fn load_database(&mut self) {
         self.get_replica().sync().expect("the new volume is available");
         self.workload.load_database(self.get_replica()).expect("the new volume is available");
+        self.restart_device(None);
     }
 
     fn get_process(&self) -> &Process {
@@ -119,11 +123,16 @@ impl<M: Machine> Application<M> {
         self.workload.log.lock().count_event(name, true);
     }
 
-    fn restart_device(&mut self, replacement: Option<&Files>) {
+    /// Closes the replica, which may block. Any later call but [`Self::run_step`] opens it again.
+    pub fn stop_device(&mut self) {
         if self.process.is_some() {
             self.set_offline(true);
         }
         self.process = None;
+    }
+
+    fn restart_device(&mut self, replacement: Option<&Files>) {
+        self.stop_device();
         let Hardware { transport, platform, store, token, access } =
             self.machine.start_device(replacement);
         let inner = self.workload.recorder.wrap_transport(transport);
@@ -188,7 +197,12 @@ impl<M: Machine> Application<M> {
         };
         result.unwrap_or_else(|error| self.check_error(&error));
         if !self.view.rows.is_empty() {
-            self.run_write().unwrap_or_else(|error| self.check_error(&error));
+            let is_long_outage = self.random.random_ratio(1, 500);
+            self.workload.log.lock().count_event("long_outboxes", is_long_outage);
+            for _ in 0..if is_long_outage { LONG_OUTBOX_WRITE_COUNT } else { 1 } {
+                let is_offline = is_long_outage || self.random.random_ratio(4, 5);
+                self.run_write(is_offline).unwrap_or_else(|error| self.check_error(&error));
+            }
         }
     }
 
@@ -200,10 +214,12 @@ impl<M: Machine> Application<M> {
             result.inspect_err(|_| self.machine.sleep(RETRY_DELAY)).is_ok()
         });
         assert!(is_drained, "P7: the outbox of device {} does not drain", self.index);
+        self.stop_device();
     }
 
     /// Asks the servers for the outcome of every write. One application does so at the end.
     pub fn collect_outcomes(&mut self) {
+        self.restart_device(None);
         let ids: Vec<_> = self.workload.log.lock().writes.iter().map(|write| write.id).collect();
         for id in ids {
             let mut results =
@@ -212,6 +228,7 @@ impl<M: Machine> Application<M> {
                 results.find_map(|it| it.inspect_err(|error| self.check_error(error)).ok());
             self.workload.log.lock().get_fate(id).outcome = outcome.expect("the servers answer");
         }
+        self.stop_device();
     }
 
     fn sync_once(&mut self) -> Result<SyncReport> {
@@ -281,7 +298,8 @@ impl<M: Machine> Application<M> {
         let options = ReadOptions { confirmed_only: self.random.random_ratio(1, 4) };
         let is_offline = self.random.random_ratio(1, 4);
         self.set_offline(is_offline);
-        let (script, start_time) = (parse_script(&sql, &[]), read_clock());
+        let (device_sql, parameters) = Template(sql.clone()).render_statement(self.random.random());
+        let (script, start_time) = (parse_script(&device_sql, &parameters), read_clock());
         let result = if !is_offline && self.random.random() {
             let (report, result) = self.get_replica().sync_and_query(&script, options)?;
             self.record_sync(start_time, &report);

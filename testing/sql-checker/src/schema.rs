@@ -23,6 +23,24 @@ impl Template {
         vec![self.0.chars().cycle().take(byte_count).collect::<String>().into()]
     }
 
+    /// Returns the SQL for a device, and its parameters. With `binds_integers`, each integer after
+    /// an equals sign becomes one, while plain SQLite still gets the literal.
+    pub fn render_statement(&self, binds_integers: bool) -> (String, Vec<Value>) {
+        let (sql, mut parameters) = (self.render_for_device(), self.list_parameters());
+        if !binds_integers || !parameters.is_empty() {
+            return (sql, parameters);
+        }
+        let mut parts = sql.split("= ");
+        let mut bound_sql = parts.next().unwrap().to_owned();
+        for part in parts {
+            let rest = part.trim_start_matches(|it: char| it.is_ascii_digit());
+            let integer = part[..part.len() - rest.len()].parse::<i64>().ok();
+            parameters.extend(integer.map(Value::Integer));
+            bound_sql += &format!("= {}{rest}", if integer.is_some() { "?" } else { "" });
+        }
+        (bound_sql, parameters)
+    }
+
     pub fn render_for_device(&self) -> String {
         self.replace_rowids(|_, _| "NULL".into())
     }

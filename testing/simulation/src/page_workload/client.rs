@@ -191,10 +191,16 @@ impl Client {
         assert_eq!((info.id, info.page_count as usize), (id, image.len()), "P3: wrong snapshot");
         let indexes: Vec<_> = (0..info.page_count).collect();
         let pages = view.read_pages(&indexes).await?;
+        let raw_pages = view.read_raw_pages(&indexes).await?;
         let summary = view.summarize_changes(since).await?;
         for (index, value) in image.iter().enumerate() {
             let page = pages[index].page.decompress(info.page_size).expect("P3: a valid page");
             assert!(page == build_page(*value), "P3: page {index} at LSN {} is wrong", id.lsn);
+            assert!(
+                raw_pages[index].bytes == page,
+                "P3: raw page {index} at LSN {} is wrong",
+                id.lsn
+            );
             let is_unchanged = earlier_image.get(index).unwrap_or(&0) == value;
             assert!(
                 is_unchanged || summary.contains(index as u32),

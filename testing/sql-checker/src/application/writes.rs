@@ -27,13 +27,8 @@ fn is_refusal(error: &Error) -> bool {
     matches!(error.kind, Blocked | Conflict | SqlError | StaleSnapshot)
 }
 
-fn build_script(statements: &[Template]) -> Script {
-    let build_statement = |template: &Template| Statement {
-        optional: true,
-        parameters: template.list_parameters(),
-        ..Statement::new(template.render_for_device())
-    };
-    Script { statements: statements.iter().map(build_statement).collect(), ..Script::default() }
+fn build_script(statements: &[Statement]) -> Script {
+    Script { statements: statements.to_vec(), ..Script::default() }
 }
 
 impl<M: Machine> Application<M> {
@@ -61,8 +56,7 @@ impl<M: Machine> Application<M> {
         }
     }
 
-    pub(super) fn run_write(&mut self) -> Result<()> {
-        let is_offline = self.random.random_ratio(4, 5);
+    pub(super) fn run_write(&mut self, is_offline: bool) -> Result<()> {
         let mut options = self.draw_options(is_offline);
         let (based_on, read_token) = self.screen.take().filter(|_| self.random.random()).unzip();
         options.based_on = read_token;
@@ -84,11 +78,16 @@ impl<M: Machine> Application<M> {
             generate_write(&mut self.random, &self.view, write_number, may_change_schema);
         let has_large_value = statements.iter().any(|it| !it.list_parameters().is_empty());
         options.is_background = has_large_value && self.random.random();
+        let render_statement = |template: &Template| {
+            let (sql, parameters) = template.render_statement(self.random.random());
+            Statement { optional: true, parameters, ..Statement::new(sql) }
+        };
+        let rendered: Vec<_> = statements.iter().map(render_statement).collect();
         self.set_offline(is_offline);
         let submission = match is_interactive && mode != WriteMode::Script {
-            _ if options.retry => Ok(self.execute_with_retries(&statements, &options)),
-            true => self.submit_transaction(&statements, &options),
-            false => (self.get_replica().submit_script(&build_script(&statements), &options))
+            _ if options.retry => Ok(self.execute_with_retries(&rendered, &options)),
+            true => self.submit_transaction(&rendered, &options),
+            false => (self.get_replica().submit_script(&build_script(&rendered), &options))
                 .map(|pending| self.finish_submission(pending, None)),
         };
         let Submission { id, results, mut fate } = match submission {
@@ -122,7 +121,7 @@ impl<M: Machine> Application<M> {
 
     fn execute_with_retries(
         &self,
-        statements: &[Template],
+        statements: &[Statement],
         options: &WriteOptions,
     ) -> Option<Submission> {
         let id = options.transaction_id?;
@@ -138,24 +137,20 @@ impl<M: Machine> Application<M> {
 
     fn submit_transaction(
         &mut self,
-        statements: &[Template],
+        statements: &[Statement],
         options: &WriteOptions,
     ) -> Result<Option<Submission>> {
         let mut transaction = self.get_replica().begin_write(options)?;
         let mut results = Vec::new();
-        for template in statements {
+        for statement in statements {
             // After a failed insert, `last_insert_rowid()` would be that of an earlier transaction.
-            if template.0.contains("last_insert_rowid") && results.last() == Some(&None) {
+            if statement.sql.contains("last_insert_rowid") && results.last() == Some(&None) {
                 return Ok(None);
             }
-            results.push(
-                match transaction
-                    .execute(&template.render_for_device(), &template.list_parameters())
-                {
-                    Err(error) if error.message.contains("constraint failed") => None,
-                    result => Some(result?.rows),
-                },
-            );
+            results.push(match transaction.execute(&statement.sql, &statement.parameters) {
+                Err(error) if error.message.contains("constraint failed") => None,
+                result => Some(result?.rows),
+            });
         }
         Ok(self.finish_submission(transaction.submit()?, Some(results)))
     }

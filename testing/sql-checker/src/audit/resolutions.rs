@@ -26,6 +26,17 @@ fn find_value<'a>(content: &'a Content, key: &RowKey, column: &str) -> Option<&'
     content.rows.get(key)?.get(index)
 }
 
+/// A listing cuts the values of a side effect to about 1 KiB.
+fn is_shown_as(value: &Value, shown: &Value) -> bool {
+    const MIN_SHOWN_BYTES: usize = 1000;
+    match (value, shown) {
+        (Value::Text(value), Value::Text(shown)) if shown.len() >= MIN_SHOWN_BYTES => {
+            value.starts_with(&shown[..MIN_SHOWN_BYTES])
+        }
+        _ => value == shown,
+    }
+}
+
 impl Audit<'_> {
     pub(super) fn check_listed_conflicts(&mut self) {
         for (lsn, row) in &self.log.listed_conflicts {
@@ -98,7 +109,9 @@ impl Audit<'_> {
                     None if row.key.is_empty() && row.columns.is_empty() => true,
                     _ => {
                         let theirs = row.columns.iter().map(|column| &column.theirs);
-                        theirs.chain(row.key.iter().map(|(_, it)| it)).any(|it| Some(it) == value)
+                        theirs
+                            .chain(row.key.iter().map(|(_, it)| it))
+                            .any(|it| value.is_some_and(|value| is_shown_as(value, it)))
                     }
                 };
                 let is_known =
