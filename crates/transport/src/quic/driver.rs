@@ -280,6 +280,7 @@ impl Driver {
 
     /// An early reply leaves room for its parity, or a loss would cost it the saved round trip.
     fn count_allowed_datagrams(&mut self, state: &ConnectionState) -> usize {
+        self.protector.wait_for_credit(None);
         let Some(budget_bytes) = self.get_budget_bytes(state) else { return usize::MAX };
         if !state.is_replying_early() {
             return budget_bytes / DATAGRAM_BYTES;
@@ -290,9 +291,7 @@ impl Driver {
             .count_affordable_datagrams(budget_bytes.max(assured_bytes as usize))
             .min(budget_bytes / DATAGRAM_BYTES);
         let is_blocked = datagram_count == 0 || budget_bytes < self.protector.bound_parity_bytes();
-        if let (true, Some(receive_time)) = (is_blocked, state.receive_time) {
-            self.protector.wait_for_credit(receive_time);
-        }
+        self.protector.wait_for_credit(state.receive_time.filter(|_| is_blocked));
         datagram_count
     }
 

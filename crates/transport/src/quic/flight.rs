@@ -37,6 +37,7 @@ pub(super) struct FlightProtector {
     datagrams: VecDeque<Bytes>,
     /// When the current flight will have left the bottleneck, so that parity delays no data.
     end_time: Option<Instant>,
+    credit_deadline: Option<Instant>,
     repeat: Option<Repeat>,
     /// The first datagrams of the current flight have their parity, and are not in `datagrams`.
     is_past_head: bool,
@@ -91,9 +92,10 @@ impl FlightProtector {
         bound_parity_bytes(self.datagrams.len())
     }
 
-    /// Keeps the flight open for what the client's next copy will allow to be sent.
-    pub fn wait_for_credit(&mut self, receive_time: Instant) {
-        self.end_time = self.end_time.map(|end_time| end_time.max(receive_time + CREDIT_INTERVAL));
+    /// Keeps the flight open for what the client's next copy will allow to be sent. `receive_time` is
+    /// that of the previous copy, or `None` if the amplification limit holds nothing back.
+    pub fn wait_for_credit(&mut self, receive_time: Option<Instant>) {
+        self.credit_deadline = receive_time.map(|time| time + CREDIT_INTERVAL);
     }
 
     /// Returns how many more datagrams may be sent before the parity of the head, if that is due.
@@ -129,7 +131,9 @@ impl FlightProtector {
 
     /// When `take_redundancy` next has something to do.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let parity_deadline = self.end_time.map(|end_time| end_time + MIN_FLIGHT_GAP);
+        let parity_deadline = self.end_time.map(|end_time| {
+            end_time.max(self.credit_deadline.unwrap_or(end_time)) + MIN_FLIGHT_GAP
+        });
         parity_deadline.or(self.repeat.as_ref().map(|repeat| repeat.deadline))
     }
 
