@@ -61,13 +61,8 @@ pub trait RequestHandler: Send + Sync + 'static {
     /// Admits a QUIC or TLS handshake, or returns the delay before a retry. A refusal costs far less than a handshake,
     /// and the client reports it as `Overloaded`. `receive_delay` is how long the UDP socket has had
     /// a backlog, beyond its tick; it is zero for HTTPS.
-    fn admit_handshake(&self, receive_delay: Duration) -> Result<(), Duration> {
-        if self.admit_connection(receive_delay) { Ok(()) } else { Err(Duration::ZERO) }
-    }
-
-    /// Like [`Self::admit_handshake`], without a delay.
-    fn admit_connection(&self, _receive_delay: Duration) -> bool {
-        true
+    fn admit_handshake(&self, _receive_delay: Duration) -> Result<(), Duration> {
+        Ok(())
     }
 
     /// Returns for each shard the device addresses of its leader and then of that leader's
