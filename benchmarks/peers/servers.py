@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 import urllib.parse
 from collections.abc import Iterator
 from typing import Any, ClassVar
@@ -146,6 +147,13 @@ class LazypageService(Service):
             ["lazypage", "import", self.database_path, "field", "--config", config_path],
             self.directory,
         )
+        # A new device gets the connection hints with its token, as in an application.
+        command = "lazypage token create --volume field --access write --write-config device.toml"
+        run_command([*command.split(), "--config", config_path], self.directory)
+        hints = tomllib.loads((self.directory / "device.toml").read_text())["hints"]
+        lines = config_path.read_text().splitlines()
+        lines = [f'hints = "{hints}"', *(it for it in lines if not it.startswith("hints"))]
+        config_path.write_text("\n".join(lines))
         self.settings = {"config": str(config_path)}
         self.database_path.unlink()
 
