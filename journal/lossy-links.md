@@ -6,7 +6,8 @@ lose one. A loss in the middle of a flight costs a round trip. A loss at its end
 three round trips on a new connection, because the RTT variance starts at half the RTT. With quinn's defaults, p99 was
 3.5 s for a wake whose physical limit is 1.5 s.
 
-The figures here predate [datagrams-per-wake](datagrams-per-wake.md), which changed the PING, the repeats and the padding.
+The figures here predate [datagrams-per-wake](datagrams-per-wake.md), which changed the PING, the repeats and the padding,
+and [first-flight](first-flight.md) and [dead-nodes](dead-nodes.md), which removed a round trip and changed the hedge.
 
 ## Method
 `cargo run --release -p lazypage-transport --example wake -- LINK WAKE DEVICE_COUNT VARIANT...`: real sockets and TLS, the

@@ -70,6 +70,8 @@ first write. It could move as soon as the waiting query and the pins are readabl
 But a wake cut off in between would then lose queries that worked offline before it. The promise was kept, and the target is missed.
 
 ## Options that were calculated and not built
+The first was built later: see [first-flight](first-flight.md).
+
 - **A request in the handshake's first flight** would save 330 ms of every wake. A cold device has no session, so the request could
   only be encrypted to a long-lived server key. Whoever records it and later obtains that key has the bearer token and the SQL. Warm
   devices could use tickets, with the same loss of forward secrecy for a ticket's lifetime, but they do not set the p99.
