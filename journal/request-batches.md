@@ -1,0 +1,86 @@
+# Requests in the rounds of their endpoint
+
+## Problem
+On `morning.toml` at scale 1, three 4-core VMs spent 1.9 to 2.2 ms of node CPU per `checked` commit. The target is 0.95 ms.
+The profile was flat. A write took 310 µs in the node, and takes 25 to 35 µs in a loop.
+
+A dependent random read shows what a cache miss costs on these VMs:
+
+| Range | 8 MB | 88 MB | 968 MB |
+| --- | --- | --- | --- |
+| Small pages, ns | 151 | 190 | 399 |
+| Huge pages in the guest, ns | 149 | 180 | 310 |
+
+So 1.5 ms is about 5,000 misses, and the cost of a step is the number of cold lines that it touches, in code and data.
+
+## Method
+Two runs of one build differ by more than most changes, and so do the three servers. A temporary patch therefore drew new values for
+five switches every 400 ms, and logged the process's CPU time in each slot. An effect is a regression over 174 to 199 slots, averaged
+over the three nodes. Its standard error is 1.2 to 1.7 points.
+
+Unless a row says otherwise, the load is the warm wake of `morning.toml` in `checked` mode, on the bad link: 14,000 devices that wake
+every 18.7 s, on 3,000 volumes of 400 to 20,000 rows. That is 3,000 commits/s, without the 20 GB volume and without cold devices.
+
+## What each change gains by itself
+| Change | Node CPU, %; one figure for each run | Kept |
+| --- | --- | --- |
+| A tick of 24 ms instead of 8 | -13, -11, -11 | Yes |
+| A tick of 48 ms instead of 24 | -7 | No: it adds about 70 ms to a wake (calculated) |
+| A stack of freed blocks for each thread, in front of mimalloc | -6 | Yes |
+| Requests run in the endpoint's round | -5, -4 (two sockets), -4, 0 | Yes |
+| A Raft period of 32 ms instead of 16 | -5 | See `raft-engine.md` for the period |
+| No zstd for a small commit's pages in the log | -1, -4 | Yes |
+| A prelude's decided writes are replayed, and not recorded | -3, +2 | Yes: it is less code to run |
+| A copy of a statement for parameters that are 0 or 1 | 0 | Yes: compilations per wake fell from 4.4 to 0, and had been 3.8% of a profile |
+| The leader caches the pages that it has built | -1, 0 | Yes |
+| A round runs requests for the whole tick, and not for 3/4 of it | 0 | No |
+| A request leaves the batch after 4 ms, and not after 1 ms | 0, -1 | No |
+| Forwarded requests join the batch | +1 | No. Few were forwarded in that run, so it shows little |
+
+These ran on one node of a busy shared host, with a standard error of 2.5 points:
+
+| Change | Node CPU, % |
+| --- | --- |
+| All requests on one thread, beside the endpoint's | -12 |
+| All requests on the endpoint's thread | -21 |
+| Each request yields between decoding, SQL and encoding, so that a round runs stage by stage | +2 |
+| A tick of 32 ms instead of 8 | -3 |
+
+Not measured by themselves: the connection pool for each endpoint's thread, the connection that a hot volume keeps, and hashing the
+schema's first page in one update. The hash was 1.6% of a profile before, and about 0.8% after.
+
+## Design
+`crates/transport/src/batch.rs`. A round receives, runs the requests that are ready, and sends. While the endpoint has a tick, waking a
+request only queues it, so an applied commit wakes no thread. A reply leaves in the round that produced it, which saves one tick.
+
+A request moves to the multi-threaded runtime when its round has used 3/4 of the tick, when one poll takes over 1 ms, or at its eighth
+wait. So a node uses one thread while that suffices, and all cores when it does not.
+
+The tick grows with the square of the connections that started a request in 500 ms: 1 ms at 58, and 24 ms from 280. A linear rule with
+the same maximum would have delayed a dozen nearby clients.
+
+| Option | Why not |
+| --- | --- |
+| One loop for each core, which owns its volumes | A connection's socket is chosen before its volume is known. One long request would stall its loop's volumes, and the hot volume would get one core. Two sockets gained no more than one |
+| Single-threaded runtimes without a way out | The same stalls, and a single download would share a core with its own encryption |
+| Pages shared with SQLite through `xFetch` | The copies into SQLite are 1.2% of the profile. SQLite validates a mapped page again at each use, and maps none that it may write. Not built |
+| Huge pages | They lower a miss by a fifth at most, and cost memory (`node-memory.md`) |
+| Link-time optimization | 3% in `node-runtime.md`. It was not measured again |
+
+## Wrong guesses
+- **Batching by stage** was the plan, and gained nothing. Once a round has run a path, its code is in the second-level cache.
+  What remains is data that belongs to one volume or one connection, and no order of the work makes that warm.
+- **The shared host ranked the two main changes the wrong way round**: 21% for the thread and 3% for the tick, against 4% and 12% on the VMs.
+  On the VMs, each round costs about 2 ms more than its work (calculated from the tick's effect). The likely cause is that a virtual
+  processor loses its caches whenever it halts. The VMs have no performance counters to confirm that.
+- `node-runtime.md` rejected a stack of freed blocks at 1.4 to 1.8%. This one also takes blocks up to 64 KiB, and was measured with fewer threads at work.
+
+## A fault of the first version
+A round received at most 128 datagrams, as before, and then ran requests for up to 18 ms. That limited a node to about 5,500 datagrams/s.
+On `tickets.toml` the socket backed up, admission refused wakes with 1.7 cores idle, and 72% of the wakes completed. A round now empties
+the socket first. The next run, on a build with other changes too, completed all wakes.
+
+## Schemas with statistics
+SQLite keeps `sqlite_stat1` in its parsed schema, so the pool closed every connection of a volume that had been analyzed. It now unloads
+only SQLite's schema, and keeps the connection and the runner's table metadata. Reloading just the statistics would save the parsing too. But
+`sqlite3AnalysisLoad` does not reset row counts and index flags, so a plan could depend on the previous volume.
