@@ -57,7 +57,7 @@ The state is that at the end of the check. A commit that fixes a finding should 
 | F4 | Extension: an INSERT, then `lazypage_submit` of a statement with `last_insert_rowid()` or `changes()` | The connection's value, or an error | **0 is committed** | Fixed, with a test |
 | F5 | Extension: `lazypage_submit` of an indexed column, offline on a partial cache | Plain SQL shows the edit | Every plain SELECT failed, on any table | Fixed and checked again |
 | F6 | SQLAlchemy's ORM adds a row to a sequential table in `checked` mode | The object has its number after the commit | `ObjectDeletedError`, since the ORM keeps the placeholder | Open |
-| F7 | The offline day, where each UPDATE follows a read of its whole row, or of the list | One conflict per row, with its values | 6 writes refused or blocked in 4 conflicts, or 15 in 10. All but one have no `rows`; so have conflicts from triggers, cascades and phantoms | Open |
+| F7 | The offline day, where each UPDATE follows a read of its whole row, or of the list | One conflict per row, with its values | 6 writes refused or blocked in 4 conflicts, or 15 in 10. All but one have no `rows`; so have conflicts from triggers, cascades and phantoms | Fixed, with tests |
 | F8 | Photos of 20 to 900 KB over QUIC, with each sync killed after 7 s | At most 1.2 bytes up per byte | 1.35, 1.35 and 1.41; 1.50 with 2% loss. One uninterrupted sync has 1.12, and the same wakes over HTTPS 1.08 | Reduced: see [results-0.2.md](results-0.2.md#photos) |
 
 F9 collects the minor ones, all open:
@@ -68,7 +68,7 @@ F9 collects the minor ones, all open:
 - A sequential table with `CHECK (id > 0)` refuses every `checked` or `script` insert on the device, because placeholders are negative.
 - In `checked` mode, a Django transaction that filters with `__date` and then saves fails with `no such function`.
 - After a read of 0.1.0 has shown the provisional rowid 1, an unrelated queued write that contains 1 is refused too. Forcing a
-  write that really names that rowid attaches it to whichever row has the id now.
+  write that contains that rowid now fails.
 
 [results-0.2.md](results-0.2.md) has the property test's runs and those of `photos.toml`.
 

@@ -22,7 +22,7 @@ In the inputs, A is an offline device and B another one. `note` references `job`
 Findings 1 to 4 have one cause: a resolution removed expectations, although the conflict had shown only the cells that statements assign directly. Finding 7 is
 the same mistake in a partial run.
 
-Finding 1b was still open at the last check. The DELETE of the row that does not conflict is recorded anew, and so takes in the new cascade.
+Finding 1b, and the first two items below, were fixed later: see [conflict-resolution.md](conflict-resolution.md#rebasing).
 
 ## Left as it is
 - Keeping mine for a DELETE also deletes children that existed when the conflict was listed. It also fires triggers again, over columns that were not shown.

@@ -17,7 +17,8 @@ SQLite patch for writes on partial replicas, without a finding.
 | A retry without force after the volume was re-created with other rows | Another row with that rowid is updated | The retry takes the new volume's LSN, after which no rowid counts as reused |
 
 The reviewer ran all inputs again after the fixes. Each was refused, except `INSERT ... SELECT *`. An insert is now
-checked like a delete. The cost is that queued inserts conflict after a table is rebuilt with a new column whose default is an expression.
+checked like a delete. That first refused every queued insert after a table was rebuilt with a new column whose default is an
+expression. Only a wildcard can fill a column that the SQL does not name, so other direct inserts are no longer checked.
 
 ## Tried without a finding
 A retry after a reused rowid; REPLACE and swapped rowids; generated and added columns; the column order of WITHOUT ROWID

@@ -77,3 +77,31 @@ One run per seed, on a loaded 32-core machine. Seeds 32702 (`checked`), 32703 (`
 transactions and 93 process faults. A seed does not fix thread timing, so the directed tests are the stronger evidence.
 Seeds 41004 (`strict`) and 32705 passed on `20ec16d`. With the client of `973d585` against the fixed server, the 14 tests of
 `4d98607` that cover these defects fail, and the two that guard against over-correction pass.
+
+## The cycle of requirements
+The stress test failed 4 of 56 runs with "the outbox has no write", because a retry released the write that it had just replaced.
+Requirements named ids. The test's application discards a refused write A and queues it again under the same id. Its dependent B still
+named that id. The new A required B, since B's failure was not reported yet and A might name its rowid. An earlier unit test with a repeated
+id had missed this, because it needs a write with a rowid of SQLite's own rule.
+
+| Option | Verdict |
+| --- | --- |
+| Exclude a write from its own dependents | Hid the symptom. Removed. |
+| Search for a cycle before adding an edge | Quadratic when 10,000 blocked writes are released. |
+| Order the edges by the first sequence of each write | A resolution could not require the later writes whose values it has seen. |
+| **An edge names a lower sequence, and a retry moves its dependents with it** | Chosen. The check is local, and an id cannot revive an edge. |
+
+## Withdrawn writes
+A second reader checked that a write which is being cancelled is listed as `Queued` with an error. Two things were missing. A read neither
+showed nor counted it, although it was still queued. And listing it did not count as a report, so later writes with its keys were withdrawn too.
+
+An online refusal was also removed from the outbox without an fsync. After a power loss it came back, and the retry of its requirement
+applied it, although its caller had been told `Blocked`.
+
+## Writes of 0.1.0 that contain a provisional rowid
+Force attached such a write to whichever row had the id. It now fails, also for the rowid of an unapplied `strict` insert.
+
+The conversion refused more than it had to: each write with a rowid guard, even if the insert had committed with that rowid, and each
+dependent of a refused one. Two refusals remain. A write that contains the shown rowid by coincidence cannot be told from one that names it.
+A `checked` write cannot be recorded again once the replica has left its snapshot. Keeping the provisional rowid, and committing if it is
+still free, was not built: on a busy volume it is taken, and a `strict` rowid then blocks every later write.
