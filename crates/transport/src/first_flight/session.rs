@@ -17,6 +17,7 @@ use rustls::quic::{self, KeyChange, Space, Version};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Answer, ServerKey, create_offer};
+use crate::quic::{HTTP3_ALPN, Http3Selected};
 use crate::tls::{DEVICE_SERVER_NAME, parse_server_name};
 
 /// The id of the transport parameter that holds an `Offer` or an [`Answer`]. Others ignore it.
@@ -102,8 +103,11 @@ impl Session for TlsSession {
         convert_keys(get_suite().keys(destination_id, side.into(), Version::V1))
     }
 
-    /// On a client, the [`Answer`].
+    /// On a client, the [`Answer`]. On a server, possibly [`Http3Selected`].
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
+        if self.tls.as_ref()?.alpn_protocol() == Some(HTTP3_ALPN) {
+            return Some(Box::new(Http3Selected));
+        }
         Some(Box::new(self.get_answer()?))
     }
 
@@ -137,7 +141,9 @@ impl Session for TlsSession {
                 return Ok(false);
             };
             self.secret = secret;
-            return feed_tls(self.tls.insert(tls), &self.client_hello, self.read_space);
+            // The handshake data is ready.
+            return feed_tls(self.tls.insert(tls), &self.client_hello, self.read_space)
+                .map(|_| true);
         }
         self.tls.as_mut().map_or(Ok(false), |tls| feed_tls(tls, input, self.read_space))
     }

@@ -46,6 +46,7 @@ pub(super) struct ConnectionState {
     /// The driver will run in the endpoint's current or next round.
     pub is_scheduled: bool,
     pub is_established: bool,
+    pub is_http3: bool,
     /// The connection was ended because the peer fell silent during a request.
     pub has_stalled: bool,
     /// 1-RTT datagrams that overtook the end of the handshake, which quinn would discard.
@@ -91,6 +92,7 @@ impl QuicConnection {
             handle,
             is_scheduled: false,
             is_established: false,
+            is_http3: false,
             has_stalled: false,
             early_datagrams: Vec::new(),
             early_stream: None,
@@ -266,6 +268,9 @@ impl ConnectionState {
 
     fn handle_connected(&mut self, now: Instant, coalesce_first_request: bool) {
         self.is_established = true;
+        if self.is_http3 {
+            self.open_control_stream();
+        }
         if coalesce_first_request && self.early_stream.is_none() && !self.is_amplification_blocked {
             self.hold_deadline = Some(now + FIRST_REQUEST_DELAY);
         } else if coalesce_first_request
@@ -340,6 +345,15 @@ impl ConnectionState {
         while let Some(event) = self.protocol.poll() {
             match event {
                 Event::ConnectionLost { reason } => self.set_error(reason),
+                Event::HandshakeDataReady if self.protocol.side().is_server() => {
+                    self.detect_http3()
+                }
+                Event::Stream(StreamEvent::Opened { dir: Dir::Uni }) => {
+                    self.accept_unidirectional_streams()
+                }
+                Event::Stream(StreamEvent::Readable { id }) if id.dir() == Dir::Uni => {
+                    self.discard_input(id)
+                }
                 Event::Stream(
                     event @ (StreamEvent::Readable { id }
                     | StreamEvent::Writable { id }

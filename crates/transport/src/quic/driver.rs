@@ -259,6 +259,7 @@ impl Driver {
     ) -> Option<usize> {
         let is_enabled = transmitter.tuning.send_parity && transmitter.tuning.protect_reply_head;
         if !is_enabled
+            || state.is_http3
             || state.protocol.side().is_client()
             || state.protocol.rtt() < MIN_PROTECTED_RTT
         {
@@ -345,7 +346,10 @@ impl Driver {
         now: Instant,
     ) {
         let rtt = state.is_established.then(|| state.protocol.rtt());
-        let is_acknowledged = state.protocol.streams().send_streams() == 0;
+        // The control stream of HTTP/3 never ends.
+        let is_acknowledged =
+            state.protocol.streams().send_streams() <= usize::from(state.is_http3);
+        self.protector.sends_copies = state.is_http3;
         self.protector.cancel_repeat_if_answered(state.receive_time, is_acknowledged);
         let mut redundancy = self.protector.take_redundancy(&transmitter.tuning, now, rtt);
         rtt.into_iter().for_each(|rtt| self.repeater.handle_handshake(rtt));

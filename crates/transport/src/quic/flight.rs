@@ -26,6 +26,8 @@ const ACKNOWLEDGEMENT_MARGIN: Duration = MAX_ACK_DELAY.saturating_add(Duration::
 /// The time for two copies of a client's first flight, of which one may be lost, at 256 kbit/s.
 const CREDIT_INTERVAL: Duration = Duration::from_millis(75);
 const HEAD_DATAGRAM_COUNT: usize = 3;
+/// At 1 Mbit/s these take a third of a round trip of 300 ms, which a retransmission would cost.
+const MAX_COPIED_DATAGRAMS: usize = 10;
 const MAX_REPEATED_DATAGRAMS: usize = 3;
 /// A flight is repeated only after its parity has failed too, so losses are coming in bursts.
 const REPEAT_COPY_COUNT: usize = 3;
@@ -41,6 +43,8 @@ pub(super) struct FlightProtector {
     repeat: Option<Repeat>,
     /// The first datagrams of the current flight have their parity, and are not in `datagrams`.
     is_past_head: bool,
+    /// Set for a browser, which cannot decode parity. It gets a copy of a flight's tail instead.
+    pub sends_copies: bool,
 }
 
 struct Repeat {
@@ -175,8 +179,13 @@ impl FlightProtector {
                 if rtt.is_some_and(|rtt| rtt < MIN_PROTECTED_RTT) {
                     return Redundancy::default();
                 }
-                let datagrams =
-                    if tuning.send_parity { encode_parity(&flight) } else { Vec::new() };
+                let datagrams = match (tuning.send_parity, self.sends_copies) {
+                    (false, _) => Vec::new(),
+                    (true, false) => encode_parity(&flight),
+                    (true, true) => {
+                        flight[flight.len().saturating_sub(MAX_COPIED_DATAGRAMS)..].to_vec()
+                    }
+                };
                 (
                     flight,
                     MAX_REPEAT_COUNT,

@@ -13,6 +13,7 @@ mod driver;
 mod endpoint;
 mod flight;
 mod galois;
+mod http3;
 mod inbox;
 mod parity;
 mod refusal;
@@ -29,6 +30,7 @@ pub(crate) use connection_id::RoutedIdGenerator;
 #[cfg(feature = "server")]
 pub(crate) use endpoint::{Admission, ConnectionHandler, Listener};
 pub(crate) use endpoint::{FirstFlight, QuicEndpoint};
+pub(crate) use http3::{HTTP3_ALPN, Http3Selected};
 #[cfg(feature = "server")]
 pub(crate) use refusal::WakeGate;
 pub(crate) use socket::Socket;

@@ -9,6 +9,7 @@ use quinn_proto::{
 };
 
 use super::congestion::LossTolerantFactory;
+use super::http3::HTTP3_UNIDIRECTIONAL_STREAM_COUNT;
 
 const IDLE_TIMEOUT_MS: u32 = 10_000;
 /// Leaves time for two retransmissions before the idle timeout. Most wakes have ended by then.
@@ -102,6 +103,8 @@ impl QuicTuning {
         ack_frequency
             .ack_eliciting_threshold(ACK_ELICITING_THRESHOLD.into())
             .max_ack_delay(Some(MAX_ACK_DELAY));
+        let unidirectional_stream_count =
+            if is_client { 0 } else { HTTP3_UNIDIRECTIONAL_STREAM_COUNT };
         let mut config = TransportConfig::default();
         config
             .ack_frequency_config(self.delay_acknowledgements.then_some(ack_frequency))
@@ -113,7 +116,7 @@ impl QuicTuning {
             .datagram_receive_buffer_size(None)
             .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
             .keep_alive_interval(is_client.then_some(KEEP_ALIVE_INTERVAL))
-            .max_concurrent_uni_streams(0u32.into())
+            .max_concurrent_uni_streams(unidirectional_stream_count.into())
             .max_concurrent_bidi_streams(if is_client { 0 } else { MAX_CONCURRENT_STREAMS }.into())
             .stream_receive_window(STREAM_WINDOW_BYTES.into())
             // Only the stream windows limit buffering, so bulk streams cannot block a small one.

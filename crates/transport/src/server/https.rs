@@ -13,6 +13,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame as BodyFrame, Incoming};
 use hyper::header::{self, HeaderValue};
+use hyper::http::request::Parts;
 use hyper::server::conn::{http1, http2};
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -22,6 +23,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use super::http3::build_alternative_service;
 use super::request::{RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error};
 use super::session::Session;
 use super::{FrameSink, RequestContext};
@@ -39,18 +41,19 @@ const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 
-type ResponseBody = StreamBody<BoxStream<'static, Result<BodyFrame<Bytes>, Infallible>>>;
+pub(super) type ResponseBody = StreamBody<BoxStream<'static, Result<BodyFrame<Bytes>, Infallible>>>;
 
 pub(super) async fn serve_listener(
     listener: TcpListener,
     mut tls_config: rustls::ServerConfig,
     max_connections: usize,
+    has_http3: bool,
     service: Arc<RequestService>,
 ) {
     tls_config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = TlsAcceptor::from(Arc::new(tls_config));
     accept_connections(listener, max_connections, |socket, remote_address| {
-        serve_connection(socket, remote_address, acceptor.clone(), service.clone())
+        serve_connection(socket, remote_address, acceptor.clone(), has_http3, service.clone())
     })
     .await;
 }
@@ -59,6 +62,7 @@ async fn serve_connection(
     socket: TcpStream,
     remote_address: SocketAddr,
     acceptor: TlsAcceptor,
+    has_http3: bool,
     service: Arc<RequestService>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
@@ -73,7 +77,15 @@ async fn serve_connection(
         let is_first_request = !session.is_served();
         let context = RequestContext { remote_address, is_first_request, rtt: None };
         let (service, session) = (service.clone(), session.clone());
-        async move { Ok::<_, Infallible>(route_request(request, context, session, service).await) }
+        async move {
+            let (head, body) = request.into_parts();
+            let upload = read_request(body, &service);
+            let mut response =
+                route_request(&head, upload, context, session, service.clone()).await;
+            let alternative = has_http3.then(|| build_alternative_service(&head)).flatten();
+            response.headers_mut().extend(alternative.map(|value| (header::ALT_SVC, value)));
+            Ok::<_, Infallible>(response)
+        }
     });
     let result = if is_http2 {
         http2::Builder::new(TokioExecutor::new())
@@ -103,14 +115,17 @@ async fn refuse_connection(mut socket: TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-async fn route_request(
-    request: Request<Incoming>,
+/// `upload` reads the request's body.
+pub(super) async fn route_request(
+    request: &Parts,
+    upload: impl Future<Output = Result<RequestBuffer>>,
     context: RequestContext,
     session: Arc<Session>,
     service: Arc<RequestService>,
 ) -> Response<ResponseBody> {
     let path = crate::get_https_path();
-    if request.method() == Method::OPTIONS {
+    // A browser opens a connection for a hedge with HEAD.
+    if matches!(request.method, Method::OPTIONS | Method::HEAD) {
         let headers = [
             (header::ACCESS_CONTROL_ALLOW_METHODS, "POST"),
             (header::ACCESS_CONTROL_ALLOW_HEADERS, "*"),
@@ -118,20 +133,20 @@ async fn route_request(
         ];
         return build_response(StatusCode::NO_CONTENT, &headers, stream::empty().boxed());
     }
-    if request.method() == Method::GET && request.uri().path() == crate::get_hints_path() {
+    if request.method == Method::GET && request.uri.path() == crate::get_hints_path() {
         let text = Bytes::from(service.build_hints().encode_text());
         let headers = [(header::CONTENT_TYPE, "text/plain"), (header::CACHE_CONTROL, "no-store")];
         return build_response(StatusCode::OK, &headers, stream::iter([text]).boxed());
     }
-    if request.uri().path() != path || request.method() != Method::POST {
-        let is_other_path = request.uri().path() != path;
+    if request.uri.path() != path || request.method != Method::POST {
+        let is_other_path = request.uri.path() != path;
         let status =
             if is_other_path { StatusCode::NOT_FOUND } else { StatusCode::METHOD_NOT_ALLOWED };
         let text = Bytes::from(format!("this server supports only POST {path}\n"));
         let headers = [(header::CONTENT_TYPE, "text/plain"), (header::ALLOW, "OPTIONS, POST")];
         return build_response(status, &headers, stream::iter([text]).boxed());
     }
-    let upload = read_request(request.into_body(), &service).await;
+    let upload = upload.await;
     let (sink, mut frames) = FrameSink::create_channel();
     tokio::spawn(async move { service.run_request(upload, context, session, sink).await });
     let chunks = stream::poll_fn(move |context| frames.poll_recv(context));

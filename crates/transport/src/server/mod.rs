@@ -5,6 +5,7 @@
 
 mod certificate;
 mod endpoint_thread;
+mod http3;
 mod https;
 mod quic;
 mod request;
@@ -46,7 +47,8 @@ pub struct DeviceServerConfig {
     pub node_id: u64,
     /// Holds `device-server.pem`.
     pub key_directory: PathBuf,
-    /// Presented over HTTPS to every client that does not ask for the cluster's fixed server name.
+    /// Presented to every client that does not ask for the cluster's fixed server name. It also
+    /// enables HTTP/3.
     pub browser_certificate: Option<BrowserCertificate>,
     /// UDP sockets that share the port, each with a thread for its connections. Always 1 except on Linux.
     pub socket_count: usize,
@@ -109,7 +111,7 @@ impl DeviceServer {
         let (mut tasks, mut threads) = (JoinSet::new(), Vec::new());
         let quic_tls = build_tls_config(CertificateResolver {
             cluster_key: cluster_key.clone(),
-            browser_key: None,
+            browser_key: browser_key.clone(),
         })?;
         let reset_secret =
             format!("{} {local_address} {}", config.node_id, read_key_file(&identity_path)?);
@@ -122,8 +124,15 @@ impl DeviceServer {
         if let Some(browser_key) = &browser_key {
             tasks.spawn(browser_key.clone().reload_periodically());
         }
+        let has_http3 = browser_key.is_some();
         let https_tls = build_tls_config(CertificateResolver { cluster_key, browser_key })?;
-        tasks.spawn(https::serve_listener(listener, https_tls, config.max_connections, service));
+        tasks.spawn(https::serve_listener(
+            listener,
+            https_tls,
+            config.max_connections,
+            has_http3,
+            service,
+        ));
         Ok(Self { local_address, _tasks: tasks, _threads: threads })
     }
 

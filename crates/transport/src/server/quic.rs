@@ -15,14 +15,14 @@ use super::request::{
     FRAME_QUEUE_LENGTH, RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error,
 };
 use super::session::Session;
-use super::{DeviceServerConfig, FrameSink, RequestContext};
+use super::{DeviceServerConfig, FrameSink, RequestContext, http3};
 use crate::QuicTuning;
 use crate::batch::{Batch, spawn_task};
 use crate::first_flight::ServerCrypto;
 use crate::quic::{
-    Admission, ConnectionHandler, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, Listener, QuicEndpoint,
-    QuicStream, RoutedIdGenerator, Side, Socket, StreamInput, WakeGate, build_endpoint_config,
-    get_alpn,
+    Admission, ConnectionHandler, FLAG_BULK, FLAG_KEEP, FLAG_SHORTENED, HTTP3_ALPN, Listener,
+    QuicEndpoint, QuicStream, RoutedIdGenerator, Side, Socket, StreamInput, WakeGate,
+    build_endpoint_config, get_alpn,
 };
 
 const SOCKET_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -48,6 +48,9 @@ impl QuicServer {
         service: Arc<RequestService>,
     ) -> io::Result<Arc<Self>> {
         tls_config.alpn_protocols = vec![get_alpn()];
+        tls_config
+            .alpn_protocols
+            .extend(config.browser_certificate.as_ref().map(|_| HTTP3_ALPN.into()));
         let crypto = ServerCrypto::new(tls_config, config.first_flight_keys.clone())?;
         let mut server_config = ServerConfig::with_crypto(Arc::new(crypto));
         server_config.transport_config(config.tuning.build_transport_config(Side::Server));
@@ -132,7 +135,11 @@ impl ConnectionHandler for ServedConnection {
             is_first_request: !self.session.is_served(),
             rtt: Some(connection.get_rtt()),
         };
-        spawn_task(serve_stream(stream, context, self.session.clone(), self.service.clone()));
+        let (session, service) = (self.session.clone(), self.service.clone());
+        match connection.is_http3() {
+            true => spawn_task(http3::serve_stream(stream, context, session, service)),
+            false => spawn_task(serve_stream(stream, context, session, service)),
+        }
     }
 }
 

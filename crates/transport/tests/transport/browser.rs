@@ -52,6 +52,7 @@ async fn browser_gets_cors_headers_and_the_operator_certificate_also_after_its_r
         stream.read_to_end(&mut response).await.unwrap();
         let response = String::from_utf8_lossy(&response).into_owned();
         assert!(response.contains("access-control-allow-origin: *"), "{response}");
+        assert!(response.contains("alt-svc: h3=\":443\""), "{response}");
         response
     };
     assert!(

@@ -5,6 +5,7 @@ mod calls;
 mod credentials;
 mod failover;
 mod first_flight;
+mod http3;
 mod networks;
 mod peer;
 mod support;
