@@ -28,6 +28,10 @@ use crate::quic::{
 /// Longer requests gain too little from a dictionary to be compressed twice. One chunk of a staged
 /// value is shorter, and so omits its token.
 const MAX_SHORTENED_REQUEST_BYTES: usize = 20 << 10;
+/// A request of this size takes a second on a bad uplink, and gets no parity.
+const LONG_UPLOAD_BYTES: usize = 32 << 10;
+/// The same for a bulk request, which is one of a series.
+const LONG_BULK_UPLOAD_BYTES: usize = 3 << 10;
 
 /// A caller that states no length probably waits for this much of its reply.
 const MIN_EXPECTED_REPLY_BYTES: usize = 2500;
@@ -172,6 +176,9 @@ impl Connection for ClientConnection {
             let mut stream = QuicStream::open(connection).await?;
             if is_bulk {
                 stream.lower_priority();
+            }
+            if request.len() >= if is_bulk { LONG_BULK_UPLOAD_BYTES } else { LONG_UPLOAD_BYTES } {
+                stream.mark_long_upload();
             }
             let flags = Bytes::from(vec![flags | if is_bulk { FLAG_BULK } else { 0 }]);
             // If the server stops the upload, its reply says why. Other failures recur in the read.

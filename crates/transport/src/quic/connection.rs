@@ -72,6 +72,7 @@ pub(super) struct StreamState {
     pub is_send_complete: bool,
     pub is_stopped: bool,
     pub is_bulk: bool,
+    pub is_long_upload: bool,
 }
 
 impl QuicConnection {
@@ -239,11 +240,12 @@ impl ConnectionState {
         }
     }
 
-    /// Returns whether a client has requests, and all of them are bulk requests.
-    pub fn is_uploading_only_bulk(&self) -> bool {
+    /// Returns whether a client has a long upload, or has requests and all of them are bulk requests.
+    pub fn is_limited_by_bandwidth(&self) -> bool {
         self.protocol.side().is_client()
             && !self.streams.is_empty()
-            && self.streams.values().all(|stream| stream.is_bulk)
+            && (self.streams.values().all(|stream| stream.is_bulk)
+                || self.streams.values().any(|stream| stream.is_long_upload))
     }
 
     /// Returns whether a server has accepted a first flight from an address that is not proven yet.

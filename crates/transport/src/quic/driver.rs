@@ -314,8 +314,9 @@ impl Driver {
         let path = statistics.path;
         let datagrams = transmitter.buffer[..transmit.size]
             .chunks(transmit.segment_size.unwrap_or(transmit.size));
-        // A bulk upload is limited by bandwidth, which parity would take from it.
-        let is_bulk = state.is_uploading_only_bulk();
+        // A bulk upload is limited by bandwidth, which parity would take from it. Its later
+        // packets also reveal the loss of a small request among them.
+        let is_bulk = state.is_limited_by_bandwidth();
         if has_data && !state.is_established && state.protocol.side().is_client() {
             datagrams.for_each(|datagram| self.repeater.add_datagram(datagram, now));
         } else if has_data && path.rtt >= MIN_PROTECTED_RTT && !is_bulk {

@@ -59,6 +59,11 @@ impl QuicStream {
         let _ = state.protocol.send_stream(self.id).set_priority(-1);
     }
 
+    /// Stops the connection's parity until this stream is dropped.
+    pub fn mark_long_upload(&self) {
+        self.connection.state.lock().streams.entry(self.id).or_default().is_long_upload = true;
+    }
+
     /// Calls `try_operation` whenever the stream has changed, until it returns a result.
     async fn retry_operation<T>(
         &self,
