@@ -15,7 +15,7 @@ use lazypage_core::{
     page::compute_checksum,
     script::Script,
     wire::{
-        StagedScript, StagedValue, VALUE_CHUNK_BYTES, WriteBody, attach_parameters,
+        LARGE_PARAMETER_BYTES, StagedScript, StagedValue, WriteBody, attach_parameters,
         detach_large_parameters,
     },
 };
@@ -26,7 +26,7 @@ use crate::store::DeviceFile;
 /// A larger script costs a second fsync, and no memory.
 const MAX_JOURNAL_SCRIPT_BYTES: usize = 2 << 10;
 /// A larger skeleton is staged too.
-const MAX_INLINE_SKELETON_BYTES: usize = 2 * VALUE_CHUNK_BYTES;
+const MAX_INLINE_SKELETON_BYTES: usize = 2 * LARGE_PARAMETER_BYTES;
 const COPY_BUFFER_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

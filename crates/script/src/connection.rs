@@ -5,7 +5,7 @@ use std::ptr::NonNull;
 
 use lazypage_core::limits::MAX_SCRIPT_BYTES;
 use lazypage_core::script::{Conflict, ConflictKind, Rows, Script, Statement, Value};
-use lazypage_core::wire::VALUE_CHUNK_BYTES;
+use lazypage_core::wire::LARGE_PARAMETER_BYTES;
 use lazypage_core::{Error, ErrorKind, PageSet, Result, bail, error};
 use lazypage_vfs::{
     ContentVersion, Database, DirtyPages, Environment, PageSource, with_environment,
@@ -359,7 +359,7 @@ impl<S: PageSource + 'static> Connection<S> {
         let sandbox = self.sandbox.map(|default| {
             let values =
                 script.iterate_parameters().map(|value| ValueRef::from(value).get_byte_count());
-            let parameter_bytes = values.filter(|count| *count >= VALUE_CHUNK_BYTES).sum();
+            let parameter_bytes = values.filter(|count| *count >= LARGE_PARAMETER_BYTES).sum();
             self.session.handle.limit_value_length(MAX_SCRIPT_BYTES + parameter_bytes);
             options.sandbox.unwrap_or(default).extend_for_parameters(parameter_bytes)
         });

@@ -15,16 +15,18 @@ use crate::{
     script::{Script, Value},
 };
 
-/// The unit in which a value is staged. It takes 0.5 s on a 256 kbit/s link.
-pub const VALUE_CHUNK_BYTES: usize = 16 << 10;
+/// A parameter of this size or more is staged.
+pub const LARGE_PARAMETER_BYTES: usize = 16 << 10;
+/// The unit in which a value is staged. The end of a wake wastes half of one on average.
+pub const VALUE_CHUNK_BYTES: usize = 8 << 10;
 /// The bytes of one [`ValueChunk`].
-pub const MAX_VALUE_REQUEST_BYTES: usize = 64 * VALUE_CHUNK_BYTES;
+pub const MAX_VALUE_REQUEST_BYTES: usize = 1 << 20;
 /// Digests in one `ListStagedValues`.
 pub const MAX_LISTED_VALUE_COUNT: usize = 256;
 /// The staged bytes of one script.
 pub const MAX_STAGED_SCRIPT_BYTES: usize = 128 << 20;
 /// The staged values of one script.
-pub const MAX_STAGED_VALUE_COUNT: usize = MAX_STAGED_SCRIPT_BYTES / VALUE_CHUNK_BYTES;
+pub const MAX_STAGED_VALUE_COUNT: usize = MAX_STAGED_SCRIPT_BYTES / LARGE_PARAMETER_BYTES;
 
 /// Consecutive chunks of a value. Chunk `i` starts at byte `i * VALUE_CHUNK_BYTES`, and only the
 /// last chunk of the value is shorter.
@@ -101,12 +103,12 @@ fn iterate_parameters(script: &mut Script) -> impl Iterator<Item = &mut Value> {
     of_statements.chain(script.parameters.iter_mut().map(|(_, value)| value))
 }
 
-/// Replaces each parameter of at least [`VALUE_CHUNK_BYTES`] by NULL, and returns it with its
+/// Replaces each parameter of at least [`LARGE_PARAMETER_BYTES`] by NULL, and returns it with its
 /// position.
 pub fn detach_large_parameters(script: &mut Script) -> Vec<(u32, Value)> {
     (0..)
         .zip(iterate_parameters(script))
-        .filter(|(_, value)| count_message_bytes(value) >= VALUE_CHUNK_BYTES)
+        .filter(|(_, value)| count_message_bytes(value) >= LARGE_PARAMETER_BYTES)
         .map(|(position, value)| (position, std::mem::replace(value, Value::Null)))
         .collect()
 }
@@ -164,7 +166,7 @@ mod tests {
     use crate::script::Statement;
 
     fn create_script() -> Script {
-        let large_value = |byte| Value::from(vec![byte; VALUE_CHUNK_BYTES]);
+        let large_value = |byte| Value::from(vec![byte; LARGE_PARAMETER_BYTES]);
         let parameters = vec![7.into(), large_value(1), Value::Null];
         Script {
             statements: vec![Statement { parameters, ..Statement::new("SELECT ?, ?, ?, :photo") }],

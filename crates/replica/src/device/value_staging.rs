@@ -16,8 +16,8 @@ use lazypage_core::{
 use super::{Call, CallState, Device, is_rejection};
 use crate::{OutboxEntry, Platform, ledger::Change};
 
-/// One chunk is sent while the previous one is acknowledged.
-const MIN_WINDOW_BYTES: usize = 2 * VALUE_CHUNK_BYTES;
+/// Some chunks are sent while the previous ones are acknowledged.
+const MIN_WINDOW_BYTES: usize = 4 * VALUE_CHUNK_BYTES;
 const MAX_WINDOW_BYTES: usize = 8 * MAX_VALUE_REQUEST_BYTES;
 /// The window shrinks if a request takes longer than this, and than 1.5 times the fastest one.
 const TARGET_LATENCY: Duration = Duration::from_millis(700);

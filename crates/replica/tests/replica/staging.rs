@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use lazypage_core::ErrorKind;
+use lazypage_core::{ErrorKind, wire::VALUE_CHUNK_BYTES};
 use lazypage_replica::{MemoryStore, Overlay, PageWrite};
 
 use crate::{server::Server, support::*};
+
+/// The calls that list and stage a value of 20,000 bytes.
+const STAGING_CALL_COUNT: usize = 1 + 20_000usize.div_ceil(VALUE_CHUNK_BYTES);
 
 #[test]
 fn upload_resumes_after_every_restart_and_sends_no_chunk_twice() {
@@ -68,7 +71,7 @@ fn long_script_without_a_large_parameter_is_staged_too() {
 fn value_that_the_server_has_lost_is_staged_again() {
     let mut driver = Driver::create(&MemoryStore::default(), [create_photo_entry(1, 20_000)]);
     let mut server = Server::default();
-    server.serve_calls(&mut driver, 3);
+    server.serve_calls(&mut driver, STAGING_CALL_COUNT);
     server.chunks.pop_last().unwrap();
     server.serve_calls(&mut driver, 100);
     assert_eq!(server.list_commit_numbers(), [1]);
@@ -82,7 +85,7 @@ fn value_that_is_damaged_on_the_device_cancels_only_its_write() {
     let mut files = store.copy_files();
     files.get_mut("outbox").unwrap()[100] ^= 1;
     let mut driver = Driver::from_state(open_state(&MemoryStore::from_files(files)));
-    Server::default().serve_calls(&mut driver, 4);
+    Server::default().serve_calls(&mut driver, STAGING_CALL_COUNT + 1);
     assert_eq!(driver.list_next_cancellations(), [Some(ErrorKind::Corrupt), None]);
 }
 
