@@ -78,10 +78,9 @@ impl ChainBuilder {
         let (Ok(base), Ok(raw)) = (self.oldest.to_raw(page_size), content.to_raw(page_size)) else {
             return false;
         };
-        let Some(delta) = PageDelta::encode(&base, &raw) else { return false };
-        if delta.frame.len() + size_of::<u64>() >= self.newest_length * 3 / 4 {
-            return false;
-        }
+        let max_bytes = (self.newest_length * 3 / 4).saturating_sub(size_of::<u64>());
+        let delta = PageDelta::encode_ranges(&base, &raw, max_bytes);
+        let Some(delta) = delta.filter(|delta| delta.frame.len() < max_bytes) else { return false };
         append_value(&mut self.payload, &delta);
         self.lsns.push(lsn);
         self.oldest = PageBytes::Raw(raw);
