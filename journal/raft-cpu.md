@@ -83,3 +83,12 @@ Above 60% CPU, a node with five or more active groups now collects commands for 
 (`node-runtime.md`) during `peak.toml` at scale 1, `script`, 2,398 commits/s on three 4-core machines, that saved 1.8 ± 0.9% of the nodes' CPU
 and 2.3 ± 1.0% of the machines'. It adds 16 ms to the mean wait of a command there (calculated), so about 32 ms to a wake. Waits above QUIC's
 acknowledgement delay of 60 ms cost a datagram, and waiting requests count towards connection shedding, so a longer period was not tried.
+
+## Padding the log
+An append changes the file's length, so its fsync commits ext4's journal too. A short append now adds 512 KiB of zeros, and the
+following ones overwrite them. A cold node made 3,400 to 3,800 disk writes in the first 10 s at 1,900 commits/s. With padding it made
+2,300 to 2,400 at a higher rate, but with other changes and perhaps a longer period, so the gain alone is not established.
+
+## A period of 32 ms without load
+With five or more active groups, 32 ms in place of 16 ms saved 4.7 ± 1.6% of the nodes' CPU at 3,000 commits/s. It was not adopted.
+It adds 8 ms to each commit, and by calculation halves the rate of 64 sequential writers near the cluster. A busy node has 64 ms already.

@@ -94,7 +94,7 @@ Each mutation was applied alone. The counts include the replica's own assertions
 | Commit an earlier term's entry by counting | 0 of 1,000; a unit test catches it |
 | No fence for a restarted follower | 0 of 1,000; two unit tests catch it |
 | Never ask a dropped voter | 0 of 300; a unit test catches it |
-| One of two voters accepts the learner's report | 0 of 300, and no test. The other voter is still in every quorum, so it needs a stale membership as well |
+| One of two voters accepts the learner's report | 0 of 300; `one_of_two_voters_does_not_recover_from_the_learner` catches it. The other voter is still in every quorum, so it needs a stale membership as well |
 
 The read mutation was caught in 2% of the seeds with openraft. Why it is rarer now was not found out. A fault that pauses a leader would be the direct way to reach it.
 The two mutations of the shard in `simulation.md` were not repeated, since they do not involve Raft.

@@ -84,3 +84,34 @@ chosen rule costs about a quarter more writes after the first hour. The soak ben
 rewrote every base below 64 MiB for any garbage, and judged a larger base by the sum of the pages that each newer layer
 overwrote, although those are often the same pages. It now spares bases from 4 MiB, and merges the newer layers before it judges
 the base. Small volumes, of which 40 commits overwrite more than 5%, are still rewritten. The run was not repeated.
+
+## Page tables
+A profile of a node at 1,000 commits/s gave page reads 11% of its time. On those VMs a cache and TLB miss takes 300 to 550 ns, and a hit
+in the node-wide cache made four dependent ones, after a state lock and a clone of the manifest.
+
+The map of head versions that was rejected above is now built, but outside the replicated state. A volume gets its table at its first
+read, so a follower pays one test per commit. The spans of LSNs are gone: an applied commit replaces its pages in the table. The leader
+hands over the pages that it has built, and they become visible only when the commit with that hash is applied.
+
+An evicted slot raises the table's `start_lsn` to its version. Raising it to the head was simpler, but a hot volume's readers are always
+a few commits behind, and could then never insert a page.
+
+The table was not measured alone. In one profile each at 1,900 commits/s, the lookups in node-wide caches fell from 1.6% of the product's
+samples to 0.8%.
+
+## Apply, flush and the planner
+| Change | Evidence |
+| --- | --- |
+| A tail's index is built by its first read. Deltas are slices of the command. Volumes are in a hash map | `mi_free` and `memcmp` were 33% of the Raft thread in one profile and 6% in another; afterwards 2%. The thread as a whole did not get cheaper beyond the noise: 0.11 to 0.14 cores before, 0.13 to 0.16 after |
+| A flush decodes one run of deltas at a time, and one volume at a time | Page allocation was 40% of the thread's samples, and is no longer among its 30 largest symbols |
+| Releases of leases cause one plan in 10 s, not two a second. The metrics sum the layers every 10 s | Both were about 1% of a node's samples. Not measured alone |
+| A chain's delta is never encoded with zstd | It was half of a hot volume's flush and compaction time. `layers_benchmark deltas`: 795 B a commit before, 796 B after |
+
+What remains at 1,900 commits/s, in cores per node: Raft 0.16, flush and compaction 0.11, the log's writes 0.05, peer connections 0.05.
+The profile of each is flat. A quarter of the flush is zstd, for the newest version of each page. Flushing the log's forward deltas
+unchanged would avoid that, but changes the layer format, and was not built.
+
+## Layers per read in a long run
+`the_layers_per_read_level_off_during_a_day_of_writes` runs the real planner and merges for 2,880 flushes of 128 random pages on a base
+of 20,000, with expiry and hourly snapshots. A read probes 4.6 layers in the first hour, 4.9 in the second, and between 4.7 and 5.6 in each
+later one.

@@ -1,0 +1,69 @@
+# Cold servers
+
+## Problem
+`morning.toml` completed 100% of its wakes in the servers' second run, and 90.7% just after a restart. Nobody had profiled that.
+
+That earlier run was not really cold: the load tool warms its devices through the servers for two minutes. Nor is a "warm" run
+really warm, because the tool then runs `gc` on every volume, which replaces the cached objects.
+
+## Method
+Three 4-core VMs with a node and a store each, the databases of `morning.toml` at scale 1, `checked`, the bad link. The load is
+65% of the morning's rate for 30 s: 12,868 wakes and 200 writers, about 1,900 commits/s. In a *cold* run, every process is restarted
+15 s before the load, and the kernel's page cache is dropped. Each row is one run. Counts are per machine, for the 30 s.
+
+One VM lost up to 1.4 cores to its host in some runs. The volumes had between 2.5 and 7 layers, depending on the time since the import.
+
+## What the trace showed
+- A cold node made 27,000 to 41,000 gets for 4,300 wakes, and fetched 1.3 to 2.1 GB. That is about 400 KB for a wake that reads 35
+  pages of 1.7 KB. The blocks of 32 KiB filled the cache within 25 s.
+- The store read 3.6 to 4.6 GB from its disk. The kernel's read-ahead window on these VMs is 8 MiB.
+- The store used 0.3 to 0.4 cores, about 0.3 ms for each get, mostly in the kernel. Each miss also interrupts its SQL, which runs again.
+- The first touch of fresh memory is slow in these VMs. It was 40% of the flush thread's time.
+- The p99 stayed near 2 s until second 15. Then leaders moved off the slow VM, to nodes that had none of their pages, and wakes failed.
+  The later rows have `balance_load = false`, so **the first row differs from them in that too**.
+
+## Steps
+| Build | Wakes complete | p99, s | Gets | Fetched, MB | Disk reads, MB | Store, cores | Machine, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 90.5% | infinite | 27,000-41,000 | 1,300-2,090 | 3,640-4,560 | 0.3-0.8 | 2.1-3.5 |
+| Page tables, 8 KiB blocks, no read-ahead on gets | 100% | 2.43 | 34,000-50,000 | 530-900 | 2,290-2,510 | 0.2-0.4 | 1.4-3.3 |
+| No read-ahead on headers either; cheaper apply | 100% | 2.08 | 39,000-50,000 | 650-880 | 660-1,100 | 0.1-0.5 | 1.6-3.2 |
+| Reads of the local store's files; streamed flush | 100% | 2.12 | 11,000-15,000 | 150-200 | 460-550 | below 0.05 | 1.5-2.2 |
+
+The CPU columns are the range over the machines and over periods of 5 s. The last two builds also have changes to the device, the
+transport and the node, so only the counts and the store's CPU are the effect of these steps alone.
+
+- **Smaller blocks** were expected to double the gets. They hardly added any, since the neighbours of a page are rarely read.
+- **Turning read-ahead off for gets halved only a part.** The store reads every object's header when it starts. That read left a marker
+  in the page cache, from which a later read continued the read-ahead, although its own file had the advice `RANDOM`.
+- **Answering a get on the connection's thread**, if the page cache has the bytes, was not measured alone. It remains for nodes whose
+  store is on another machine.
+
+## Reading the store's files
+On three machines, every node has a store beside it with every object. The store reports its directory's path, device and inode.
+A node that finds the same directory reads the files itself, as HDFS clients do.
+
+A blob that is in the kernel's page cache takes one `preadv2(RWF_NOWAIT)`, inside the SQL that needs it. It does not enter the block
+cache, so it touches no fresh memory. Any other read takes one blocking thread. Every failure falls back to the request.
+
+`RWF_NOWAIT` still queues the disk read, and can block when that queue is full. So at most 48 such misses may be unanswered, and a read
+that takes more than 200 ms stops local reads for ten times its duration.
+
+| Option | Verdict |
+| --- | --- |
+| Several ranges in one get | Not built. It saves thread switches only for the one batch of a wake's held pages. |
+| Caching single chains | Not built. The kernel's page cache does that for a local store, with 12 GB in place of 1 GB. |
+| Mapping the files | Not built. A page fault would block a request thread without any bound. |
+
+## Refilling the cache
+A node saves the names of its cached blocks, and fetches them again after a start. **The first version made the morning worse**: with a
+head start of 18 s it had fetched a third of the list, went on beside the wakes, and the p99 was 3.02 s against 2.43 s. The list was also
+of little use, since `gc` had just filled the cache with whole volumes. The refill now pauses while requests look up more than 1,000
+pages a second.
+
+It stays for S3, where a miss costs 30 ms. Its gain there was not measured: a test shows only that the same reads then need no request.
+Keeping the blocks' content on disk would refill faster, but costs a write for each block, and a restored disk could supply stale bytes.
+
+## A new leader
+Followers read the leader's 1,024 hottest pages of each shard every 30 s (`storage-cpu.md`). The page tables now count those reads.
+For all other pages, a new leader on three machines has the local store's files.
