@@ -2,6 +2,9 @@
 //!
 //! A file gets its name only when it is complete and durable, and never changes afterwards. Every
 //! failure here makes the caller ask the store, which detects and repairs a corrupt copy.
+//!
+//! A read that misses the page cache fails at once, but still queues a disk read, and blocks if that
+//! queue is full. So such reads are limited, and stop while the disk is slow.
 //! See `journal/cold-start.md`.
 
 use std::fs::File;
@@ -9,6 +12,8 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -25,6 +30,35 @@ use crate::protocol::{ByteRange, DirectoryId, ObjectInfo};
 const MAX_OPEN_FILE_COUNT: usize = 128;
 /// Each read that may wait for the disk has a thread.
 const MAX_CONCURRENT_READS: usize = 16;
+/// The misses of the page cache that may occur before the disk has answered another read.
+const MAX_UNANSWERED_MISS_COUNT: u32 = 48;
+/// After a longer read, the files are not read for `PAUSE_FACTOR` times its duration.
+const SLOW_READ_DURATION: Duration = Duration::from_millis(200);
+const PAUSE_FACTOR: u32 = 10;
+const MAX_PAUSE: Duration = Duration::from_secs(60);
+
+/// How the disk has answered recently.
+#[derive(Default)]
+struct DiskHealth {
+    unanswered_miss_count: AtomicU32,
+    pause_end: Mutex<Option<Instant>>,
+}
+
+impl DiskHealth {
+    fn record_read(&self, duration: Duration, now: Instant) {
+        self.unanswered_miss_count.store(0, Relaxed);
+        if duration > SLOW_READ_DURATION {
+            let mut pause_end = self.pause_end.lock();
+            *pause_end = (*pause_end).max(Some(now + MAX_PAUSE.min(duration * PAUSE_FACTOR)));
+        }
+    }
+
+    fn is_paused(&self, get_time: impl FnOnce() -> Instant) -> bool {
+        let mut pause_end = self.pause_end.lock();
+        pause_end.take_if(|end| *end <= get_time());
+        pause_end.is_some()
+    }
+}
 
 impl DirectoryId {
     pub(crate) fn read_from(path: &Path) -> Option<Self> {
@@ -45,6 +79,7 @@ pub(crate) struct LocalFiles {
     /// Each key has one position, which keeps the file that was opened last.
     open_files: Vec<Mutex<Option<Arc<OpenFile>>>>,
     read_permits: Arc<Semaphore>,
+    health: Arc<DiskHealth>,
 }
 
 impl LocalFiles {
@@ -55,11 +90,21 @@ impl LocalFiles {
             directory: id.path.clone().into(),
             open_files: (0..MAX_OPEN_FILE_COUNT).map(|_| Mutex::default()).collect(),
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+            health: Arc::default(),
         })
+    }
+
+    /// Returns whether a recent read has found the disk slow.
+    pub fn is_slow(&self) -> bool {
+        self.health.is_paused(Instant::now)
     }
 
     /// Closes the files, so that those of deleted objects take no space. It may block.
     pub fn close_files(&self) {
+        // The misses may have been of objects that only other stores have.
+        if self.read_permits.available_permits() == MAX_CONCURRENT_READS {
+            self.health.unanswered_miss_count.store(0, Relaxed);
+        }
         for slot in &self.open_files {
             let file = slot.lock().take();
             drop(file);
@@ -71,18 +116,30 @@ impl LocalFiles {
         let permit = self.read_permits.clone().acquire_owned().await.ok()?;
         let (path, key) = (get_object_path(&self.directory, key), key.to_owned());
         let read_file = move || {
-            let _permit = permit;
             let file = File::open(path).ok()?;
             let info = parse_header(&read_header_bytes(&file, MAX_HEADER_BYTES).ok()?, &key)?;
             let content = read_verified(&file, &info, range.resolve_range(info.size)).ok()?;
             Some((info, content))
         };
-        tokio::task::spawn_blocking(read_file).await.ok()?
+        let health = self.health.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let (_permit, start_time) = (permit, Instant::now());
+            let result = read_file();
+            health.record_read(start_time.elapsed(), Instant::now());
+            result
+        });
+        task.await.ok()?
     }
 
     /// Returns `range` of the copy of `key` if it is in the kernel's page cache. The bytes are not
     /// verified, and the object may have been deleted a moment ago.
     pub fn try_read_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
+        if self.health.unanswered_miss_count.load(Relaxed) >= MAX_UNANSWERED_MISS_COUNT
+            || self.read_permits.available_permits() == 0
+            || self.is_slow()
+        {
+            return None;
+        }
         let hash = xxhash_rust::xxh3::xxh3_64(key.as_bytes());
         let slot = &self.open_files[hash as usize % MAX_OPEN_FILE_COUNT];
         let cached = slot.lock().clone().filter(|open| open.info.key == key);
@@ -95,14 +152,19 @@ impl LocalFiles {
         let offset = open.content_offset;
         let range =
             (range.end <= open.info.size).then(|| offset + range.start..offset + range.end)?;
-        page_cache::read_cached(&open.file, range).ok().map(Bytes::from)
+        self.read_cached(&open.file, range).map(Bytes::from)
+    }
+
+    fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Vec<u8>> {
+        let count_miss = |_: &_| _ = self.health.unanswered_miss_count.fetch_add(1, Relaxed);
+        page_cache::read_cached(file, range).inspect_err(count_miss).ok()
     }
 
     fn try_open_file(&self, key: &str) -> Option<OpenFile> {
         let file = page_cache::open_cached(&get_object_path(&self.directory, key)).ok()?;
         page_cache::disable_read_ahead(&file);
         // A shorter file is read through the store.
-        let info = parse_header(&page_cache::read_cached(&file, 0..MAX_HEADER_BYTES).ok()?, key)?;
+        let info = parse_header(&self.read_cached(&file, 0..MAX_HEADER_BYTES)?, key)?;
         Some(OpenFile { file, content_offset: get_content_offset(&info), info })
     }
 }
@@ -111,4 +173,21 @@ fn parse_header(bytes: &[u8], key: &str) -> Option<ObjectInfo> {
     let is_valid =
         |info: &ObjectInfo| info.key == key && info.size <= crate::MAX_OBJECT_BYTES as u64;
     decode_header(bytes).ok().filter(is_valid)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_read_pauses_the_reads_in_proportion() {
+        let (health, start_time) = (DiskHealth::default(), Instant::now());
+        let is_paused = |seconds| health.is_paused(|| start_time + Duration::from_secs(seconds));
+        health.record_read(SLOW_READ_DURATION, start_time);
+        assert!(!is_paused(0));
+        for duration_ms in [1000, 300, 1] {
+            health.record_read(Duration::from_millis(duration_ms), start_time);
+        }
+        assert_eq!([9, 10].map(is_paused), [true, false]);
+    }
 }

@@ -129,7 +129,9 @@ impl StoreHandle {
 
     pub fn is_slow(&self) -> bool {
         let health = self.health.lock();
-        health.is_slow || health.overtaken_time.is_some_and(|it| it.elapsed() < OVERTAKEN_DURATION)
+        health.is_slow
+            || health.local_files.as_ref().is_some_and(|files| files.is_slow())
+            || health.overtaken_time.is_some_and(|it| it.elapsed() < OVERTAKEN_DURATION)
     }
 
     /// Records that a hedged read was answered by another store first.
