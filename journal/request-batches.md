@@ -24,7 +24,7 @@ every 18.7 s, on 3,000 volumes of 400 to 20,000 rows. That is 3,000 commits/s, w
 ## What each change gains by itself
 | Change | Node CPU, %; one figure for each run | Kept |
 | --- | --- | --- |
-| A tick of 24 ms instead of 8 | -13, -11, -11 | Yes |
+| A tick of 24 ms instead of 8 | -13, -11, -11 | Only at twice this load |
 | A tick of 48 ms instead of 24 | -7 | No: it adds about 70 ms to a wake (calculated) |
 | A stack of freed blocks for each thread, in front of mimalloc | -6 | Yes |
 | Requests run in the endpoint's round | -5, -4 (two sockets), -4, 0 | Yes |
@@ -56,8 +56,12 @@ request only queues it, so an applied commit wakes no thread. A reply leaves in 
 A request moves to the multi-threaded runtime when its round has used 3/4 of the tick, when one poll takes over 1 ms, or at its eighth
 wait. So a node uses one thread while that suffices, and all cores when it does not.
 
-The tick grows with the square of the connections that started a request in 500 ms: 1 ms at 58, and 24 ms from 280. A linear rule with
-the same maximum would have delayed a dozen nearby clients.
+The tick grows with the square of the connections that started a request in 500 ms: 1 ms at 103, and 24 ms from 500. A linear rule with
+the same maximum would have delayed two dozen nearby clients. A node has about 250 at the morning's load (estimated), and so a tick of 6 ms.
+
+The maximum was first reached at 280 connections, for the gain in the table. On the whole of `morning.toml`, one run with 400 and one with 280 gave
+1.64 and 1.62 ms per commit, and a p99 of 1.58 and 1.64 s; other changes lay between them. The machines had 1.8 idle cores, and the p99 ranks
+above the CPU. So the long tick is now left to twice that load.
 
 | Option | Why not |
 | --- | --- |
