@@ -39,6 +39,9 @@ transport and the node, so only the counts and the store's CPU are the effect of
 - **Answering a get on the connection's thread**, if the page cache has the bytes, was not measured alone. It remains for nodes whose
   store is on another machine.
 
+The whole `morning.toml` at scale 1, cold in the same way and with leader balancing, then completed 100% of its wakes with a p99 of
+2.10 s. The nodes used 1.97 ms of CPU per commit and the machines 2.73 ms. That is one run, with all other changes of that day.
+
 ## Reading the store's files
 On three machines, every node has a store beside it with every object. The store reports its directory's path, device and inode.
 A node that finds the same directory reads the files itself, as HDFS clients do.
@@ -48,6 +51,9 @@ cache, so it touches no fresh memory. Any other read takes one blocking thread. 
 
 `RWF_NOWAIT` still queues the disk read, and can block when that queue is full. So at most 48 such misses may be unanswered, and a read
 that takes more than 200 ms stops local reads for ten times its duration.
+
+One cold run at 65% load limited one machine's disk to 20 operations/s from 4 s before the load. It completed 100% of its wakes, with a p99
+of 3.12 s. The wakes of the first 5 s had 2.6 to 4.4 s, while 7 of that node's 8 leaderships left it. Every later second had 1.6 to 2.0 s.
 
 | Option | Verdict |
 | --- | --- |

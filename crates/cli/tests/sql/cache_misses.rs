@@ -47,6 +47,10 @@ fn write_commits_while_another_waits_for_an_object_read() {
 
     let stores = cluster.list_names(Role::Store);
     stores.iter().for_each(|name| cluster.pause_process(name).unwrap());
+    // The node would otherwise read the paused store's files. It has not opened that of job 10,000.
+    let objects = cluster.layout().data_directory(&stores[0]).join("objects");
+    let moved_objects = objects.with_extension("moved");
+    std::fs::rename(&objects, &moved_objects).unwrap();
     let initial_count = count_warm_ups(cluster);
     let cold_script = parse_script(&format_increment(10_000), &[]);
     let cold_write = cold_device.submit_script(&cold_script, &options).unwrap();
@@ -54,6 +58,7 @@ fn write_commits_while_another_waits_for_an_object_read() {
     let warm_lsn = warm_device.execute(&format_increment(1), &[], &options).unwrap().lsn;
     assert_eq!(cold_device.get_status().queued_write_count, 1);
 
+    std::fs::rename(&moved_objects, &objects).unwrap();
     stores.iter().for_each(|name| cluster.resume_process(name).unwrap());
     assert_eq!(cold_write.wait().unwrap().lsn, warm_lsn + 1);
     assert_eq!(volume.read_verified("SELECT sum(visits - 7) FROM job"), 3.into());
