@@ -31,22 +31,8 @@ impl Shard {
         lease_id: LeaseId,
         released: Vec<LeaseId>,
     ) -> Pending<SnapshotView> {
-        let lease = self.take_lease_with_slot(volume_id, device, lease_id, released, None);
-        lease.map(|result| result.map(|(view, _)| view)).boxed()
-    }
-
-    /// Like [`Self::take_lease`], and returns the rowid slot of `slot_owner`. An owner keeps its
-    /// slot for as long as it repeats the call within the lease duration.
-    pub fn take_lease_with_slot(
-        &self,
-        volume_id: VolumeId,
-        device: &str,
-        lease_id: LeaseId,
-        released: Vec<LeaseId>,
-        slot_owner: Option<u64>,
-    ) -> Pending<(SnapshotView, Option<u32>)> {
-        let request = LeaseRequest { device, lease_id, released, slot_owner, is_replayable: false };
-        self.request_lease(volume_id, request)
+        let request = LeaseRequest { device, lease_id, released, ..LeaseRequest::default() };
+        self.request_lease(volume_id, request).map(|result| result.map(|(view, _)| view)).boxed()
     }
 
     /// Like [`Self::take_lease`], and returns the rowid slot of the request's `slot_owner`.

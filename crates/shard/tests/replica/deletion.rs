@@ -16,8 +16,7 @@ async fn an_undeleted_volume_keeps_its_id_outcomes_leases_and_slots_across_a_reb
     let shard = lost.wait_for_leader().await;
     let mut model = VolumeModel::create_volume(&shard, 1).await;
     let first_write = model.commit_pages(&shard, 20, 0..20).await;
-    let (_, slot) =
-        shard.take_lease_with_slot(model.id, "tablet", 1, Vec::new(), Some(7)).await.unwrap();
+    let (_, slot) = shard.request_lease(model.id, build_slot_request(1, 7)).await.unwrap();
     model.commit_pages(&shard, 20, 0..20).await;
     let mut heads = shard.watch_head(model.id).unwrap();
     shard.delete_volume(model.id, DELETION, "operator").await.unwrap();
@@ -40,7 +39,7 @@ async fn an_undeleted_volume_keeps_its_id_outcomes_leases_and_slots_across_a_reb
     }
     assert_eq!(shard.find_outcome(model.id, first_write).await.unwrap().record.unwrap().lsn, 1);
     for (owner, is_same) in [(8, false), (7, true)] {
-        let lease = shard.take_lease_with_slot(model.id, "tablet", owner, Vec::new(), Some(owner));
+        let lease = shard.request_lease(model.id, build_slot_request(owner, owner));
         assert_eq!(lease.await.unwrap().1 == slot, is_same);
     }
 }

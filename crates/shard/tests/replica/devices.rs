@@ -6,8 +6,7 @@ use lazypage_shard::{Shard, ShardConfig};
 use crate::support::*;
 
 async fn get_slot(shard: &Shard, volume_id: VolumeId, owner: u64) -> u32 {
-    let lease =
-        shard.take_lease_with_slot(volume_id, "tablet", rand::random(), Vec::new(), Some(owner));
+    let lease = shard.request_lease(volume_id, build_slot_request(rand::random(), owner));
     lease.await.unwrap().1.unwrap()
 }
 

@@ -9,10 +9,12 @@ use std::{
 };
 
 use lazypage_consensus::{GroupOptions, HostConfig, NodeId, testing::TestCluster};
-use lazypage_core::{ErrorKind, Result, wire::RebuildOptions};
+use lazypage_core::{ErrorKind, LeaseId, Result, wire::RebuildOptions};
 use lazypage_layers::{CacheOptions, LayerStore};
 pub use lazypage_shard::testing::FaultyStore;
-use lazypage_shard::{ClusterId, ClusterMetadata, Ownership, RebuildReport, Shard, ShardConfig};
+use lazypage_shard::{
+    ClusterId, ClusterMetadata, LeaseRequest, Ownership, RebuildReport, Shard, ShardConfig,
+};
 pub use model::*;
 use tokio::{task::AbortHandle, time::sleep};
 
@@ -21,6 +23,10 @@ const SHARD_ID: u32 = 0;
 /// Returns settings under which a superseded snapshot expires after a second.
 pub fn create_short_retention_config() -> ShardConfig {
     ShardConfig { snapshot_retention: Duration::from_secs(1), ..ShardConfig::default() }
+}
+
+pub fn build_slot_request(lease_id: LeaseId, owner: u64) -> LeaseRequest<'static> {
+    LeaseRequest { device: "tablet", lease_id, slot_owner: Some(owner), ..LeaseRequest::default() }
 }
 
 pub async fn sleep_seconds(seconds: u64) {
