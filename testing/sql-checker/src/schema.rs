@@ -115,6 +115,7 @@ pub fn generate_schema(random: &mut StdRng) -> Template {
             VALUES (<<audit:'u' || NEW.tag>>, 'u' || NEW.tag, NEW.id, NEW.hours); END;",
         "CREATE TRIGGER count_notes AFTER DELETE ON note
             BEGIN UPDATE counter SET value = value + 1 WHERE name = 'c0'; END;",
+        "ANALYZE;",
     ] {
         if random.random_bool(0.5) {
             sql += optional_sql;

@@ -83,6 +83,7 @@ impl<M: Machine> Application<M> {
             Statement { optional: true, parameters, ..Statement::new(sql) }
         };
         let rendered: Vec<_> = statements.iter().map(render_statement).collect();
+        tracing::trace!(device = self.index, is_offline, ?mode, ?statements, "submitting");
         self.set_offline(is_offline);
         let submission = match is_interactive && mode != WriteMode::Script {
             _ if options.retry => Ok(self.execute_with_retries(&rendered, &options)),
