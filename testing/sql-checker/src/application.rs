@@ -324,6 +324,16 @@ impl<M: Machine> Application<M> {
         if view.included_write_count == 0 {
             self.workload.log.lock().queries.entry(lsn).or_default().push(query.clone());
         }
+        if !is_offline && view.included_write_count > 0 && self.random.random() {
+            // The audit checks offline reads of the device's own writes, so online ones must agree.
+            self.set_offline(true);
+            let repetition = self.get_replica().query_script(&script, options)?;
+            if repetition.view == view {
+                let rows = &repetition.rows.rows;
+                assert!(*rows == query.rows, "P9: offline, {query:?} gives {rows:?} on {view:?}");
+                self.count_event("compared_queries_with_own_writes");
+            }
+        }
         self.screen = Some((query, result.read_token));
         Ok(())
     }
