@@ -117,7 +117,9 @@ impl Session for TlsSession {
 
     /// The key derivation of RFC 9001, section 5.2, with a secret in place of the connection id.
     fn early_crypto(&self) -> Option<(Box<dyn HeaderKey>, Box<dyn PacketKey>)> {
-        let (suite, secret) = (get_suite(), self.secret?);
+        // Only the native protocol checks that an early request is safe to replay.
+        let is_native = self.tls.as_ref()?.alpn_protocol() != Some(HTTP3_ALPN);
+        let (suite, secret) = (get_suite(), self.secret.filter(|_| is_native)?);
         let transcript_hash = suite.suite.common.hash_provider.hash(&self.client_hello);
         let key_material = [&secret, transcript_hash.as_ref()].concat();
         let keys = suite.keys(&key_material, rustls::Side::Client, Version::V1).local;
