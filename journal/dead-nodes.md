@@ -37,7 +37,7 @@ live one, so 348 of its 446 ms are the limit of any hedge. A device pays that on
 | Margin, final build | Short wake: healthy p99 | One node dead | Rows-first: healthy p99 | One node dead |
 | --- | --- | --- | --- | --- |
 | 30 ms | 1,080 | 1,505 | 1,213 | 1,608 |
-| **55 ms** (two runs) | 1,083 | 1,530 | 1,196 | 1,640 |
+| **55 ms** | 1,083 | 1,530 | 1,196 | 1,640 |
 
 The example favours 30 ms. I kept 55 ms because its servers answer at once, while a busy node sends its handshake and the copy up to 24 ms late
 each, and a needless hedge adds load exactly then. That reason was not measured.
