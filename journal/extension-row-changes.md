@@ -43,3 +43,25 @@ retry, every table equals that of plain SQLite, rowids included.
 
 An online COMMIT of up to 1 MiB is derived too, because it stays queued if its reply is lost. The time that
 this adds has not been measured.
+
+## Taken rowids
+SQLite gives a new row the highest rowid plus one, so two devices that insert into one table choose the same one. The
+offline COMMIT could then be neither resolved nor forced, and it blocked every later one.
+
+| Option | Verdict |
+| --- | --- |
+| Final rowids in the host's SQLite | It lacks the patch. Not possible. |
+| Treat the two rows as versions of one, as for an explicit key | "Keep mine" would overwrite an unrelated row. |
+| Drop the key from the INSERT | Its children and later COMMITs would name the other device's row. |
+| Renumber the row when the application keeps its write | Chosen. The resolution reports each new rowid. |
+
+The derivation marks an INSERT whose rowid continues the table's last one, since only then can SQLite have chosen it. An
+employee number that the application supplied is never renumbered. Declared foreign keys follow, also through a table whose
+key is itself a foreign key. An equal number in any other column may or may not mean the row, so it stops the renumbering until
+the write is forced. That check has false alarms in a nearly empty table, whose rowids are small. It does not cover another table's own rowid.
+
+The new rowid is the next free one, not one from the allocator. It keeps ids small and suits sequential tables. If another
+device takes it first, the write is renumbered again.
+
+An UPDATE that points another device's row at the new one keeps its old values and its expectation, and a second statement corrects
+the key. Recording it again would have overwritten that device's changes.

@@ -48,6 +48,12 @@ includes its settings and the digest for reused rowids.
 
 Placeholders of sequential tables are negative. A high one would sort where the row will end up, but a device that polls with `id > :last` would then skip every later row.
 
+A negative placeholder failed `CHECK (id > 0)`. Substituting a likely number fails `CHECK (id >= 1000)`, and skipping the constraint also skips
+its other terms. So a device evaluates a failed constraint again with NULL for each placeholder, and refuses the row only if it is still false.
+
+An ORM keeps the placeholder as its object's identity. Translating placeholders in later statements would give one row two identities. A commit
+therefore returns the numbers that it assigned, as ranges per table, and the SQLAlchemy dialect and the Django backend put them into the objects.
+
 ## Conflicts by column, and reused rowids
 Comparing only assigned columns lets an UPDATE hit a new row that received a deleted row's rowid. One transaction that deletes and inserts leaves the same
 pages as an UPDATE, so no inspection of snapshots can rule that out.

@@ -47,8 +47,7 @@ never uploaded.
 - A balance uses the siblings that are resident. A leaf that becomes empty is unlinked.
 - A missing freelist is detached, and the file grows. Auto-vacuum is switched off in the view.
 - A UNIQUE or foreign key lookup that can only cause an error is assumed to pass. The server runs
-  it, and refuses the write if it fails. `OR IGNORE`, `OR REPLACE` and upserts are not assumed,
-  since the lookup decides which rows they leave.
+  it, and refuses the write if it fails. For `OR IGNORE`, `OR REPLACE` and upserts, see below.
 - A trigger, foreign key action or virtual table that misses is skipped. Every b-tree that it could
   write becomes unknown. The expectations for those tables are recorded later, with all pages.
 - A write that cannot even find its rows makes the b-trees of its whole program unknown.
@@ -57,6 +56,20 @@ Only the last kind of page in the table above cannot be done without. A pin ther
 for each row that it reads, the table leaf behind a covering index, the entries in unique indexes
 (`WHERE uuid = ?` is how applications edit), and overflow pages. That is limited to 256 pages plus
 as many as the query reads. It also keeps the right edge of each b-tree that the query opens.
+
+## Upserts
+The lookup of an upsert decides which rows it leaves, so at first it was never assumed. An upsert with a new UUID then made its
+table unreadable until the device was online. Without the page, no design can show the right rows in both cases.
+
+| Option | A new key | An existing key outside the cache |
+| --- | --- | --- |
+| Never assume | The pinned screens fail | They fail too, and the write commits |
+| Always assume a new key | Shows at once | `Conflict`, also for a table that no screen reads |
+| Assume it when a read first needs the table | Shows at once | `Conflict` only after a read. A read would have to change the outbox durably. Not built. |
+| Assume it if a pin names the table | Shows at once | `Conflict` only for a pinned table. Chosen. |
+
+It applies to a queued `checked` write, whose expectation makes the server verify the insert. An online write lets the server
+run the lookup, and a `script` write has no expectation.
 
 ## Wrong guesses
 - The first plan always took the reduced path: no siblings and no freelist. It was simpler, but
