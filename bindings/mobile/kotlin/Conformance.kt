@@ -52,7 +52,8 @@ private fun runScenario(client: Client) {
     assertEqual(tablet.listJobs(7).statistics.pagesFetched, 0UL)
 
     // Stale refusal
-    assertEqual(office.syncAndQuery("SELECT status FROM job WHERE id = 7").result.rows, listOf(listOf(Value.Text("scheduled"))))
+    val officeScreen = office.syncAndQuery("SELECT status FROM job WHERE id = 7").result
+    assertEqual(officeScreen.rows, listOf(listOf(Value.Text("scheduled"))))
     check(!office.setStatus(7, "urgent").isQueued)
     assertFails(ErrorKind.STALE_SNAPSHOT) { tablet.setStatus(7, "started") }
     check(tablet.listOutbox().isEmpty())
