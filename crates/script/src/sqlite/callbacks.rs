@@ -6,6 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_char, c_int, c_void};
 
 use lazypage_core::{Error, Result, error};
+use lazypage_vfs::with_environment;
 use libsqlite3_sys as constants;
 
 use super::{ValueRef, ffi, read_c_string};
@@ -160,10 +161,10 @@ unsafe extern "C" fn track_change(
             values.push(unsafe {
                 let code = accessor(db, column.position, &mut value);
                 let is_valid = code == constants::SQLITE_OK && !value.is_null();
-                is_valid.then(|| ValueRef::from_raw(value)).flatten().ok_or(())?
+                is_valid.then(|| ValueRef::from_raw(value)).flatten().ok_or(code)?
             });
         }
-        Ok::<_, ()>(is_present.then_some(RowImage { rowid, values }))
+        Ok::<_, c_int>(is_present.then_some(RowImage { rowid, values }))
     };
     let old = read_image(operation != constants::SQLITE_INSERT, old_rowid, ffi::preupdate_old);
     let new = read_image(operation != constants::SQLITE_DELETE, new_rowid, ffi::preupdate_new);
@@ -177,6 +178,12 @@ unsafe extern "C" fn track_change(
             is_direct,
             assigned_columns: None,
         }),
+        // A partial write clears the VFS's error when it drops the row's overflow pages.
+        (Err(code), _) if code & 0xFF == constants::SQLITE_IOERR => {
+            Err(with_environment(|environment| environment.error.clone()).unwrap_or_else(|| {
+                error!(NotResident, "a changed row of {} is not on the device", table.name)
+            }))
+        }
         _ => Err(error!(LimitExceeded, "cannot load a changed row of {}", table.name)),
     };
     result.unwrap_or_else(|error| state.record_error(error));

@@ -143,6 +143,29 @@ fn offline_upsert_with_a_key_in_a_missing_page_shows_at_once_and_is_checked() {
 }
 
 #[test]
+fn offline_change_of_a_row_whose_overflow_pages_are_missing_is_queued() {
+    for mode in [WriteMode::Checked, WriteMode::Script] {
+        for sql in ["DELETE FROM photo WHERE id = 1", "DELETE FROM job WHERE id = 1"] {
+            let volume = Volume::create(
+                "CREATE TABLE job (id INTEGER PRIMARY KEY);
+                CREATE TABLE photo (id INTEGER PRIMARY KEY, job_id REFERENCES job ON DELETE CASCADE, image);
+                INSERT INTO job VALUES (1); INSERT INTO photo VALUES (1, 1, randomblob(900000))",
+            );
+            let device = volume.create_device();
+            device.read_value("SELECT count(job_id) FROM photo, job");
+            device.set_offline(true);
+            assert!(device.get_status().resident_page_count < 100);
+            device.execute(sql, &[], &create_options(mode)).unwrap();
+            let result = device.query("SELECT id FROM photo", &[]).map(|it| it.rows.rows.len());
+            assert!(matches!(result.map_err(|it| it.kind), Ok(0) | Err(ErrorKind::NotResident)));
+            device.set_offline(false);
+            assert_eq!(device.sync().unwrap().committed.len(), 1, "{mode:?}: {sql}");
+            assert_eq!(volume.read_verified("SELECT count(*) FROM photo"), 0.into());
+        }
+    }
+}
+
+#[test]
 fn write_that_cannot_run_makes_only_its_tables_unreadable() {
     let volume = Volume::create(FIELD_SQL);
     let device = create_offline_device(&volume);
