@@ -37,3 +37,21 @@ times of Rust.
 The target is **met** for cold queries, commits and scans. It is **missed** for a resident query: by Kotlin (2.8 times), and
 narrowly by Python. The machine alternated between two speeds, in which Rust took 12 and 21 µs and Python 19 and 32 µs, so
 Python's true ratio is 1.55, not the 1.44 of the medians. [bindings.md](bindings.md) explains both.
+
+## A large pin and a large outbox (0.2.0)
+
+One run each, through Python on the shared development host, against a dev build of the server on loopback.
+
+- **A pin of a 431 MB file**, three nodes: 7.2 s, with a peak of 133 MB of memory. An offline query then gave the right rows. An idle
+  sync takes one round trip and receives 107 bytes (1,314 after a reopen), and one changed row fetches one page. But each idle
+  sync takes **1.0 to 1.2 s of the device's CPU**, because it runs the pin's query again.
+- **1 GB queued** (500 rows of 2 MB, `checked`, one node). The interpreter starts at 24 MB. The peak is 87 MB while queuing, 29 MB
+  for a reopen and a read (11 ms), and 107 MB while draining (52 s), so the process **misses** the target of 100 MB. On disk
+  the outbox has 955 MB and `view` a second copy of 961 MB; 2 MB remain after the drain.
+
+## sqllogictest (0.2.0)
+
+`crates/cli/tests/logic` generates files of 300 records from plain SQLite, and runs each in every mode, online and queued. CI runs
+6 seeds. Seeds 100 to 249 (270,000 records over the six variants, 641 s) all passed. An earlier harness alternated between devices
+and failed seed 15 in `script` mode, probably because rowids of different devices are not in insertion order; it now keeps one
+device with a 16 KiB cache. `sqlite_stat4` is not compiled in and is not generated.
