@@ -1,0 +1,70 @@
+//! Compares the keys and defaults in the documentation with those of the cluster file.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use lazypage_cluster::Deployment;
+use serde_json::Value;
+
+const CONFIGURATION_PAGE: &str = include_str!("../../../docs/configuration.md");
+
+/// Returns the dotted name and the default of each key in the tables of the configuration page.
+fn list_documented_keys() -> Vec<(String, Option<&'static str>)> {
+    let (mut prefix, mut keys) = (String::new(), Vec::new());
+    for line in CONFIGURATION_PAGE.lines() {
+        if let Some(table) = line.strip_prefix("## `[") {
+            prefix = table.replace("]`", ".");
+        } else if let Some(row) = line.strip_prefix("| `") {
+            let (name, rest) = row.split_once("` | ").unwrap();
+            let default = rest.strip_prefix('`').map(|text| text.split('`').next().unwrap());
+            keys.push((format!("{prefix}{name}"), default));
+        }
+    }
+    keys
+}
+
+fn list_leaf_keys(name: &str, value: &Value) -> Vec<String> {
+    let Value::Object(fields) = value else { return vec![name.trim_matches('.').to_owned()] };
+    fields.iter().flat_map(|(key, value)| list_leaf_keys(&format!("{name}.{key}"), value)).collect()
+}
+
+#[test]
+fn the_configuration_page_lists_every_key_and_no_other() {
+    let defaults = serde_json::to_value(Deployment::default()).unwrap();
+    let mut expected_keys = BTreeSet::from_iter(list_leaf_keys("", &defaults));
+    expected_keys.retain(|key| key != "machines" && key != "s3");
+    let documented_keys = list_documented_keys().into_iter().map(|(name, _)| name);
+    assert_eq!(BTreeSet::from_iter(documented_keys), expected_keys);
+}
+
+#[test]
+fn the_documented_defaults_are_the_real_ones() {
+    let defaults = serde_json::to_value(Deployment::default()).unwrap();
+    for (name, default) in list_documented_keys() {
+        let pointer = format!("/{}", name.replace('.', "/"));
+        let documented = default.map_or(Value::Null, |default| {
+            let deployment: Deployment = toml::from_str(&format!("{name} = {default}")).unwrap();
+            serde_json::to_value(deployment).unwrap().pointer(&pointer).unwrap().clone()
+        });
+        assert_eq!(Some(&documented), defaults.pointer(&pointer), "{name}");
+    }
+}
+
+#[test]
+fn other_pages_link_only_to_keys_that_exist() {
+    let keys = list_documented_keys();
+    let mut link_count = 0;
+    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            continue;
+        }
+        let page = fs::read_to_string(&path).unwrap();
+        for (end, _) in page.match_indices("`](configuration.md") {
+            let name = page[..end].rsplit('`').next().unwrap();
+            let is_key = keys.iter().any(|(key, _)| key.rsplit('.').next() == Some(name));
+            assert!(is_key, "{} names the unknown key {name}", path.display());
+            link_count += 1;
+        }
+    }
+    assert!(link_count > 0);
+}
