@@ -16,6 +16,7 @@ mod rebase;
 mod resolution;
 mod rewrite;
 mod side_effects;
+mod stored_values;
 
 use std::{fmt, str::FromStr};
 

@@ -68,6 +68,22 @@ fn cut_text(text: &[u8], limit: usize) -> &[u8] {
     &text[..(0..=text.len().min(limit)).rfind(is_boundary).unwrap_or(0)]
 }
 
+/// Returns `value`, with text or a blob cut to about `limit` bytes. A cut value ends with the hash
+/// of the whole, so that two samples differ wherever their values do.
+fn abbreviate_value(value: ValueRef<'_>, limit: usize) -> Value {
+    const SUFFIX_BYTES: usize = 19;
+    let (ValueRef::Text(bytes) | ValueRef::Blob(bytes)) = value else { return value.to_value() };
+    if bytes.len() <= limit.max(SUFFIX_BYTES) {
+        return value.to_value();
+    }
+    let suffix = format!("...{:016x}", value.compute_hash(0));
+    let bytes = [cut_text(bytes, limit.saturating_sub(SUFFIX_BYTES)), suffix.as_bytes()].concat();
+    match value {
+        ValueRef::Text(_) => ValueRef::Text(&bytes).to_value(),
+        _ => ValueRef::Blob(&bytes).to_value(),
+    }
+}
+
 /// The first rows of a result, in bounded memory.
 pub struct Sample {
     /// `None` keeps nothing.
@@ -93,13 +109,9 @@ impl Sample {
         }
         let copy_value = |value: ValueRef<'a>| {
             let limit = MAX_SAMPLE_VALUE_BYTES.min(max_bytes.saturating_sub(self.byte_count));
-            let value = match value {
-                ValueRef::Text(text) => ValueRef::Text(cut_text(text, limit)),
-                ValueRef::Blob(bytes) => ValueRef::Blob(&bytes[..bytes.len().min(limit)]),
-                other => other,
-            };
-            self.byte_count += value.get_byte_count();
-            value.to_value()
+            let value = abbreviate_value(value, limit);
+            self.byte_count += ValueRef::from(&value).get_byte_count();
+            value
         };
         rows.push(values.map(copy_value).collect());
     }

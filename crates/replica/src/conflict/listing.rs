@@ -13,6 +13,7 @@ use super::{
     edits::{merge_changes, remove_unassigned_columns},
     encode_value,
     rebase::{Rebase, RebasedWrite},
+    stored_values::read_own_values,
 };
 use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, entry::is_rowid_collision};
 
@@ -220,6 +221,9 @@ fn describe_conflict(
         digests.extend(rebased.digests);
     }
     let (mut rows, first) = (merged.into_rows(), &writes[0]);
+    if run_ids.len() == writes.len() {
+        read_own_values(scratch, &mut rows)?;
+    }
     if rows.is_empty() && !(first.is_only_stale() && run_ids.contains(&first.id)) {
         rows = describe_failed_rows(scratch, first)?;
     }

@@ -14,6 +14,7 @@ use super::{
     edits::remove_unassigned_columns,
     listing::{Listing, list_conflict},
     rebase::{Rebase, Replacement},
+    stored_values::verify_chosen_values,
 };
 use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode};
 
@@ -155,9 +156,12 @@ impl FailedWrites {
             true => self.plan_discard(scratch, listing)?,
             false => {
                 let mut rebase = Rebase::start(scratch, Some(Choice { listing, resolution }))?;
-                let rebased =
-                    self.0.iter().map(|write| Ok(rebase.rebase_write(write)?.replacement));
-                rebased.collect::<Result<_>>()?
+                let rebased = self.0.iter().map(|write| rebase.rebase_write(write));
+                let rebased = rebased.collect::<Result<Vec<_>>>()?;
+                if rebased.iter().all(|write| write.has_run) {
+                    verify_chosen_values(scratch, &listing.conflict.rows, resolution)?;
+                }
+                rebased.into_iter().map(|write| write.replacement).collect()
             }
         };
         Ok(ResolvedWrites {

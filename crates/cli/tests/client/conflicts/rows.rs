@@ -327,3 +327,36 @@ fn value_that_is_written_through_a_view_and_directly_is_listed_and_kept() {
         assert_eq!(volume.read_verified("SELECT edits FROM job WHERE id = 1"), 7.into());
     }
 }
+
+#[test]
+fn cascade_lists_a_long_value_that_differs_only_at_its_end() {
+    let schema_sql = format!("{TABLES_SQL} UPDATE note SET text = hex(zeroblob(600))");
+    let rival_sql = "UPDATE note SET text = text || 'x'; INSERT INTO note VALUES (2, 1, 'new')";
+    let (_volume, device) =
+        run_race(&schema_sql, WriteMode::Checked, &["DELETE FROM job WHERE id = 1"], rival_sql);
+    let conflict = get_only_conflict(&device);
+    let keys: Vec<_> = conflict.rows.iter().map(|row| (&row.table[..], &row.key[0].1)).collect();
+    assert_eq!(keys, [("note", &1.into()), ("note", &2.into())]);
+    assert_ne!(conflict.rows[0].columns[0].base, conflict.rows[0].columns[0].theirs);
+}
+
+#[test]
+fn value_that_a_view_overwrites_is_listed_as_stored_and_cannot_be_chosen() {
+    let schema_sql = format!(
+        "{TABLES_SQL} CREATE VIEW job_view AS SELECT * FROM job;
+         CREATE TRIGGER update_view INSTEAD OF UPDATE ON job_view BEGIN
+             UPDATE job SET edits = NEW.edits WHERE id = OLD.id; END"
+    );
+    let edit_sql = "UPDATE job SET edits = edits + 11 WHERE id = 1; UPDATE job_view SET edits = 3 WHERE id = 1";
+    let (volume, device) =
+        run_race(&schema_sql, WriteMode::Checked, &[edit_sql], "UPDATE job SET edits = 6");
+    let conflict = get_only_conflict(&device);
+    assert_eq!(format_rows(&conflict), ["assigned job(1) edits:0/3/6"]);
+    let choose_value = |value: Value| Resolution::Values(vec![("edits".to_owned(), value)]);
+    for value in [11, 20] {
+        let result = device.resolve_conflict(&conflict.token, &choose_value(value.into()));
+        assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
+    }
+    resolve_and_sync(&device, &choose_value("3".into()));
+    assert_eq!(volume.read_verified("SELECT edits FROM job WHERE id = 1"), 3.into());
+}
