@@ -1,5 +1,7 @@
 # Overload
 
+The first part describes the permits of 0.1.0. [One controller](#one-controller) replaced them.
+
 ## Problem
 The target: at three times capacity, completed wakes per second stay above 80% of their maximum, memory stays bounded, and
 the cluster recovers. The first admission control (256 permits, wakes under way first, volumes in turn) collapsed: at 400
@@ -67,3 +69,50 @@ CPU, which had cut a hot volume from 4,000 to 2,700 commits/s.
 A full queue used to refuse its oldest request, which is nearest to its timeout. With 3,000 writers on one volume that
 also failed each device's later writes (0.32 undecided writes per commit), so it now refuses the newest. This was not
 measured by itself.
+
+## One controller
+
+### The trace, before any change
+`checked` mode, the bad link. Three VMs, each with its node and store confined to one core, and four 8-core load generators. 600 small
+databases; 80 wakes/s throughout, and a burst of 30 s. "Goodput" is the completed wakes per second from 3 s into the burst to its end.
+
+| Devices | Offered wakes/s | Goodput | In the burst's last 10 s | Unresolved writes |
+| --- | --- | --- | --- | --- |
+| warm | 450 | 448 | 450 | 0 |
+| warm | 900 | 406 | 300 | 0 |
+| cold | 450 | 407 | 380 | 0 |
+| cold | 1,200 | 324 | 260 | 1,048 |
+
+- The permits decided nothing. They swung between 32 and 256, while the sampled number of running requests was 0 to 4. The backlog of 100 to 250 requests was in the
+  runtime's own queue, where nothing ordered it.
+- Goodput fell during a burst although the CPU stayed full: the node served wakes that were too late to finish.
+- A refused device dropped its routing hint and tried another node, which forwarded it to the same leader. A third of all requests were forwarded.
+
+### Design
+- **The unit is the wake, and the control is a rate.** A wake's load arrives over the second after its handshake. A gate that opens whenever the
+  queue is short admits ten times the capacity during that second.
+- **The rate is the mean admitted rate, times 1 + (150 ms - delay) / 1 s.** While a queue stands, that mean is the capacity, so nothing needs
+  a cost per wake or a core count. With spare capacity the rate doubles each second, and the limit ends.
+- **No permits.** Eight requests start per pass of the runtime over its tasks. That keeps the backlog in one queue, and no code has to give up a permit
+  around its waits. A request in an endpoint's batch skips the gate while nothing waits.
+- **The delay is the queue's length times the time per request**, not the age of its oldest request, which grows by only a second per second.
+  The scheduling delays of the request and Raft runtimes, and the time since the socket was last empty, count too.
+- **Not round robin between volumes.** The whole backlog would then collect in the busiest volume, and the signal would stay low while it starved. A volume may hold half
+  of the shared queue, and its excess does not count as delay.
+
+The bounds on memory remain where they were: request bytes, decoded requests, handshakes, a sequencer's queue, Raft proposals and unflushed writes. None is a load signal.
+Placement and compaction still use CPU utilization, since they must act before any queue forms.
+
+### What went wrong on the way
+| Step, cold devices | Goodput at 450 or 600 | At 1,200 or 1,500 | At 4,000 |
+| --- | --- | --- | --- |
+| The permits | 407 | 324 | not run |
+| The controller | 374 | 389 | 165 |
+| With first flights and routing hints | 428 | 283 | not read |
+
+The model in `admission/model_tests.rs` had predicted over 84% everywhere. It left out three things.
+- **A refusal was not cheap.** A refused wake made 4.5 attempts of about 100 µs, because QUIC derived keys for each datagram and each copy. At ten times capacity that
+  took 60% of the core. A padded first flight has ten datagrams, which made it worse. A refusal is now decided on the packet header, and names the delay before the next attempt.
+- **The time since the socket was empty is not a delay.** It reached 10 s, although a full socket drops datagrams. It is now capped at 600 ms.
+- **The estimate of capacity forgot the backlog.** While a backlog of several seconds drained, nothing was admitted, so the mean fell to the floor and took 18 s to return.
+  Its time constant now grows for as long as the delay is above the target. In the model, at ten times capacity and a round trip of 600 ms, that alone raised goodput from 55% to 90%.

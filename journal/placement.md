@@ -127,3 +127,19 @@ stores' repair starts then too. These three changes are tested on the simulated 
   this matters for its cache reads, and when a follower fails. The rule is relative, so a cluster whose disks are all slow moves nothing. A transfer used to need the leader's
   fsync within 300 ms, which kept leaderships on exactly the slow disks. It now allows 1.5 s there. With fsyncs of up to 0.9 s, all four leaderships left within 10 s.
 - **A CPU quota counts.** A container with half its quota looked half idle in `/proc/stat`. Only the parsing is tested.
+
+## A failure at peak: the trace
+`morning.toml`, `checked`, scale 1 at 45% of its rate, three 4-core VMs, before first flights. One machine was partitioned away at second 23. The p99 went from 1.7 s to
+5.6 s, was about 4.6 s for 8 s, and stayed near 3.3 s to the end, although the survivors had idle CPU from 16 s after the failure.
+
+- Every device of the dead node first waited for it. That is the lasting 1.6 s.
+- All of them then tried the same next endpoint. Its datagrams rose fourfold and it used 3.5 cores, while the other survivor used 1.8.
+- That survivor also won six of the seven elections. The load balancer then moved ten leaders away from it, which removed none of its connections, so it forwarded over 40% of its requests.
+
+Repair did not occur, since three machines leave nowhere to move a replica.
+
+Each shard now has a *standby*: the second in the order that `rank_leaders` gives. A leader offers leadership to every voter above it, so the standby leads within
+half a second of an election. The routing hints name it, and a device's hedge goes there. A graceful stop hands over to it too.
+
+The test of this found a second fault. A new controller counted a node's silence from zero, so a dead node was usable again for 30 s: its leaderships were assigned back to
+it, and the repair paused. Declaring a node dead itself moves the metadata group's leader, if that node had led it. A node without a default leadership now stays dead until it is heard.

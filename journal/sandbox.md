@@ -63,13 +63,35 @@ The same program then ran on a quiet 8-core VM, with all nodes and clients on it
 | At nice 10 (the largest node had 546 MiB) | 5.8 to 7.2; 10.5 to 11.2 | 13.5, 17.2, 18.2; 35.5, 37.6, 34.5 |
 | Under `SCHED_IDLE` (an experiment) | 5.0; 10.0 | 8 to 13; 30 to 34 |
 
-Memory stays within the budget. **The goal of a p99 less than 25% higher is missed on loopback**, where it doubles. The cause is not known.
-Two candidates remain: the QUIC tick, which many active connections switch on, and the inline attempts of expensive scripts.
-A wake on the bad link takes 1.6 s, so the same 20 ms would be about 1% there. That was not measured. To measure it, give the
-program's other devices a `socket_factory` on a `lazypage_link::Link`, as `create_transport` in `crates/sim` does.
+Memory stays within the budget. The p99 doubled, against a goal of less than 25% more.
+
+### Why other volumes were slower
+Part of that was the program: its samples shared one task with the flood and with a reader of `/proc`. It now has two runtimes, and uses a running cluster.
+On three 4-core VMs, with the clients on a fourth, the p99 still rose by 38 to 42%. The same servers then got no flood at all, only idle loops:
+
+| Idle loops per server | p50, ms | p99, ms |
+| --- | --- | --- |
+| None (first and last) | 11.7; 13.7 | 20.8; 22.4 |
+| 4 at nice 10 | 14.1 | 27.6 |
+| 4 under `SCHED_IDLE` | 15.3 | 30.2 |
+| 3 at nice 10 | 11.5 | 23.4 |
+| 3 under `SCHED_IDLE` | 17.3 | 31.0 |
+| 2 at nice 10 | 11.3 | 20.2 |
+
+Each row is one period of 8 s. Four loops explain most of the rise, at any priority. A sample wakes threads many times, and a thread that finds no idle core waits.
+So workers are now confined to half of the node's cores. Fewer workers would do the same, but a volume would then have only one.
+The cost: an otherwise idle node finishes half as many long scripts (57 to 79 in 12 s, against 165 to 182 in 15 s on other VMs).
+
+| Build, `script` mode | p50, ms: quiet; flooded | Rise of the p99 in each round |
+| --- | --- | --- |
+| Before, periods of 15 s | 13.3 to 14.6; 14.8 to 19.9 | 39%, 38%, 42% |
+| Half of the cores, periods of 12 s, other VMs | 12.5 to 14.9; 13.2 to 13.9 | 10%, 54%, 22%, 13% |
+
+A volume's first long script also waited behind every queued script of the flood. Volumes now take turns. A migration's worker now takes a third of
+the budget for decoded requests, which also limits its heap: 128 MiB by default, where it had 1 GiB outside the budget.
 
 ## Wrong guesses
-- With 12 workers on 8 cores, the scheduler looked like the cause of that p99. `SCHED_IDLE` did not lower it.
+- `SCHED_IDLE` did not lower that p99, so the scheduler seemed not to be its cause, and QUIC's tick and the inline attempts became the suspects. It was the scheduler.
 - A step of a request first reserved its memory as if it were another request. A write with 100 MB of parameters then held over half of
   the budget, and its own next step could never fit. A step now takes a portion of its request's reservation.
 - The reservation of a volume ended when its holder's write was dequeued. With inline attempts, a page miss would have ended it too.
