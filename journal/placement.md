@@ -143,3 +143,11 @@ half a second of an election. The routing hints name it, and a device's hedge go
 
 The test of this found a second fault. A new controller counted a node's silence from zero, so a dead node was usable again for 30 s: its leaderships were assigned back to
 it, and the repair paused. Declaring a node dead itself moves the metadata group's leader, if that node had led it. A node without a default leadership now stays dead until it is heard.
+
+## Leaders move only from a saturated node
+A routing hint can be hours old, and a device wakes once in a morning. So after a move, each device of that shard still connects to the old leader, which keeps the cost
+of QUIC and adds a forward. In `morning.toml` the balancer reacted to the set-up, whose compaction kept a node above 60% while requests waited under 10 ms. One run then
+began with 8, 2 and 14 leaders, and forwarded a quarter of its requests. The next forwarded 40%, with hints from that time.
+
+Higher thresholds (80% and a margin of 0.12) were tried in the model only. They left demands of up to 1.0 unbalanced, and compaction would still have reached them.
+A move now also needs a queue: the node limits wakes, or its queueing delay is above 30 ms for 30% of the time.

@@ -7,7 +7,7 @@ use lazypage_consensus::{GroupId, SyncStatistics};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-/// The utilization from which a node builds larger entries and gives up leaderships.
+/// The utilization from which a node builds larger entries and may give up leaderships.
 pub(crate) const HIGH_UTILIZATION: f64 = 0.6;
 /// The time constant of the moving averages.
 const SMOOTHING_TIME: Duration = Duration::from_millis(1500);
@@ -17,6 +17,8 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(1500);
 pub struct NodeLoad {
     /// The busy fraction of the node's processors, from 0 to 1.
     pub utilization: f64,
+    /// Whether requests wait for the processors. Background work alone can also keep them busy.
+    pub is_saturated: bool,
     /// The duration of an fsync of the node's log, in seconds. It tends to 0 without writes.
     pub sync_seconds: f64,
     /// The commands per second that each local shard replica applies.
@@ -27,6 +29,7 @@ pub struct NodeLoad {
 pub(crate) struct LoadSample {
     pub time: Instant,
     pub busy_time: Duration,
+    pub is_saturated: bool,
     pub syncs: SyncStatistics,
     pub command_counts: BTreeMap<GroupId, u64>,
 }
@@ -57,6 +60,7 @@ impl LoadMeter {
             let sync_count = sample.syncs.sync_count - previous.syncs.sync_count;
             let sync_seconds = sync_time.as_secs_f64() / sync_count.max(1) as f64;
             self.load = NodeLoad {
+                is_saturated: sample.is_saturated,
                 sync_seconds: self.load.sync_seconds
                     + weight * (sync_seconds - self.load.sync_seconds),
                 utilization: smooth_rate(self.load.utilization, busy_seconds).min(1.0),

@@ -1,4 +1,4 @@
-//! Moves leadership away from busy nodes and slow disks, and back once they have capacity again.
+//! Moves leadership away from saturated nodes and slow disks, and back once they have capacity again.
 //!
 //! It performs no I/O, and the caller supplies the time. A node's utilization is assumed to be
 //! proportional to its work: the commands of the shards that it leads, plus a fraction of those
@@ -46,6 +46,7 @@ const SHARD_COOLDOWN: Duration = Duration::from_secs(30);
 /// One node during a round, with the predicted effect of the round's moves.
 struct NodeModel {
     utilization: f64,
+    is_saturated: bool,
     sync_seconds: f64,
     /// The change in utilization per command per second that it starts or stops leading.
     leader_cost: f64,
@@ -179,6 +180,7 @@ fn build_node_model(topology: &Topology, node_id: NodeId, load: &NodeLoad) -> No
     let leader_cost = load.utilization / work * (1.0 - FOLLOWER_COST);
     NodeModel {
         utilization: load.utilization,
+        is_saturated: load.is_saturated,
         sync_seconds: load.sync_seconds,
         leader_cost,
         led_rate,
@@ -206,7 +208,9 @@ fn evaluate_move(
         return None;
     }
     let is_return = is_default && target_utilization <= LOW_UTILIZATION;
-    let is_relief = source.utilization >= HIGH_UTILIZATION
+    // A move costs each sleeping device of the shard a forwarded wake, so it needs a real queue.
+    let is_relief = source.is_saturated
+        && source.utilization >= HIGH_UTILIZATION
         && target_utilization <= source.utilization - margin
         && source.led_rate >= MIN_COMMAND_RATE
         && relief >= MIN_RELIEF

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -63,6 +64,7 @@ pub async fn bootstrap_cluster(
 }
 
 struct Service {
+    is_saturated: AtomicBool,
     agent: Agent,
     address: NodeAddress,
     network: Arc<dyn Network>,
@@ -100,7 +102,14 @@ impl Placement {
         };
         agent.start_replicas(agent.host.list_stored_groups());
         let (controller_hint, tasks) = Default::default();
-        let service = Arc::new(Service { agent, address, network, controller_hint, tasks });
+        let service = Arc::new(Service {
+            is_saturated: AtomicBool::new(false),
+            agent,
+            address,
+            network,
+            controller_hint,
+            tasks,
+        });
         let running = service.clone();
         service.tasks.lock().spawn(async move {
             futures::join!(
@@ -135,6 +144,11 @@ impl Placement {
         let statuses = self.0.query_replicas(METADATA_GROUP_ID, duration).await;
         let blocker = statuses.into_iter().find_map(|status| status.recovery_blocker);
         Err(blocker.map(|it| Error::Unavailable(format!("{error}: {it}"))).unwrap_or(error))
+    }
+
+    /// Sets whether requests wait for this node's processors. Only then do leaders leave it for load.
+    pub fn set_saturated(&self, is_saturated: bool) {
+        self.0.is_saturated.store(is_saturated, Relaxed);
     }
 
     /// Returns whether this node is a member, and each replica assigned to it is a recovered voter.
@@ -307,6 +321,7 @@ impl Service {
             let load = load_meter.record_sample(LoadSample {
                 time: Instant::now(),
                 busy_time: self.agent.shard_host.read_busy_time(),
+                is_saturated: self.is_saturated.load(Relaxed),
                 syncs: self.agent.host.get_sync_statistics(),
                 command_counts: shards.map(|(id, it)| (*id, it.metrics.command_count)).collect(),
             });

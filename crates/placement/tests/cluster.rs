@@ -345,6 +345,7 @@ async fn slow_node_gives_up_leaderships_until_it_has_capacity_again() {
     let shards = [1, 2, 3].map(|node_id| fixture.get_node(node_id).shards);
     let count_leaderships =
         |it: &Shards| it.1.lock().values().filter(|it| it.get_status().is_serving).count() as u32;
+    fixture.get_node(1).placement.set_saturated(true);
     // With four leaderships each, node 1 is 96% busy and the others 32%.
     for _ in 0..100 {
         sleep(Duration::from_millis(100)).await;

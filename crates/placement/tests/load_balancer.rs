@@ -18,6 +18,7 @@ struct Model {
     costs: BTreeMap<u64, f64>,
     rates: Vec<f64>,
     averages: BTreeMap<u64, f64>,
+    do_requests_wait: bool,
     rng: StdRng,
     time: Instant,
 }
@@ -41,6 +42,7 @@ impl Model {
                 .collect(),
             rates: (0..8 * node_count).map(|_| rng.random_range(100.0..300.0)).collect(),
             averages: BTreeMap::new(),
+            do_requests_wait: true,
             rng,
             time: Instant::now(),
         }
@@ -53,7 +55,7 @@ impl Model {
 
     /// Returns the demand, which may exceed a utilization of 1, and the rates of the local shards.
     fn compute_load(&self, node_id: u64) -> NodeLoad {
-        let mut load = NodeLoad::default();
+        let mut load = NodeLoad { is_saturated: self.do_requests_wait, ..NodeLoad::default() };
         for (&shard_id, assignment) in self.topology.groups.range(..METADATA_GROUP_ID) {
             if assignment.has_host(node_id) {
                 let rate = self.rates[shard_id as usize];
@@ -132,4 +134,13 @@ fn leaders_return_when_the_load_ends_and_do_not_move_under_light_load() {
     model.run_rounds(60);
     assert_eq!(model.list_leaders(), default_leaders);
     assert_eq!(model.run_rounds(300), 0);
+}
+
+#[test]
+fn busy_node_keeps_its_leaders_while_no_request_waits() {
+    let mut model = Model::new(6, 0.8, 0);
+    model.do_requests_wait = false;
+    assert_eq!(model.run_rounds(60), 0);
+    model.do_requests_wait = true;
+    assert!(model.run_rounds(5) > 0);
 }

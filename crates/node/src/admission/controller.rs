@@ -19,6 +19,9 @@ pub const PERIOD: Duration = Duration::from_millis(50);
 const STARTS_PER_ROUND: usize = 8;
 /// The time per request is a mean over about ten periods, since a flush can slow a single one.
 const DECAY_PER_PERIOD: f64 = 0.9;
+/// A node is saturated if its delay is above the first of these in the second's share of periods.
+const SATURATED_DELAY: Duration = Duration::from_millis(30);
+const MIN_SATURATED_SHARE: f64 = 0.3;
 
 /// What was observed since the last period ended.
 struct Period {
@@ -43,6 +46,8 @@ pub struct Controller<T> {
     refused_wake_count: u64,
     period: Period,
     previous_delay: Duration,
+    /// The share of the recent periods whose delay was above [`SATURATED_DELAY`].
+    saturated_share: f64,
     /// Decaying sums over the periods in which the queue never ran empty: their length, and the
     /// requests that left the queue. Their ratio is the node's time per request.
     busy_time: Duration,
@@ -58,6 +63,7 @@ impl<T> Controller<T> {
             refused_wake_count: 0,
             period: Period::new(now, true),
             previous_delay: Duration::ZERO,
+            saturated_share: 0.0,
             busy_time: Duration::ZERO,
             busy_count: 0.0,
         }
@@ -121,7 +127,14 @@ impl<T> Controller<T> {
         // A delay in one period alone is a stall of the machine, and not a queue.
         let delay = latest_delay.min(std::mem::replace(&mut self.previous_delay, latest_delay));
         self.limiter.finish_period(elapsed, delay);
+        let sample = f64::from(u8::from(delay > SATURATED_DELAY));
+        self.saturated_share += (sample - self.saturated_share) * (1.0 - DECAY_PER_PERIOD);
         delay
+    }
+
+    /// Returns whether wakes are limited, or requests have often waited of late.
+    pub fn is_saturated(&self) -> bool {
+        self.saturated_share > MIN_SATURATED_SHARE || self.get_rate_limit().is_some()
     }
 
     /// Returns whether any request waits.

@@ -84,6 +84,11 @@ impl Admission {
         result.map_err(|delay| Error::overloaded("the node admits no more wakes", delay))
     }
 
+    /// Returns whether requests wait for this node's processors.
+    pub fn is_saturated(&self) -> bool {
+        self.shared.controller.lock().is_saturated()
+    }
+
     /// Returns `None` if `operation` may start at once. Otherwise the result completes when it may
     /// start, or fails with `Overloaded`. Dropping the result leaves the queue.
     pub fn request_turn(

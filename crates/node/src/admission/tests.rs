@@ -138,3 +138,19 @@ fn retry_delay_grows_with_the_number_of_refusals() {
     assert_eq!([21, 200].map(compute_delay), [200, 2500]);
     assert!((500..1200).contains(&compute_delay(40)));
 }
+
+#[test]
+fn node_is_saturated_only_while_its_delay_lasts() {
+    let mut now = Instant::now();
+    let mut controller = Controller::<()>::new(now);
+    for (delay_ms, period_count, expected) in
+        [(10, 40, false), (60, 3, false), (60, 10, true), (0, 20, false)]
+    {
+        for _ in 0..period_count {
+            controller.record_delay(Duration::from_millis(delay_ms));
+            now += PERIOD;
+            controller.finish_period(now);
+        }
+        assert_eq!(controller.is_saturated(), expected, "{delay_ms} ms");
+    }
+}
