@@ -124,6 +124,7 @@ impl Node {
             self.sequencers.run_maintenance();
             self.workers.run_maintenance();
             self.token_verifier.reload_keys();
+            self.topology.placement.set_saturated(self.admission.is_saturated());
             update_gauges(self);
         }
     }
