@@ -178,9 +178,11 @@ fn second_read_does_not_see_old_versions_of_the_pages_that_are_arriving() {
     replica.sync().unwrap();
     assert_eq!(replica.query(sql, &[]).unwrap().rows.rows, [[Value::Integer(10)]]);
     assert_eq!(gate.get_rows_frame_count(), 1);
-    let sql = "SELECT sum(visits) FROM job WHERE owner IN (7, 107)";
-    assert_eq!(replica.query(sql, &[]).unwrap().rows.rows, [[Value::Integer(20)]]);
-    gate.release_pages();
+    let second_sql = "SELECT sum(visits) FROM job WHERE owner IN (7, 107)";
+    assert_eq!(replica.query(second_sql, &[]).unwrap().rows.rows, [[Value::Integer(20)]]);
+    gate.lose_pages();
+    replica.set_offline(true);
+    assert_eq!(replica.query(sql, &[]).unwrap_err().kind, ErrorKind::NotResident);
 }
 
 #[test]
