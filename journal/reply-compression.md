@@ -41,3 +41,7 @@ cannot reveal it. A forwarded request travels uncompressed.
 Decompression was 4.5% of the servers' CPU at peak load. Prefetches now share 64 MiB of decompressed page versions. On `peak.toml` at
 scale 0.02 (a development build, one node, one pair of runs) the node used 33.6 CPU s with the cache and 33.9 without, which is within
 the noise. I had expected more. Its gain at full scale, and on a hot volume in `checked` mode, was not measured.
+
+## Level 1 for replies
+A later profile showed zstd level 3 at 4.1% of a node's CPU time, mostly cache misses in its hash tables. Since [early-rows](early-rows.md),
+the application does not wait for most pages, so replies use level 1. A cold query's pages grow by 2.5%. The CPU gain was not measured by itself.
