@@ -66,3 +66,6 @@ and after the first offline edit.
 A node sends an unproven address at most three times what it has received. Without padding, a cold device's pages would start a round trip
 late, just ahead of its second read's rows. The uplink is idle in that round trip, and 3 x 32 KB/s is three quarters of the downlink. So the
 replica estimates its reply (`reply_size.rs`), and the transport sends that many copies of the first flight.
+
+For some time a warm device on a small volume asked for no padding, because its reply was 1 KB. That was an effect of the small scale. With 40 commits
+to catch up on, the reply is 3 to 6 KB, and the p99 of the first read was 865 ms.

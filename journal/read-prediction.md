@@ -19,13 +19,15 @@ No schema is consulted, and no further request is made. The node sends their pag
 
 The pages are declared in later syncs, but no script refreshes them. So they cost a sync 2 or 3 bytes each, and one that has changed is a miss again.
 
-The node allows one page per predicted read, plus one. If the reads exceed that before half of them have run, it sends nothing.
+The node allows two pages per predicted read, plus four. If the reads exceed that before half of them have run, it sends nothing.
+A device does not predict on a volume of 256 MiB or more, whose pages have changed by the next wake.
 
 **The gain in a wake comes from an earlier wake's fetch.** In the simulator that is the set-up, in which a warm device reads its list and opens
 one job. A cold device pays in its first wake and gains in its later reads.
 
 ## By itself
-`checked`, scale 0.03, first flights, three nodes with fsync on a busy shared machine, one run each. Without, then with prediction.
+`checked`, scale 0.03, first flights, three nodes with fsync on a busy shared machine, one run each. Without, then with prediction,
+at a limit of one page per read plus one, on every volume.
 [results-wake-0.2](results-wake-0.2.md) has the runs at scale 1.
 
 | Workload, group | p50, ms | Requests | KB down |
@@ -38,6 +40,19 @@ one job. A cold device pays in its first wake and gains in its later reads.
 
 The nodes' CPU time was 33.6 and 33.1 s, 33.0 and 31.0 s, and 32.4 and 32.3 s. The p99 does not move, since the largest volume sets it.
 `tickets.toml` gains little: with UUID keys each row has leaves of its own.
+
+## The limit on aged data
+On new databases a job's events are in one leaf. After five runs on the same databases they are in several, the limit of one page per read was
+exceeded, and a warm wake downloaded 21 KB instead of 13. These runs had 290 commits per volume before the devices were warmed, and one write per
+wake. The machine was saturated, so only the counts are usable.
+
+| Limit | Wakes that miss | KB down |
+| --- | --- | --- |
+| No prediction | 78% | 14.3 |
+| 1 + 1 per read | 71% | 17.1 |
+| 4 + 1 per read | 57% | 12.2 |
+| **4 + 2 per read** | 55% | 10.5 |
+| 8 + 3 per read | 56% | 10.7 |
 
 ## Wrong guesses
 - I expected the CPU time to rise, since a miss now runs eight scripts. Misses fell from 75% to 30%, and a request costs more than its statements.

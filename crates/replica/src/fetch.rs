@@ -243,7 +243,9 @@ impl<S> FetchPlanner<S> {
         let byte_limit = (get_read_ahead_bytes(state) / 2).clamp(1, query.byte_limit as usize);
         prefetch.byte_limit = Some(byte_limit as u32);
         prefetch.accepts_rows = miss.accepts_rows && is_script_whole;
+        // On a busy volume, the predicted pages change before they are read.
         if miss.predicts_reads
+            && !state.is_volume_busy()
             && lazypage_core::count_message_bytes(&*query.script) <= MAX_PREDICTED_SCRIPT_BYTES
         {
             prefetch.scripts.extend(state.read_predictor.predict_reads(&query.script));

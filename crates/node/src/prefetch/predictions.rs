@@ -1,7 +1,6 @@
 //! The pages of the reads that a device is only likely to run.
 //!
-//! A device runs few of them, so they are worth about one page each. Where each needs more, the data
-//! is spread over pages that soon change, and the device would have to fetch them again.
+//! A device runs few of them, so each is worth only a few pages (journal/read-prediction.md).
 
 use lazypage_core::{PageIndex, PageSet, script::Script};
 use lazypage_script::RunOptions;
@@ -14,6 +13,9 @@ use crate::{
 
 /// Further scripts of a request are ignored.
 const MAX_SCRIPT_COUNT: usize = 16;
+/// The pages that the scripts may share, and those that each of them adds to the limit.
+const SHARED_PAGE_COUNT: usize = 4;
+const PAGES_PER_SCRIPT: usize = 2;
 
 /// Returns the pages of `scripts` that are not in `known_pages`, or none if they are too many.
 pub async fn trace_predictions(
@@ -23,11 +25,16 @@ pub async fn trace_predictions(
     scripts: &[Script],
 ) -> Vec<PageIndex> {
     let mut session = SqlSession::new(context, view.clone());
-    let mut trace = Trace { indexes: Vec::new(), known_pages, max_page_count: 1, is_pinned: false };
+    let mut trace = Trace {
+        indexes: Vec::new(),
+        known_pages,
+        max_page_count: SHARED_PAGE_COUNT,
+        is_pinned: false,
+    };
     let options = RunOptions { deny_writes: true, discard_rows: true, ..RunOptions::default() };
     for (index, script) in scripts.iter().take(MAX_SCRIPT_COUNT).enumerate() {
         let earlier_page_count = trace.indexes.len();
-        trace.max_page_count += 1;
+        trace.max_page_count += PAGES_PER_SCRIPT;
         session.replace_trace(Some(trace));
         let is_interrupted = session.run_inline(script, &options).await.is_err();
         trace = session.replace_trace(None).expect("the session has a trace");

@@ -39,7 +39,7 @@ fn expected_reply_follows_the_recent_syncs_also_after_a_restart() {
     run_sync(&mut open_state(&store), 2, &Vec::from_iter(0..64));
     let busy_bytes = read_expected_bytes();
     run_sync(&mut open_state(&store), 3, &[0]);
-    let expected = [24 << 10, 0, 16 << 10, 14 << 10];
+    let expected = [24 << 10, 10 << 10, 16 << 10, 14 << 10];
     assert_eq!([cold_bytes, warm_bytes, busy_bytes, read_expected_bytes()], expected);
 }
 
