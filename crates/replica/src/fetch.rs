@@ -36,6 +36,8 @@ const MIN_PIPELINED_PAGE_COUNT: usize = 128;
 const MAX_FETCH_COUNT: usize = 4;
 /// After this many single-page fetches, a script whose reply was truncated is sent again.
 const MAX_SCATTERED_MISS_COUNT: u32 = 2;
+/// A larger volume has many writers, so predicted pages would change before they are read.
+const MAX_PREDICTED_VOLUME_BYTES: u64 = 256 << 20;
 /// Each prediction is a copy of the script.
 const MAX_PREDICTED_SCRIPT_BYTES: usize = 4 << 10;
 
@@ -243,9 +245,10 @@ impl<S> FetchPlanner<S> {
         let byte_limit = (get_read_ahead_bytes(state) / 2).clamp(1, query.byte_limit as usize);
         prefetch.byte_limit = Some(byte_limit as u32);
         prefetch.accepts_rows = miss.accepts_rows && is_script_whole;
-        // On a busy volume, the predicted pages change before they are read.
+        let volume_bytes =
+            u64::from(self.snapshot.page_count) * self.snapshot.page_size.as_usize() as u64;
         if miss.predicts_reads
-            && !state.is_volume_busy()
+            && volume_bytes < MAX_PREDICTED_VOLUME_BYTES
             && lazypage_core::count_message_bytes(&*query.script) <= MAX_PREDICTED_SCRIPT_BYTES
         {
             prefetch.scripts.extend(state.read_predictor.predict_reads(&query.script));

@@ -9,28 +9,17 @@ use crate::ReplicaState;
 
 /// The pages of a query of which none is resident.
 const COLD_QUERY_BYTES: u32 = 24 << 10;
-/// A larger volume has many writers.
-const MIN_BUSY_VOLUME_BYTES: u64 = 256 << 20;
-/// The deltas and new pages of a sync after a sleep, for each page that it declares.
-const BYTES_PER_HELD_PAGE: u32 = 160;
-const BUSY_BYTES_PER_HELD_PAGE: u32 = 256;
+/// The deltas and new pages of a sync after a sleep, for each page that it declares. This is
+/// above the mean, since a reply that exceeds the estimate also loses its parity.
+const BYTES_PER_HELD_PAGE: u32 = 256;
 
 impl ReplicaState {
-    /// Returns whether most of the pages that the device holds are expected to change during a sleep.
-    pub(crate) fn is_volume_busy(&self) -> bool {
-        self.get_snapshot().is_some_and(|snapshot| {
-            u64::from(snapshot.page_count) * snapshot.page_size.as_usize() as u64
-                >= MIN_BUSY_VOLUME_BYTES
-        })
-    }
-
     /// Returns the expected size of the reply to `request`.
     pub(crate) fn estimate_sync_bytes(&self, request: &SyncRequest) -> u32 {
         let held_count: u64 = request.prefetch.held.iter().map(|group| group.pages.len()).sum();
         let typical_bytes = match held_count as u32 {
             _ if request.prefetch.scripts.is_empty() => 0,
             0 => COLD_QUERY_BYTES,
-            count if self.is_volume_busy() => count.saturating_mul(BUSY_BYTES_PER_HELD_PAGE),
             count => count.saturating_mul(BYTES_PER_HELD_PAGE),
         };
         typical_bytes.max(self.cache.get_recent_sync_bytes())

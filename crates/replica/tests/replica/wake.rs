@@ -34,12 +34,13 @@ fn expected_reply_follows_the_recent_syncs_also_after_a_restart() {
         driver.poll_call().unwrap().expected_reply_bytes
     };
     let cold_bytes = read_expected_bytes();
-    run_sync(&mut open_state(&store), 1, &Vec::from_iter(0..64));
+    run_sync(&mut open_state(&store), 1, &Vec::from_iter(0..8));
     let warm_bytes = read_expected_bytes();
-    run_sync(&mut open_state(&store), 2, &Vec::from_iter(0..64));
+    // The pages past the limit of the working set are not declared.
+    run_sync(&mut open_state(&store), 2, &Vec::from_iter(0..1024));
     let busy_bytes = read_expected_bytes();
     run_sync(&mut open_state(&store), 3, &[0]);
-    let expected = [24 << 10, 10 << 10, 16 << 10, 14 << 10];
+    let expected = [24 << 10, 2 << 10, 256 << 10, 224 << 10];
     assert_eq!([cold_bytes, warm_bytes, busy_bytes, read_expected_bytes()], expected);
 }
 
