@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 const WINDOW: Duration = Duration::from_millis(500);
 /// With this many connections that start a request in one window, the tick is at its maximum.
 /// It grows with the square of their number, so a few dozen nearby clients wait for none.
-const FULL_CONNECTION_COUNT: u32 = 280;
+const FULL_CONNECTION_COUNT: u32 = 500;
 /// The resolution of the runtime's timers. A shorter tick is none.
 const MIN_TICK: Duration = Duration::from_millis(1);
 
@@ -61,8 +61,8 @@ mod tests {
             now += WINDOW;
             controller.update_tick(now)
         };
-        assert_eq!(run_window(56), None);
-        assert_eq!(run_window(140), Some(max_tick / 4));
+        assert_eq!(run_window(100), None);
+        assert_eq!(run_window(250), Some(max_tick / 4));
         assert_eq!(run_window(1000), Some(max_tick));
         assert_eq!(run_window(1), None);
     }
