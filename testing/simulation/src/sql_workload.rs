@@ -23,7 +23,7 @@ use crate::scheduler::{run_thread, suspend_thread};
 use crate::world::{World, retry_operation};
 
 const VOLUME_NAME: &str = "jobs";
-const DEVICE_COUNT: usize = 4;
+const DEVICE_COUNT: usize = 5;
 /// Below the shortest retention of a snapshot.
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);

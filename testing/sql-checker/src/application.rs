@@ -37,6 +37,8 @@ enum CachePolicy {
     RecentQueries,
     /// The cache holds a few pages.
     Evicting,
+    /// The device never writes. Most of its pages are from an old download, and in no working set.
+    ReadOnly,
 }
 
 /// What exists from one start of a device to the next.
@@ -81,7 +83,7 @@ impl<M: Machine> Application<M> {
             machine,
             random,
             process: None,
-            cache_policy: [WholeVolume, PinnedTables, RecentQueries, Evicting][index % 4],
+            cache_policy: [WholeVolume, PinnedTables, RecentQueries, Evicting, ReadOnly][index % 5],
             view: Content::default(),
             screen: None,
             own_writes: Vec::new(),
@@ -177,6 +179,9 @@ impl<M: Machine> Application<M> {
             tracing::debug!(device = self.index, "restarting after a crash");
             self.count_event("device_crashes");
             self.restart_device(None);
+        }
+        if self.cache_policy == CachePolicy::ReadOnly {
+            return self.run_reads().unwrap_or_else(|error| self.check_error(&error));
         }
         let choice = self.random.random_range(0..120);
         match choice {
@@ -277,7 +282,7 @@ impl<M: Machine> Application<M> {
                     }
                 }
             }
-            CachePolicy::RecentQueries | CachePolicy::Evicting => {}
+            _ => {}
         }
         Ok(())
     }
@@ -293,14 +298,33 @@ impl<M: Machine> Application<M> {
         result.map(drop)
     }
 
+    /// Each query may start while the pages of the previous one are still arriving.
+    fn run_reads(&mut self) -> Result<()> {
+        // Meanwhile, the other devices change many pages.
+        if self.random.random_ratio(3, 4) {
+            return Ok(());
+        }
+        self.sync_once()?;
+        (0..6).try_for_each(|_| self.run_query())?;
+        if self.random.random() {
+            // New files have no working set.
+            self.recorder.record_restore();
+            self.restart_device(Some(&Files::new()));
+            self.sync_once()?;
+            self.get_replica().download_volume(|_, _| true)?;
+        }
+        Ok(())
+    }
+
     fn run_query(&mut self) -> Result<()> {
         let sql = generate_query(&mut self.random, &self.view);
         let options = ReadOptions { confirmed_only: self.random.random_ratio(1, 4) };
-        let is_offline = self.random.random_ratio(1, 4);
+        let is_offline =
+            self.cache_policy != CachePolicy::ReadOnly && self.random.random_ratio(1, 4);
         self.set_offline(is_offline);
         let (device_sql, parameters) = Template(sql.clone()).render_statement(self.random.random());
         let (script, start_time) = (parse_script(&device_sql, &parameters), read_clock());
-        let result = if !is_offline && self.random.random() {
+        let result = if !is_offline && self.random.random_ratio(1, 3) {
             let (report, result) = self.get_replica().sync_and_query(&script, options)?;
             self.record_sync(start_time, &report);
             let result = result?;

@@ -19,7 +19,7 @@ use tempfile::TempDir;
 
 use crate::{Application, Coverage, Files, Hardware, Machine, Observer, Workload, audit_workload};
 
-const DEVICE_COUNT: usize = 4;
+const DEVICE_COUNT: usize = 5;
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
 const FINAL_OBSERVATION_TIMEOUT: Duration = Duration::from_secs(180);
 

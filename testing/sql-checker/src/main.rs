@@ -7,7 +7,7 @@ use lazypage_client::ClientConfig;
 use lazypage_history::{Recorder, check_history};
 use lazypage_sql_checker::{ClusterRun, check_volumes};
 
-/// Runs generated SQL on four on-disk replicas of each of several new volumes, and checks every
+/// Runs generated SQL on five on-disk replicas of each of several new volumes, and checks every
 /// result against plain SQLite. It leaves its `sql-check-*` volumes in the cluster.
 #[derive(Parser)]
 struct Arguments {

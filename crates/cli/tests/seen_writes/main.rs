@@ -1,4 +1,4 @@
-//! P3 and P7 to P9 as a seeded property test on a running cluster: four devices for each generated
+//! P3 and P7 to P9 as a seeded property test on a running cluster: five devices for each generated
 //! schema. `testing/sql-checker` has the generator and the checks.
 //!
 //! `LAZYPAGE_FIRST_SEED` and `LAZYPAGE_SEED_COUNT` select the seeds.
