@@ -124,8 +124,7 @@ pub(super) async fn route_request(
     service: Arc<RequestService>,
 ) -> Response<ResponseBody> {
     let path = crate::get_https_path();
-    // A browser opens a connection for a hedge with HEAD.
-    if matches!(request.method, Method::OPTIONS | Method::HEAD) {
+    if request.method == Method::OPTIONS {
         let headers = [
             (header::ACCESS_CONTROL_ALLOW_METHODS, "POST"),
             (header::ACCESS_CONTROL_ALLOW_HEADERS, "*"),

@@ -76,7 +76,7 @@ async fn requests_are_answered_as_over_https_also_after_malformed_ones() {
         input.read_to_end(100).await.unwrap_err();
     }
     for (method, path, status) in
-        [("HEAD", "/", 204), ("POST", "/lazypage/v1", 404), ("GET", "/lazypage/v2", 405)]
+        [("OPTIONS", "/", 204), ("POST", "/lazypage/v1", 404), ("GET", "/lazypage/v2", 405)]
     {
         assert_eq!(send_request(&mut sender, method, path, b"").await.status(), status);
     }
