@@ -53,14 +53,14 @@ The state is that at the end of the check. A commit that fixes a finding should 
 | --- | --- | --- | --- | --- |
 | F1 | Delete a job offline, whose notes cascade. Another device adds a note. List the conflict. That device adds a second note. Sync, then keep mine | The conflict is listed again, as it is without that sync | **The second note is deleted unseen.** `DELETE FROM note WHERE job = 1` does the same | Fixed, with a test |
 | F2 | Extension: insert a note offline while another device deletes its job, or the reverse. Resolve with `mine` | Refused by the foreign key | **An orphan row commits**, since the row changes run with foreign keys off. For that reason a `submit` token cannot recover its offline COMMIT at all | Fixed, with a test |
-| F3 | Extension: two devices insert into a table with an INTEGER PRIMARY KEY, one of them offline | The COMMIT is recoverable as rows | Resolving and forcing both fail, and all later COMMITs stay blocked. The values can be read from the outbox | Open |
+| F3 | Extension: two devices insert into a table with an INTEGER PRIMARY KEY, one of them offline | The COMMIT is recoverable as rows | Resolving and forcing both fail, and all later COMMITs stay blocked. The values can be read from the outbox | Fixed, with a test |
 | F4 | Extension: an INSERT, then `lazypage_submit` of a statement with `last_insert_rowid()` or `changes()` | The connection's value, or an error | **0 is committed** | Fixed, with a test |
 | F5 | Extension: `lazypage_submit` of an indexed column, offline on a partial cache | Plain SQL shows the edit | Every plain SELECT failed, on any table | Fixed and checked again |
-| F6 | SQLAlchemy's ORM adds a row to a sequential table in `checked` mode | The object has its number after the commit | `ObjectDeletedError`, since the ORM keeps the placeholder | Open |
+| F6 | SQLAlchemy's ORM adds a row to a sequential table in `checked` mode | The object has its number after the commit | `ObjectDeletedError`, since the ORM keeps the placeholder | Fixed, with a test |
 | F7 | The offline day, where each UPDATE follows a read of its whole row, or of the list | One conflict per row, with its values | 6 writes refused or blocked in 4 conflicts, or 15 in 10. All but one have no `rows`; so have conflicts from triggers, cascades and phantoms | Fixed, with tests |
-| F8 | Photos of 20 to 900 KB over QUIC, with each sync killed after 7 s | At most 1.2 bytes up per byte | 1.35, 1.35 and 1.41; 1.50 with 2% loss. One uninterrupted sync has 1.12, and the same wakes over HTTPS 1.08 | Reduced: see [results-0.2.md](results-0.2.md#photos) |
+| F8 | Photos of 20 to 900 KB over QUIC, with each sync killed after 7 s | At most 1.2 bytes up per byte | 1.35, 1.35 and 1.41; 1.50 with 2% loss. One uninterrupted sync has 1.12, and the same wakes over HTTPS 1.08 | Reduced: see [photo-uploads.md](photo-uploads.md) |
 
-F9 collects the minor ones, all open:
+F9 collects the minor ones. The first four are fixed, with tests:
 
 - `lazypage_submit` ignores the connection's `max_page_count`.
 - The DB-API and the shell ignore `EXPLAIN PRAGMA foreign_keys = 0`, which SQLite applies. In a `strict` write, `pragma_cache_size`

@@ -42,11 +42,13 @@ With 12 edits of 6 rows and three rows changed by a dispatcher, reading the list
 Reading each row gives one conflict for each changed row. The costs are a run of each failed write in a listing, two in a resolution,
 and the pages of its triggers and cascades.
 
-Wrong guesses, all found by the seeded simulation within half an hour:
+Wrong guesses, all found by the seeded simulation:
 - An insert with an allocated rowid was taken to be free of conflicts, and recorded without values. Its TEXT PRIMARY KEY can be taken.
   Keep mine then ran an upsert's UPDATE on a row that was listed without columns.
 - `theirs` was read on the scratch copy, where an earlier write's trigger had already replaced it.
-- "Triggers run again" let an UPDATE of a view overwrite a value for which the application had chosen theirs.
+- "Triggers run again" let an UPDATE of a view overwrite a value for which the application had chosen theirs, or another value.
+  The listed and the chosen values are now read back from the scratch copy.
+- Samples cut values to 1 KiB, so an edit at the end of a long text was not listed. A cut value now ends with a hash.
 
 ## Two copies that resolve differently
 Copies derive the same id for a retry, so that it applies once. The digest must therefore say which values it has. It was kept in three
