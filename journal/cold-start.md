@@ -73,3 +73,21 @@ Keeping the blocks' content on disk would refill faster, but costs a write for e
 ## A new leader
 Followers read the leader's 1,024 hottest pages of each shard every 30 s (`storage-cpu.md`). The page tables now count those reads.
 For all other pages, a new leader on three machines has the local store's files.
+
+## What it costs elsewhere
+One 8-core VM with a local cluster of three nodes and three stores, and a database of 684 MB. Release 0.1.0 and commit `4193f18` ran
+alternately, three times each. Before each cold step, all processes restart with no cache, and the kernel's page cache is dropped.
+
+| | 0.1.0 | Now |
+| --- | --- | --- |
+| Import, s | 2.12, 2.07, 2.17 | 1.93, 2.05, 2.12 |
+| Stored by one store, MB | 279 | 279 |
+| Cold export, s | 2.11, 2.33, 2.30 | 2.10, 2.19, 1.82 |
+| Cold SQL scan by a new device, s | 2.88, 2.94, 3.15 | 3.29, 3.20, 3.09 |
+| Peak memory of the exporting node, MB | 399, 396, 396 | 473, 468, 458 |
+| The same, summed over all six processes | 670, 663, 697 | 633, 630, 619 |
+| One `checked` writer at 10 commits/s on loopback, p50 of a commit, ms | 5.8, 5.6, 5.6 | 5.2, 4.8, 5.3 |
+| The same, p99 of about 120 commits, ms | 9.0, 8.0, 7.3 | 9.3, 8.6, 9.3 |
+
+The SQL scan takes 7% longer on average. The node's memory rose by 17% and the stores' fell by more, probably because the read buffers
+moved from the store to the node.
