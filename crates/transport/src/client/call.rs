@@ -108,6 +108,8 @@ struct Attempt {
     decoder: FrameDecoder,
     is_uploaded: bool,
     has_partial_frame: bool,
+    /// The endpoint that a `Route` frame has named.
+    leader_index: Option<usize>,
 }
 
 impl Call {
@@ -285,6 +287,7 @@ impl Call {
             decoder,
             is_uploaded: false,
             has_partial_frame: false,
+            leader_index: None,
         };
         let error = match self.read_frame(&mut attempt, !self.options.is_bulk).await {
             Ok(Frame::Error(error)) if error.kind.is_transient() => {
@@ -299,7 +302,12 @@ impl Call {
                 }
                 let mut state = self.state.lock();
                 state.last_error = None;
-                self.pool.record_answer(self.volume.as_deref(), target, &state.attempted_targets);
+                self.pool.record_answer(
+                    self.volume.as_deref(),
+                    target,
+                    attempt.leader_index,
+                    &state.attempted_targets,
+                );
                 return Ok((attempt, frame));
             }
         };
@@ -320,7 +328,8 @@ impl Call {
                 attempt.has_partial_frame = false;
                 match (frame, &self.volume) {
                     (Frame::Route { endpoint }, Some(volume)) => {
-                        self.pool.record_routing_hint(attempt.target, volume, &endpoint)
+                        attempt.leader_index =
+                            self.pool.record_routing_hint(attempt.target, volume, &endpoint);
                     }
                     (Frame::Route { .. } | Frame::KeepAlive, _) => {}
                     (Frame::Progress, _) => advance_time = Instant::now(),

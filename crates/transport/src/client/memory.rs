@@ -37,11 +37,28 @@ impl ClusterMemory {
             key: configured.key,
             ..Self::default()
         };
-        let find_endpoints = |hashes: &Vec<EndpointHash>| {
-            hashes.iter().filter_map(|&hash| memory.find_endpoint(hash)).collect()
-        };
-        memory.shard_leaders = configured.shard_leaders.iter().map(find_endpoints).collect();
+        memory.set_shard_leaders(&configured.shard_leaders);
         memory
+    }
+
+    fn set_shard_leaders(&mut self, shard_leaders: &[Vec<EndpointHash>]) {
+        let find_endpoints = |hashes: &Vec<EndpointHash>| {
+            hashes.iter().filter_map(|&hash| self.find_endpoint(hash)).collect()
+        };
+        self.shard_leaders = shard_leaders.iter().map(find_endpoints).collect();
+    }
+
+    /// Returns the leaders of the shards that hold a volume in use, and none for the others.
+    fn export_shard_leaders(&self) -> Vec<Vec<EndpointHash>> {
+        let mut exported = vec![Vec::new(); self.shard_leaders.len()];
+        let shard_count = exported.len() as u64;
+        for shard_id in self.volume_leaders.keys().filter_map(|hash| hash.checked_rem(shard_count))
+        {
+            let leaders = self.shard_leaders[shard_id as usize].iter();
+            exported[shard_id as usize] =
+                leaders.map(|&index| self.endpoint_hashes[index]).collect();
+        }
+        exported
     }
 
     fn find_endpoint(&self, hash: EndpointHash) -> Option<usize> {
@@ -55,7 +72,7 @@ impl ClusterMemory {
             ca_digest: Some(self.ca_digest),
             key: self.key,
             rtt_ms: self.exported_rtt_ms,
-            shard_leaders: Vec::new(),
+            shard_leaders: self.export_shard_leaders(),
             volume_leaders: self.volume_leaders.iter().map(convert_leader).collect(),
         }
     }
@@ -74,6 +91,9 @@ impl ClusterMemory {
         self.key = hints.key.filter(|key| !self.is_key_confirmed && is_better(key)).or(self.key);
         if let (None, Some(rtt_ms)) = (self.rtt, hints.rtt_ms) {
             self.record_rtt(Duration::from_millis(rtt_ms.min(u16::MAX.into()).into()));
+        }
+        if self.shard_leaders.is_empty() {
+            self.set_shard_leaders(&hints.shard_leaders);
         }
         for (volume, hash) in hints.volume_leaders {
             if let Some(index) = self.find_endpoint(hash)
@@ -135,11 +155,30 @@ impl ClusterMemory {
         }
     }
 
+    /// Prefers other endpoints to one that has failed.
     pub fn demote_leader(&mut self, endpoint_index: usize) {
         self.volume_leaders.retain(|_, index| *index != endpoint_index);
         // A node that is back will probably lead again, or succeed the one that has replaced it.
         for leaders in &mut self.shard_leaders {
             leaders.sort_by_key(|index| *index == endpoint_index);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_hints_name_the_successor_of_a_volume_in_use() {
+        let endpoints = ["a:1", "b:1", "c:1"].map(String::from);
+        let shard_leaders = vec![vec![hash_endpoint("c:1"), hash_endpoint("b:1")]; 8];
+        let mut memory =
+            ClusterMemory::new("ca", &endpoints, Hints { shard_leaders, ..Hints::default() });
+        memory.record_answer("jobs", 2);
+        let mut restarted = ClusterMemory::new("ca", &endpoints, Hints::default());
+        restarted.import_hints(memory.export_hints());
+        restarted.demote_leader(2);
+        assert_eq!(restarted.list_leaders("jobs"), [1, 2]);
     }
 }

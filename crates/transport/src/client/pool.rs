@@ -187,7 +187,14 @@ impl ConnectionPool {
     }
 
     /// Records that `winner` answered a call for `volume`, which was also tried on `attempted` targets.
-    pub fn record_answer(&self, volume: Option<&str>, winner: Target, attempted: &[Target]) {
+    /// `leader_index` is the endpoint to which `winner` has forwarded the call, which is thus alive.
+    pub fn record_answer(
+        &self,
+        volume: Option<&str>,
+        winner: Target,
+        leader_index: Option<usize>,
+        attempted: &[Target],
+    ) {
         let mut state = self.state.lock();
         state.endpoint_order.sort_by_key(|index| *index != winner.endpoint_index);
         let losers = attempted.iter().take_while(|target| **target != winner);
@@ -197,7 +204,9 @@ impl ConnectionPool {
             has_quic_failed |= !loser.is_https;
             has_https_failed |= loser.is_https;
             // A hint outlives the suspicion, and a dead node would delay every later wake.
-            if loser.endpoint_index != winner.endpoint_index {
+            if loser.endpoint_index != winner.endpoint_index
+                && Some(loser.endpoint_index) != leader_index
+            {
                 self.memory.lock().demote_leader(loser.endpoint_index);
             }
         }
@@ -242,11 +251,14 @@ impl ConnectionPool {
     }
 
     /// Records that `source` forwarded a call to `endpoint`. Ignores an `endpoint` that is not
-    /// configured, so that no node can bypass a proxy.
-    pub fn record_routing_hint(self: &Arc<Self>, source: Target, volume: &str, endpoint: &str) {
-        let Some(index) = self.endpoints.iter().position(|candidate| candidate == endpoint) else {
-            return;
-        };
+    /// configured, so that no node can bypass a proxy. Returns its index.
+    pub fn record_routing_hint(
+        self: &Arc<Self>,
+        source: Target,
+        volume: &str,
+        endpoint: &str,
+    ) -> Option<usize> {
+        let index = self.endpoints.iter().position(|candidate| candidate == endpoint)?;
         let mut state = self.state.lock();
         self.memory.lock().record_leader(volume, index);
         state.forwarded_call_count = (state.forwarded_call_count + 1) % MAX_FORWARDED_CALL_COUNT;
@@ -254,6 +266,7 @@ impl ConnectionPool {
             drop(state);
             self.connect_in_background(Target { endpoint_index: index, ..source });
         }
+        Some(index)
     }
 
     /// Calls keep using their connections until this one is in the pool.
