@@ -98,6 +98,8 @@ impl<M: Machine> Application<M> {
     pub fn load_database(&mut self) {
         self.get_replica().sync().expect("the new volume is available");
         self.workload.load_database(self.get_replica()).expect("the new volume is available");
+        // A read of the confirmed snapshot must find the tables too.
+        self.sync_once().expect("the new volume is available");
         self.restart_device(None);
     }
 
