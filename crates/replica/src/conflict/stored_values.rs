@@ -3,7 +3,7 @@
 //! A trigger, or an UPDATE of a view, can change a cell after its last assignment. So the listed
 //! and the chosen values are compared with the scratch copy, and not derived from the statements.
 
-use lazypage_core::{Result, bail, script::Value};
+use lazypage_core::{ErrorKind, Result, bail, script::Value};
 
 use super::{
     Resolution, RowCause, RowConflict,
@@ -23,7 +23,11 @@ fn query_rebased_row(
     let (table, condition) = (quote_identifier(&row.table), format_key_condition(&row.key));
     let sql = format!("SELECT {} FROM {table} WHERE {condition}", expressions.join(", "));
     parameters.extend(row.key.iter().map(|(_, value)| value.clone()));
-    Ok(scratch.query_rows(sql, parameters, Layer::Rebased)?.pop().unwrap_or_default())
+    match scratch.query_rows(sql, parameters, Layer::Rebased) {
+        // A later write of the conflict has renamed or dropped the table or a column.
+        Err(error) if error.kind == ErrorKind::SqlError => Ok(Vec::new()),
+        rows => Ok(rows?.pop().unwrap_or_default()),
+    }
 }
 
 /// Sets `mine` in the assigned cells of `rows`, after a rebase that has kept mine.

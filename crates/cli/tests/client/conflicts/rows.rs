@@ -360,3 +360,11 @@ fn value_that_a_view_overwrites_is_listed_as_stored_and_cannot_be_chosen() {
     resolve_and_sync(&device, &choose_value("3".into()));
     assert_eq!(volume.read_verified("SELECT edits FROM job WHERE id = 1"), 3.into());
 }
+
+#[test]
+fn conflict_is_listed_if_its_write_also_renames_the_column() {
+    let edit_sql = "UPDATE job SET edits = 3 WHERE id = 1; ALTER TABLE job RENAME edits TO changes";
+    let (_volume, device) =
+        run_race(TABLES_SQL, WriteMode::Checked, &[edit_sql], "UPDATE job SET edits = 6");
+    assert_eq!(format_rows(&get_only_conflict(&device)), ["assigned job(1) edits:0/3/6"]);
+}
