@@ -15,6 +15,7 @@ the 1,920 acknowledged writes. Times are in ms; each line is one run.
 | HTTP/2 | 1,854 | 3,477 | 2,614 | 3,525 |
 | HTTP/3 | 1,369 | 2,282 | 2,574 | 2,880 |
 | HTTP/3 | 1,391 | 2,332 | 2,770 | 2,970 |
+| HTTP/3 | 1,401 | 2,369 | 2,775 | 3,099 |
 
 A p99 of 456 wakes is the fifth slowest, so runs differ by some 100 ms. An earlier harness restarted Chromium for each wake and
 overloaded the VM: it gave HTTP/3 a warm p99 of 2,562 to 2,706 in three runs, and HTTP/2 3,455.
