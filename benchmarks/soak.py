@@ -4,8 +4,8 @@
 On each server:   soak.py record HOST:METRICS_PORT node1.jsonl [--pause-file FILE]
 Afterwards:       soak.py summarize node1.jsonl node2.jsonl node3.jsonl
 
-With --pause-file, which is $LAZYPAGE_TEST_HOOKS/pause-compaction, compaction is paused in every second
-period of Unix time once the recording has seen --pause-after-s seconds of commits.
+With --pause-file, which is $LAZYPAGE_TEST_HOOKS/pause-compaction, compaction is paused in every
+second period of Unix time once the recording has seen --pause-after-s seconds of commits.
 """
 
 import argparse
