@@ -109,6 +109,7 @@ Placement and compaction still use CPU utilization, since they must act before a
 | The permits | 407 | 324 | not run |
 | The controller | 374 | 389 | 165 |
 | With first flights and routing hints | 428 | 283 | not read |
+| With the three fixes below, and other CPU work | 568 | 537 | not finished |
 
 The model in `admission/model_tests.rs` had predicted over 84% everywhere. It left out three things.
 - **A refusal was not cheap.** A refused wake made 4.5 attempts of about 100 µs, because QUIC derived keys for each datagram and each copy. At ten times capacity that

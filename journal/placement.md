@@ -151,3 +151,20 @@ began with 8, 2 and 14 leaders, and forwarded a quarter of its requests. The nex
 
 Higher thresholds (80% and a margin of 0.12) were tried in the model only. They left demands of up to 1.0 unbalanced, and compaction would still have reached them.
 A move now also needs a queue: the node limits wakes, or its queueing delay is above 30 ms for 30% of the time.
+
+With 8 leaders on each node, 15% of the requests were still forwarded. A hedge that won through a forwarding node erased the hint to the slow leader, and stored the forwarder instead.
+
+## Repair on four machines
+`morning.toml` at scale 1 with its wakes repeated every 60 s, `checked`, four 4-core VMs, one run, before the fix of that hint. One machine's node and store were killed at second 20.
+All wakes completed, and the p99 of the 200 s was 1.77 s.
+
+| Seconds | State | p99 of each second, s |
+| --- | --- | --- |
+| 5 to 18 | Healthy | 1.4 to 1.6 |
+| 19 | The failure | 6.7 |
+| 20 to 49 | Devices wait for the dead node | 1.7 to 2.0 |
+| 50 to 79 | Replicas move; from 65, objects are copied too | 1.7 to 2.1 |
+| 87 to 200 | The copying continues; devices have learned the new leaders | 1.5 to 1.9 |
+
+So repair added about 0.1 s, or 6%. Shards had three replicas again 99 s after the kill. The last of 13 GB of objects was copied after 290 s, and the stores confirmed it after 340 s.
+The limit there is `repair_bytes_per_second`, so more data per machine takes longer than five minutes.

@@ -86,9 +86,13 @@ The cost: an otherwise idle node finishes half as many long scripts (57 to 79 in
 | --- | --- | --- |
 | Before, periods of 15 s | 13.3 to 14.6; 14.8 to 19.9 | 39%, 38%, 42% |
 | Half of the cores, periods of 12 s, other VMs | 12.5 to 14.9; 13.2 to 13.9 | 10%, 54%, 22%, 13% |
+| The release candidate, periods of 20 and 30 s | 11.8 to 13.3; 11.5 to 13.7 | 21%, 21%, 26% |
+
+In the last row the p99 rose by 4 to 6 ms, and the largest node with its workers had 522 MiB. **One round of three misses the goal by a point.** The rest of the rise was not traced;
+each period includes the start of the flood, when every SQL text is first attempted inline. The bad link was not measured.
 
 A volume's first long script also waited behind every queued script of the flood. Volumes now take turns. A migration's worker now takes a third of
-the budget for decoded requests, which also limits its heap: 128 MiB by default, where it had 1 GiB outside the budget.
+the budget for decoded requests, which also limits its heap: 128 MiB by default, where it had 1 GiB outside the budget. An index on the 13.1 million rows of the 20 GB volume still commits, in 82 s.
 
 ## Wrong guesses
 - `SCHED_IDLE` did not lower that p99, so the scheduler seemed not to be its cause, and QUIC's tick and the inline attempts became the suspects. It was the scheduler.
