@@ -20,7 +20,7 @@ use crate::outbox::Outbox;
 use crate::pacing::Pacer;
 use crate::proposal::Demand;
 use crate::recovery::send_report;
-use crate::replica::Replica;
+use crate::replica::GroupReplica;
 use crate::shared::SharedReplica;
 use crate::wal::Wal;
 use crate::{BoxError, Error, GroupId, NodeId};
@@ -62,7 +62,7 @@ impl Environment {
 
 pub(crate) struct Engine {
     environment: Environment,
-    replicas: BTreeMap<GroupId, Replica>,
+    replicas: BTreeMap<GroupId, GroupReplica>,
     links: BTreeMap<NodeId, Link>,
     pacer: Pacer,
     /// The groups that may have results to publish.
@@ -115,7 +115,7 @@ impl Engine {
     }
 
     /// Returns the replica of `group_id` for a change, which the next step publishes.
-    fn open_replica(&mut self, group_id: GroupId) -> Option<(&mut Replica, Context<'_>)> {
+    fn open_replica(&mut self, group_id: GroupId) -> Option<(&mut GroupReplica, Context<'_>)> {
         let replica = self.replicas.get_mut(&group_id)?;
         self.changed_groups.insert(group_id);
         Some((replica, self.environment.get_context(group_id)))
@@ -324,7 +324,8 @@ impl Engine {
     fn run_round(&mut self) {
         self.pacer.record_round(self.environment.now);
         for &group_id in &self.demanding_groups {
-            let Some(running) = self.replicas.get_mut(&group_id).and_then(Replica::get_running)
+            let Some(running) =
+                self.replicas.get_mut(&group_id).and_then(GroupReplica::get_running)
             else {
                 continue;
             };
@@ -346,7 +347,7 @@ impl Engine {
             }
             let (mut batch, group_ids) = link.start_batch(outbox);
             for group_id in group_ids {
-                let running = self.replicas.get_mut(&group_id).and_then(Replica::get_running);
+                let running = self.replicas.get_mut(&group_id).and_then(GroupReplica::get_running);
                 let context = &mut self.environment.get_context(group_id);
                 let max_bytes = batch.get_remaining_bytes();
                 let request =

@@ -22,7 +22,7 @@ use crate::era::get_forced_term;
 use crate::group::SharedHost;
 use crate::inbox::{Event, InboundBatch, Inbox};
 use crate::message::decode_batch;
-use crate::replica::Replica;
+use crate::replica::GroupReplica;
 use crate::shared::SharedReplica;
 use crate::wal::{HardState, Record, Wal};
 use crate::{
@@ -200,7 +200,7 @@ impl Host {
         }
         let replica = Arc::new(SharedReplica::new(group_id, state_machine.clone(), &host.config));
         replica.settings.lock().seed_nodes = options.seed_nodes;
-        host.inbox.push_event(Event::Start(Box::new(Replica::new(replica.clone()))));
+        host.inbox.push_event(Event::Start(Box::new(GroupReplica::new(replica.clone()))));
         let handle = GroupHandle { host: host.clone(), replica };
         groups.insert(group_id, handle.clone());
         Ok(Group::new(handle, state_machine))

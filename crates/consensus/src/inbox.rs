@@ -8,7 +8,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::message::Message;
 use crate::proposal::Demand;
-use crate::replica::Replica;
+use crate::replica::GroupReplica;
 use crate::running::Operation;
 use crate::{GroupId, NodeId};
 
@@ -26,7 +26,7 @@ pub(crate) struct InboundBatch {
 
 pub(crate) enum Event {
     Batch(InboundBatch),
-    Start(Box<Replica>),
+    Start(Box<GroupReplica>),
     Stop(GroupId),
     Operation(GroupId, Operation),
 }

@@ -21,7 +21,7 @@ enum Phase {
 }
 
 /// Dropping it stops the replica.
-pub(crate) struct Replica {
+pub(crate) struct GroupReplica {
     pub shared: Arc<SharedReplica>,
     phase: Phase,
     /// The snapshot that the driver should load.
@@ -29,7 +29,7 @@ pub(crate) struct Replica {
     is_loading: bool,
 }
 
-impl Replica {
+impl GroupReplica {
     pub fn new(shared: Arc<SharedReplica>) -> Self {
         Self { shared, phase: Phase::Idle, requested_load: None, is_loading: false }
     }
@@ -156,7 +156,7 @@ impl Replica {
     }
 }
 
-impl Drop for Replica {
+impl Drop for GroupReplica {
     fn drop(&mut self) {
         self.shared.proposals.close();
         self.shared.status.send_modify(|status| {

@@ -74,7 +74,7 @@ impl<S: Into<Script>> WorkingSet<S> {
 impl WorkingSet {
     /// Learns a script that was stripped of its expectations. Of a write, whose parameters are
     /// mostly new content, only the latest variant is kept.
-    pub fn learn_script(&mut self, script: Script, is_write: bool) {
+    pub fn add_script(&mut self, script: Script, is_write: bool) {
         let byte_count = lazypage_core::count_message_bytes(&script);
         if byte_count > MAX_LEARNED_BYTES / 2 {
             return;

@@ -12,7 +12,7 @@ use lazypage_vfs::{
 };
 
 use crate::budget::CpuMeter;
-use crate::overlay::Overlay;
+use crate::overlay::LayeredSource;
 use crate::session::Session;
 use crate::sqlite::{Handle, ValueRef, allocator};
 use crate::transaction::{RowUse, Transaction};
@@ -23,7 +23,7 @@ use crate::{
 mod device;
 
 /// Owns the database that SQLite's open file also points to.
-struct SharedDatabase<S: PageSource>(NonNull<Database<Overlay<S>>>);
+struct SharedDatabase<S: PageSource>(NonNull<Database<LayeredSource<S>>>);
 
 impl<S: PageSource> Drop for SharedDatabase<S> {
     fn drop(&mut self) {
@@ -62,7 +62,7 @@ impl<S: PageSource + 'static> Connection<S> {
         // Another user of the VFS on this thread, such as the extension, may have left an error.
         with_environment(|environment| environment.error = None);
         let page_size = source.get_page_size().as_usize();
-        let database = Database::new(Overlay::new(source)).without_page_size_announcement();
+        let database = Database::new(LayeredSource::new(source)).without_page_size_announcement();
         let database = SharedDatabase(NonNull::from(Box::leak(Box::new(database))));
         // SAFETY: the session is dropped first, and references to the database borrow the whole
         // connection, so none exists while SQLite runs.
@@ -286,12 +286,12 @@ impl<S: PageSource + 'static> Connection<S> {
         self.session.has_shareable_schema()
     }
 
-    fn get_database(&mut self) -> &mut Database<Overlay<S>> {
+    fn get_database(&mut self) -> &mut Database<LayeredSource<S>> {
         // SAFETY: see `open`.
         unsafe { self.database.0.as_mut() }
     }
 
-    pub(crate) fn get_overlay(&mut self) -> &mut Overlay<S> {
+    pub(crate) fn get_overlay(&mut self) -> &mut LayeredSource<S> {
         &mut self.get_database().source
     }
 

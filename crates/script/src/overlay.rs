@@ -12,7 +12,7 @@ struct Layer {
     version: ContentVersion,
 }
 
-pub struct Overlay<S> {
+pub struct LayeredSource<S> {
     pub source: S,
     pub trace: Option<PageSet>,
     /// A read that would make `trace` longer fails with `LimitExceeded`.
@@ -27,7 +27,7 @@ pub struct Overlay<S> {
     commit_count: u64,
 }
 
-impl<S: PageSource> Overlay<S> {
+impl<S: PageSource> LayeredSource<S> {
     pub fn new(source: S) -> Self {
         let (trace, base, kept, pending) = Default::default();
         let (max_trace_length, is_base_held) = (u64::MAX, false);
@@ -88,7 +88,7 @@ fn merge_into_layer(
     Ok(version)
 }
 
-impl<S: PageSource> PageSource for Overlay<S> {
+impl<S: PageSource> PageSource for LayeredSource<S> {
     fn get_page_size(&self) -> PageSize {
         self.source.get_page_size()
     }

@@ -35,10 +35,10 @@ pub type Pending<T> = BoxFuture<'static, Result<T>>;
 /// Methods that propose a command run on the leader only, and get `Unavailable` elsewhere. All
 /// others read the applied state, which may lag unless [`Shard::read_barrier`] came first.
 #[derive(Clone)]
-pub struct Shard(Arc<Replica>);
+pub struct Shard(Arc<ShardReplica>);
 
 /// The parts of a [`Shard`].
-pub struct Replica {
+pub struct ShardReplica {
     pub(crate) id: GroupId,
     pub(crate) config: ShardConfig,
     pub(crate) group: Group<ShardMachine>,
@@ -50,9 +50,9 @@ pub struct Replica {
 }
 
 impl std::ops::Deref for Shard {
-    type Target = Replica;
+    type Target = ShardReplica;
 
-    fn deref(&self) -> &Replica {
+    fn deref(&self) -> &ShardReplica {
         &self.0
     }
 }
@@ -86,7 +86,7 @@ impl Shard {
         let group = host
             .start_group(shard_id, machine, options)
             .map_err(|cause| error!(Internal, "cannot start shard {shard_id}: {cause}"))?;
-        let shard = Self(Arc::new(Replica {
+        let shard = Self(Arc::new(ShardReplica {
             id: shard_id,
             config,
             group,

@@ -51,7 +51,7 @@ pub enum SourceError {
 }
 
 /// Pages of a journal or write-ahead log that replace those of the main file.
-struct Overlay {
+struct JournalPages {
     file: File,
     page_size: u32,
     page_count: u32,
@@ -68,7 +68,7 @@ struct Overlay {
 pub struct SqliteFile {
     file: File,
     file_version: FileVersion,
-    overlay: Option<Overlay>,
+    overlay: Option<JournalPages>,
     /// Holds the locks that stop checkpoints and restarts of the write-ahead log.
     _wal_index: Option<File>,
     page_size: u32,
@@ -213,7 +213,7 @@ pub fn find_side_file(path: &Path) -> Option<PathBuf> {
         .find(|side_path| side_path.metadata().is_ok_and(|metadata| metadata.len() > 0))
 }
 
-fn read_overlay(path: &Path, database: &File) -> Result<Option<Overlay>, SourceError> {
+fn read_overlay(path: &Path, database: &File) -> Result<Option<JournalPages>, SourceError> {
     // The journal of a live writer is not hot: our shared lock keeps it from changing the file.
     if !locks::has_reserved_lock(database)?
         && let Some(journal) = open_side_file(path, "-journal")?

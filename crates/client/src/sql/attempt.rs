@@ -351,7 +351,7 @@ impl Replica {
         let (lsn, mut rows) =
             (session.get_view().snapshot.id.lsn, std::mem::take(&mut execution.rows));
         if is_strict || !execution.is_write {
-            session.learn_script(&script, execution.is_write);
+            session.add_to_working_set(&script, execution.is_write);
         }
         if !execution.is_write {
             return Ok(self.finish_read(lsn, rows, execution.read_token, attempt));

@@ -52,7 +52,7 @@ impl Replica {
         let mut session = self.open_session(self.engine.open_complete_view()?, true)?;
         let execution = session.run_script(&script, RunOptions::default())?;
         if mode == WriteMode::Strict || !execution.is_write {
-            session.learn_script(&script, execution.is_write);
+            session.add_to_working_set(&script, execution.is_write);
         }
         Ok(())
     }

@@ -175,7 +175,7 @@ impl Replica {
             (session, result) = run_on_view(view, false)?;
         }
         let execution = result?;
-        session.learn_script(script, false);
+        session.add_to_working_set(script, false);
         Ok(QueryResult {
             rows: execution.rows,
             earlier_rows: execution.earlier_rows,
@@ -199,7 +199,7 @@ impl Replica {
         let working_set = shared.state.get_cache().get_working_set();
         if pages.len() <= MAX_LEARNED_PAGE_COUNT {
             working_set.learn_pages(&pages, false);
-            working_set.learn_script(normalize_script(script), false);
+            working_set.add_script(normalize_script(script), false);
         }
         drop(shared);
         let statistics = self.engine.get_statistics().subtract_earlier(start);

@@ -221,7 +221,7 @@ impl Session {
     }
 
     /// Adds `script`, and the pages read since the last call, to the working set.
-    pub fn learn_script(&mut self, script: &Script, is_write: bool) {
+    pub fn add_to_working_set(&mut self, script: &Script, is_write: bool) {
         let definitions = self.get_connection().get_source().definitions.clone();
         let uses_definition = |statement: &Statement| {
             definitions.as_ref().is_some_and(|it| it.find_use(&statement.sql).is_some())
@@ -238,7 +238,7 @@ impl Session {
         let mut shared = reader.engine.lock();
         let working_set = shared.state.get_cache().get_working_set();
         working_set.learn_pages(&touched, false);
-        script.into_iter().for_each(|script| working_set.learn_script(script, is_write));
+        script.into_iter().for_each(|script| working_set.add_script(script, is_write));
     }
 }
 

@@ -164,7 +164,7 @@ impl ReadTransaction {
     /// Ends the transaction, adds it to the working set, and returns the token of all its queries.
     pub fn finish(mut self) -> Result<ReadToken> {
         let execution = self.0.session.get_connection().commit_transaction()?;
-        self.0.session.learn_script(&self.0.script, false);
+        self.0.session.add_to_working_set(&self.0.script, false);
         Ok(execution.read_token.unwrap_or_default())
     }
 }

@@ -64,7 +64,7 @@ pub async fn run_cluster_operation(
         | ClusterOperation::Rebuild(_) => {}
     }
     let mut replies = stream::iter(0..node.topology.get_shard_count())
-        .map(|shard_id| ask_shard(node, shard_id, request))
+        .map(|shard_id| send_shard_request(node, shard_id, request))
         .buffered(SHARDS_IN_FLIGHT);
     while let Some(replies) = replies.next().await {
         for reply in replies? {
@@ -166,7 +166,7 @@ async fn collect_status(node: &Node, request: &AuthorizedRequest) -> Result<Valu
     let mut status = node.topology.describe_cluster().await?;
     let shards = (0..node.topology.get_shard_count()).map(|shard_id| async move {
         let replies =
-            tokio::time::timeout(STATUS_TIMEOUT, ask_shard(node, shard_id, request)).await;
+            tokio::time::timeout(STATUS_TIMEOUT, send_shard_request(node, shard_id, request)).await;
         let mut shard = match replies.as_ref().map(|replies| replies.as_deref()) {
             Ok(Ok([AdminReply::Json(json)])) => serde_json::from_str(json).unwrap_or_default(),
             Ok(Err(error)) => json!({ "error": error.to_string() }),
@@ -190,7 +190,7 @@ async fn collect_status(node: &Node, request: &AuthorizedRequest) -> Result<Valu
 }
 
 /// Has the leader of `shard_id` serve its part, and returns its replies.
-async fn ask_shard(
+async fn send_shard_request(
     node: &Node,
     shard_id: u32,
     request: &AuthorizedRequest,

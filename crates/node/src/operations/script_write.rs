@@ -1,4 +1,4 @@
-//! Takes a `checked` or `script` write to its verdict, and keeps its waits off the serial path.
+//! Takes a `checked` or `script` write to its decision, and keeps its waits off the serial path.
 //!
 //! A short script runs inline on the uncommitted head. After a page miss it runs on the applied head
 //! only to fetch its pages. A long script runs in a worker before it takes the turn, and again
@@ -22,7 +22,7 @@ use super::write::Writer;
 use crate::{
     blocking::run_blocking,
     sandbox::{Changes, Interruption, PageList, ScriptOutput, SqlSession},
-    sequencer::{Action, ScriptRun, Turn, Verdict},
+    sequencer::{Action, ScriptRun, Turn, TurnResult},
 };
 
 /// After this many warm-ups a script goes to a worker, so that it finishes even if its pages do not
@@ -48,7 +48,7 @@ impl Writer<'_> {
         script: Arc<Script>,
         base_lsn: Lsn,
         required_lsn: Option<Lsn>,
-    ) -> Result<Verdict> {
+    ) -> Result<TurnResult> {
         let access = self.context.claims.access;
         let is_migration = access == Access::Admin && submission.ticket.is_some();
         let options = RunOptions {
@@ -59,11 +59,11 @@ impl Writer<'_> {
             ..RunMode::Verify.into()
         };
         let run = Arc::new(ScriptRun { script, options, base_lsn, required_lsn });
-        if let Some(verdict) = self.submit_inline(&submission, &run).await? {
-            return Ok(verdict);
+        if let Some(turn_result) = self.submit_inline(&submission, &run).await? {
+            return Ok(turn_result);
         }
         if required_lsn.is_some() {
-            return Ok(Verdict::NeedsRecording);
+            return Ok(TurnResult::NeedsRecording);
         }
         Box::pin(self.submit_long_script(submission, &run, is_migration)).await
     }
@@ -73,7 +73,7 @@ impl Writer<'_> {
         &self,
         submission: &Submission,
         run: &Arc<ScriptRun>,
-    ) -> Result<Option<Verdict>> {
+    ) -> Result<Option<TurnResult>> {
         let penalties = &self.context.node.penalties;
         let owner = (self.volume_id, submission.device.as_str());
         for _ in 0..=MAX_WARM_UP_COUNT {
@@ -81,14 +81,14 @@ impl Writer<'_> {
                 break;
             }
             match self.submit_action(submission.clone(), Action::RunInline(run.clone())).await? {
-                Verdict::Interrupted(Interruption::LimitReached, duration) => {
+                TurnResult::Interrupted(Interruption::LimitReached, duration) => {
                     penalties.charge_time(owner, &run.script, duration, Instant::now());
                     break;
                 }
                 // A pending commit was applied and superseded the view.
-                Verdict::Interrupted(Interruption::Fault(error), _)
+                TurnResult::Interrupted(Interruption::Fault(error), _)
                     if error.kind == ErrorKind::SnapshotExpired => {}
-                Verdict::Interrupted(Interruption::PageMiss(index), _) => {
+                TurnResult::Interrupted(Interruption::PageMiss(index), _) => {
                     match Box::pin(self.warm_pages(index, run)).await {
                         Err(Interruption::LimitReached) => break,
                         Err(Interruption::Fault(error))
@@ -99,8 +99,8 @@ impl Writer<'_> {
                         _ => {}
                     }
                 }
-                Verdict::Interrupted(interruption, _) => return Err(interruption.into()),
-                verdict => return Ok(Some(verdict)),
+                TurnResult::Interrupted(interruption, _) => return Err(interruption.into()),
+                turn_result => return Ok(Some(turn_result)),
             }
         }
         Ok(None)
@@ -129,7 +129,7 @@ impl Writer<'_> {
         submission: Submission,
         run: &ScriptRun,
         is_migration: bool,
-    ) -> Result<Verdict> {
+    ) -> Result<TurnResult> {
         let view = self.context.shard.open_head(self.volume_id)?;
         let (mut session, mut result) = (SqlSession::new(self.context, view), None);
         // The worker comes first: the holders of all others may be waiting for the turn.
@@ -143,8 +143,8 @@ impl Writer<'_> {
             );
         }
         let mut turn = match self.submit_action(submission, Action::TakeTurn).await? {
-            Verdict::Turn(turn) => turn,
-            verdict => return Ok(verdict),
+            TurnResult::Turn(turn) => turn,
+            turn_result => return Ok(turn_result),
         };
         // A refusal is final on any snapshot that follows the write's predecessors.
         let is_current = session.get_info().id == turn.head.snapshot.id;
@@ -166,7 +166,7 @@ impl Writer<'_> {
             }
             result => turn.propose_result(result),
         };
-        decision.map(Verdict::Decided)
+        decision.map(TurnResult::Decided)
     }
 
     async fn stage_changes(

@@ -17,7 +17,7 @@ use lazypage_sequencer::{
 use lazypage_shard::VolumeHead;
 
 use super::{Context, pages::prepare_pages};
-use crate::sequencer::{Action, Decision, PreparedPages, Sequencer, Verdict};
+use crate::sequencer::{Action, Decision, PreparedPages, Sequencer, TurnResult};
 
 /// What a write asks for.
 pub enum Intent {
@@ -121,7 +121,7 @@ impl<'a> Writer<'a> {
                 searched_count: lookup.outcome_count,
                 ticket,
             };
-            let verdict = match intent {
+            let turn_result = match intent {
                 _ if let Err(error) = self.check_version(head, intent) => {
                     if required_lsn.is_some() {
                         // The recording fills in a missing version.
@@ -150,14 +150,16 @@ impl<'a> Writer<'a> {
                     self.submit_action(submission, action).await
                 }
             };
-            match verdict? {
-                Verdict::Decided(decision) => return Ok(Some(decision)),
-                Verdict::NeedsRecording => return Ok(None),
-                Verdict::Superseded { outcome_count } => {
+            match turn_result? {
+                TurnResult::Decided(decision) => return Ok(Some(decision)),
+                TurnResult::NeedsRecording => return Ok(None),
+                TurnResult::Superseded { outcome_count } => {
                     self.wait_until_applied(outcome_count).await?;
                     self.check_sequencer_is_current()?;
                 }
-                Verdict::Interrupted(..) | Verdict::Turn(_) => unreachable!("scripts handle these"),
+                TurnResult::Interrupted(..) | TurnResult::Turn(_) => {
+                    unreachable!("scripts handle these")
+                }
             }
         }
     }
@@ -177,7 +179,7 @@ impl<'a> Writer<'a> {
         &self,
         submission: Submission,
         action: Action,
-    ) -> Result<Verdict> {
+    ) -> Result<TurnResult> {
         self.wait_in_queue(self.sequencer.submit_write(submission, action), || true).await
     }
 

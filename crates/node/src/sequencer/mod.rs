@@ -28,7 +28,7 @@ use tokio::sync::oneshot;
 
 pub use self::{
     registry::Sequencers,
-    turn::{Action, Decision, PreparedPages, ScriptRun, Turn, Verdict},
+    turn::{Action, Decision, PreparedPages, ScriptRun, Turn, TurnResult},
 };
 use crate::sandbox::InlineRunner;
 
@@ -41,7 +41,7 @@ const TIME_SLICE: Duration = Duration::from_millis(2);
 
 struct Job {
     action: Action,
-    reply: oneshot::Sender<Result<Verdict>>,
+    reply: oneshot::Sender<Result<TurnResult>>,
 }
 
 struct Waiter(oneshot::Sender<Notification>);
@@ -104,16 +104,16 @@ impl Sequencer {
         self: &Arc<Self>,
         submission: Submission,
         action: Action,
-    ) -> Result<Verdict> {
+    ) -> Result<TurnResult> {
         yield_if_overdue().await;
-        let (reply, verdict) = oneshot::channel();
+        let (reply, turn_result) = oneshot::channel();
         self.update_machine(|machine, now| {
             machine.push_write(submission, Job { action, reply }, now)
         })?;
         if self.run_writes(Duration::ZERO) {
             self.start_task();
         }
-        verdict.await.map_err(|_| error!(Unavailable, "the volume's sequencer has stopped"))?
+        turn_result.await.map_err(|_| error!(Unavailable, "the volume's sequencer has stopped"))?
     }
 
     /// Waits for the reservation, and returns how long it is held.
@@ -242,7 +242,7 @@ impl Sequencer {
     fn run_writes(self: &Arc<Self>, duration: Duration) -> bool {
         let started_at = Instant::now();
         loop {
-            let (reply, verdict) = match self.update_machine(Machine::take_step) {
+            let (reply, turn_result) = match self.update_machine(Machine::take_step) {
                 Step::Run(Job { action, reply }) => {
                     let turn = Turn::start(self.clone());
                     if reply.is_closed() {
@@ -252,7 +252,7 @@ impl Sequencer {
                     (reply, turn.run_action(action))
                 }
                 Step::LookUpAgain { job, outcome_count } => {
-                    (job.reply, Ok(Verdict::Superseded { outcome_count }))
+                    (job.reply, Ok(TurnResult::Superseded { outcome_count }))
                 }
                 Step::Fail(job, error) => (job.reply, Err(error)),
                 Step::Idle(time) => {
@@ -260,7 +260,7 @@ impl Sequencer {
                     return false;
                 }
             };
-            let _ = reply.send(verdict);
+            let _ = reply.send(turn_result);
             if started_at.elapsed() >= duration && self.machine.lock().has_queued_writes() {
                 return true;
             }

@@ -77,7 +77,7 @@ impl From<Outcome> for Decision {
 }
 
 /// The answer of the serial path.
-pub enum Verdict {
+pub enum TurnResult {
     Decided(Decision),
     /// The write must be looked up again once this many writes are applied: one of them has its id,
     /// or supersedes its base.
@@ -114,24 +114,25 @@ impl Turn {
     }
 
     /// Runs `action` without waiting. The caller runs the next write.
-    pub(super) fn run_action(mut self, action: Action) -> Result<Verdict> {
-        let verdict = match action {
-            Action::TakeTurn => return Ok(Verdict::Turn(self)),
-            Action::Refuse(error) => self.propose_result(Err(error)).map(Verdict::Decided),
+    pub(super) fn run_action(mut self, action: Action) -> Result<TurnResult> {
+        let turn_result = match action {
+            Action::TakeTurn => return Ok(TurnResult::Turn(self)),
+            Action::Refuse(error) => self.propose_result(Err(error)).map(TurnResult::Decided),
             Action::RunInline(run) => self.run_inline(&run),
             Action::CommitPages(pages) => {
                 let PreparedPages { base_lsn, base_hash, change, uncompressed } = *pages;
                 if check_base(self.head.snapshot.id, base_lsn, base_hash).is_ok() {
-                    self.propose_commit(change, uncompressed, Rows::default()).map(Verdict::Decided)
+                    self.propose_commit(change, uncompressed, Rows::default())
+                        .map(TurnResult::Decided)
                 } else {
-                    Ok(Verdict::Superseded { outcome_count: self.head.outcome_count })
+                    Ok(TurnResult::Superseded { outcome_count: self.head.outcome_count })
                 }
             }
         };
         self.will_return =
-            matches!(verdict, Ok(Verdict::Interrupted(..) | Verdict::NeedsRecording));
+            matches!(turn_result, Ok(TurnResult::Interrupted(..) | TurnResult::NeedsRecording));
         self.finish();
-        verdict
+        turn_result
     }
 
     /// Points the runner to the head: an applied snapshot, and the pages that it may lack.
@@ -151,9 +152,9 @@ impl Turn {
         Ok(())
     }
 
-    fn run_inline(&mut self, run: &ScriptRun) -> Result<Verdict> {
+    fn run_inline(&mut self, run: &ScriptRun) -> Result<TurnResult> {
         if run.required_lsn.is_some_and(|lsn| lsn != self.head.snapshot.id.lsn) {
-            return Ok(Verdict::NeedsRecording);
+            return Ok(TurnResult::NeedsRecording);
         }
         self.load_head()?;
         let (options, started_at) = (self.get_sequencer().complete_options(run), Instant::now());
@@ -161,7 +162,7 @@ impl Turn {
         let result = match result {
             Ok(result) => result,
             Err(interruption) => {
-                return Ok(Verdict::Interrupted(interruption, started_at.elapsed()));
+                return Ok(TurnResult::Interrupted(interruption, started_at.elapsed()));
             }
         };
         let decision = self.propose_loaded_result(result)?;
@@ -169,7 +170,7 @@ impl Turn {
             let version = describe_snapshot(&self.head.snapshot).version;
             self.get_sequencer().runner.lock().confirm_changes(version);
         }
-        Ok(Verdict::Decided(decision))
+        Ok(TurnResult::Decided(decision))
     }
 
     /// Proposes a refusal, or the whole result of a script that has run on the head.

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 
-use super::{Overlay, SourceError, is_valid_page_size, read_u32, try_read_at};
+use super::{JournalPages, SourceError, is_valid_page_size, read_u32, try_read_at};
 
 const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 const SEGMENT_HEADER_BYTES: usize = 28;
 const MAX_SUPER_JOURNAL_NAME_BYTES: u32 = 4096;
 
 /// Returns the pages that undo the interrupted transaction, or `None` if there is none to undo.
-pub(super) fn index_hot_journal(file: File) -> Result<Option<Overlay>, SourceError> {
+pub(super) fn index_hot_journal(file: File) -> Result<Option<JournalPages>, SourceError> {
     let Some(header) = read_segment_header(&file, 0)? else { return Ok(None) };
     let page_count = read_u32(&header, 16);
     let (sector_size, page_size) = (read_u32(&header, 20), read_u32(&header, 24));
@@ -20,7 +20,13 @@ pub(super) fn index_hot_journal(file: File) -> Result<Option<Overlay>, SourceErr
         return Ok(None);
     }
     let page_offsets = index_records(&file, page_size, u64::from(sector_size))?;
-    Ok(Some(Overlay { file, page_size, page_count, page_offsets, file_header: header.to_vec() }))
+    Ok(Some(JournalPages {
+        file,
+        page_size,
+        page_count,
+        page_offsets,
+        file_header: header.to_vec(),
+    }))
 }
 
 /// Reads records up to the first torn one; the main file was not written beyond that point.

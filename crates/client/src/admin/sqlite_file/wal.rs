@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 
-use super::{Overlay, SourceError, is_valid_page_size, read_u32, try_read_at};
+use super::{JournalPages, SourceError, is_valid_page_size, read_u32, try_read_at};
 
 const WAL_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
@@ -12,7 +12,7 @@ const WAL_MAGIC: u32 = 0x377f_0682;
 const WAL_FORMAT_VERSION: u32 = 3_007_000;
 
 /// Returns the newest committed frame of each page, or `None` if the log holds no commit.
-pub(super) fn index_committed_frames(file: File) -> Result<Option<Overlay>, SourceError> {
+pub(super) fn index_committed_frames(file: File) -> Result<Option<JournalPages>, SourceError> {
     // A live writer appends for as long as we read; stop at the commits that exist now.
     let file_bytes = file.metadata()?.len();
     let mut header = [0; WAL_HEADER_BYTES];
@@ -55,7 +55,13 @@ pub(super) fn index_committed_frames(file: File) -> Result<Option<Overlay>, Sour
         offset += frame.len() as u64;
     }
     let file_header = header.to_vec();
-    Ok((page_count > 0).then(|| Overlay { file, page_size, page_count, page_offsets, file_header }))
+    Ok((page_count > 0).then(|| JournalPages {
+        file,
+        page_size,
+        page_count,
+        page_offsets,
+        file_header,
+    }))
 }
 
 /// SQLite's running checksum over the header and all frames.
