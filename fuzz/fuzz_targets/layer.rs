@@ -55,6 +55,7 @@ fn build_commit(lsn: u64) -> FlushCommit {
         record: CommitRecord { lsn, page_count, ..CommitRecord::default() },
         previous_page_count: if lsn == 1 { 0 } else { 5 },
         pages: (0..3).map(|index| (index, CompressedPage::compress(&page))).collect(),
+        deltas: Vec::new(),
         staged: None,
     }
 }
@@ -72,6 +73,7 @@ async fn write_sample_layer() -> SampleLayer {
         page_size: PageSize::new(512).unwrap(),
         commits: (1..=LAST_LSN).map(build_commit).collect(),
         outcomes: vec![outcome],
+        bases: Default::default(),
     };
     let objects = Arc::new(InMemory::new());
     let store = LayerStore::open(objects.clone(), CacheOptions::default()).unwrap();

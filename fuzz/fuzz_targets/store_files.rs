@@ -7,7 +7,7 @@ mod disk;
 #[allow(dead_code)]
 #[path = "../../crates/store/src/membership.rs"]
 mod membership;
-#[path = "../../crates/store/src/server/object_file.rs"]
+#[path = "../../crates/store/src/object_file.rs"]
 mod object_file;
 #[allow(dead_code)]
 #[path = "../../crates/store/src/protocol.rs"]
