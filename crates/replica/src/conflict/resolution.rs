@@ -158,7 +158,10 @@ impl FailedWrites {
                 let mut rebase = Rebase::start(scratch, Some(Choice { listing, resolution }))?;
                 let rebased = self.0.iter().map(|write| rebase.rebase_write(write));
                 let rebased = rebased.collect::<Result<Vec<_>>>()?;
-                if rebased.iter().all(|write| write.has_run) {
+                // A `script` write that was not refused itself runs on whatever values it finds.
+                let has_free_script =
+                    self.0.iter().any(|it| it.mode == WriteMode::Script && it.error.is_none());
+                if !has_free_script && rebased.iter().all(|write| write.has_run) {
                     verify_chosen_values(scratch, &listing.conflict.rows, resolution)?;
                 }
                 rebased.into_iter().map(|write| write.replacement).collect()

@@ -6,7 +6,7 @@
 use lazypage_core::{ErrorKind, Result, bail, script::Value};
 
 use super::{
-    Resolution, RowCause, RowConflict,
+    ColumnConflict, Resolution, RowCause, RowConflict,
     database::{Layer, Scratch, format_key_condition, quote_identifier},
 };
 
@@ -17,7 +17,7 @@ fn query_rebased_row(
     expressions: &[String],
     mut parameters: Vec<Value>,
 ) -> Result<Vec<Value>> {
-    if row.cause != RowCause::Assigned || row.is_deleted_by_me || expressions.is_empty() {
+    if row.cause != RowCause::Assigned || expressions.is_empty() {
         return Ok(Vec::new());
     }
     let (table, condition) = (quote_identifier(&row.table), format_key_condition(&row.key));
@@ -32,7 +32,7 @@ fn query_rebased_row(
 
 /// Sets `mine` in the assigned cells of `rows`, after a rebase that has kept mine.
 pub(super) fn read_own_values(scratch: &mut Scratch, rows: &mut [RowConflict]) -> Result<()> {
-    for row in rows {
+    for row in rows.iter_mut().filter(|row| !row.is_deleted_by_me) {
         let names = Vec::from_iter(row.columns.iter().map(|column| quote_identifier(&column.name)));
         let values = query_rebased_row(scratch, row, &names, Vec::new())?;
         row.columns.iter_mut().zip(values).for_each(|(column, value)| column.mine = value);
@@ -40,16 +40,21 @@ pub(super) fn read_own_values(scratch: &mut Scratch, rows: &mut [RowConflict]) -
     Ok(())
 }
 
-/// Fails unless the rebase with `resolution` has stored each of its values in `rows`.
+/// Fails unless the rebase with `resolution` has stored each value that it keeps or supplies.
 pub(super) fn verify_chosen_values(
     scratch: &mut Scratch,
     rows: &[RowConflict],
     resolution: &Resolution,
 ) -> Result<()> {
     for (index, row) in rows.iter().enumerate() {
-        let Resolution::Values(values) = resolution.select_for_row(index) else { continue };
-        let (names, values): (Vec<_>, Vec<_>) =
-            values.iter().filter(|(name, _)| row.find_column(name).is_some()).cloned().unzip();
+        let choose_value = |column: &ColumnConflict| match resolution.select_for_row(index) {
+            Resolution::KeepTheirs if !row.is_deleted_by_them => {
+                Some((column.name.clone(), column.theirs.clone()))
+            }
+            Resolution::Values(values) => values.iter().find(|it| it.0 == column.name).cloned(),
+            _ => None,
+        };
+        let (names, values): (Vec<_>, Vec<_>) = row.columns.iter().filter_map(choose_value).unzip();
         // The comparison applies the column's affinity, as the assignment has.
         let format_comparison = |name: &String| quote_identifier(name) + " IS ? COLLATE BINARY";
         let comparisons = Vec::from_iter(names.iter().map(format_comparison));

@@ -368,3 +368,27 @@ fn conflict_is_listed_if_its_write_also_renames_the_column() {
         run_race(TABLES_SQL, WriteMode::Checked, &[edit_sql], "UPDATE job SET edits = 6");
     assert_eq!(format_rows(&get_only_conflict(&device)), ["assigned job(1) edits:0/3/6"]);
 }
+
+#[test]
+fn keep_theirs_is_refused_if_a_view_would_overwrite_an_unchanged_value() {
+    let volume = Volume::create(&format!(
+        "{TABLES_SQL} CREATE VIEW job_view AS SELECT * FROM job;
+         CREATE TRIGGER update_view INSTEAD OF UPDATE ON job_view BEGIN
+             UPDATE job SET edits = NEW.edits WHERE id = OLD.id; END"
+    ));
+    let device = volume.create_device().download_all();
+    device.set_offline(true);
+    let options =
+        WriteOptions::based_on(device.query("SELECT text FROM note", &[]).unwrap().read_token);
+    let edit_sql =
+        "UPDATE job_view SET edits = 6 WHERE id = 1; UPDATE job SET edits = edits + 2 WHERE id = 1";
+    device.execute(edit_sql, &[], &options).unwrap();
+    volume.commit_sql("UPDATE note SET text = 'edited'");
+    device.set_offline(false);
+    device.sync().unwrap();
+    let result =
+        device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepTheirs);
+    assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
+    resolve_and_sync(&device, &Resolution::KeepMine);
+    assert_eq!(volume.read_verified("SELECT edits FROM job WHERE id = 1"), 8.into());
+}
