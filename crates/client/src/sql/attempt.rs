@@ -188,7 +188,14 @@ impl Replica {
         let may_fetch = attempt.is_online
             && (attempt.mode == WriteMode::Strict
                 || self.engine.lock().state.collect_prelude(None).is_none());
-        let mut session = self.open_write_session(self.engine.open_view()?, attempt, may_fetch)?;
+        let mut view = self.engine.open_view()?;
+        if attempt.is_online && attempt.mode == WriteMode::Strict && view.base.is_none() {
+            // The replica has moved past the base of a queued strict write, which a sync decides.
+            drop(view);
+            self.sync_before_write(&[])?;
+            view = self.engine.open_view()?;
+        }
+        let mut session = self.open_write_session(view, attempt, may_fetch)?;
         let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
         if attempt.is_online && session.get_omission() >= Omission::Checks {
             attempt.unchecked_run.set(Some((session.get_view().clone(), script.clone())));

@@ -69,8 +69,10 @@ impl Engine {
     /// Like [`Self::open_view`], for a transaction that cannot be repeated. If the view is partial,
     /// tries to complete it first.
     pub(crate) fn open_complete_view(self: &Arc<Self>) -> Result<View> {
-        let may_fetch = !self.lock().is_unreachable;
-        match self.complete_view(self.open_view()?, &[], may_fetch) {
+        let view = self.open_view()?;
+        // Every statement fails on an unreadable view, so it is fetched even after a failed call.
+        let may_fetch = view.progress.is_unreadable || !self.lock().is_unreachable;
+        match self.complete_view(view, &[], may_fetch) {
             Err(error) if error.kind.is_transient() => {
                 self.lock().is_unreachable = true;
                 self.open_view()

@@ -1,11 +1,12 @@
 //! A device's reads include its own writes, whichever pages it has.
 
 use lazypage_client::{
-    ErrorKind, MemoryStore, ReadOptions, Value, WriteMode, WriteOptions, params, parse_script,
+    ErrorKind, MemoryStore, ReadOptions, ReplicaOptions, Value, WriteMode, WriteOptions, params,
+    parse_script,
 };
 use lazypage_core::wire::Operation;
 
-use crate::support::*;
+use crate::{link::Fault, support::*};
 
 /// 20,000 jobs, 8 for each technician, and a freelist.
 const FIELD_SQL: &str = "
@@ -382,4 +383,46 @@ fn restored_replica_that_sees_its_rowids_taken_uses_others() {
         }
     }
     assert_eq!(volume.read_verified("SELECT count(*) FROM note"), 10.into());
+}
+
+#[test]
+fn online_transaction_completes_an_unreadable_view_after_a_failed_call() {
+    for is_write in [false, true] {
+        let volume = Volume::create(FIELD_SQL);
+        let device = create_offline_device(&volume);
+        device.queue_sql("CREATE INDEX job_by_hours ON job (hours)", WriteMode::Checked);
+        assert_eq!(get_error_kind(&device, JOBS_QUERY), ErrorKind::NotResident);
+        let device = volume.copy_device_with_timeout(&device);
+        device.link.set_fault(Fault::BlackHole);
+        device.sync().unwrap_err();
+        device.link.set_fault(Fault::None);
+        let rows = match is_write {
+            true => (device.begin_write(&create_options(WriteMode::Checked)))
+                .and_then(|mut transaction| transaction.execute(TOTAL_QUERY, &[])),
+            false => (device.begin_read(ReadOptions::default()))
+                .and_then(|mut transaction| transaction.query(TOTAL_QUERY, &[])),
+        };
+        assert_eq!(rows.unwrap().rows, [[Value::Integer(0)]]);
+    }
+}
+
+#[test]
+fn online_strict_write_first_syncs_a_stale_strict_write() {
+    let volume = Volume::create(FIELD_SQL);
+    let options = ReplicaOptions { cache_bytes: 24 * 4096, ..ReplicaOptions::default() };
+    let device = volume.open_device_with(MemoryStore::default(), options, |client| client);
+    let strict = create_options(WriteMode::Strict);
+    let mut transaction = device.begin_write(&strict).unwrap();
+    transaction.execute("CREATE INDEX job_by_hours ON job (hours)", &[]).unwrap();
+    volume.commit_sql("UPDATE job SET status = 'done'");
+    device.sync().unwrap();
+    device.set_offline(true);
+    _ = transaction.submit().unwrap();
+    assert_eq!(get_error_kind(&device, TOTAL_QUERY), ErrorKind::NotResident);
+    device.set_offline(false);
+    let error = device.execute("DELETE FROM total", &[], &strict).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Blocked, "{error}");
+    assert_eq!(device.sync().unwrap().refused.len(), 1);
+    device.execute("DELETE FROM total", &[], &strict).unwrap();
+    assert_eq!(volume.read_verified("SELECT count(*) FROM total"), 0.into());
 }
