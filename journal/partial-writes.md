@@ -71,6 +71,10 @@ table unreadable until the device was online. Without the page, no design can sh
 It applies to a queued `checked` write, whose expectation makes the server verify the insert. An online write lets the server
 run the lookup, and a `script` write has no expectation.
 
+**That assumption was removed.** In 2 of 2,520 simulation seeds a read showed two rows with one primary key: the table leaf of the existing
+row was on the device, and its index leaf was not. The same can happen in the first run, for a resident row that no pin covers. It also turned
+a legal update into a conflict. Such an upsert again makes its tables unreadable, which costs availability and never a right answer.
+
 ## Wrong guesses
 - The first plan always took the reduced path: no siblings and no freelist. It was simpler, but
   `PRAGMA integrity_check` then failed on a device with all pages and one queued write.

@@ -176,31 +176,13 @@ static int lazypage_complete_lookup(Vdbe *p, Op *pOp, int rc){
   return (int)(pOp - p->aOp) + 2;
 }
 
-/* Returns whether the statement's own lookup in the table or index `iRoot` may be assumed to find no
-** row. The expectation of a `checked` write then makes the server verify that. */
-static int lazypage_assume_new_key(Vdbe *p, Pgno iRoot){
-  HashElem *pElement = sqliteHashFirst(&p->db->aDb[0].pSchema->tblHash);
-  if( p->pFrame || p->db->nVdbeActive>1 ) return 0;
-  for(; pElement; pElement=sqliteHashNext(pElement)){
-    Table *pTable = sqliteHashData(pElement);
-    Index *pIndex = pTable->pIndex;
-    while( pIndex && pIndex->tnum!=iRoot ) pIndex = pIndex->pNext;
-    if( pIndex || pTable->tnum==iRoot ){
-      BtShared *pBt = lazypage_get_main_tree(p->db);
-      return lazypage_control_file(pBt, LAZYPAGE_FCNTL_ASSUME_NEW_KEY, pTable->zName)==SQLITE_OK;
-    }
-  }
-  return 0;
-}
-
 /* Completes a constraint check or the deletion of an index entry. Returns the next address, or -1.
 */
 static int lazypage_complete_operation(Vdbe *p, Op *pOp){
   BtShared *pBt = lazypage_get_main_tree(p->db);
   int address = (int)(pOp - p->aOp), index;
-  int isLookup = pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found;
-  int isProbe = isLookup && (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->p5==LAZYPAGE_PROBE_PARENT
-    || (pOp->p5==LAZYPAGE_PROBE_KEY && lazypage_assume_new_key(p, p->apCsr[pOp->p1]->pgnoRoot)));
+  int isProbe = (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->p5==LAZYPAGE_PROBE_PARENT)
+    && (pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found);
   if( isProbe || pOp->opcode==OP_IdxDelete ){
     VdbeCursor *pC = p->apCsr[pOp->p1];
     if( isProbe ){
@@ -214,7 +196,7 @@ static int lazypage_complete_operation(Vdbe *p, Op *pOp){
     pC->seekResult = 0;
     pC->deferredMoveto = 0;
     pC->cacheStatus = CACHE_STALE;
-    if( isProbe && (pOp->p5!=LAZYPAGE_PROBE_PARENT || pOp->opcode==OP_Found) ) return pOp->p2;
+    if( isProbe && (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->opcode==OP_Found) ) return pOp->p2;
     return address+1;
   }
   for(index=address; index>=0; index--){

@@ -14,7 +14,6 @@ const FCNTL_HAS_MISS: c_int = 0x4C_5A02;
 const FCNTL_ACCEPT_MISS: c_int = 0x4C_5A03;
 const FCNTL_OBSERVE_ROW: c_int = 0x4C_5A04;
 const FCNTL_SKIP_TABLE: c_int = 0x4C_5A05;
-const FCNTL_ASSUME_NEW_KEY: c_int = 0x4C_5A06;
 
 const MAX_OBSERVED_ROW_COUNT: usize = 4096;
 
@@ -39,18 +38,13 @@ pub enum RowKey {
     Record(Vec<u8>),
 }
 
-/// Selects tables by name.
-type TableFilter = Box<dyn Fn(&str) -> bool + Send>;
-
 /// Settings and results of partial writes. Change the settings only between transactions.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct PartialState {
     /// Whether the source includes partial writes. If not, an unknown page is corruption.
     pub has_unknown_pages: bool,
     /// Whether a write continues after `NotResident`. Its pages must then stay on the device.
     pub allows_partial_writes: bool,
-    /// The tables in which an upsert, REPLACE or IGNORE assumes that a key in a missing page is new.
-    pub new_key_tables: Option<TableFilter>,
     /// The highest level so far.
     pub omission: Omission,
     /// The tables that lack some changes, at the level [`Omission::Writes`].
@@ -118,13 +112,6 @@ pub(crate) unsafe fn control_partial_writes(
             // SAFETY: guaranteed by the caller.
             let name = unsafe { CStr::from_ptr(argument.cast()) };
             state.skipped_tables.insert(name.to_string_lossy().into_owned());
-        }
-        FCNTL_ASSUME_NEW_KEY => {
-            // SAFETY: guaranteed by the caller.
-            let name = unsafe { CStr::from_ptr(argument.cast()) }.to_string_lossy();
-            if !state.new_key_tables.as_ref().is_some_and(|is_selected| is_selected(&name)) {
-                return ffi::NOTFOUND;
-            }
         }
         FCNTL_OBSERVE_ROW => {
             // SAFETY: guaranteed by the caller. A record has `record_size` readable bytes.

@@ -265,10 +265,6 @@ impl Replica {
         let mut session = Session::open(&self.engine, view, may_fetch)?;
         session.hide_pragmas(&self.settings);
         session.allow_partial_writes();
-        if attempt.mode == WriteMode::Checked && !attempt.is_online {
-            let engine = self.engine.clone();
-            session.assume_new_keys(move |table| engine.is_table_pinned(table));
-        }
         Ok(session)
     }
 

@@ -2,11 +2,7 @@
 
 use std::sync::Arc;
 
-use lazypage_core::{
-    Error, ErrorKind, Result,
-    script::{Script, tokens::tokenize},
-    wire::SnapshotInfo,
-};
+use lazypage_core::{Error, ErrorKind, Result, script::Script, wire::SnapshotInfo};
 use lazypage_script::{RunOptions, is_terminal_error};
 
 use super::session::{Session, normalize_script};
@@ -110,16 +106,5 @@ impl Engine {
         let mut shared = self.lock();
         shared.state.get_cache().get_working_set().set_pinned_pages(pages);
         shared.state.get_cache().sync().map(|()| failed_pins)
-    }
-}
-
-impl Engine {
-    /// Returns whether a pinned script names `table`.
-    pub(super) fn is_table_pinned(&self, table: &str) -> bool {
-        let shared = self.lock();
-        let statements = shared.state.get_pins().values().flat_map(|script| &script.statements);
-        let mut tokens = statements.flat_map(|statement| tokenize(&statement.sql));
-        tokens
-            .any(|token| token.text.trim_matches(['"', '`', '[', ']']).eq_ignore_ascii_case(table))
     }
 }

@@ -229,9 +229,6 @@ impl Session {
         }
         if !entry.is_opaque {
             self.allow_partial_writes();
-            if script.statements.iter().all(|statement| statement.expect.is_some()) {
-                self.assume_new_keys(|_| true);
-            }
             match self.run_script(&script, create_replay_options(entry)) {
                 Ok(execution) => {
                     return self.apply_changes(execution.changes.as_ref()).map(|()| true);

@@ -189,13 +189,6 @@ impl Session {
         let state = self.get_connection().get_partial_state();
         (state.allows_partial_writes, state.omission) = (is_allowed, Omission::Nothing);
         state.skipped_tables.clear();
-        state.new_key_tables = None;
-    }
-
-    /// Lets that transaction take a key in a missing page for a new one, in the selected tables.
-    /// It must record or verify expectations, so that it is refused if the key exists.
-    pub fn assume_new_keys(&mut self, is_selected: impl Fn(&str) -> bool + Send + 'static) {
-        self.get_connection().get_partial_state().new_key_tables = Some(Box::new(is_selected));
     }
 
     /// Returns what has been left out since [`Self::allow_partial_writes`].
@@ -246,8 +239,6 @@ impl Drop for Session {
     fn drop(&mut self) {
         let Some(mut connection) = self.connection.take() else { return };
         connection.rollback_transaction();
-        // It may refer to the engine, which owns the idle connections.
-        connection.get_partial_state().new_key_tables = None;
         let reader = connection.get_source_mut().reader.take();
         let Some(reader) = reader.filter(|_| self.is_reusable) else { return };
         let mut idle = reader.engine.connections.idle.lock();

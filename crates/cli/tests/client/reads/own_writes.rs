@@ -106,41 +106,24 @@ fn offline_edits_of_pinned_rows_show_at_once_and_commit() {
 }
 
 #[test]
-fn offline_upsert_with_a_key_in_a_missing_page_shows_at_once_and_is_checked() {
-    let edits = [
-        "INSERT INTO job (code, technician, status) VALUES ('code3a', 7, 'a')
-         ON CONFLICT (code) DO UPDATE SET status = excluded.status",
-        "INSERT OR REPLACE INTO job VALUES (11111, 'code5a', 7, 'b', 0)",
-        "INSERT OR IGNORE INTO job (code, technician, status) VALUES ('code8a', 7, 'c')",
-        "INSERT INTO job (code, technician, status) VALUES ('code3a', 7, 'd')
-         ON CONFLICT (code) DO UPDATE SET status = excluded.status",
-    ];
-    let query = "SELECT group_concat(status, '') FROM job WHERE technician = 7 AND status < 'e'";
+fn offline_upsert_shows_for_a_pinned_key_and_is_never_guessed_for_another() {
+    let format_upsert = |code: &str| {
+        format!(
+            "INSERT INTO job (code, technician, status) VALUES ('{code}', 7, 'a')
+             ON CONFLICT (code) DO UPDATE SET status = excluded.status"
+        )
+    };
+    let query = "SELECT count(*) FROM job WHERE technician = 7 AND status = 'a'";
     let volume = Volume::create(FIELD_SQL);
-    let (mut device, options) = (create_offline_device(&volume), WriteOptions::default());
-    for (index, (sql, expected)) in edits.into_iter().zip(["a", "ab", "abc", "bcd"]).enumerate() {
-        if index % 2 == 0 {
-            device.execute(sql, &[], &options).unwrap();
-        } else {
-            let mut transaction = device.begin_write(&options).unwrap();
-            transaction.execute(sql, &[]).unwrap();
-            transaction.commit().unwrap();
-            device = volume.copy_device(&device);
-            device.set_offline(true);
-        }
-        assert_eq!(device.read_value(query), expected.into(), "{sql}");
-    }
-    // The device shows an insert, so the replacement of an existing row must not commit.
-    let sql = "INSERT OR REPLACE INTO job (code, technician, status) VALUES ('code6000', 7, 'a')";
-    let replacing_id = device.execute(sql, &[], &options).unwrap().transaction_id;
-    // No pin names this table, so nothing is assumed.
-    device.execute("REPLACE INTO total VALUES (2000, 5)", &[], &options).unwrap();
+    let (device, options) = (create_offline_device(&volume), WriteOptions::default());
+    device.execute(&format_upsert("code7"), &[], &options).unwrap();
+    assert_eq!(device.read_value(query), 1.into());
+    // This key exists, in an index page that the device lacks.
+    device.execute(&format_upsert("code6000"), &[], &options).unwrap();
+    assert_eq!(device.query(query, &[]).unwrap_err().kind, ErrorKind::NotResident);
     device.set_offline(false);
-    let refused_ids = device.sync().unwrap().refused.into_iter().map(|it| it.transaction_id);
-    assert_eq!(Vec::from_iter(refused_ids), Vec::from_iter(replacing_id));
-    assert_eq!(volume.read_verified(query), "bcd".into());
-    assert_eq!(volume.read_verified("SELECT id FROM job WHERE code = 'code6000'"), 6000.into());
-    assert_eq!(volume.read_verified("SELECT sum(hours) FROM total"), 5.into());
+    assert_eq!(device.sync().unwrap().refused, []);
+    assert_eq!(volume.read_verified("SELECT sum(id) FROM job WHERE status = 'a'"), 6007.into());
 }
 
 #[test]
