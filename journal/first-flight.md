@@ -118,3 +118,15 @@ Half of the datagrams are copies or parity, which the p99 needs. The second look
   A client that had lost the handshake then discarded that data. Only the test that drops each datagram found it.
 - The p99 of the short wake was 1,155 with a remembered round trip and 1,098 without. I blamed the hedge's margin and raised it, which gave 1,177.
   The cause was the node: it waited 75 ms for further copies before it sent parity, even when the limit held nothing back.
+
+## On a real cluster
+`morning.toml` at scale 1, `checked`, three 4-core servers, a build from before the parity for a reply's head, one run each in this order.
+
+| Devices | p50 / p99, ms | Node CPU per commit, ms |
+| --- | --- | --- |
+| With keys, just after a restart | 1,244 / 1,734 | 1.75 |
+| Without keys | 1,552 / 1,887 | 1.65 |
+| With keys, on VMs that lost 0.35 cores to their host | 1,301 / 1,915 | 1.97 |
+
+The runs differ by more than the limit of 5% on CPU, so they neither show nor refute it. About 0.3% of all requests still stall for 1.2 s. The
+example's p99.9 has such stalls too, with and without a first flight. They were not traced.
