@@ -1,14 +1,42 @@
 # Results: lazypage and its peers
 
+## Release 0.2.0
+
+One invocation of `benchmarks/peers/run` at commit `ca6dc4a`, on the bad link. It shared a 32-core VM with other work, at a load average of 19 to 38,
+and had no reserved cores. That may slow the peers' hot cases, although their rates are close to those below. A new lazypage device has `hints`.
+Every wake is a row of [peers-wake.csv](../benchmarks/results/peers-wake.csv), and every hot case one of [peers-hot.csv](../benchmarks/results/peers-hot.csv).
+
+Median and worst of five wakes on the 105 MB database, in seconds, then the median KB that the servers sent. The limit is now two round trips, 0.6 s.
+
+| System | Cold | 100 commits behind | 10,000 commits behind |
+| --- | --- | --- | --- |
+| lazypage, `checked` | **0.90**, 1.02 (40) | **0.81**, 0.85 (6) | **0.81**, 0.85 (6) |
+| lazypage, `script` | 0.85, 0.95 (42) | 0.83, 0.86 (6) | 0.81, 0.81 (7) |
+| lazypage, `strict` | 1.25, 1.41 (43) | 1.18, 1.27 (14) | 1.16, 1.17 (14) |
+| Graft | 17.4, 21.8 (869) | 14.6, 16.5 (78) | over 90 |
+| Turso, 4 KiB segments | 26.9, 28.3 (151) | 10.1, 10.7 (884) | over 90 |
+| Turso, 128 KiB segments | 41.3, 44.5 (2,417) | 9.7, 10.8 (883) | over 90 |
+| Turso, full copy | not run | 9.7, 9.8 (887) | over 90 |
+| Litestream VFS | 21.4, 25.3 (371) | 20.6, 23.5 (370) | 20.8, 23.2 (371) |
+| Best peer over `checked`, and over `strict` | 19, 14 | 12, 8 | 26, 18 |
+
+| 300 writers | Commits/s | Writers with no commit | Writers that failed or hung | Acknowledged | Events stored | Decrements applied |
+| --- | --- | --- | --- | --- | --- | --- |
+| lazypage, `script` | **925** | 0 | 0 | 36,853 | 36,853 | 36,853 |
+| Turso | 15.1 | 64 | 9 | 871 | 871 | **1** |
+| Graft | 1.1 | 298 | 0 | 45 | 45 | 45 |
+| Litestream VFS | 0.9 | 291 | 233 | 375 | **13** | **13** |
+
+## Release 0.1.0
+
 One invocation of `benchmarks/peers/run`, with lazypage at commit `3bb46f3`. It took 21 minutes, with the peers installed and the
 server built beforehand. Servers, devices and links shared six reserved cores of a 32-core AMD EPYC VM, whose disk and memory
 other work also used. The link has a 300 ms round trip, 1 Mbit/s down, 256 kbit/s up and 2% packet loss.
-[peers.md](peers.md) gives the method, each peer's settings, and how its guarantees differ. Every wake is a row of
-[peers-wake.csv](../benchmarks/results/peers-wake.csv), and every hot case one of [peers-hot.csv](../benchmarks/results/peers-hot.csv).
+[peers.md](peers.md) gives the method, each peer's settings, and how its guarantees differ.
 
 The target, 3 times the best peer in every case, is **met**. The smallest ratio is 7.1 in `script` mode and 5.8 in `strict`.
 
-## Wake to first acknowledgement
+### Wake to first acknowledgement
 
 The database has 70,000 jobs (105 MB). Median and worst of five wakes, in seconds, then the median KB that the servers sent.
 A wake is abandoned after 90 s, and a case after two of those.
@@ -30,7 +58,7 @@ lazypage is slower at 100 commits behind than at 10,000. Its cold and near wakes
 cases write their histories on the same cores and disk. That is the likely cause, and was not isolated; an earlier harness, which ran
 the cases in turn, measured 1.16 s there at commit `ee2a754`.
 
-## Hot database
+### Hot database
 
 300 writers on one 12 MB database, each on its own bad link with one transaction in flight, for 30 s after 10 s of warm-up.
 The limit is 1,000 commits/s. The last three columns cover all 40 s.
