@@ -40,6 +40,4 @@ measured by itself.
 
 ## Left open
 - The later build still runs 71 statements, where about 40 were expected. They were not traced again.
-- SQLite compiles a statement again when a parameter in `column = ?` changes to or from a small integer. That is probably the 4 compilations
-  above, and they were 2% of a profile. Ignoring the value would change query plans.
-- The hash of the schema's pages, by which the pool finds a connection, was 0.9% of a profile.
+- The compilations for `column = ?` and the hash of the schema's pages were addressed later: [request-batches.md](request-batches.md).

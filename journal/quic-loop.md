@@ -31,7 +31,8 @@ cluster, and the variants alternated. Figures are in the order of the runs.
 | The loop, 16 ms | 2.29, 1.92 | 1,492, 1,470 |
 
 The loop saves about 3% by itself, and the 8 ms tick about 6% more. The VMs' speed varied by as much between runs, so 16 ms cannot
-be told from 8 ms in CPU. It costs twice the latency, so the default is 8 ms, which adds about 35 ms to a wake on a busy node.
+be told from 8 ms in CPU. It costs twice the latency, so the default became 8 ms, which adds about 35 ms to a wake on a busy node.
+The tick has since been changed, and requests run in the loop: [request-batches.md](request-batches.md).
 
 **The guess was too high.** I expected 15 to 20%. A profile afterwards had QUIC and its cryptography at 9% of the node. Most of the
 rest is cache misses in page lookups, the allocator and SQLite, which a batch of requests for different volumes does not avoid.

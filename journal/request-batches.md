@@ -88,3 +88,53 @@ the socket first. The next run, on a build with other changes too, completed all
 SQLite keeps `sqlite_stat1` in its parsed schema, so the pool closed every connection of a volume that had been analyzed. It now unloads
 only SQLite's schema, and keeps the connection and the runner's table metadata. Reloading just the statistics would save the parsing too. But
 `sqlite3AnalysisLoad` does not reset row counts and index flags, so a plan could depend on the previous volume.
+
+## Results
+Three 4-core VMs, `checked` unless a row names another mode. Each figure is **one run**, and includes the other changes of the release.
+"Before" is the build at the start of this work, on the same VMs. "Interim" had the 24 ms tick from 280 connections. "Final" is `ca6dc4a`.
+
+| Workload | Before | Interim | Final | Target |
+| --- | --- | --- | --- | --- |
+| `morning.toml`: ms per commit; p99 of a wake, s | 1.89; 2.25 | 1.44; 1.53 | 1.64; 1.65 | 0.95 |
+| The same in `script` mode | | | Not measured | `checked` at most 1.25 times this |
+| `morning.toml` at twice the load | | | 57% of wakes completed | p99 of 2.5 s |
+| `tickets.toml` | 2.41; 2.63 | 2.16; 1.78 | 2.22; 2.77 | |
+| The small volumes of "Method" | | 1.15; 1.67 | | |
+| The same after `ANALYZE`, ms per commit | | 1.72 | | |
+| `hot.toml`: the leader's ms per commit | | 1.43 | | 1.5 |
+| `saturation.toml` in `script` mode, commits/s | 2,758 | 3,915 | | 15,000 |
+| `saturation_own_jobs.toml`, commits/s | | 3,796 | 3,489 | 10,000 |
+
+At twice the load, the nodes committed 2,456/s and the p50 was 5.1 s. The host took 1.8 of one server's 4 cores during that run (steal time),
+and under 0.1 from the others. The run therefore does not show what three whole machines do.
+The final run of `tickets.toml` completed 99.7% of its wakes. It had a shorter tick and nearly full disks, and which of them raised the p99 is not known.
+`saturation.toml` in `checked` mode measures conflicts: an early build committed 1,066/s at 11.9 attempts each. In `saturation_own_jobs.toml`, writers update separate rows.
+
+## Distance to the roofline
+The roofline is about 0.31 ms per commit (1.25 ms per wake). The small volumes take 3.7 times that, and the interim build on `morning.toml` 4.6 times.
+Its profile, as the range over the three nodes:
+
+| Part | % of the node's CPU |
+| --- | --- |
+| Requests | 36 to 49 |
+| of which prefetches, writes, recording, decoding | 13 to 18, 9 to 15, 1 to 9, 3 to 5 |
+| QUIC | 7 to 21 |
+| Flush and compaction | 12 to 16 |
+| The Raft thread | 8 to 13 |
+| zstd, within all of the above | 10 to 15 |
+
+`benchmarks/counts.py` on the final build, for `morning.toml` at about 110 commits/s on one host:
+
+| For 4 commits | Count | Minimum |
+| --- | --- | --- |
+| Statements | 58 | 15 |
+| Compilations | 0 | 0 |
+| Allocations by Rust code | 4,107 | 300 |
+| zstd compressions; decompressions | 6.1; 15.2 | 2; 7 |
+| Datagrams in; out | 19.2; 16.5 | 14; 14 |
+
+Statements and allocations are furthest from their minimum. The allocator's stacks made an allocation cheaper, but few were removed.
+
+One saturated volume is limited by its leader's four cores, at about 545 µs per commit in `script` mode: 137 µs on the serial path,
+22% flush and compaction, 14% Raft and its log, and 12% QUIC. 15,000 commits/s would need 267 µs in all, and 67 µs on the serial path.
+Not tried: running a device's consecutive writes in one turn of the sequencer.
