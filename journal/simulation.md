@@ -60,3 +60,5 @@ At 1.5 to 4.5% per seed, the 60 seeds of the quick test would miss one of the ra
 after a change to consensus.
 
 `history-checker.md` has a repetition of these checks on later code.
+
+`write-path-simulation.md` describes how the devices, the nodes and SQL were added.
