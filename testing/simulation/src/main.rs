@@ -74,6 +74,10 @@ fn run_seed(seed: u64, arguments: &Arguments) -> ExitCode {
     initialize_logging();
     let temporary_directory = tempfile::tempdir().expect("a temporary directory");
     let directory = temporary_directory.path().to_owned();
+    // Temporary names follow the simulated clock, so they would collide with those of other runs,
+    // and `tempfile` then consumes the seed's randomness.
+    // SAFETY: no other thread exists yet.
+    unsafe { std::env::set_var("TMPDIR", &directory) };
     keys::create_token_key(&directory);
     entropy::set_seed(seed);
     // Tokio would otherwise catch the panic of a background task.
