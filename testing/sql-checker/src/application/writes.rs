@@ -179,7 +179,9 @@ impl<M: Machine> Application<M> {
                 let outbox = self.get_replica().list_outbox();
                 let is_removed = outbox.iter().all(|entry| entry.transaction_id != id);
                 let is_expired = error.kind == ErrorKind::SnapshotExpired;
-                fate.is_abandoned = is_removed && (is_refusal(&error) || is_expired);
+                // A process that crashed inside the call has reported and removed nothing.
+                fate.is_abandoned =
+                    is_removed && (is_refusal(&error) || is_expired) && !self.machine.has_crashed();
                 if !is_refusal(&error) {
                     self.check_error(&error);
                 }
