@@ -42,6 +42,17 @@ transport and the node, so only the counts and the store's CPU are the effect of
 The whole `morning.toml` at scale 1, cold in the same way and with leader balancing, then completed 100% of its wakes with a p99 of
 2.10 s. The nodes used 1.97 ms of CPU per commit and the machines 2.73 ms. That is one run, with all other changes of that day.
 
+**The build `ca6dc4a` did not repeat that.** The same cold run completed 93.9% of its wakes, so its p99 is infinite. The cause is not
+isolated, since four things differed:
+
+- One VM lost 0.6 cores to its host, against 0.2.
+- Leaders moved from 8, 8, 8 to 12, 6, 6, and one node refused 12,000 connections.
+- A volume had 9.1 layers, against 3.1.
+- The limits for a slow disk (below) were new. Each node made 59,000 to 70,000 gets, against 34,000 to 45,000, and the stores served 120 to
+  280 MB, against 2 to 6 MB. So reads were diverted from the local files, although no disk was limited. Test these limits first.
+
+`peak.toml` for 120 s on `ca6dc4a`, not cold, completed 100% of its wakes with a p99 of 1.04 s and 1.50 ms of node CPU per commit, in one run.
+
 ## Reading the store's files
 On three machines, every node has a store beside it with every object. The store reports its directory's path, device and inode.
 A node that finds the same directory reads the files itself, as HDFS clients do.
