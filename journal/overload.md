@@ -117,3 +117,29 @@ The model in `admission/model_tests.rs` had predicted over 84% everywhere. It le
 - **The time since the socket was empty is not a delay.** It reached 10 s, although a full socket drops datagrams. It is now capped at 600 ms.
 - **The estimate of capacity forgot the backlog.** While a backlog of several seconds drained, nothing was admitted, so the mean fell to the floor and took 18 s to return.
   Its time constant now grows for as long as the delay is above the target. In the model, at ten times capacity and a round trip of 600 ms, that alone raised goodput from 55% to 90%.
+
+### Result
+The same arrangement, cold devices, the release candidate. These VMs were not those of the table above, and their speed changed between runs: the same load gave 447 and then 337 wakes/s.
+The maximum is therefore known only roughly. No run had a violation.
+
+| Offered wakes/s | Goodput | Unresolved writes after 45 s | The p99 is normal again after |
+| --- | --- | --- | --- |
+| 850 | 447 | 0 | 8 s |
+| 1,700 | 322 | 49 | 8 s |
+| 5,700 | 138 | 3,419 | 10 s |
+| 570, ten minutes later | 314 | 0 | 8 s |
+| 850, after that | 337 | 0 | 10 s |
+
+**The targets of 85% at three times capacity and 70% at ten times are not met.** Against the best run, 1,700 wakes/s kept 72%, at 3.8 times that rate. On the other VMs, 1,500 wakes/s had kept 95% of the goodput at 600,
+with 519 writes unresolved after 15 s. At 5,700 the generators ran out of threads and lagged by 4 s, so that row is not a valid measurement. Nodes stayed under 1.3 GB, caches included.
+
+The core is full throughout, and few requests are forwarded. At 1,700 wakes/s a node refuses about 1,100 attempts and receives 9,000 datagrams per second, since a cold device's first flight is padded.
+That load was not profiled.
+
+`peak_burst.toml`, `checked`, scale 1, three 4-core VMs, one run shortly before the release candidate: it passed with no unresolved write, completed about 1,300 wakes/s of the 4,200 offered, and its p99 was normal 5 s after the burst.
+Each machine then used only 3 of its 4 cores while its socket was never empty, at 12,000 datagrams/s. So on four cores the limit appears to be the one thread of the QUIC endpoint.
+
+### Left open
+- More than one endpoint per four cores, or a higher priority for its thread.
+- When a burst ends, all devices with unfinished work return together, and that crowd is refused like new wakes. A handshake does not show whether a device has queued writes.
+- No test overloads real processes. The controller has unit tests and a model, and the transport tests its refusals.

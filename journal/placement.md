@@ -168,3 +168,25 @@ All wakes completed, and the p99 of the 200 s was 1.77 s.
 
 So repair added about 0.1 s, or 6%. Shards had three replicas again 99 s after the kill. The last of 13 GB of objects was copied after 290 s, and the stores confirmed it after 340 s.
 The limit there is `repair_bytes_per_second`, so more data per machine takes longer than five minutes.
+
+## Failure at peak on three machines
+`morning.toml`, scale 1, `checked`, the bad link, three 4-core VMs, one run per row, none with a violation. The two sets of VMs differ in speed.
+
+| VMs | Build | Fault at second 20 | Wakes complete | p99, s |
+| --- | --- | --- | --- | --- |
+| Faster | Release candidate | None | 100% | 1.49; 1.57 |
+| Faster | Release candidate | One machine's node and store killed | 100% | 1.94 |
+| Slower | Before the balancer's and the hint's fixes | None | 100% | 2.03 |
+| Slower | The same | One machine's processes paused | 97.0% | infinite |
+| Slower | The same | Real-time loops on two cores of one machine | 65.9% | infinite |
+| Slower | Before the hint's fix | None | 99.9% | 3.46 |
+| Slower | The same | Killed | 82.6% | infinite |
+
+On the faster VMs, the p99 of each second was 1.8 to 1.9 s from 2 s after the kill, against 1.4 to 1.5 s before it. The survivors used 2.3 to 3.1 cores, and refused no wake.
+On the slower ones, two machines were saturated at 2,200 to 2,800 commits/s, so admission refused the rest. Surviving a failure needs that headroom, whatever the routing.
+
+Real-time loops also starve the kernel's threads, so that row is harsher than a loss of half the CPU. The node lost all its leaderships and still received its devices.
+
+**Not measured:** a real partition, a slow disk, half of the CPU by affinity, and a rolling restart. The partition and the restart were scheduled by the clock, and fell into the set-up of their runs.
+
+The set-up can still saturate a node. Leaders then move, and the morning that follows forwards 25 to 35% of its requests. Naming the default leader in the hints, instead of the current one, was not tried.
