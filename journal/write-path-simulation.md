@@ -23,6 +23,9 @@ Two wrong guesses about determinism:
 - Disabling address randomization left 2 of 5. The cause was still addresses: `foldhash` seeds itself from the heap, `quick_cache` picks a shard by that
   hash, and so evictions differed. With a seed from `getrandom`, 0 of 24 diverged.
 
+A third cause showed only when the same seed ran concurrently, or after a killed run. `tempfile` derives names from the simulated clock, so they collided in
+`/tmp`, and after three collisions it draws from `getrandom`. `strace` showed the `EEXIST`. Each run now has its own `TMPDIR`.
+
 ## The oracle
 A write is identified by its first id and the chain of derived retry ids, so the check of P7 holds across copies. Each commit is compared with its
 local run, and with plain SQLite on a copy of the previous snapshot. A single serial database would not survive a resolved conflict, whose statements
@@ -36,7 +39,7 @@ The oracle was wrong more often than the product, each time too strict:
 - With faults, an online call may fail with `NotResident`.
 
 ## Faults found
-All are fixed, and each has a test. The frequency is that of the run that found it.
+These are fixed, and each has a test. The frequency is that of the run that found it. `promise-check.md` has the later ones.
 
 | Promise | Fault | Seeds |
 | --- | --- | --- |
@@ -85,5 +88,6 @@ A skipped read confirmation had been caught by 1 of 1,000 seeds. Two changes rai
 of up to 400 ms. A client also waits until two replicas both serve as the leader, commits on the newer one, and syncs on the older.
 
 ## Cost
-A `sql` seed has about 430 writes. It takes 4 to 14 s of CPU in the development profile, depending on the machine, and over a minute if its caches are tiny.
+A `sql` seed has about 125 commits. The counter `writes` counts most writes twice, once for each checker.
+A seed takes 4 to 14 s of CPU in the development profile, depending on the machine, and over a minute if its caches are tiny.
 No function has more than 4% of the profile.
