@@ -86,6 +86,13 @@ fn select_changes(script: &Script, rewriting: &Rewriting) -> Vec<RowChange> {
         .collect()
 }
 
+fn is_in_current_layer(scratch: &mut Scratch, row: &RowConflict) -> Result<bool> {
+    match read_row(scratch, row, Layer::Current) {
+        Err(error) if error.kind == ErrorKind::SqlError => Ok(false),
+        values => Ok(values?.is_some()),
+    }
+}
+
 /// Returns whether `error` leaves open what a write would do, because pages are missing.
 fn is_page_miss(error: &Error) -> bool {
     error.kind == ErrorKind::NotResident || error.kind.is_transient()
@@ -113,7 +120,8 @@ impl<'a, 'b> Rebase<'a, 'b> {
         Ok(rebased)
     }
 
-    /// Returns the plan for the rows of `rebased`, or `None` if one was not listed.
+    /// Returns the plan for the rows of `rebased`, or `None` if one was not listed or an earlier
+    /// write has deleted it.
     fn plan_rewriting(
         &mut self,
         write: &FailedWrite,
@@ -122,6 +130,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let mut plan = Plan { keeps_native_rowids: write.keeps_native_rowids, ..Plan::default() };
         // A `script` write that was not refused itself runs on whatever values it finds.
         let is_checked = write.mode != WriteMode::Script || write.error.is_some();
+        let mut can_run = true;
         for edited in &rebased.edited_rows {
             let listed =
                 self.choice.as_ref().and_then(|it| it.find_row(&edited.row, RowCause::Assigned));
@@ -131,6 +140,15 @@ impl<'a, 'b> Rebase<'a, 'b> {
             let Some(row) = edited.select_conflict(is_overridden).filter(|_| is_checked) else {
                 continue;
             };
+            if self.has_applied_write
+                && row.is_deleted_by_them
+                && read_row(self.scratch, &row, Layer::Rebased)?.is_none()
+                && is_in_current_layer(self.scratch, &row)?
+            {
+                // An earlier write of this rebase has deleted it, and lists it.
+                can_run = false;
+                continue;
+            }
             // The listing has the other device's values, and not those of an earlier write's rebase.
             let mut listed_row = row.clone();
             if self.has_applied_write && !row.is_deleted_by_them {
@@ -150,7 +168,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             rebased.rows.push(listed_row);
             plan.rows.push((row, resolution.clone()));
         }
-        Ok(Some(plan))
+        Ok(can_run.then_some(plan))
     }
 
     fn rebase_script(&mut self, write: &FailedWrite, rebased: &mut RebasedWrite) -> Result<()> {

@@ -329,6 +329,27 @@ fn value_that_is_written_through_a_view_and_directly_is_listed_and_kept() {
 }
 
 #[test]
+fn row_that_an_own_cascade_deletes_is_not_listed_as_deleted_by_them() {
+    let (volume, device) = run_race(
+        TABLES_SQL,
+        WriteMode::Checked,
+        &["DELETE FROM job WHERE id = 1"],
+        "INSERT INTO note VALUES (2, 1, 'new')",
+    );
+    device.queue_sql("DELETE FROM note WHERE id = 2", WriteMode::Checked);
+    volume.commit_sql("UPDATE note SET text = 'edited' WHERE id = 2");
+    device.sync().unwrap();
+    let rows: Vec<_> = device.list_conflicts().unwrap().iter().flat_map(format_rows).collect();
+    assert_eq!(
+        rows,
+        [
+            "side_effect note(2) they-inserted i-delete job_id:NULL/NULL/1 text:NULL/NULL/'edited'",
+            "assigned note(2) i-delete text:'new'/NULL/'edited'",
+        ]
+    );
+}
+
+#[test]
 fn cascade_lists_a_long_value_that_differs_only_at_its_end() {
     let schema_sql = format!("{TABLES_SQL} UPDATE note SET text = hex(zeroblob(600))");
     let rival_sql = "UPDATE note SET text = text || 'x'; INSERT INTO note VALUES (2, 1, 'new')";
