@@ -29,6 +29,7 @@ The p99 target is missed in every run, and the others are met only on new databa
 | Workload, servers | Group | p50 / p99 | KB | Target |
 | --- | --- | --- | --- | --- |
 | `queued.toml`, 8 cores, second run on the databases | All | 451 / 947 | 9.1 | 500 / 900 |
+| `queued.toml`, 8 cores, fifth run; 2 of 40,000 wakes incomplete | All | 450 / 947 | 9.1 | |
 | `sleeper.toml`, 4 cores, first run | 500,000 behind, no key | 2,025 / 2,478 | 145 | A p99 of 2,000, and no slower than cold |
 | | Cold, no key | 1,554 / 1,823 | 149 | |
 | | 1,000 behind | 1,078 / 1,512 | 64 | |
