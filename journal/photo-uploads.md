@@ -35,3 +35,12 @@ cost up to twice the requests on a slow link, each with a log entry. A fast link
 A wrong guess was that each chunk carries the whole token. Requests up to 20 KiB are already compressed against the connection's first.
 
 `strict` cannot reach the target with small photos: their pages and headers alone are about 1.2 times the photo.
+
+## Result
+`photos.toml`, scale 1, the release build of `ca6dc4a`, on one machine. Every photo committed. The three `checked` runs had different seeds.
+
+| Mode | 20 KB | 400 KB | 5 MB |
+| --- | --- | --- | --- |
+| `checked` | 1.171, 1.161, 1.157 | 1.165, 1.157, 1.163 | 1.163, 1.158, 1.158 |
+| `script` | 1.168 | 1.164 | 1.163 |
+| `strict` | 1.318 | 1.193 | 1.164 |

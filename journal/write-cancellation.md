@@ -98,6 +98,10 @@ showed nor counted it, although it was still queued. And listing it did not coun
 An online refusal was also removed from the outbox without an fsync. After a power loss it came back, and the retry of its requirement
 applied it, although its caller had been told `Blocked`.
 
+A `checked` write that is queued without its pages is recorded later. If a read replayed it meanwhile and an earlier write then failed,
+the recording lacked that write, and committed other rows than the read had shown. Such a write is now blocked with the earlier one.
+Recording it in the replay would let it be retried, and was not built.
+
 ## Writes of 0.1.0 that contain a provisional rowid
 Force attached such a write to whichever row had the id. It now fails, also for the rowid of an unapplied `strict` insert.
 

@@ -74,8 +74,9 @@ pub struct OutboxEntry {
     pub pages: Option<Arc<PageWrite>>,
     /// Whether its script has been recorded. A `Checked` entry is not applied until it is.
     pub is_recorded: bool,
-    /// Whether its conversion has dropped the recording of release 0.1.0. A new recording without
-    /// one of the earlier writes would not reproduce what the application saw.
+    /// Whether the application has seen a run of it that left no recording: a read has replayed it,
+    /// or its conversion has dropped that of release 0.1.0. A recording without one of the earlier
+    /// writes would not reproduce that run.
     pub(crate) has_lost_recording: bool,
     /// Whether it depends on every entry that is queued before it.
     pub requires_earlier_writes: bool,

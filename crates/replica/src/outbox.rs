@@ -342,6 +342,20 @@ impl ReplicaState {
         self.outcomes.push((id, Outcome::Refused(error)));
     }
 
+    /// Records that a read shows a run of `id`, if that entry has no recording yet.
+    pub fn mark_shown_without_recording(&mut self, id: TransactionId) {
+        let entry = self.find_entry(id).filter(|it| it.needs_recording() && !it.has_lost_recording);
+        if let Some(entry) = entry.cloned() {
+            let shown = OutboxEntry { has_lost_recording: true, ..entry };
+            self.ledger.append_change(Change::EntryStored(Box::new(shown)));
+        }
+    }
+
+    /// Makes the marks of [`Self::mark_shown_without_recording`] durable, unless the disk is full.
+    pub fn sync_shown_marks(&mut self) {
+        let _ = self.ledger.sync();
+    }
+
     /// Precedes the end of the live entry `id`, which a later unrecorded run may have seen.
     fn block_lost_recordings_after(&mut self, id: TransactionId) {
         let has_unrecorded = !self.ledger.entries.get_index().unrecorded.is_empty();

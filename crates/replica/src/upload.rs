@@ -165,7 +165,7 @@ impl ReplicaState {
             && batch.iter().any(|entry| entry.sequence == last.sequence)
             && recorded.all(|entry| !entry.is_queued() || is_plain_script(entry));
         let prelude = batch.first().and_then(|first| self.collect_prelude(Some(first.get_id())));
-        // A recording that lacks an earlier write can only cause a spurious conflict.
+        // The device has failed to record them, so the server does with the writes that fit.
         let prelude = match last.sequence <= status.unrecordable_sequence {
             true => prelude.unwrap_or_default(),
             false => prelude.filter(|_| is_possible)?,
