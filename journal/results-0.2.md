@@ -2,7 +2,49 @@
 
 Every figure is from one run unless it is a range.
 
-## The morning wake in `checked` mode
+## The morning wake on commit `ca6dc4a`
+
+`workloads/morning.toml`, scale 1, `checked`, the bad link, three 4-core servers and four 8-core load generators. All rows used the same VMs,
+in this order, and none had a violation. The builds did not alternate, because a server's disk holds only one set of databases;
+[results-release-comparison](results-release-comparison.md) alternates them at scale 0.1.
+
+| Build | Run on the databases | Wakes complete | p50, s | p99, s | Node; machine CPU per commit, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 1 | 43.6% | 8.4 | infinite | 4.92; 6.75 |
+| 0.1.0 | 2 | 48.4% | 7.8 | infinite | 4.98; 6.65 |
+| 0.1.0 | 3 | 45.1% | 8.6 | infinite | 5.28; 7.38 |
+| Interim, upgraded in place | 4 | 100% | 1.16 | 1.58 | 1.64; 2.35 |
+| Interim with the 24 ms tick, restarted | 5 | 100% | 1.23 | 1.64 | 1.62; 2.34 |
+| `ca6dc4a`, new import | 1 | 100% | 0.89 | 1.65 | 1.42; 2.16 |
+| `ca6dc4a` | 2 | 100% | 1.18 | 1.63 | 1.63; 2.37 |
+| `ca6dc4a` | 3 | 99.95% | 1.24 | 2.95 | 1.85; 2.72 |
+| `ca6dc4a`, restarted, `balance_load = false` | 4 | 99.83% | 1.22 | 3.75 | not read |
+
+In the third run, the p99 of seconds 14 to 26 was 2.3 to 9.3 s, and that of most other seconds 1.4 to 1.9 s. The balancer moved at least four
+leaders in that period, and one node went from 2.2 to 3.3 cores. The moves were the first suspect, and that guess was wrong: without them,
+the next run had the same episode at seconds 16 to 25. Both are about as far from the setup's `gc`, so a flush or a compaction is the next
+suspect. It has not been profiled.
+
+The continuous writers' first write arrives at a random time, so their wakes of the first 5 s are about 120 of the slowest 400.
+
+## Ten times the customer
+
+`peak_few_rows.toml --scale 10`, `checked`, 24 8-core servers, 192 shards. No run had a violation.
+
+| Build, generators of 8 cores | Hot volume's mode | Commits/s | Wakes complete | p50; p99, s | Unresolved writes |
+| --- | --- | --- | --- | --- | --- |
+| Interim, 18, for 90 s | `checked` | 20,951 | 75.2% | 0.94; infinite | 294,841 |
+| `ca6dc4a`, 32, for 70 s | `checked` | 26,336 | 100% | 0.77; 1.49 | 241,169 |
+| `ca6dc4a`, 32, for 70 s | `script` | 29,434 | 100% | 0.78; 1.30 | 0 |
+
+In the first run, 23 servers used 2.4 to 3.8 of their 8 cores, so the generators were the likely limit. The hot volume's node refused 2.75 million
+writes. Its 3,000 writers offer 4,000 commits/s on shared rows, and each conflict is retried, so in `checked` mode that volume collapses.
+
+## Product size
+
+Lines of Rust under `crates/*/src` and `bindings/*/src`, without test files and test tools: 52,856 in 0.1.0, and 83,794 at `58c9f2e`.
+
+## The morning wake on an earlier build
 
 `workloads/morning.toml`, scale 1, `checked`, the bad link. Three 4-core servers with a node and a store each, and four 8-core
 load generators. All runs used the same VMs, and skipped `integrity_check`. None had a violation.
@@ -23,7 +65,7 @@ page caches, admission that sheds load before saturation, and leader moves. 0.1.
 A profile on 1,500 small volumes, before the removal of the sync from each write: kernel 18%, SQLite 12%, allocator 12%,
 shard and layers 11%, QUIC and cryptography 9%, zstd 6%.
 
-## Photos
+## Photos on an earlier build
 
 `benchmarks/workloads/photos.toml`, scale 1, on one 8-core VM. Every write commits. Bytes up per byte of photo, against a target of 1.2:
 
@@ -45,7 +87,7 @@ An earlier run also had a one-way partition, a wiped disk, and a restart while a
 
 `workloads_keep_every_promise_under_faults` failed 4 of 56 runs with "the outbox has no write". The outbox's requirements can form
 a cycle, so a retry tried to release the write that it had just replaced. A write is now excluded from its own dependents.
-How the cycle forms is unknown: a unit test with a repeated id did not produce one.
+The cycle came from a write that reused the id of a discarded one ([write-cancellation](write-cancellation.md)).
 
 ## The property test of P8 and P9
 

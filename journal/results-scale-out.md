@@ -246,3 +246,5 @@ holds every volume.
 
 **Met:** an idle volume costs about 2 KB (at most 4.2 KB) apart from the bounded caches, and no measurable CPU. The node itself idles
 at 8 to 10% of a core, about half of it Raft heartbeats.
+
+![Throughput against cluster size in release 0.1.0](../docs/plots/scaling.svg)

@@ -145,3 +145,5 @@ servers, with no other load: 54 s for 13.1 million rows and 81,577 new pages. Wi
 | `script` | later | 1,438 to 1,446 | 1,576 to 1,589 | 2,268 to 2,270 | 11.8, 21.3 | 93 to 111 |
 | `checked` | baseline | 1,879 to 1,905 | 3,886 to 4,760 | 2,872 to 2,905 | 20.8, 68.5 | 148 to 163 |
 | `checked` | later | 1,540 to 1,840 | 2,500 to 2,511 | 2,220 to 2,279 | 19.8, 60.9 | 135 to 150 |
+
+![Wake p99 against load in release 0.1.0](../docs/plots/wake-latency.svg)
