@@ -265,3 +265,23 @@ fn read_counts_the_withdrawn_writes_that_it_does_not_show() {
     device.queue_sql("INSERT INTO note VALUES (5, 1, '')", WriteMode::Checked);
     assert_eq!(read_counts(), (1, 1, 1));
 }
+
+#[test]
+fn write_that_a_read_has_shown_is_not_recorded_without_an_earlier_one() {
+    for is_shown in [false, true] {
+        let volume = Volume::create(JOBS_SQL);
+        let device = volume.create_device();
+        let first_id =
+            device.queue_sql("UPDATE job SET status = 'paused' WHERE id = 1", WriteMode::Checked);
+        let copy_sql =
+            "INSERT INTO note (job_id) SELECT id FROM job WHERE id = 1 AND status = 'open'";
+        device.queue_sql(copy_sql, WriteMode::Checked);
+        if is_shown {
+            assert_eq!(device.read_value("SELECT count(*) FROM note"), 0.into());
+        }
+        let device = volume.copy_device(&device);
+        device.discard_write(first_id).unwrap();
+        assert_eq!(device.sync().unwrap().refused.len(), usize::from(is_shown));
+        assert_eq!(volume.read_verified("SELECT count(*) FROM note"), (!is_shown).into());
+    }
+}

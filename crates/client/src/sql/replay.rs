@@ -3,7 +3,7 @@
 //! A replay uses only resident pages, and leaves out what it can do without
 //! (`journal/partial-writes.md`). If a write cannot run, or its expectations do not hold, the tables
 //! that it may change become unreadable. A transaction that needs such a part fails with `NotResident`, and asks for a
-//! complete view. Only [`Engine::record_outbox`] changes the outbox.
+//! complete view. Only [`Engine::record_outbox`] records or cancels an entry.
 
 use std::sync::Arc;
 
@@ -147,8 +147,12 @@ impl Engine {
             drop(shared);
             let mut session = Session::open(self, view, may_fetch)?;
             while !batch.is_empty() {
+                let has_unrecorded = batch.iter().any(|(entry, _)| entry.needs_recording());
                 for (entry, script) in batch {
                     session.replay_entry(&entry, script, purpose)?;
+                }
+                if has_unrecorded && purpose != Purpose::Record {
+                    self.lock().state.sync_shown_marks();
                 }
                 let (shared, view) = (self.lock(), session.get_view());
                 // Only the replica's move removes an entry that a recording depends on.
@@ -231,6 +235,17 @@ impl Session {
             self.allow_partial_writes();
             match self.run_script(&script, create_replay_options(entry)) {
                 Ok(execution) => {
+                    // A partial recording verifies only the tables that its run did not skip.
+                    let has_never_run = || script.statements.iter().all(|it| it.expect.is_none());
+                    if entry.needs_recording()
+                        && (self.get_omission() < Omission::Writes || has_never_run())
+                    {
+                        self.get_reader()
+                            .engine
+                            .lock()
+                            .state
+                            .mark_shown_without_recording(entry.get_id());
+                    }
                     return self.apply_changes(execution.changes.as_ref()).map(|()| true);
                 }
                 Err(error) if error.kind == ErrorKind::Conflict && is_queued_script(entry) => {
