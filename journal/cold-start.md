@@ -51,6 +51,8 @@ isolated, since four things differed:
 - The limits for a slow disk (below) were new. Each node made 59,000 to 70,000 gets, against 34,000 to 45,000, and the stores served 120 to
   280 MB, against 2 to 6 MB. So reads were diverted from the local files, although no disk was limited. Test these limits first.
 
+A second cold run gave no figure: the scheduled restart hit the end of the load tool's preparation, which then failed.
+
 `peak.toml` for 120 s on `ca6dc4a`, not cold, completed 100% of its wakes with a p99 of 1.04 s and 1.50 ms of node CPU per commit, in one run.
 
 ## Reading the store's files
