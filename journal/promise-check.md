@@ -45,14 +45,15 @@ A halted seed skips the final checks.
 | --- | --- | --- | --- | --- |
 | A | P8 | Keep-theirs committed the value of a view's trigger, if the write then assigned the same cell | 780 | Fixed in `0648de7` |
 | B | P9 | A replayed upsert assumed that its key was new if the index page was missing, so a read showed two rows with one key | 1048; the same symptom in 1326 and 4655 | Fixed in `65ea31c` |
-| C | P9 | A write was queued unrecorded, and reads then showed it after an earlier write. That one failed, and the server recorded the later one without it. It committed a row that the device had not shown | 2346 | Its fix came after these runs |
-| D | P8 | One write cascades to another device's row, which a later write of the same conflict deletes. The listing says that they deleted it, and shows no values. The later write had seen the row | 3830 | Its fix came after these runs |
+| C | P9 | A write was queued unrecorded, and reads then showed it after an earlier write. That one failed, and the server recorded the later one without it. It committed a row that the device had not shown | 2346 | Fixed in `980bc72` |
+| D | P8 | One write cascades to another device's row, which a later write of the same conflict deletes. The listing says that they deleted it, and shows no values. The later write had seen the row | 3830 | Fixed in `7586022` |
 
 Seed 4618 was the checker's fault: it believed a refusal that only a crashed process had received.
 
 A change to the code changes what a seed does, so a failed seed that passes later proves little. Each fix needs its own test.
 
-With the fixes of A and B (`a1ac84a`), 960 new `sql` seeds had 123,025 commits and no failure. At the earlier rate, about one failure was expected, so that is weak evidence too.
+With the fixes of A and B (`a1ac84a`), 960 new `sql` seeds had 123,025 commits and no failure. With all four (`8df905c` and the patch that became
+`980bc72`), 512 more had none. At the earlier rate, only about two failures were expected in both, so more rare faults in conflicts and own writes are likely.
 
 ## Reading the changes
 The changes since `720551e` to the device, the node and the first flight were read for ways to break P1 to P9, and the changed tests for lost strictness. No test had
