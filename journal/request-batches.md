@@ -96,23 +96,26 @@ Three 4-core VMs, `checked` unless a row names another mode. Each figure is **on
 | Workload | Before | Interim | Final | Target |
 | --- | --- | --- | --- | --- |
 | `morning.toml`: ms per commit; p99 of a wake, s | 1.89; 2.25 | 1.44; 1.53 | 1.64; 1.65 | 0.95 |
-| The same in `script` mode | | | Not measured | `checked` at most 1.25 times this |
+| The same in `script` mode | | | 1.74; 3.01 | `checked` at most 1.25 times this |
 | `morning.toml` at twice the load | | | 57% of wakes completed | p99 of 2.5 s |
 | `tickets.toml` | 2.41; 2.63 | 2.16; 1.78 | 2.22; 2.77 | |
 | The small volumes of "Method" | | 1.15; 1.67 | | |
 | The same after `ANALYZE`, ms per commit | | 1.72 | | |
-| `hot.toml`: the leader's ms per commit | | 1.43 | | 1.5 |
-| `saturation.toml` in `script` mode, commits/s | 2,758 | 3,915 | | 15,000 |
+| `hot.toml`: the leader's ms per commit | | 1.43 | 3.05 | 1.5 |
+| `saturation.toml` in `script` mode, commits/s | 2,758 | 3,915 | 2,569 | 15,000 |
 | `saturation_own_jobs.toml`, commits/s | | 3,796 | 3,489 | 10,000 |
 
 At twice the load, the nodes committed 2,456/s and the p50 was 5.1 s. The host took 1.8 of one server's 4 cores during that run (steal time),
 and under 0.1 from the others. The run therefore does not show what three whole machines do.
+The final build did not reproduce the interim figures of the hot volume, and the cause is not known. The runs differ in more than the build.
+The interim run of `hot.toml` lasted 50 s and the final one 120 s, with 0.3 cores of steal time on the leader. The interim run of
+`saturation.toml` offered 4,800 commits/s and the final one 7,800, with 0.6 cores of steal time. In both final runs, the servers also held the volumes of `morning.toml`.
 The final run of `tickets.toml` completed 99.7% of its wakes. It had a shorter tick and nearly full disks, and which of them raised the p99 is not known.
 `saturation.toml` in `checked` mode measures conflicts: an early build committed 1,066/s at 11.9 attempts each. In `saturation_own_jobs.toml`, writers update separate rows.
 
 ## Distance to the roofline
-The roofline is about 0.31 ms per commit (1.25 ms per wake). The small volumes take 3.7 times that, and the interim build on `morning.toml` 4.6 times.
-Its profile, as the range over the three nodes:
+The roofline is about 0.31 ms per commit (1.25 ms per wake). The small volumes take 3.7 times that, and the final build on `morning.toml` 5.3 times.
+The interim build's profile on `morning.toml`, as the range over the three nodes:
 
 | Part | % of the node's CPU |
 | --- | --- |
@@ -135,6 +138,6 @@ Its profile, as the range over the three nodes:
 
 Statements and allocations are furthest from their minimum. The allocator's stacks made an allocation cheaper, but few were removed.
 
-One saturated volume is limited by its leader's four cores, at about 545 µs per commit in `script` mode: 137 µs on the serial path,
+On the interim build, one saturated volume is limited by its leader's four cores, at about 545 µs per commit in `script` mode: 137 µs on the serial path,
 22% flush and compaction, 14% Raft and its log, and 12% QUIC. 15,000 commits/s would need 267 µs in all, and 67 µs on the serial path.
 Not tried: running a device's consecutive writes in one turn of the sequencer.
