@@ -97,7 +97,7 @@ Three 4-core VMs, `checked` unless a row names another mode. Each figure is **on
 | --- | --- | --- | --- | --- |
 | `morning.toml`: ms per commit; p99 of a wake, s | 1.89; 2.25 | 1.44; 1.53 | 1.64; 1.65 | 0.95 |
 | The same in `script` mode | | | 1.74; 3.01 | `checked` at most 1.25 times this |
-| `morning.toml` at twice the load | | | 57% of wakes completed | p99 of 2.5 s |
+| `morning.toml` at twice the load | | | 57% and 52% of wakes completed | p99 of 2.5 s |
 | `tickets.toml` | 2.41; 2.63 | 2.16; 1.78 | 2.22; 2.77 | |
 | The small volumes of "Method" | | 1.15; 1.67 | | |
 | The same after `ANALYZE`, ms per commit | | 1.72 | | |
@@ -105,8 +105,9 @@ Three 4-core VMs, `checked` unless a row names another mode. Each figure is **on
 | `saturation.toml` in `script` mode, commits/s | 2,758 | 3,915 | 2,569 | 15,000 |
 | `saturation_own_jobs.toml`, commits/s | | 3,796 | 3,489 | 10,000 |
 
-At twice the load, the nodes committed 2,456/s and the p50 was 5.1 s. The host took 1.8 of one server's 4 cores during that run (steal time),
-and under 0.1 from the others. The run therefore does not show what three whole machines do.
+Twice the load was run twice. The nodes committed 2,456 and 2,282/s, which is less than at the normal load, and the p50 was 5.1 and 6.9 s.
+In the first run one server had 1.8 cores of steal time, but in the second none had over 0.4, so that is not the cause. In the second,
+the machines used 2.1 to 3.2 of their 4 cores. It was not profiled; admission and the endpoint's thread are the first things to check.
 The final build did not reproduce the interim figures of the hot volume, and the cause is not known. The runs differ in more than the build.
 The interim run of `hot.toml` lasted 50 s and the final one 120 s, with 0.3 cores of steal time on the leader. The interim run of
 `saturation.toml` offered 4,800 commits/s and the final one 7,800, with 0.6 cores of steal time. In both final runs, the servers also held the volumes of `morning.toml`.
