@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md. A line or bar is a median, and a dot is one run."""
+"""Draws the plots in docs/plots. A line or bar is a median, and a dot is one run."""
 
 import argparse
 import csv
