@@ -19,10 +19,11 @@ in this order, and none had a violation. The builds did not alternate, because a
 | `ca6dc4a` | 2 | 100% | 1.18 | 1.63 | 1.63; 2.37 |
 | `ca6dc4a` | 3 | 99.95% | 1.24 | 2.95 | 1.85; 2.72 |
 | `ca6dc4a`, restarted, `balance_load = false` | 4 | 99.83% | 1.22 | 3.75 | not read |
+| The same | 5 | 100% | 1.22 | 2.37 | not read |
 
 In the third run, the p99 of seconds 14 to 26 was 2.3 to 9.3 s, and that of most other seconds 1.4 to 1.9 s. The balancer moved at least four
 leaders in that period, and one node went from 2.2 to 3.3 cores. The moves were the first suspect, and that guess was wrong: without them,
-the next run had the same episode at seconds 16 to 25. Both are about as far from the setup's `gc`, so a flush or a compaction is the next
+the next two runs had the same episode, at seconds 16 to 25 and 13 to 23. All are about as far from the setup's `gc`, so a flush or a compaction is the next
 suspect. It has not been profiled.
 
 The continuous writers' first write arrives at a random time, so their wakes of the first 5 s are about 120 of the slowest 400.
