@@ -3,6 +3,7 @@
 
 #[path = "../../crates/transport/src/quic/galois.rs"]
 mod galois;
+#[allow(dead_code)]
 #[path = "../../crates/transport/src/quic/parity.rs"]
 mod parity;
 

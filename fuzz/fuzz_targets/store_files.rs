@@ -7,8 +7,12 @@ mod disk;
 #[allow(dead_code)]
 #[path = "../../crates/store/src/membership.rs"]
 mod membership;
+#[allow(dead_code)]
 #[path = "../../crates/store/src/object_file.rs"]
 mod object_file;
+#[allow(dead_code, unused_imports)]
+#[path = "../../crates/store/src/page_cache.rs"]
+mod page_cache;
 #[allow(dead_code)]
 #[path = "../../crates/store/src/protocol.rs"]
 mod protocol;

@@ -9,8 +9,7 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -57,13 +56,6 @@ impl DiskHealth {
         let mut pause_end = self.pause_end.lock();
         pause_end.take_if(|end| *end <= get_time());
         pause_end.is_some()
-    }
-}
-
-impl DirectoryId {
-    pub(crate) fn read_from(path: &Path) -> Option<Self> {
-        let (path, metadata) = (std::path::absolute(path).ok()?, path.metadata().ok()?);
-        Some(Self { path: path.to_str()?.into(), device: metadata.dev(), inode: metadata.ino() })
     }
 }
 

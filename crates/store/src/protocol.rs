@@ -1,6 +1,8 @@
 //! The messages of the store service: a version byte, a postcard value, and a raw payload.
 
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -91,6 +93,13 @@ pub(crate) struct DirectoryId {
     pub path: String,
     pub device: u64,
     pub inode: u64,
+}
+
+impl DirectoryId {
+    pub(crate) fn read_from(path: &Path) -> Option<Self> {
+        let (path, metadata) = (std::path::absolute(path).ok()?, path.metadata().ok()?);
+        Some(Self { path: path.to_str()?.into(), device: metadata.dev(), inode: metadata.ino() })
+    }
 }
 
 /// What a store has of an object that another store holds.

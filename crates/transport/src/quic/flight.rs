@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::QuicTuning;
+use super::parity::DATAGRAM_BYTES;
 use super::parity::{MAX_FLIGHT_DATAGRAMS, bound_parity_bytes, encode_parity, encode_row};
-use super::repeater::DATAGRAM_BYTES;
 use super::tuning::MAX_ACK_DELAY;
 
 /// Below this round-trip time, a retransmission is cheaper than redundancy.

@@ -13,7 +13,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::galois::{add_scaled, divide, solve_in_place};
-use super::repeater::DATAGRAM_BYTES;
+
+/// The size of a full QUIC datagram.
+pub(super) const DATAGRAM_BYTES: usize = 1200;
 
 /// Neither a QUIC first byte, nor one that RFC 9443 assigns to another protocol.
 const PARITY_TAG: u8 = 0x0F;

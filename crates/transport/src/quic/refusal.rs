@@ -85,7 +85,7 @@ impl WakeGate {
                 return None;
             };
             let (id, [0, ..]) = rest.split_first_chunk::<INITIAL_ID_BYTES>()? else { return None };
-            (datagram.len() >= super::repeater::DATAGRAM_BYTES).then_some(id)
+            (datagram.len() >= super::parity::DATAGRAM_BYTES).then_some(id)
         };
         let Some(id) = parse_initial() else { return Screening::Pass };
         match self.decide_connection(id, receive_delay) {

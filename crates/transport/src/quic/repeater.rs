@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::flight::MIN_PROTECTED_RTT;
+use super::parity::DATAGRAM_BYTES;
 
-pub(super) const DATAGRAM_BYTES: usize = 1200;
 /// The datagrams that are assumed to fit into the uplink in one round trip.
 const DATAGRAMS_PER_RTT: u32 = 9;
 /// Datagrams that are further apart than this belong to different flights.
