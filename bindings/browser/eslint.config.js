@@ -1,4 +1,4 @@
-// Runs in `bindings`, so that it also covers the SQLite extension's test.
+// Runs in `bindings`, so that it also covers the SQLite extension's test, and in `testing`.
 
 import js from "@eslint/js";
 import globals from "globals";
@@ -10,4 +10,8 @@ export default [
   { files: ["browser/example/serve.js", "*/tests/**"], languageOptions: { globals: globals.node } },
   // The functions that tests evaluate in a tab use its global replica.
   { files: ["browser/tests/**"], languageOptions: { globals: { replica: "readonly" } } },
+  {
+    files: ["cases/**"],
+    languageOptions: { globals: { ...globals.browser, ...globals.node, replica: "readonly" } },
+  },
 ];
