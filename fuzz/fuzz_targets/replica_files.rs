@@ -24,9 +24,9 @@ fn build_journal(version: u8, payloads: &[&[u8]], suffix: &[u8]) -> Vec<u8> {
 
 type Payloads<'a> = Vec<&'a [u8]>;
 
-libfuzzer_sys::fuzz_target!(|input: (bool, Payloads, Payloads, &[u8])| {
-    let (is_version_1, state_prefixes, index_payloads, raw_bytes) = input;
-    let version = if is_version_1 { 1 } else { 2 };
+libfuzzer_sys::fuzz_target!(|input: (u8, Payloads, Payloads, &[u8])| {
+    let (version_index, state_prefixes, index_payloads, raw_bytes) = input;
+    let version = 1 + version_index % 3;
     // Zeros complete the remaining fields of a record, and the decoder ignores trailing bytes.
     let mut state_payloads: Vec<_> =
         state_prefixes.into_iter().map(|prefix| [prefix, &[0; 128]].concat()).collect();

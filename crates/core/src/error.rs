@@ -4,7 +4,7 @@ use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{TransactionId, script::Conflict};
+use crate::{TransactionId, script::Conflict, version2};
 
 /// A result with [`Error`] as its default error.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -93,6 +93,13 @@ pub struct Error {
     pub transaction_id: Option<TransactionId>,
     /// SQLite's extended result code, if SQLite reported the error.
     pub sqlite_code: Option<i32>,
+    /// The write is still in the outbox and may commit later, whatever `kind` says. Repeating it
+    /// under another transaction id can apply it twice.
+    #[serde(with = "version2::added_field")]
+    pub is_queued: bool,
+    /// A page could not be read, so the error says nothing about the script that needed the page.
+    #[serde(with = "version2::added_field")]
+    pub is_from_page_source: bool,
 }
 
 impl Error {
@@ -106,6 +113,8 @@ impl Error {
             conflict: None,
             transaction_id: None,
             sqlite_code: None,
+            is_queued: false,
+            is_from_page_source: false,
         }
     }
 
@@ -118,6 +127,11 @@ impl Error {
     /// Names the write that this error concerns.
     pub fn with_transaction_id(self, transaction_id: TransactionId) -> Self {
         Self { transaction_id: Some(transaction_id), ..self }
+    }
+
+    /// States that the write `transaction_id` is still in the outbox.
+    pub fn with_queued_write(self, transaction_id: TransactionId) -> Self {
+        Self { is_queued: true, ..self.with_transaction_id(transaction_id) }
     }
 }
 

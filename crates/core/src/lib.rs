@@ -16,6 +16,7 @@ pub mod table_permissions;
 pub mod transport;
 pub mod upload_priority;
 pub mod version1;
+pub mod version2;
 pub mod wire;
 
 pub use commit::{ContentDigest, Outcome, OutcomeRecord};

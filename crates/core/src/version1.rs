@@ -112,7 +112,7 @@ impl From<Error> for crate::Error {
     fn from(error: Error) -> Self {
         let Error { kind, message, retry_after_ms, conflict, transaction_id } = error;
         let conflict = conflict.map(|conflict| Box::new((*conflict).into()));
-        Self { kind, message, retry_after_ms, conflict, transaction_id, sqlite_code: None }
+        Self { retry_after_ms, conflict, transaction_id, ..Self::new(kind, message) }
     }
 }
 

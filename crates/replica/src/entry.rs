@@ -265,7 +265,7 @@ impl OutboxEntry {
     pub(crate) fn get_extent(&self) -> Option<&Extent> {
         match self.stored_script.as_ref()? {
             StoredScript::File(extent) => Some(extent),
-            StoredScript::Journal(_) => None,
+            StoredScript::Journal(..) => None,
         }
     }
 
@@ -291,7 +291,7 @@ impl OutboxEntry {
     /// Returns the approximate memory that it takes.
     pub(crate) fn count_memory_bytes(&self) -> u64 {
         let script_bytes = match &self.stored_script {
-            Some(StoredScript::Journal(bytes)) => bytes.len(),
+            Some(StoredScript::Journal(bytes, _)) => bytes.len(),
             _ => 0,
         };
         let page_bytes = self.pages.as_ref().map_or(0, |pages| pages.count_memory_bytes());

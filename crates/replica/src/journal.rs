@@ -10,14 +10,17 @@
 //! - After a failed write nothing is appended until a checkpoint succeeds.
 //! - A damaged frame is a torn tail, unless a later frame says that it was durable.
 
-use lazypage_core::{Result, bail, error};
+use lazypage_core::{
+    Result, bail, error,
+    version2::{Layout, with_layout},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::store::{DeviceFile, DeviceStore};
 
 /// The version of the journals' framing and of the records in them.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 const MAGIC: &[u8; 8] = b"lazypage";
 const FILE_HEADER_BYTES: usize = 20;
@@ -46,7 +49,9 @@ pub(crate) struct StoredContent<'a> {
 impl StoredContent<'_> {
     pub fn decode_payloads<C: DeserializeOwned, R: DeserializeOwned>(&self) -> Result<(C, Vec<R>)> {
         let records = self.records.iter().map(|record| decode_payload(record));
-        Ok((decode_payload(self.checkpoint)?, records.collect::<Result<_>>()?))
+        with_layout(Layout::from_version(self.version), || {
+            Ok((decode_payload(self.checkpoint)?, records.collect::<Result<_>>()?))
+        })
     }
 }
 

@@ -33,6 +33,7 @@ mod sync;
 mod transfer;
 mod upload;
 mod version1;
+mod version2;
 mod working_set;
 
 pub use backoff::Backoff;

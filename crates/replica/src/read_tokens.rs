@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use lazypage_core::{
     Digest, TransactionId, count_message_bytes,
     script::{ReadToken, TokenQuery},
+    version2::{Layout, with_layout},
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,10 +42,13 @@ impl Successors {
     }
 }
 
+/// Successors store the result, so it must never change for a given query.
 fn compute_query_digest(query: &TokenQuery) -> Digest {
     let mut query = query.clone();
     query.statement.expect.iter_mut().for_each(|expectation| expectation.clear_samples());
-    Digest::hash_bytes(&postcard::to_stdvec(&query).unwrap_or_default())
+    Digest::hash_bytes(
+        &with_layout(Layout::Version2, || postcard::to_stdvec(&query)).unwrap_or_default(),
+    )
 }
 
 /// Returns the changes that make `successor` replace `token`, once the write `id` is queued.

@@ -14,6 +14,7 @@ use lazypage_core::{
     limits::{MAX_SCRIPT_BYTES, check_limit},
     page::compute_checksum,
     script::Script,
+    version2::{self, Layout, with_layout},
     wire::{
         LARGE_PARAMETER_BYTES, StagedScript, StagedValue, WriteBody, attach_parameters,
         detach_large_parameters,
@@ -31,7 +32,7 @@ const COPY_BUFFER_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum StoredScript {
-    Journal(Bytes),
+    Journal(Bytes, #[serde(with = "version2::added_field")] Layout),
     File(Arc<Extent>),
 }
 
@@ -43,9 +44,16 @@ pub(crate) struct Extent {
     pub values: Vec<StagedValue>,
     skeleton_bytes: u32,
     skeleton_checksum: u64,
+    /// The encoding of both forms of the skeleton.
+    #[serde(with = "version2::added_field")]
+    pub layout: Layout,
 }
 
 impl Extent {
+    pub fn has_staged_skeleton(&self) -> bool {
+        self.values.len() > self.parameter_positions.len()
+    }
+
     pub fn count_value_bytes(&self) -> u64 {
         self.values.iter().map(|value| u64::from(value.value_bytes)).sum()
     }
@@ -104,7 +112,7 @@ impl ScriptFile {
         }
         let skeleton = encode_value(&skeleton)?;
         if parameters.is_empty() && skeleton.len() <= MAX_JOURNAL_SCRIPT_BYTES {
-            return Ok((StoredScript::Journal(skeleton.into()), wire_bytes));
+            return Ok((StoredScript::Journal(skeleton.into(), Layout::Version3), wire_bytes));
         }
         let is_skeleton_staged = is_uploaded && wire_bytes > MAX_INLINE_SKELETON_BYTES;
         let mut extent = Extent {
@@ -113,6 +121,7 @@ impl ScriptFile {
             values: Vec::new(),
             skeleton_bytes: convert_length(&skeleton)?,
             skeleton_checksum: compute_checksum(&skeleton),
+            layout: Layout::Version3,
         };
         let contents = parameters.into_iter().map(|(_, value)| encode_value(&value));
         let contents = contents.chain(is_skeleton_staged.then(|| encode_value(&wire_skeleton)));
@@ -162,7 +171,9 @@ impl ScriptFile {
     /// Returns the script with NULL in place of its large parameters.
     pub fn load_skeleton(&self, stored: &StoredScript) -> Result<Script> {
         let extent = match stored {
-            StoredScript::Journal(bytes) => return decode_value(bytes),
+            StoredScript::Journal(bytes, layout) => {
+                return with_layout(*layout, || decode_value(bytes));
+            }
             StoredScript::File(extent) => extent,
         };
         let offset = extent.offset.saturating_add(extent.count_value_bytes());
@@ -170,7 +181,7 @@ impl ScriptFile {
         if compute_checksum(&bytes) != extent.skeleton_checksum {
             bail!(Corrupt, "the script at offset {offset} of file outbox is damaged");
         }
-        decode_value(&bytes)
+        with_layout(extent.layout, || decode_value(&bytes))
     }
 
     pub fn read_value(&self, offset: u64, value: StagedValue) -> Result<Vec<u8>> {
@@ -204,7 +215,7 @@ impl ScriptFile {
         match stored {
             StoredScript::File(extent) if !extent.values.is_empty() => {
                 let Extent { parameter_positions, values, .. } = Extent::clone(extent);
-                let inline_skeleton = if values.len() > parameter_positions.len() {
+                let inline_skeleton = if extent.has_staged_skeleton() {
                     Bytes::new()
                 } else {
                     encode_value(&self.load_skeleton(stored)?.to_wire())?.into()

@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use lazypage_core::{Digest, Error, Result, UploadPriority, bail, error};
+use lazypage_core::{
+    Digest, Error, Result, UploadPriority, bail, error,
+    version2::{Layout, with_layout},
+};
 use lazypage_layers::create_object;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -18,7 +21,7 @@ use crate::{
     state::{ShardHeader, ShardState, Volume, version1},
 };
 
-const CHECKPOINT_VERSION: u8 = 2;
+const CHECKPOINT_VERSION: u8 = 3;
 const POINTER_VERSION: u8 = 1;
 const FORMAT_NAME: &str = "shard checkpoint";
 
@@ -105,21 +108,23 @@ impl Checkpoint {
         let Some(([_, body @ ..], _)) = verified else {
             bail!(Corrupt, "a {FORMAT_NAME} of {} bytes does not match its digest", input.len());
         };
+        let layout = Layout::from_version(version);
         match version {
-            1 => Self::decode_body::<version1::ShardHeader, version1::Volume>(body).await,
-            _ => Self::decode_body::<ShardHeader, Volume>(body).await,
+            1 => Self::decode_body::<version1::ShardHeader, version1::Volume>(body, layout).await,
+            _ => Self::decode_body::<ShardHeader, Volume>(body, layout).await,
         }
     }
 
-    async fn decode_body<H, V>(mut body: &[u8]) -> Result<Self>
+    async fn decode_body<H, V>(mut body: &[u8], layout: Layout) -> Result<Self>
     where
         H: DeserializeOwned + Into<ShardHeader>,
         V: DeserializeOwned + Into<Volume>,
     {
-        let header = take_value::<H>(FORMAT_NAME, &mut body)?.into();
+        let header = with_layout(layout, || take_value::<H>(FORMAT_NAME, &mut body))?.into();
         let mut volumes = Vec::new();
         for _ in 0..take_value::<usize>(FORMAT_NAME, &mut body)? {
-            volumes.push(Arc::new(take_value::<V>(FORMAT_NAME, &mut body)?.into()));
+            let volume = with_layout(layout, || take_value::<V>(FORMAT_NAME, &mut body))?;
+            volumes.push(Arc::new(volume.into()));
             consume_budget().await;
         }
         Ok(Self { header, volumes })

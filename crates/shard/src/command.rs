@@ -7,6 +7,7 @@ use lazypage_core::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, OutcomeRecord, PageDelta, PageIndex,
     PageSize, Result, SnapshotId, TransactionId, VolumeId,
     script::RowidChanges,
+    version2::{Layout, with_layout},
     wire::{NamedSnapshot, SnapshotInfo},
 };
 use lazypage_layers::{Layer, ObjectId, Replacement, StagedChunk, StagedLayer};
@@ -20,7 +21,7 @@ use crate::{
     state::{ValuePart, Volume, version1},
 };
 
-const COMMAND_VERSION: u8 = 2;
+const COMMAND_VERSION: u8 = 3;
 const FORMAT_NAME: &str = "shard command";
 
 /// The time at which the leader proposed a command.
@@ -55,10 +56,11 @@ impl Command {
     }
 
     pub fn decode(input: &Bytes) -> Result<Self> {
-        match split_version(FORMAT_NAME, COMMAND_VERSION, input)? {
-            (1, body) => decode_value::<version1::Command>(FORMAT_NAME, body).map(Into::into),
-            (_, body) => share_input(input, || decode_value(FORMAT_NAME, body)),
-        }
+        let (version, body) = split_version(FORMAT_NAME, COMMAND_VERSION, input)?;
+        with_layout(Layout::from_version(version), || match version {
+            1 => decode_value::<version1::Command>(FORMAT_NAME, body).map(Into::into),
+            _ => share_input(input, || decode_value(FORMAT_NAME, body)),
+        })
     }
 }
 

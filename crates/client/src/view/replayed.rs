@@ -20,7 +20,7 @@ use lazypage_replica::DeviceFile;
 use super::Progress;
 
 /// Changes with the layout, and with the meaning of a partial write's pages.
-const FORMAT: &[u8; 16] = b"lazypage view 1\0";
+const FORMAT: &[u8; 16] = b"lazypage view 3\0";
 const HEADER_BYTES: usize = 128;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// The page bytes that a view keeps in memory.

@@ -8,9 +8,13 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 
 use super::{Settings, Statement, TimeZone};
-use crate::{Error, Result, bail, error, version1};
+use crate::{
+    Error, Result, bail, error, version1,
+    version2::{Layout, with_layout},
+};
 
-const FORMAT_PREFIX: &str = "r2.";
+const FORMAT_PREFIX: &str = "r3.";
+const VERSION_2_PREFIX: &str = "r2.";
 const VERSION_1_PREFIX: &str = "r1.";
 
 /// Queries and the digests of their results. Independent of any snapshot, so it survives syncs and
@@ -50,9 +54,11 @@ impl FromStr for ReadToken {
 
     fn from_str(text: &str) -> Result<Self> {
         let token = if let Some(payload) = text.strip_prefix(FORMAT_PREFIX) {
-            decode_payload(payload)
+            decode_payload(payload, Layout::Version3)
+        } else if let Some(payload) = text.strip_prefix(VERSION_2_PREFIX) {
+            decode_payload(payload, Layout::Version2)
         } else if let Some(payload) = text.strip_prefix(VERSION_1_PREFIX) {
-            decode_payload::<version1::ReadToken>(payload).map(Into::into)
+            decode_payload::<version1::ReadToken>(payload, Layout::Version2).map(Into::into)
         } else {
             bail!(InvalidArgument, "a read token must start with its version, {FORMAT_PREFIX:?}");
         };
@@ -60,6 +66,6 @@ impl FromStr for ReadToken {
     }
 }
 
-fn decode_payload<T: serde::de::DeserializeOwned>(payload: &str) -> Option<T> {
-    postcard::from_bytes(&URL_SAFE_NO_PAD.decode(payload).ok()?).ok()
+fn decode_payload<T: serde::de::DeserializeOwned>(payload: &str, layout: Layout) -> Option<T> {
+    with_layout(layout, || postcard::from_bytes(&URL_SAFE_NO_PAD.decode(payload).ok()?).ok())
 }

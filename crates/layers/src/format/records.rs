@@ -3,7 +3,7 @@
 //! A filter covers 64 consecutive blocks, and maps 32-bit fingerprints of transaction ids to
 //! blocks. It has no false negatives.
 
-use lazypage_core::{Lsn, OutcomeRecord, SnapshotHash, TransactionId, version1};
+use lazypage_core::{Lsn, OutcomeRecord, SnapshotHash, TransactionId, version1, version2};
 use serde::{Deserialize, Serialize};
 
 use super::{BlobRange, Metadata, append_value, take_value};
@@ -31,11 +31,12 @@ pub(crate) enum Record {
     Outcome(OutcomeRecord),
 }
 
-/// The encoding of a [`Record`]. A merge rewrites the outcomes of version 1 as version 2.
+/// The encoding of a [`Record`]. A merge rewrites the outcomes of older versions as the current one.
 #[derive(Serialize, Deserialize)]
 enum StoredRecord<T> {
     Commit(CommitRecord),
     OutcomeVersion1(version1::OutcomeRecord),
+    OutcomeVersion2(#[serde(deserialize_with = "version2::deserialize")] OutcomeRecord),
     Outcome(T),
 }
 
@@ -44,7 +45,9 @@ impl From<StoredRecord<OutcomeRecord>> for Record {
         match stored {
             StoredRecord::Commit(commit) => Self::Commit(commit),
             StoredRecord::OutcomeVersion1(outcome) => Self::Outcome(outcome.into()),
-            StoredRecord::Outcome(outcome) => Self::Outcome(outcome),
+            StoredRecord::OutcomeVersion2(outcome) | StoredRecord::Outcome(outcome) => {
+                Self::Outcome(outcome)
+            }
         }
     }
 }

@@ -14,7 +14,7 @@ proptest! {
         prop_assert_eq!(encoded.parse::<ReadToken>()?, token.clone());
         let (head, tail) = encoded.split_at(cut.index(encoded.len()));
         prop_assert!(head.parse::<ReadToken>().is_err());
-        for damaged in [format!("{head}{noise}{tail}"), format!("r1.{noise}"), format!("r2.{noise}"), noise] {
+        for damaged in [format!("{head}{noise}{tail}"), format!("r1.{noise}"), format!("r2.{noise}"), format!("r3.{noise}"), noise] {
             if let Ok(parsed) = damaged.parse::<ReadToken>() {
                 prop_assert_eq!(parsed.to_string().parse::<ReadToken>()?.queries.len(), parsed.queries.len());
             }
