@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use lazypage_consensus::{Group, NodeId};
+use lazypage_consensus::{Group, GroupId, NodeId};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
@@ -25,6 +26,17 @@ struct Heartbeats {
     /// The term, and the time from which silence is measured.
     serving_since: Option<(u64, Instant)>,
     by_node: BTreeMap<NodeId, (Instant, NodeStatus)>,
+    /// When a heartbeat last reported a serving leader of each group.
+    leader_times: BTreeMap<GroupId, Instant>,
+}
+
+impl Heartbeats {
+    /// Returns for how long no heartbeat has reported a leader of `group_id`. After a transfer of
+    /// leadership, none does until the new leader's next heartbeat.
+    fn get_leaderless_duration(&self, group_id: GroupId) -> Duration {
+        let time = self.leader_times.get(&group_id).or(self.serving_since.as_ref().map(|it| &it.1));
+        time.map(Instant::elapsed).unwrap_or_default()
+    }
 }
 
 pub(crate) struct Controller {
@@ -62,7 +74,7 @@ impl Controller {
         let term = status.is_serving.then_some(status.term);
         if heartbeats.serving_since.map(|(term, _)| term) != term {
             let serving_since = term.map(|term| (term, Instant::now()));
-            *heartbeats = Heartbeats { serving_since, by_node: BTreeMap::new() };
+            *heartbeats = Heartbeats { serving_since, ..Default::default() };
         }
         status.is_serving.then_some(heartbeats)
     }
@@ -107,6 +119,8 @@ impl Controller {
             self.commit_change(|next| next.apply_change(Change::AddNode(address))).await?;
         }
         if let Some(mut heartbeats) = self.lock_heartbeats() {
+            let led_groups = status.replicas.iter().filter(|(_, it)| it.status.is_serving);
+            heartbeats.leader_times.extend(led_groups.map(|(id, _)| (*id, Instant::now())));
             heartbeats.by_node.insert(node_id, (Instant::now(), status));
             heartbeats.by_node.retain(|id, _| !topology.removed_nodes.contains(id));
         }
@@ -130,10 +144,15 @@ impl Controller {
         let start_limits =
             self.move_pacer.lock().compute_start_limits(topology, utilizations, Instant::now());
         let mut observation = Observation { start_limits, ..Observation::default() };
+        let Some(heartbeats) = self.lock_heartbeats() else { return observation };
         for (&group_id, assignment) in &topology.groups {
             let Some(version) = assignment.moving_since else { continue };
             let Some((leader, report)) = status.find_leader(group_id) else {
-                observation.leaderless_groups.insert(group_id);
+                if heartbeats.get_leaderless_duration(group_id)
+                    >= self.config.get_liveness_timeout()
+                {
+                    observation.leaderless_groups.insert(group_id);
+                }
                 continue;
             };
             if status.nodes[&leader].topology_version >= version
@@ -142,7 +161,6 @@ impl Controller {
                 observation.settled_groups.insert(group_id);
             }
         }
-        let Some(heartbeats) = self.lock_heartbeats() else { return observation };
         for (&node_id, node) in &status.nodes {
             let last_heartbeat = heartbeats.by_node.get(&node_id).map(|(time, _)| *time);
             let silent_since = last_heartbeat.or(heartbeats.serving_since.map(|(_, time)| time));

@@ -30,7 +30,8 @@ pub struct Observation {
     pub dead_nodes: BTreeSet<NodeId>,
     /// Groups whose committed membership equals their assignment.
     pub settled_groups: BTreeSet<GroupId>,
-    /// Groups without a leader. Their moves cannot advance, and so do not delay other moves.
+    /// Groups that have had no leader for longer than an election takes. Their moves cannot
+    /// advance, and so do not delay other moves.
     pub leaderless_groups: BTreeSet<GroupId>,
     /// For each busy node, the number of further moves in which it may take part.
     pub start_limits: BTreeMap<NodeId, usize>,
