@@ -19,8 +19,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::object_file::{
-    MAX_HEADER_BYTES, decode_header, get_content_offset, get_object_path, read_header_bytes,
-    read_verified,
+    MAX_HEADER_BYTES, decode_header, get_object_path, read_header_bytes, read_verified,
+    read_verified_with,
 };
 use crate::page_cache;
 use crate::protocol::{ByteRange, DirectoryId, ObjectInfo};
@@ -62,7 +62,6 @@ impl DiskHealth {
 struct OpenFile {
     file: File,
     info: ObjectInfo,
-    content_offset: u64,
 }
 
 /// The data directory of one running store.
@@ -123,8 +122,8 @@ impl LocalFiles {
         task.await.ok()?
     }
 
-    /// Returns `range` of the copy of `key` if it is in the kernel's page cache. The bytes are not
-    /// verified, and the object may have been deleted a moment ago.
+    /// Returns a verified range of the copy of `key` if it is in the kernel's page cache. The
+    /// object may have been deleted a moment ago.
     pub fn try_read_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
         if self.health.unanswered_miss_count.load(Relaxed) >= MAX_UNANSWERED_MISS_COUNT
             || self.read_permits.available_permits() == 0
@@ -141,23 +140,23 @@ impl LocalFiles {
             drop(replaced);
             Some(open)
         })?;
-        let offset = open.content_offset;
-        let range =
-            (range.end <= open.info.size).then(|| offset + range.start..offset + range.end)?;
-        self.read_cached(&open.file, range).map(Bytes::from)
+        if range.end > open.info.size {
+            return None;
+        }
+        read_verified_with(|range| Ok(self.read_cached(&open.file, range)?), &open.info, range).ok()
     }
 
-    fn read_cached(&self, file: &File, range: Range<u64>) -> Option<Vec<u8>> {
+    fn read_cached(&self, file: &File, range: Range<u64>) -> std::io::Result<Vec<u8>> {
         let count_miss = |_: &_| _ = self.health.unanswered_miss_count.fetch_add(1, Relaxed);
-        page_cache::read_cached(file, range).inspect_err(count_miss).ok()
+        page_cache::read_cached(file, range).inspect_err(count_miss)
     }
 
     fn try_open_file(&self, key: &str) -> Option<OpenFile> {
         let file = page_cache::open_cached(&get_object_path(&self.directory, key)).ok()?;
         page_cache::disable_read_ahead(&file);
         // A shorter file is read through the store.
-        let info = parse_header(&self.read_cached(&file, 0..MAX_HEADER_BYTES)?, key)?;
-        Some(OpenFile { file, content_offset: get_content_offset(&info), info })
+        let info = parse_header(&self.read_cached(&file, 0..MAX_HEADER_BYTES).ok()?, key)?;
+        Some(OpenFile { file, info })
     }
 }
 

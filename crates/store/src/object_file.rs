@@ -20,7 +20,7 @@ use crate::protocol::ObjectInfo;
 
 const MAGIC: &[u8; 4] = b"LPOB";
 const FORMAT_VERSION: u8 = 1;
-const BLOCK_BYTES: u64 = 4096;
+pub(crate) const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 8;
 /// Holds the header of an object with the longest key.
 pub(crate) const MAX_HEADER_BYTES: u64 = 1200;

@@ -63,7 +63,7 @@ pub(crate) enum Request {
     List { prefix: String, after: String },
     /// Reply: `Deleted`.
     Delete { keys: Vec<String> },
-    /// With `verify_content`, reads the copies in full. Reply: `CopyStates`.
+    /// Opens each copy, and with `verify_content` reads it in full. Reply: `CopyStates`.
     Check { objects: Vec<ObjectInfo>, verify_content: bool },
 }
 
@@ -125,7 +125,8 @@ pub struct StoreStatus {
     /// Copies that have failed verification and are not yet replaced.
     pub corrupt_object_count: u64,
     /// Its objects that the last repair round could not confirm on all of their placements.
-    /// `None` until a round has finished with the current membership.
+    /// `None` until a round has finished that began after the last change of the membership, or
+    /// of a store's reachability or `repair_epoch`.
     pub unconfirmed_object_count: Option<u64>,
     /// Changes when the store restarts or loses a copy, which starts a repair round on the others.
     pub repair_epoch: u64,

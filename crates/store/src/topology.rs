@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 use crate::local_files::LocalFiles;
 use crate::membership::{Member, Membership, rank_stores};
-use crate::protocol::{DirectoryId, Reply, Request, decode_message, encode_message};
+use crate::protocol::{DirectoryId, ObjectInfo, Reply, Request, decode_message, encode_message};
 use crate::{StoreAddress, StoreState, StoreStatus, StoreTuning};
 
 const GOSSIP_INTERVAL: Duration = Duration::from_millis(500);
@@ -116,6 +116,15 @@ impl StoreHandle {
                 Err(Error { message: format!("store {name}: {}", error.message), ..error })
             }
             reply => Ok((reply, payload)),
+        }
+    }
+
+    /// Returns one page of its copies whose key starts with `prefix` and is greater than `after`.
+    pub async fn list_objects(&self, prefix: &str, after: &str) -> Result<Vec<ObjectInfo>> {
+        let request = Request::List { prefix: prefix.to_owned(), after: after.to_owned() };
+        match self.send_request(Lane::Download, encode_message(&request, [])).await? {
+            (Reply::Listing(page), _) => Ok(page),
+            _ => Err(self.build_reply_error()),
         }
     }
 

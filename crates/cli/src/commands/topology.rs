@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lazypage_client::admin::Admin;
-use lazypage_core::error;
+use lazypage_core::{ErrorKind, error};
 use lazypage_placement::{Change, ClusterStatus};
 use lazypage_store::{StoreClient, StoreReport, StoreState};
 use lazypage_transport::keys::PeerIdentity;
@@ -56,52 +56,52 @@ fn change_node(admin: &Admin, node_id: u64, state: TargetState) -> Result<()> {
         TargetState::Removed => Change::RemoveNode(node_id),
     };
     submit_change(admin, &change)?;
-    wait_for_completion("shard replicas to move", || {
+    wait_for_completion(|| {
         let topology = get_cluster_status(admin)?.topology;
         let replica_count = topology.groups.values().filter(|it| it.has_host(node_id)).count();
         let is_awaiting_removal =
             state == TargetState::Removed && topology.nodes.contains_key(&node_id);
-        Ok((replica_count > 0 || is_awaiting_removal).then_some(replica_count as u64))
+        Ok((replica_count > 0 || is_awaiting_removal)
+            .then(|| format!("{replica_count} shard replicas to move")))
     })
 }
 
 fn change_store(stores: &Stores, name: &str, state: TargetState) -> Result<()> {
-    let find_store = || Ok(stores.list_stores()?.into_iter().find(|store| store.name == name));
-    let store: Result<Option<StoreReport>> = find_store();
-    store?.with_context(|| format!("no node or store is named {name:?}"))?;
-    if state == TargetState::Active {
-        return stores.set_state(name, StoreState::Active);
-    }
-    stores.set_state(name, StoreState::Draining)?;
-    wait_for_completion("objects to copy", || {
-        let Some(store) = find_store()?.filter(|store| !store.is_drained()) else {
-            return Ok(None);
-        };
-        match store.status {
-            Some(status) => {
-                Ok(Some(status.unconfirmed_object_count.unwrap_or(status.object_count)))
-            }
-            // The other stores rebuild a dead store's copies.
-            None if state == TargetState::Removed => Ok(None),
-            None => {
-                Err(error!(Unavailable, "{name} does not answer; remove it if it is dead").into())
-            }
+    match stores.get_state(name)?.with_context(|| format!("no node or store is named {name:?}"))? {
+        StoreState::Removed if state == TargetState::Removed => {
+            return stores.set_state(name, StoreState::Removed);
         }
-    })?;
-    if state == TargetState::Removed {
-        stores.set_state(name, StoreState::Removed)?;
+        StoreState::Removed => anyhow::bail!("{name} has been removed"),
+        _ if state == TargetState::Active => return stores.set_state(name, StoreState::Active),
+        _ => stores.set_state(name, StoreState::Draining)?,
     }
-    Ok(())
+    let client = stores.get_client()?;
+    wait_for_completion(|| {
+        let is_silent = |store: &StoreReport| store.name == name && store.status.is_none();
+        if state == TargetState::Drained && stores.list_stores()?.iter().any(is_silent) {
+            return Err(
+                error!(Unavailable, "{name} does not answer; remove it if it is dead").into()
+            );
+        }
+        let pending_work = stores.run_call(client.check_drain(name))?;
+        if pending_work.is_some() || state == TargetState::Drained {
+            return Ok(pending_work);
+        }
+        // The removal checks the drain again, and a new object may lack a copy by then.
+        stores.run_call(async {
+            match client.set_store_state(name, StoreState::Removed).await {
+                Err(error) if error.kind == ErrorKind::Unavailable => Ok(Some(error.message)),
+                result => result.map(|()| None),
+            }
+        })
+    })
 }
 
-/// Polls until `count_remaining` returns `None`, with a spinner on a terminal.
-fn wait_for_completion(
-    unit: &str,
-    count_remaining: impl Fn() -> Result<Option<u64>>,
-) -> Result<()> {
+/// Polls until `describe_pending_work` returns `None`, with a spinner on a terminal.
+fn wait_for_completion(describe_pending_work: impl Fn() -> Result<Option<String>>) -> Result<()> {
     let spinner = indicatif::ProgressBar::new_spinner();
-    while let Some(remaining_count) = count_remaining()? {
-        spinner.set_message(format!("{remaining_count} {unit}"));
+    while let Some(description) = describe_pending_work()? {
+        spinner.set_message(description);
         std::thread::sleep(POLL_INTERVAL);
     }
     spinner.finish_and_clear();
@@ -130,9 +130,16 @@ impl Stores {
         self.client.as_ref().map_or(Ok(Vec::new()), |client| self.run_call(client.list_stores()))
     }
 
+    fn get_client(&self) -> Result<&StoreClient> {
+        self.client.as_ref().context("the cluster has no stores")
+    }
+
+    fn get_state(&self, name: &str) -> Result<Option<StoreState>> {
+        self.client.as_ref().map_or(Ok(None), |client| self.run_call(client.get_store_state(name)))
+    }
+
     fn set_state(&self, name: &str, state: StoreState) -> Result<()> {
-        let client = self.client.as_ref().context("the cluster has no stores")?;
-        self.run_call(client.set_store_state(name, state))
+        self.run_call(self.get_client()?.set_store_state(name, state))
     }
 
     fn run_call<T>(&self, call: impl Future<Output = lazypage_core::Result<T>>) -> Result<T> {

@@ -40,14 +40,6 @@ pub struct StoreReport {
     pub status: Option<StoreStatus>,
 }
 
-impl StoreReport {
-    /// Whether it is draining, and each of its objects has all its copies on other stores.
-    pub fn is_drained(&self) -> bool {
-        let is_confirmed = |status: &StoreStatus| status.unconfirmed_object_count == Some(0);
-        self.state == StoreState::Draining && self.status.as_ref().is_some_and(is_confirmed)
-    }
-}
-
 impl StoreClient {
     /// Creates a client on the current tokio runtime. `stores` need not list every store.
     pub fn new(stores: &[StoreAddress], identity: &PeerIdentity) -> Result<Self> {
@@ -60,6 +52,11 @@ impl StoreClient {
     /// From the next gossip on, reads the copies of the stores on this machine from their files.
     pub fn enable_local_reads(&self) {
         self.topology.reads_local_files.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// Returns the state of the store `name`, also if it is removed.
+    pub async fn get_store_state(&self, name: &str) -> Result<Option<StoreState>> {
+        self.list_stores().await.map(|_| self.topology.get_state(name))
     }
 
     /// Asks every store for its status.
@@ -76,29 +73,72 @@ impl StoreClient {
         Ok(join_all(reports).await)
     }
 
+    /// Returns what the drain of the store `name` waits for, or `None` if it is complete.
+    /// If concurrent drains have left too few active stores, it activates the store again, and fails.
+    pub async fn check_drain(&self, name: &str) -> Result<Option<String>> {
+        let reports = self.list_stores().await?;
+        let active_count = reports.iter().filter(|it| it.state == StoreState::Active).count();
+        if self.topology.get_state(name) == Some(StoreState::Active) {
+            bail!(InvalidArgument, "store {name:?} has been activated during its drain");
+        }
+        if active_count < ACKNOWLEDGED_COPY_COUNT {
+            self.set_store_state(name, StoreState::Active).await?;
+            bail!(
+                InvalidArgument,
+                "another drain left {active_count} active stores; {name:?} is active again"
+            );
+        }
+        Ok(self.describe_incomplete_drain(&reports, name))
+    }
+
+    /// The store `name` may be silent or have lost its copies, so its own count is not enough.
+    /// Every other store must have found all its objects on their placements, since the drain began.
+    fn describe_incomplete_drain(&self, reports: &[StoreReport], name: &str) -> Option<String> {
+        match reports.iter().find(|report| report.name == name)?.state {
+            StoreState::Draining => {}
+            _ => return Some(format!("{name} is not draining")),
+        }
+        let stores = self.topology.list_stores();
+        let is_dead =
+            |name| stores.iter().any(|it| it.0.name == name && self.topology.is_dead(&it.0));
+        reports.iter().find_map(|report| {
+            let other_name = report.name.as_str();
+            match report.status.as_ref().map(|status| status.unconfirmed_object_count) {
+                None if other_name == name || is_dead(other_name) => None,
+                None => Some(format!("{other_name} does not answer")),
+                Some(None) => Some(format!("{other_name} is checking its objects")),
+                Some(Some(0)) => None,
+                Some(Some(count)) => Some(format!("{count} objects of {other_name} lack a copy")),
+            }
+        })
+    }
+
     /// Drains, removes or reactivates the store `name`. A store joins by starting.
     ///
-    /// Removal is refused while the store is reachable and not drained, and no change may leave
+    /// Removal is refused until the store is drained, and no change may leave
     /// fewer than two active stores.
     pub async fn set_store_state(&self, name: &str, state: StoreState) -> Result<()> {
         let reports = self.list_stores().await?;
         let Some(member) = self.topology.get_membership().0.remove(name) else {
             bail!(InvalidArgument, "no store has the name {name:?}");
         };
-        let is_other_active =
-            |report: &&StoreReport| report.name != name && report.state == StoreState::Active;
+        // A store that falls silent during a drain only delays it.
+        let is_other_active = |report: &&StoreReport| {
+            report.name != name
+                && report.state == StoreState::Active
+                && (report.status.is_some() || member.state != StoreState::Active)
+        };
         let remaining_count = reports.iter().filter(is_other_active).count();
         if state != StoreState::Active && remaining_count < ACKNOWLEDGED_COPY_COUNT {
             bail!(
                 InvalidArgument,
-                "only {remaining_count} active stores would remain; add a store first"
+                "only {remaining_count} active, reachable stores would remain; add a store first"
             );
         }
-        let holds_needed_copies = |report: &StoreReport| {
-            report.name == name && report.status.is_some() && !report.is_drained()
-        };
-        if state == StoreState::Removed && reports.iter().any(holds_needed_copies) {
-            bail!(InvalidArgument, "store {name:?} is running and not drained; drain it first");
+        if state == StoreState::Removed
+            && let Some(reason) = self.describe_incomplete_drain(&reports, name)
+        {
+            bail!(Unavailable, "store {name:?} is not drained: {reason}");
         }
 
         let member = Member { version: member.version + 1, state, ..member };

@@ -25,7 +25,7 @@ const MAX_ESTIMATED_READ_BYTES: u64 = 32 << 20;
 
 impl StoreClient {
     /// Returns `range` of an object if a store on this machine has it in the kernel's page cache.
-    /// It never waits. The caller must verify the bytes.
+    /// It never waits.
     pub fn try_read_local(&self, key: &str, range: std::ops::Range<u64>) -> Option<Bytes> {
         let local_files = self.topology.list_local_files();
         local_files.iter().find_map(|files| files.try_read_range(key, range.clone()))
@@ -126,17 +126,7 @@ impl StoreClient {
         after: &str,
     ) -> Result<(Vec<ObjectInfo>, bool)> {
         self.topology.refresh_membership().await?;
-        let request = encode_message(
-            &Request::List { prefix: prefix.to_owned(), after: after.to_owned() },
-            [],
-        );
-        let list_store = async |store: Arc<StoreHandle>| match store
-            .send_request(Lane::Download, request.clone())
-            .await?
-        {
-            (Reply::Listing(page), _) => Ok(page),
-            _ => Err(store.build_reply_error()),
-        };
+        let list_store = async |store: Arc<StoreHandle>| store.list_objects(prefix, after).await;
         let pages: Vec<Vec<ObjectInfo>> =
             try_join_all(self.topology.list_required_stores().into_iter().map(list_store)).await?;
         // Beyond the end of any full page, that store's objects are not yet known.

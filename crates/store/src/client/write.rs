@@ -45,9 +45,10 @@ impl StoreClient {
             .map_err(|cause| error!(Internal, "cannot encode a put: {cause}"))?;
 
         let mut stores = self.topology.rank_stores(key);
+        // Draining stores count, because concurrent drains can leave only one store active.
+        let required_count = ACKNOWLEDGED_COPY_COUNT.min(stores.len()).max(1);
         stores.retain(|store| store.1 == StoreState::Active);
         stores.sort_by_cached_key(|store| !store.0.is_reachable());
-        let required_count = ACKNOWLEDGED_COPY_COUNT.min(stores.len()).max(1);
         let reachable_count = stores.iter().filter(|store| store.0.is_reachable()).count();
         let mut stores = stores.into_iter();
         // Each copy is a task, so that the third completes after the acknowledgement.

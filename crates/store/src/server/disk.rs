@@ -21,7 +21,8 @@ use super::tombstones::Tombstones;
 use crate::membership::Membership;
 use crate::object_file::{
     MAX_HEADER_BYTES, OBJECTS_DIRECTORY, decode_header, encode_header, encode_preamble,
-    get_object_path, read_header_bytes, read_verified, read_verified_with, verify_header,
+    get_content_offset, get_object_path, read_header_bytes, read_verified, read_verified_with,
+    verify_header,
 };
 use crate::page_cache;
 use crate::protocol::{ByteRange, CopyState, DirectoryId, MAX_BATCH_LENGTH, ObjectInfo};
@@ -207,6 +208,18 @@ impl Disk {
         self.inspect_file(key, verify_file).map(drop)
     }
 
+    /// Verifies that the file of a copy, if there is one, can be opened and has its full length.
+    pub fn verify_length(&self, key: &str) -> Result<()> {
+        let verify_file = |file: &File, info: &ObjectInfo| {
+            let expected = get_content_offset(info) + info.size;
+            match file.metadata().map(|metadata| metadata.len()) {
+                Ok(length) if length >= expected => Ok(()),
+                actual => bail!(Corrupt, "the file of {key} has length {actual:?}, not {expected}"),
+            }
+        };
+        self.inspect_file(key, verify_file).map(drop)
+    }
+
     /// Applies `read_file` to the copy of `key`, and marks the copy if it turns out to be corrupt.
     fn inspect_file<T>(
         &self,
@@ -215,10 +228,12 @@ impl Disk {
     ) -> Result<Option<(ObjectInfo, T)>> {
         let try_read = || {
             let Some(Entry { info, .. }) = self.get_entry(key) else { return Ok(None) };
-            let file = File::open(self.get_path(key)).map_err(|cause| match cause.kind() {
-                io::ErrorKind::NotFound => error!(Corrupt, "the file of {key} has disappeared"),
-                _ => Error::from(cause),
-            })?;
+            let file =
+                File::open(self.get_path(key)).map_err(|cause| match cause.raw_os_error() {
+                    // These say nothing about the file.
+                    Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM) => Error::from(cause),
+                    _ => error!(Corrupt, "cannot open the file of {key}: {cause}"),
+                })?;
             read_file(&file, &info).map(|value| Some((info, value)))
         };
         try_read().or_else(|_: Error| {
@@ -260,10 +275,9 @@ impl Disk {
         entries.map(|(_, entry)| entry.info.clone()).collect()
     }
 
-    /// Whether the copy of `key` was written less than `age` ago.
-    pub fn is_newer_than(&self, key: &str, age: Duration) -> bool {
-        let write_time = self.index.lock().entries.get(key).and_then(|entry| entry.write_time);
-        write_time.is_some_and(|time| time.elapsed() < age)
+    /// Returns when the copy of `key` was written, if this process wrote it.
+    pub fn get_write_time(&self, key: &str) -> Option<Instant> {
+        self.index.lock().entries.get(key).and_then(|entry| entry.write_time)
     }
 
     /// Deletes the copy of `key`, if `put_id` is `None` or matches, and records a tombstone.

@@ -2,24 +2,28 @@
 
 mod disk;
 mod plan;
+mod reassembly;
+mod refill;
 mod repair;
 mod tombstones;
 
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use lazypage_core::limits::check_limit;
-use lazypage_core::{Error, Result, bail, error};
+use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use lazypage_transport::keys::PeerIdentity;
 use lazypage_transport::peer::{PeerServer, Responder, Service};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 
 use self::disk::Disk;
+use self::refill::RefillState;
 use crate::membership::Membership;
 use crate::protocol::{
     MAX_BATCH_LENGTH, ObjectInfo, Reply, Request, decode_message, encode_message,
@@ -59,8 +63,12 @@ struct Store {
     write_permits: Semaphore,
     put_byte_permits: Semaphore,
     saved_membership: Mutex<Membership>,
-    /// The membership of the last repair round, and its count of unconfirmed objects.
-    last_round: Mutex<Option<(Membership, u64)>>,
+    /// The topology's changes since the last repair round began, and its count of unconfirmed objects.
+    last_round: Mutex<Option<(watch::Receiver<()>, u64)>>,
+    /// The put ids, each with a store that has verified its copy during this store's drain.
+    verified_copies: Mutex<HashSet<(u128, String)>>,
+    /// By the name of the other store.
+    refill_states: Mutex<HashMap<String, RefillState>>,
 }
 
 impl StoreServer {
@@ -92,6 +100,8 @@ impl StoreServer {
             put_byte_permits: Semaphore::new(MAX_QUEUED_PUT_BYTES),
             saved_membership: Mutex::new(saved_membership),
             last_round: Mutex::default(),
+            verified_copies: Mutex::default(),
+            refill_states: Mutex::default(),
         });
 
         let peer_server = PeerServer::bind(config.listen, &identity).await?;
@@ -106,11 +116,13 @@ impl StoreServer {
                 listener.map_err(|cause| error!(Io, "cannot listen on {address}: {cause}"))?;
             // A connection may outlive the server, and must not keep the disk locked.
             let store = Arc::downgrade(&store);
-            let get_fault = move || store.upgrade()?.disk.get_status().write_fault;
-            tasks.spawn(serve_monitoring(listener, move || get_fault().map_or(Ok(()), Err)));
+            let check_readiness =
+                move || store.upgrade().ok_or("it has stopped")?.check_readiness();
+            tasks.spawn(serve_monitoring(listener, check_readiness));
         }
         tasks.spawn(store.clone().run_repair());
         tasks.spawn(store.clone().run_scrub());
+        tasks.spawn(store.clone().run_refill_check());
         tracing::info!(name = store.name, address = %peer_server.get_local_address(), "store started");
         Ok(Self { peer_server, tasks, store })
     }
@@ -229,7 +241,15 @@ impl Store {
                 check_limit("the object count of a check", objects.len(), MAX_BATCH_LENGTH)?;
                 if verify_content {
                     self.check_active()?;
-                    objects.iter().try_for_each(|info| self.disk.verify_object(&info.key))?;
+                }
+                let verify_copy =
+                    if verify_content { Disk::verify_object } else { Disk::verify_length };
+                for info in &objects {
+                    match verify_copy(&self.disk, &info.key) {
+                        // The copy is now marked, and so reported as missing.
+                        Err(error) if error.kind == ErrorKind::Corrupt => {}
+                        result => result?,
+                    }
                 }
                 Reply::CopyStates(
                     objects.iter().map(|info| self.disk.get_copy_state(info)).collect(),
@@ -257,7 +277,11 @@ impl Store {
                 Err(error) => tracing::warn!(%error, "cannot save the membership"),
             }
         }
-        let last_round = self.last_round.lock().clone().filter(|round| round.0 == membership);
+        let last_round = self
+            .last_round
+            .lock()
+            .clone()
+            .filter(|round| matches!(round.0.has_changed(), Ok(false)));
         let status = StoreStatus {
             unconfirmed_object_count: last_round.map(|round| round.1),
             ..self.disk.get_status()

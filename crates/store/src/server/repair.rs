@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use lazypage_core::{Result, bail};
+use lazypage_core::{ErrorKind, Result, bail};
 use tokio::time::{sleep, timeout};
 
 use super::Store;
@@ -34,12 +34,16 @@ type Placements = Vec<Arc<StoreHandle>>;
 impl Store {
     pub(super) async fn run_repair(self: Arc<Self>) {
         let mut changes = self.topology.changes.subscribe();
+        let (mut membership, mut membership_time) =
+            (self.topology.get_membership(), Instant::now());
         loop {
             changes.mark_unchanged();
             let start_time = Instant::now();
-            let membership = self.topology.get_membership();
-            let unconfirmed_count = self.run_repair_round().await;
-            *self.last_round.lock() = Some((membership, unconfirmed_count));
+            if std::mem::replace(&mut membership, self.topology.get_membership()) != membership {
+                membership_time = Instant::now();
+            }
+            let unconfirmed_count = self.run_repair_round(membership_time).await;
+            *self.last_round.lock() = Some((changes.clone(), unconfirmed_count));
             let status = self.disk.get_status();
             metrics::gauge!("lazypage_store_objects").set(status.object_count as f64);
             metrics::gauge!("lazypage_store_stored_bytes").set(status.stored_bytes as f64);
@@ -47,19 +51,20 @@ impl Store {
                 .set(status.corrupt_object_count as f64);
             metrics::gauge!("lazypage_store_unconfirmed_objects").set(unconfirmed_count as f64);
 
-            let factor = if unconfirmed_count == 0 { IDLE_PAUSE_FACTOR } else { BUSY_PAUSE_FACTOR };
+            let factor = match unconfirmed_count {
+                0 => IDLE_PAUSE_FACTOR,
+                // An operator's command waits for the next count.
+                _ if membership.0.values().any(|it| it.state == StoreState::Draining) => 0,
+                _ => BUSY_PAUSE_FACTOR,
+            };
             let idle_pause = start_time.elapsed() * factor;
             sleep(self.tuning.repair_interval).await;
             let _ = timeout(idle_pause.min(self.tuning.dead_timeout), changes.changed()).await;
         }
     }
 
-    /// Returns the count of local objects that are not confirmed on all of their placements.
-    async fn run_repair_round(self: &Arc<Self>) -> u64 {
-        let is_active = match self.topology.get_state(&self.name) {
-            Some(StoreState::Removed) => return 0,
-            state => state == Some(StoreState::Active),
-        };
+    /// Returns the stores among which the placements of each object are chosen.
+    pub(super) fn list_target_stores(&self) -> Placements {
         // A dead store is replaced by the next in rank, if there is one.
         let stores = self.topology.list_stores().into_iter();
         let mut stores: Placements =
@@ -67,7 +72,20 @@ impl Store {
         stores.sort_by_cached_key(|store| self.topology.is_dead(store));
         let live_count = stores.iter().filter(|store| !self.topology.is_dead(store)).count();
         stores.truncate(live_count.max(COPY_COUNT));
+        stores
+    }
 
+    /// Returns the count of local objects that are not confirmed on all of their placements. It
+    /// covers every object from before `membership_time`, when the membership last changed.
+    async fn run_repair_round(self: &Arc<Self>, membership_time: Instant) -> u64 {
+        let is_active = match self.topology.get_state(&self.name) {
+            Some(StoreState::Removed) => return 0,
+            state => state == Some(StoreState::Active),
+        };
+        if is_active {
+            *self.verified_copies.lock() = Default::default();
+        }
+        let stores = self.list_target_stores();
         let mut unconfirmed_count = 0;
         let mut after = String::new();
         loop {
@@ -75,8 +93,10 @@ impl Store {
             let Some(last) = objects.last() else { return unconfirmed_count };
             after.clone_from(&last.key);
             // The writer of a new object may still be sending its third copy.
+            let min_age = self.tuning.repair_interval;
             objects.retain(|info| {
-                !is_active || !self.disk.is_newer_than(&info.key, self.tuning.repair_interval)
+                let write_time = self.disk.get_write_time(&info.key).filter(|_| is_active);
+                write_time.is_none_or(|time| time <= membership_time || time.elapsed() >= min_age)
             });
             unconfirmed_count += self.repair_objects(objects, &stores, is_active).await;
         }
@@ -88,13 +108,8 @@ impl Store {
         stores: &Placements,
         is_active: bool,
     ) -> u64 {
-        let get_placements = |info: &ObjectInfo| {
-            let mut placements = stores.clone();
-            rank_stores(&info.key, &mut placements, |store| &store.name);
-            placements.truncate(COPY_COUNT);
-            placements
-        };
-        let placements: Vec<_> = objects.iter().map(get_placements).collect();
+        let placements: Vec<_> =
+            objects.iter().map(|info| select_placements(info, stores)).collect();
         let check_store = async |store: &Arc<StoreHandle>| {
             let is_placed =
                 |index: &usize| placements[*index].iter().any(|other| Arc::ptr_eq(other, store));
@@ -122,7 +137,7 @@ impl Store {
                 };
             let action =
                 choose_action(&placements.iter().map(get_state).collect::<Vec<_>>(), is_active);
-            if action != Action::Keep {
+            if action != Action::Keep || !is_active {
                 actions.push(self.clone().perform_action(action, info, placements));
             }
         }
@@ -140,14 +155,15 @@ impl Store {
         let key = info.key.clone();
         let is_final = matches!(action, Action::Keep | Action::Delete | Action::RemoveSurplus);
         let result = match action {
-            Action::Keep | Action::Wait => Ok(()),
+            Action::Keep => self.verify_drained_object(&info, &placements).await,
+            Action::Wait => Ok(()),
             Action::Copy(indexes) => {
                 let byte_count = (info.size + COPY_OVERHEAD_BYTES) * indexes.len() as u64;
                 let rate = self.tuning.repair_bytes_per_second.get() as f64;
                 let min_duration_s = byte_count as f64 * MAX_CONCURRENT_COPIES as f64 / rate;
                 let destinations = indexes.iter().map(|&index| &placements[index]).collect();
                 let pause = sleep(Duration::from_secs_f64(min_duration_s));
-                tokio::join!(self.send_copies(key.clone(), destinations), pause).0
+                tokio::join!(self.send_copies(info, destinations), pause).0
             }
             Action::Delete => {
                 self.access_disk(move |store| {
@@ -165,16 +181,24 @@ impl Store {
 
     async fn send_copies(
         self: &Arc<Self>,
-        key: String,
+        info: ObjectInfo,
         destinations: Vec<&Arc<StoreHandle>>,
     ) -> Result<()> {
+        let key = info.key.clone();
         let encode_put = move |store: &Store| {
             let found = store.disk.read_object(&key, &ByteRange::Suffix(u64::MAX))?;
             Ok(found.map(|(info, content)| {
                 encode_message(&Request::Put { info, is_repair: true }, [&content])
             }))
         };
-        let Some(request) = self.access_disk(encode_put).await? else { return Ok(()) };
+        let request = match self.access_disk(encode_put.clone()).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                self.reassemble_object(info).await?;
+                self.access_disk(encode_put).await
+            }
+            result => result,
+        };
+        let Some(request) = request? else { return Ok(()) };
         let puts: Vec<_> = destinations
             .iter()
             .map(|store| store.send_request(Lane::Upload, request.clone()))
@@ -182,6 +206,22 @@ impl Store {
         join_all(puts).await.into_iter().try_for_each(|result| {
             result.map(|_| metrics::counter!("lazypage_store_repaired_copies_total").increment(1))
         })
+    }
+
+    /// A draining store is about to give up its copy, so each placement verifies its content, once.
+    async fn verify_drained_object(
+        &self,
+        info: &ObjectInfo,
+        placements: &Placements,
+    ) -> Result<()> {
+        for store in placements {
+            let copy = (info.put_id, store.name.clone());
+            if !self.verified_copies.lock().contains(&copy) {
+                verify_remote_copy(store, info).await?;
+                self.verified_copies.lock().insert(copy);
+            }
+        }
+        Ok(())
     }
 
     /// The index of a placement is not enough to give up a copy: each must verify its content.
@@ -198,9 +238,7 @@ impl Store {
             return Ok(());
         }
         for store in placements {
-            if check_copies(store, vec![info.clone()], true).await? != [CopyState::Present] {
-                bail!(Unavailable, "store {} no longer has an intact copy", store.name);
-            }
+            verify_remote_copy(store, &info).await?;
         }
         self.access_disk(move |store| store.disk.remove_surplus_copy(&info)).await
     }
@@ -226,7 +264,22 @@ impl Store {
     }
 }
 
-async fn check_copies(
+/// Returns those of `stores` that should hold the object, in rank order.
+pub(super) fn select_placements(info: &ObjectInfo, stores: &Placements) -> Placements {
+    let mut placements = stores.clone();
+    rank_stores(&info.key, &mut placements, |store| &store.name);
+    placements.truncate(COPY_COUNT);
+    placements
+}
+
+async fn verify_remote_copy(store: &StoreHandle, info: &ObjectInfo) -> Result<()> {
+    if check_copies(store, vec![info.clone()], true).await? != [CopyState::Present] {
+        bail!(Unavailable, "store {} no longer has an intact copy", store.name);
+    }
+    Ok(())
+}
+
+pub(super) async fn check_copies(
     store: &StoreHandle,
     objects: Vec<ObjectInfo>,
     verify_content: bool,

@@ -41,8 +41,8 @@ async fn every_store_is_replaced_under_load() {
             wait_until(async || client.list_stores().await.unwrap().len() == 4).await;
             client.set_store_state(&name, StoreState::Removed).await.unwrap_err();
             client.set_store_state(&name, StoreState::Draining).await.unwrap();
-            wait_until(async || client.list_stores().await.unwrap()[0].is_drained()).await;
-            client.set_store_state(&name, StoreState::Removed).await.unwrap();
+            wait_until(async || client.set_store_state(&name, StoreState::Removed).await.is_ok())
+                .await;
             cluster.stores[index].stop().await;
         }
     })
@@ -97,8 +97,30 @@ async fn destroyed_store_is_compensated_without_an_operator() {
     cluster.wait_for_three_copies(object_count).await;
     assert!(matches!(client.get(&build_path(object_count)).await, Err(Error::NotFound { .. })));
 
-    client.set_store_state("store0", StoreState::Removed).await.unwrap();
+    client.set_store_state("store0", StoreState::Removed).await.unwrap_err();
+    client.set_store_state("store0", StoreState::Draining).await.unwrap();
+    wait_until(async || client.set_store_state("store0", StoreState::Removed).await.is_ok()).await;
     client.set_store_state("store1", StoreState::Draining).await.unwrap();
     let error = client.set_store_state("store2", StoreState::Draining).await.unwrap_err();
     assert!(error.message.contains("add a store first"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_is_stopped_or_wiped_is_removed_only_after_its_objects_are_copied() {
+    for is_wiped in [false, true] {
+        let mut cluster = TestCluster::start(4).await;
+        let client = cluster.client.clone();
+        put_objects(&client, 0..200).await;
+        cluster.stores[0].stop().await;
+        client.set_store_state("store0", StoreState::Draining).await.unwrap();
+        if is_wiped {
+            std::fs::remove_dir_all(&cluster.stores[0].config.data_dir).unwrap();
+            cluster.stores[0].start().await;
+        }
+        wait_until(async || client.set_store_state("store0", StoreState::Removed).await.is_ok())
+            .await;
+        for store in &cluster.stores[1..] {
+            assert_eq!(store.list_files().len(), 200, "is_wiped = {is_wiped}");
+        }
+    }
 }
