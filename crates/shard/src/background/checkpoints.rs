@@ -10,7 +10,7 @@ use crate::{Shard, command::Operation, machine::CheckpointSummary};
 
 /// A checkpoint that the log's size calls for is at most this fraction of that size.
 const LOG_TO_CHECKPOINT_RATIO: u64 = 4;
-/// The limit on the mean rate of checkpoints that only the passing of time calls for.
+/// The limit on the mean rate of timed checkpoints that are less than `checkpoint_interval` apart.
 const TIMED_BYTES_PER_SECOND: f64 = 128.0 * 1024.0;
 
 impl Shard {
@@ -38,7 +38,8 @@ impl Shard {
                 .max(previous_bytes * LOG_TO_CHECKPOINT_RATIO)
                 .min(config.max_backlog_bytes);
             let min_interval =
-                Duration::from_secs_f64(previous_bytes as f64 / TIMED_BYTES_PER_SECOND);
+                Duration::from_secs_f64(previous_bytes as f64 / TIMED_BYTES_PER_SECOND)
+                    .min(config.checkpoint_interval);
             let max_delay = periods.get_remaining_time(tracker.get_oldest_time().unwrap_or(now));
             // The idle delay is longer than the flush's, so that the checkpoint follows the flush.
             let is_timed = now - previous_time >= min_interval
