@@ -107,7 +107,7 @@ impl DeviceStore for FileStore {
             Ok(file)
         };
         let file = open().map_err(|cause| describe_failure(&path, cause))?;
-        Ok(Box::new(NativeFile { file, path }))
+        Ok(Box::new(NativeFile { file, path, process_id: self.process_id }))
     }
 
     fn get_temporary_directory(&self) -> Option<PathBuf> {
@@ -126,9 +126,19 @@ fn describe_failure(path: &Path, cause: io::Error) -> Error {
 struct NativeFile {
     file: File,
     path: PathBuf,
+    process_id: u32,
 }
 
 impl NativeFile {
+    /// A forked child runs destructors on its outdated copy of the replica's state.
+    fn check_process(&self) -> Result<()> {
+        if std::process::id() != self.process_id {
+            let path = self.path.display();
+            bail!(ReplicaLocked, "{path} belongs to process {}, which opened it", self.process_id);
+        }
+        Ok(())
+    }
+
     fn add_path<T>(&self, result: io::Result<T>) -> Result<T> {
         result.map_err(|cause| describe_failure(&self.path, cause))
     }
@@ -140,6 +150,7 @@ impl DeviceFile for NativeFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.check_process()?;
         self.add_path(system::write_all_at(&self.file, bytes, offset))
     }
 
@@ -148,6 +159,7 @@ impl DeviceFile for NativeFile {
     }
 
     fn truncate(&self, length: u64) -> Result<()> {
+        self.check_process()?;
         self.add_path(self.file.set_len(length))
     }
 
