@@ -71,15 +71,17 @@ impl CertificateRole {
 /// Creates the missing keys of a cluster in `key_directory`. Existing keys are never replaced.
 pub fn generate_keys(key_directory: &Path) -> io::Result<()> {
     std::fs::create_dir_all(key_directory).map_err(|error| add_path(key_directory, error))?;
+    // A machine has only the files that it needs, so half of a pair may be absent.
+    let are_absent = |names: [&str; 2]| names.iter().all(|name| !key_directory.join(name).exists());
     for role in [CertificateRole::Device, CertificateRole::Peer] {
         let (roots_file, identity_file, _) = role.get_names();
-        if !key_directory.join(identity_file).exists() {
+        if are_absent([identity_file, roots_file]) {
             let (root, identity) = generate_certificate(role).map_err(io::Error::other)?;
             write_private_file(&key_directory.join(roots_file), &root)?;
             write_private_file(&key_directory.join(identity_file), &identity)?;
         }
     }
-    if !key_directory.join(TOKEN_KEYS_FILE).exists() {
+    if are_absent([TOKEN_KEYS_FILE, TOKEN_ISSUER_FILE]) {
         add_token_key(key_directory, Access::Admin, &key_directory.join(TOKEN_ISSUER_FILE))?;
     }
     Ok(())
@@ -114,12 +116,12 @@ pub fn rotate_certificate(
     match step {
         RotationStep::Stage => {
             let (root, identity) = generate_certificate(role).map_err(io::Error::other)?;
-            write_private_file(&roots_path, &(read_key_file(&roots_path)? + &root))?;
-            write_private_file(&next_identity_path, &identity)?;
-            write_private_file(&next_root_path, &root)
+            write_key_file(&roots_path, &(read_key_file(&roots_path)? + &root), Some(&roots_path))?;
+            write_key_file(&next_identity_path, &identity, Some(&identity_path))?;
+            write_key_file(&next_root_path, &root, Some(&roots_path))
         }
-        RotationStep::Activate => std::fs::rename(next_identity_path, identity_path),
-        RotationStep::Retire => std::fs::rename(next_root_path, roots_path),
+        RotationStep::Activate => move_key_file(&next_identity_path, &identity_path),
+        RotationStep::Retire => move_key_file(&next_root_path, &roots_path),
     }
 }
 
@@ -207,6 +209,22 @@ pub(crate) fn read_key_file(path: &Path) -> io::Result<String> {
 
 /// Replaces `path` atomically and durably with a file that only its owner can read.
 pub fn write_private_file(path: &Path, content: &str) -> io::Result<()> {
+    write_key_file(path, content, None)
+}
+
+/// Replaces `destination` durably. After a crash `source` may remain, and the step can be repeated.
+fn move_key_file(source: &Path, destination: &Path) -> io::Result<()> {
+    write_key_file(destination, &read_key_file(source)?, Some(destination))?;
+    std::fs::remove_file(source).map_err(|error| add_path(source, error))
+}
+
+/// Like [`write_private_file`]. If `predecessor_path` exists, the file gets its owner, group and
+/// mode instead, so that the servers can read it as before.
+pub(crate) fn write_key_file(
+    path: &Path,
+    content: &str,
+    predecessor_path: Option<&Path>,
+) -> io::Result<()> {
     let write_file = || {
         let mut options = AtomicWriteFile::options();
         #[cfg(unix)]
@@ -215,6 +233,15 @@ pub fn write_private_file(path: &Path, content: &str) -> io::Result<()> {
             std::os::unix::fs::OpenOptionsExt::mode(options.preserve_mode(false), 0o600);
         }
         let mut file = options.open(path)?;
+        if let Some(predecessor_path) = predecessor_path.filter(|path| path.exists()) {
+            let metadata = predecessor_path.metadata()?;
+            #[cfg(unix)]
+            {
+                use std::os::unix::fs::{MetadataExt, fchown};
+                fchown(file.as_file(), Some(metadata.uid()), Some(metadata.gid()))?;
+            }
+            file.set_permissions(metadata.permissions())?;
+        }
         file.write_all(content.as_bytes())?;
         file.commit()
     };

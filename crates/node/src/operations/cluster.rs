@@ -99,6 +99,7 @@ async fn throttle_compaction(node: &Node) {
 
 /// Returns why the node should get no requests, if it should not.
 pub fn check_readiness(node: &Node) -> Result<(), String> {
+    node.token_verifier.check_keys_current().map_err(|error| error.message)?;
     let shards = node.topology.list_shards();
     let mut faults = shards.iter().flat_map(Shard::list_storage_faults);
     if let Some(fault) = faults.find(|fault| fault.blocks_readiness) {

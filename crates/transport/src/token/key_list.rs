@@ -8,7 +8,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use lazypage_core::Access;
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{TOKEN_KEYS_FILE, add_path, read_key_file, write_private_file};
+use crate::keys::{TOKEN_KEYS_FILE, add_path, read_key_file, write_key_file, write_private_file};
 
 const TOKEN_KEYS_VERSION: u32 = 1;
 
@@ -49,7 +49,8 @@ pub fn list_token_keys(key_directory: &Path) -> io::Result<Vec<TokenKey>> {
 fn write_token_keys(key_directory: &Path, keys: Vec<TokenKey>) -> io::Result<()> {
     let file = TokenKeysFile { version: TOKEN_KEYS_VERSION, keys };
     let text = toml::to_string(&file).map_err(io::Error::other)?;
-    write_private_file(&key_directory.join(TOKEN_KEYS_FILE), &text)
+    let path = key_directory.join(TOKEN_KEYS_FILE);
+    write_key_file(&path, &text, Some(&path))
 }
 
 /// Generates an issuer key, writes it to `private_key_path` as PKCS#8 PEM, and trusts it up to

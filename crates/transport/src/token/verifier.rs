@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
@@ -14,7 +15,10 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use super::{Claims, MAX_TOKEN_BYTES, TokenKey, list_token_keys};
+use crate::keys::TOKEN_KEYS_FILE;
 
+/// A file that is being copied is invalid for a moment. One that stays unreadable may lack a key.
+const MAX_FAILED_RELOAD_COUNT: u64 = 10;
 const CACHE_CAPACITY_BYTES: u64 = 32 << 20;
 /// How far the issuer's clock may be ahead when it sets `nbf` to its current time.
 const NOT_BEFORE_TOLERANCE_S: f64 = 60.0;
@@ -56,16 +60,19 @@ struct KeySet {
 pub struct TokenVerifier {
     key_directory: PathBuf,
     key_set: RwLock<KeySet>,
+    /// Since the last reload that succeeded.
+    failed_reload_count: AtomicU64,
 }
 
 impl TokenVerifier {
     /// Reads the key list of `key_directory`.
     pub fn load(key_directory: &Path) -> io::Result<Self> {
         let key_set = KeySet::new(list_token_keys(key_directory)?)?.into();
-        Ok(Self { key_directory: key_directory.to_owned(), key_set })
+        Ok(Self { key_directory: key_directory.to_owned(), key_set, failed_reload_count: 0.into() })
     }
 
-    /// Reads the key list again. If it is unreadable, the previous keys stay in effect.
+    /// Reads the key list again. If it is unreadable, the previous keys stay in effect until
+    /// [`Self::check_keys_current`] fails.
     pub fn reload_keys(&self) {
         let replace_keys = || {
             let keys = list_token_keys(&self.key_directory)?;
@@ -76,8 +83,19 @@ impl TokenVerifier {
             io::Result::Ok(())
         };
         if let Err(error) = replace_keys() {
-            tracing::warn!(%error, "cannot reload the token keys; the previous ones stay in effect");
+            self.failed_reload_count.fetch_add(1, Relaxed);
+            tracing::warn!(%error, "cannot reload the token keys");
+        } else {
+            self.failed_reload_count.store(0, Relaxed);
         }
+    }
+
+    /// Fails with `Unavailable`, as every verification then does, if the key list stays unreadable.
+    pub fn check_keys_current(&self) -> Result<()> {
+        if self.failed_reload_count.load(Relaxed) > MAX_FAILED_RELOAD_COUNT {
+            bail!(Unavailable, "the node cannot read {TOKEN_KEYS_FILE}; its log has the cause");
+        }
+        Ok(())
     }
 
     /// Returns the claims, or fails with `PermissionDenied` or `TokenExpired`.

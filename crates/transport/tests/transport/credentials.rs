@@ -136,6 +136,39 @@ fn reloaded_audience_applies_to_cached_tokens_and_an_invalid_file_changes_nothin
     std::fs::write(keys.path().join(TOKEN_KEYS_FILE), "version = ").unwrap();
     verifier.reload_keys();
     assert_eq!(list_validity(), [false, false, true]);
+    (0..10).for_each(|_| verifier.reload_keys());
+    assert_eq!(list_validity(), [false; 3]);
+}
+
+#[test]
+fn generation_replaces_no_file_whose_partner_is_absent() {
+    for (absent_name, kept_name) in
+        [("device-server.pem", "device-roots.pem"), (TOKEN_KEYS_FILE, "token-issuer.pem")]
+    {
+        let keys = tempfile::tempdir().unwrap();
+        lazypage_transport::keys::generate_keys(keys.path()).unwrap();
+        let expected = std::fs::read(keys.path().join(kept_name)).unwrap();
+        std::fs::remove_file(keys.path().join(absent_name)).unwrap();
+        lazypage_transport::keys::generate_keys(keys.path()).unwrap();
+        assert_eq!(std::fs::read(keys.path().join(kept_name)).unwrap(), expected);
+    }
+}
+
+#[cfg(unix)]
+#[test]
+fn rotation_keeps_the_modes_of_the_files() {
+    use std::os::unix::fs::PermissionsExt;
+    let keys = tempfile::tempdir().unwrap();
+    lazypage_transport::keys::generate_keys(keys.path()).unwrap();
+    let list_paths = || std::fs::read_dir(keys.path()).unwrap().map(|entry| entry.unwrap().path());
+    list_paths()
+        .for_each(|path| std::fs::set_permissions(path, PermissionsExt::from_mode(0o640)).unwrap());
+    for step in [RotationStep::Stage, RotationStep::Activate, RotationStep::Retire] {
+        rotate_certificate(keys.path(), CertificateRole::Peer, step).unwrap();
+        for path in list_paths() {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640, "{path:?}");
+        }
+    }
 }
 
 #[test]
