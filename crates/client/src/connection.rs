@@ -5,17 +5,19 @@
 //! - Reads before a transaction's first write take no lock, and that write is based on all of them.
 //! - If an error other than `SqlError` loses part of a transaction, no later part of it commits.
 
+mod boundaries;
 mod counters;
 mod execution;
 mod read_set;
 mod syntax;
 
+pub use boundaries::TransactionBoundaries;
 pub use counters::UnknownCounters;
 use lazypage_core::{
     Result, bail, error,
     script::{Counters, Rows, Script, Statement},
 };
-use lazypage_script::{Verb, find_verb, split_statements};
+use lazypage_script::split_statements;
 use read_set::ReadSet;
 pub use syntax::{Parameters, list_parameter_names};
 use syntax::{StatementKind, classify_statement};
@@ -174,28 +176,6 @@ impl Connection {
             self.rollback();
         }
         result
-    }
-
-    /// Like [`Self::execute`], for input whose author does not see the errors. After an error in
-    /// BEGIN or in a later statement, all statements fail until the transaction's COMMIT or ROLLBACK.
-    pub fn execute_or_fail_transaction(&mut self, sql: &str) -> Result<StatementResult> {
-        let is_within_transaction = match classify_statement(sql) {
-            Ok(StatementKind::Commit) => false,
-            Ok(StatementKind::Release(name)) if self.is_committing_savepoint(&name) => false,
-            _ => self.is_in_transaction() || find_verb(sql) == Verb::Begin,
-        };
-        let (opening, savepoint) =
-            (self.transaction.opening, self.transaction.savepoints.first().cloned());
-        self.execute(sql, Parameters::default()).inspect_err(|_| {
-            if is_within_transaction {
-                self.transaction = Transaction {
-                    opening: opening.or(Some(Opening::Begin)),
-                    savepoints: Vec::from_iter(savepoint),
-                    phase: Phase::Failed,
-                    ..Transaction::default()
-                };
-            }
-        })
     }
 
     /// Runs each statement of `sql` as [`Self::execute`] does, until one fails.

@@ -54,7 +54,8 @@ mod write;
 pub use client::{Client, EarlyRows, TokenRefresher};
 #[cfg(feature = "sql")]
 pub use connection::{
-    Connection, ConnectionOptions, Parameters, StatementResult, list_parameter_names,
+    Connection, ConnectionOptions, Parameters, StatementResult, TransactionBoundaries,
+    list_parameter_names,
 };
 #[cfg(feature = "native")]
 pub use file_store::FileStore;

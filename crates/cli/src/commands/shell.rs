@@ -1,6 +1,7 @@
 //! The interactive SQL shell. A statement outside `BEGIN` and `COMMIT` is its own transaction.
 
 pub(super) mod input;
+mod pipe;
 
 use std::{
     io::{IsTerminal, Write},
@@ -35,11 +36,17 @@ const TABLES_SQL: &str = "SELECT name FROM sqlite_schema \
 const SCHEMA_SQL: &str = "SELECT sql || ';' FROM sqlite_schema \
     WHERE sql NOT NULL AND (?1 IS NULL OR tbl_name = ?1 COLLATE NOCASE)";
 
+enum Command {
+    Statement(String),
+    Dot(String),
+}
+
 struct Shell<'a> {
     connection: Connection,
     volume: &'a str,
     is_interactive: bool,
     input: StatementBuffer,
+    pipe: pipe::PipeState,
     first_failure_code: Option<u8>,
 }
 
@@ -56,6 +63,7 @@ pub fn run_shell(replica: &Replica, arguments: &SqlArguments) -> Result<Report> 
         volume: &arguments.replica.volume,
         is_interactive: std::io::stdin().is_terminal(),
         input: StatementBuffer::default(),
+        pipe: Default::default(),
         first_failure_code: None,
     };
     let result = if shell.is_interactive { shell.read_terminal() } else { shell.read_pipe() };
@@ -106,7 +114,8 @@ impl Shell<'_> {
             }
         }
         let sql = self.input.take_text();
-        self.run_statements(&sql)
+        self.run_statements(&sql)?;
+        self.finish_pipe()
     }
 
     /// `line` includes its line break.
@@ -116,8 +125,9 @@ impl Shell<'_> {
             if matches!(command, ".quit" | ".exit") {
                 return Ok(ControlFlow::Break(()));
             }
-            let result = self.run_dot_command(command);
-            self.print_outcome(result)?;
+            self.handle_command(Command::Dot(command.to_owned()))?;
+        } else if command.starts_with('#') && self.input.is_empty() {
+            // A comment, as in the `sqlite3` shell.
         } else if let Some(sql) = self.input.push_line(line)? {
             self.run_statements(&sql)?;
         }
@@ -125,20 +135,25 @@ impl Shell<'_> {
     }
 
     fn run_statements(&mut self, sql: &str) -> Result<()> {
-        for statement in split_statements(sql) {
-            // Nobody reads the error before the COMMIT that follows in a file.
-            let result = if self.is_interactive {
-                self.connection.execute(statement, Parameters::default())
-            } else {
-                self.connection.execute_or_fail_transaction(statement)
-            };
-            let text = result.map(|result| {
-                format_rows(&result.rows)
-                    + &result.commit.as_ref().map_or(String::new(), format_status)
-            });
-            self.print_outcome(text.map_err(Into::into))?;
+        let mut statements = split_statements(sql).into_iter();
+        statements.try_for_each(|sql| self.handle_command(Command::Statement(sql.to_owned())))
+    }
+
+    fn handle_command(&mut self, command: Command) -> Result<()> {
+        if !self.is_interactive {
+            return self.handle_piped_command(command);
         }
-        Ok(())
+        let result = self.run_command(&command);
+        Ok(self.print_outcome(result)?)
+    }
+
+    /// Returns the text to print.
+    fn run_command(&mut self, command: &Command) -> Result<String> {
+        let result = match command {
+            Command::Dot(line) => return self.run_dot_command(line),
+            Command::Statement(sql) => self.connection.execute(sql, Parameters::default())?,
+        };
+        Ok(format_rows(&result.rows) + &result.commit.as_ref().map_or(String::new(), format_status))
     }
 
     fn print_outcome(&mut self, result: Result<String>) -> std::io::Result<()> {

@@ -9,8 +9,8 @@ use std::{
 use anyhow::{Context, Result};
 use clap::Args;
 use lazypage_client::{
-    ReadToken, Replica, Rows, Script, TransactionId, Value, WriteMode, WriteOptions, WriteResult,
-    WriteStatus,
+    ReadToken, Replica, Rows, Script, TransactionBoundaries, TransactionId, Value, WriteMode,
+    WriteOptions, WriteResult, WriteStatus,
     json::{self, add_statistics, convert_write_result, parse_write_mode},
 };
 use lazypage_core::limits::{MAX_SCRIPT_BYTES, check_limit};
@@ -113,8 +113,10 @@ impl SqlArguments {
         self.sync_replica(replica, None)?;
         let mut transaction = replica.begin_write(&self.build_write_options())?;
         let (mut buffer, mut last_rows) = (StatementBuffer::default(), Rows::default());
+        let mut boundaries = TransactionBoundaries::default();
         let mut run_statements = |sql: String, line_number: usize| {
             split_statements(&sql).into_iter().try_for_each(|statement| {
+                boundaries.push_statement(statement);
                 last_rows = transaction.execute(statement, &[]).map_err(|mut error| {
                     error.message +=
                         &format!(" (in the statement that ends in line {line_number})");
@@ -129,6 +131,7 @@ impl SqlArguments {
             buffer.push_line(&line?)?.map_or(Ok(()), |sql| run_statements(sql, line_count))?;
         }
         run_statements(buffer.take_text(), line_count)?;
+        boundaries.check_closed()?;
         let mut result = transaction.commit()?;
         (result.rows.columns, result.rows.rows) = (last_rows.columns, last_rows.rows);
         Ok(result)
@@ -165,6 +168,9 @@ impl SqlArguments {
         if script.statements.is_empty() {
             return Err(UsageError("SQL has no statement".into()).into());
         }
+        let mut boundaries = TransactionBoundaries::default();
+        script.statements.iter().for_each(|statement| boundaries.push_statement(&statement.sql));
+        boundaries.check_closed()?;
         Ok(Input::Script(Box::new(script)))
     }
 }

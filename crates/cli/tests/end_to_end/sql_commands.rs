@@ -275,11 +275,25 @@ fn piped_sql_keeps_its_literals_and_commits_no_part_of_a_failed_transaction() {
         format!("SELECT 1; /*\n{INCREMENT};\n*/ BEGIN\n{INCREMENT};\n{INCREMENT};\nCOMMIT;"),
         format!("BEGIN; INSERT OR ROLLBACK INTO job (id) VALUES (1); {INCREMENT}; COMMIT;"),
         format!("SAVEPOINT a; SELECT missing; {INCREMENT}; RELEASE a;"),
+        format!("SAVEPOINT a; SELECT missing; SAVEPOINT a; RELEASE a; {INCREMENT}; RELEASE a;"),
+        format!("BEGIN;\n{INCREMENT};\n.read rows.sql\nCOMMIT;"),
+        format!("BEGN; SELECT 1; {INCREMENT}; ROLLBACK;"),
+        format!("START TRANSACTION; SAVEPOINT a; {INCREMENT}; RELEASE a; COMMIT;"),
+        format!("{INCREMENT}\nBEGIN; {INCREMENT}; ROLLBACK;"),
     ] {
         let (exit_code, _, stderr) = run_shell(cli, input.as_bytes());
         assert!(exit_code == Some(1) && stderr.contains("nothing was committed"), "{stderr}");
     }
+    for opening in ["BEGIN", "SAVEPOINT a"] {
+        cli.run_sql("v", "a", "", &format!("{opening}; {INCREMENT}")).expect_error(1, "SqlError");
+    }
     assert_eq!(cli.run_ok("volume info v")["lsn"], 1);
+
+    // No COMMIT is unmatched, so the syntax errors began no transaction.
+    let input =
+        format!("SELEC; {INCREMENT}; SELEC; BEGIN; {INCREMENT}; COMMIT; SELEC; {INCREMENT};");
+    assert_eq!(run_shell(cli, input.as_bytes()).0, Some(1));
+    assert_eq!(cli.run_ok("volume info v")["lsn"], 4);
 }
 
 #[test]
