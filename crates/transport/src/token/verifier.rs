@@ -100,6 +100,7 @@ impl TokenVerifier {
 
     /// Returns the claims, or fails with `PermissionDenied` or `TokenExpired`.
     pub fn verify_token(&self, token: &str, now: SystemTime) -> Result<Arc<Claims>> {
+        self.check_keys_current()?;
         // A token that was read from a file may end with a line break.
         let token = token.trim_ascii();
         if token.len() > MAX_TOKEN_BYTES {
