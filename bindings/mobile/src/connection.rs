@@ -20,6 +20,9 @@ pub struct StatementResult {
     pub last_insert_rowid: Option<i64>,
     /// Set if the statement ended a transaction that had written.
     pub commit: Option<WriteResult>,
+    /// Whether `rows` is unknown: the statement has not run yet, or the reply that had them was lost.
+    #[uniffi(default = false)]
+    pub is_truncated: bool,
 }
 
 #[uniffi::export]
@@ -32,6 +35,7 @@ impl Connection {
         Ok(StatementResult {
             columns: rows.columns,
             rows: rows.rows,
+            is_truncated: rows.is_truncated,
             changed_row_count,
             last_insert_rowid,
             commit: commit.map(Into::into),

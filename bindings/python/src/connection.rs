@@ -16,8 +16,8 @@ use pyo3::{
 
 use crate::{
     convert::{
-        Parameters, convert_error, convert_rows, convert_value, extract_value, find_mapping,
-        run_blocking,
+        Parameters, convert_error, convert_rows, convert_value, extract_parameter, extract_value,
+        find_mapping, run_blocking,
     },
     replica::Replica,
     results::WriteResult,
@@ -89,6 +89,8 @@ pub struct StatementResult {
     declared_types: Vec<Option<String>>,
     rows: Py<PyList>,
     is_utf8: bool,
+    is_truncated: bool,
+    transaction_id: Option<String>,
     is_insert: bool,
     changed_row_count: Option<u64>,
     last_insert_rowid: Option<i64>,
@@ -106,7 +108,7 @@ fn extract_parameters(
     let mut values = Vec::new();
     for name in list_parameter_names(sql).map_err(convert_error)?.into_iter().flatten() {
         match mapping.get_item(name) {
-            Ok(value) => values.push((name.to_owned(), extract_value(&value)?)),
+            Ok(value) => values.push((name.to_owned(), extract_parameter(&value)?)),
             Err(error) if error.is_instance_of::<PyKeyError>(object.py()) => {}
             Err(error) => return Err(error),
         }
@@ -123,8 +125,12 @@ impl Connection {
         auto_sync: bool,
         user_version: Option<i32>,
     ) -> PyResult<Self> {
-        let options =
-            ConnectionOptions { syncs_before_transaction: auto_sync, ..Default::default() };
+        let options = ConnectionOptions {
+            syncs_before_transaction: auto_sync,
+            requires_row_counts: true,
+            begins_with_savepoint: true,
+            ..Default::default()
+        };
         let cell = replica.add_connection(py, |replica| {
             let mut settings = replica.get_settings().clone();
             if user_version.is_some() {
@@ -145,6 +151,8 @@ impl Connection {
             rows: convert_rows(py, &result.rows)?,
             is_utf8: !values.any(|value| matches!(value, Value::NonUtf8Text(_))),
             is_insert: result.is_insert,
+            is_truncated: result.rows.is_truncated,
+            transaction_id: result.commit.and_then(|it| Some(it.transaction_id?.to_string())),
             columns: result.rows.columns,
             declared_types: result.rows.declared_types,
             changed_row_count: result.changed_row_count,
@@ -187,6 +195,18 @@ impl Connection {
         self.update_options(py, |options| options.begins_implicitly = begins_implicitly)
     }
 
+    fn set_begins_with_savepoint(&self, py: Python<'_>, is_enabled: bool) -> PyResult<()> {
+        self.update_options(py, |options| options.begins_with_savepoint = is_enabled)
+    }
+
+    fn keep_repeated_reads(&self, py: Python<'_>) -> PyResult<()> {
+        self.update_options(py, |options| options.keeps_repeated_reads = true)
+    }
+
+    fn sync_without_report(&self, py: Python<'_>) -> PyResult<()> {
+        self.run_call(py, |connection| connection.get_replica().sync_before_write(&[]).map(drop))
+    }
+
     fn set_function(
         &self,
         py: Python<'_>,
@@ -213,8 +233,9 @@ impl Connection {
         aggregate_class: Option<Py<PyAny>>,
     ) -> PyResult<()> {
         let function = aggregate_class.map(|class| {
+            let class = Arc::new(class);
             UserFunction::Aggregate(Arc::new(move || {
-                Ok(Box::new(PythonAggregate(run_callback(|py| class.call0(py))?)))
+                Ok(Box::new(PythonAggregate { class: class.clone(), instance: None }))
             }))
         });
         self.update_settings(py, |it| it.set_function(name, argument_count, false, function))
@@ -247,15 +268,26 @@ impl Connection {
     }
 }
 
-struct PythonAggregate(Py<PyAny>);
+/// As in module `sqlite3`, the first row creates the instance, and the result of no row is NULL.
+struct PythonAggregate {
+    class: Arc<Py<PyAny>>,
+    instance: Option<Py<PyAny>>,
+}
 
 impl Aggregate for PythonAggregate {
     fn add_row(&mut self, arguments: &[Value]) -> Result<()> {
-        run_callback(|py| call_with_values(&self.0.bind(py).getattr("step")?, arguments).map(drop))
+        run_callback(|py| {
+            let instance = match &mut self.instance {
+                Some(instance) => instance,
+                slot => slot.insert(self.class.call0(py)?),
+            };
+            call_with_values(&instance.bind(py).getattr("step")?, arguments).map(drop)
+        })
     }
 
     fn finish(self: Box<Self>) -> Result<Value> {
-        run_callback(|py| extract_value(&self.0.bind(py).call_method0("finalize")?))
+        let Some(instance) = self.instance else { return Ok(Value::Null) };
+        run_callback(|py| extract_value(&instance.bind(py).call_method0("finalize")?))
     }
 }
 

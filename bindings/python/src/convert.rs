@@ -79,7 +79,6 @@ pub fn convert_rows(py: Python<'_>, rows: &Rows) -> PyResult<Py<PyList>> {
 
 /// Converts `object`, through its registered adapter unless it has one of SQLite's own types.
 pub fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
-    static ADAPT_VALUE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     if object.is_none()
         || object.is_exact_instance_of::<PyInt>()
         || object.is_exact_instance_of::<PyString>()
@@ -88,6 +87,20 @@ pub fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
     {
         return extract_adapted_value(object);
     }
+    adapt_value(object)
+}
+
+/// Like [`extract_value`], and also applies an adapter for one of SQLite's own types.
+pub fn extract_parameter(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+    static ADAPTERS: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+    static PROTOCOL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let key = (object.get_type(), PROTOCOL.import(object.py(), "sqlite3", "PrepareProtocol")?);
+    let has_adapter = ADAPTERS.import(object.py(), "sqlite3", "adapters")?.contains(key)?;
+    if has_adapter { adapt_value(object) } else { extract_value(object) }
+}
+
+fn adapt_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+    static ADAPT_VALUE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     if object.is_instance(import_non_utf8_text(object.py())?)? {
         let text = String::from_utf8(object.cast::<PyBytes>()?.as_bytes().to_vec());
         return Ok(text.map_or_else(|error| Value::NonUtf8Text(error.into_bytes()), Value::Text));
@@ -142,11 +155,11 @@ impl Parameters {
         if let Some(mapping) = find_mapping(object) {
             for item in mapping.items()? {
                 let (name, value): (String, Bound<'_, PyAny>) = item.extract()?;
-                parameters.named.push((name, extract_value(&value)?));
+                parameters.named.push((name, extract_parameter(&value)?));
             }
         } else {
             for item in object.try_iter()? {
-                parameters.positional.push(extract_value(&item?)?);
+                parameters.positional.push(extract_parameter(&item?)?);
             }
         }
         Ok(parameters)

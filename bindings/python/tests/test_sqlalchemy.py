@@ -137,3 +137,33 @@ def test_a_batch_migration_keeps_the_child_rows(
             batch.drop_column("due_at")
     sql = "SELECT name, count(*) FROM job JOIN note ON job.id = job_id GROUP BY name"
     assert read_committed_rows(volume, sql) == [("pump", 2), ("valve", 2)]
+
+
+@pytest.mark.parametrize("create_engine", [create_url_engine, create_module_engine])
+@pytest.mark.parametrize("mode", ["strict", "checked"])
+def test_a_repeated_query_does_not_hide_a_change_of_a_loaded_object(
+    create_volume: CreateVolume, create_engine: Callable[[str, str], sa.Engine], mode: str
+) -> None:
+    add_jobs(engine := create_engine(volume := create_volume(""), mode))
+    query = sa.select(Job).order_by(Job.id).limit(1)
+    with orm.Session(engine) as session:
+        job = session.scalars(query).one()
+        with lazypage.connect(volume, "a") as rival:
+            rival.execute("UPDATE job SET title = 'theirs' WHERE id = ?", [job.id])
+        assert session.scalars(query).one().title == "pump"
+        job.title += " repaired"
+        with pytest.raises(sa.exc.DBAPIError) as failure:
+            session.commit()
+    assert isinstance(failure.value.orig, lazypage.ConflictError)
+
+
+@pytest.mark.parametrize("create_engine", [create_url_engine, create_module_engine])
+def test_a_rollback_includes_a_released_savepoint(
+    create_volume: CreateVolume, create_engine: Callable[[str, str], sa.Engine]
+) -> None:
+    add_jobs(engine := create_engine(create_volume(""), "strict"))
+    with orm.Session(engine) as session:
+        with session.begin_nested():
+            session.add(Job(title="roof"))
+        session.rollback()
+        assert session.scalar(sa.select(sa.func.count(Job.id))) == 2

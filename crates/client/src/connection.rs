@@ -9,6 +9,7 @@ mod boundaries;
 mod counters;
 mod execution;
 mod read_set;
+mod single_write;
 mod syntax;
 
 pub use boundaries::TransactionBoundaries;
@@ -38,14 +39,25 @@ pub struct ConnectionOptions {
     pub begins_implicitly: bool,
     /// Syncs before each transaction, unless the replica is offline.
     pub syncs_before_transaction: bool,
+    /// Makes each INSERT, UPDATE or DELETE that is its own transaction report its row count. Offline,
+    /// one that lacks a page then fails with `NotResident` instead of being queued.
+    pub requires_row_counts: bool,
+    /// Bases a write on every result of a repeated query, and not only on the last. An ORM needs
+    /// this, because its objects keep the values of the first.
+    pub keeps_repeated_reads: bool,
+    /// With `begins_implicitly`: a SAVEPOINT before the first write begins a transaction that its
+    /// RELEASE commits, as in Python's `sqlite3`.
+    pub begins_with_savepoint: bool,
 }
 
 /// The result of one statement of a [`Connection`].
 #[derive(Clone, Debug, Default)]
 pub struct StatementResult {
-    /// Its rows.
+    /// Its rows. They are unknown if [`Rows::is_truncated`] is set: the statement has not run yet, or
+    /// the reply that had them was lost.
     pub rows: Rows,
-    /// Set for an INSERT, UPDATE or DELETE that has run on the device.
+    /// Set for an INSERT, UPDATE or DELETE that has run on the device, and as
+    /// [`ConnectionOptions::requires_row_counts`] describes.
     pub changed_row_count: Option<u64>,
     /// Whether it is an INSERT.
     pub is_insert: bool,
@@ -53,22 +65,6 @@ pub struct StatementResult {
     pub last_insert_rowid: Option<i64>,
     /// Set if the statement ended a transaction that had written.
     pub commit: Option<WriteResult>,
-}
-
-impl StatementResult {
-    /// Adds the commit of a transaction that has only this statement. The server's values replace
-    /// those of the device, which has a placeholder for the rowid of a sequential table.
-    fn set_commit(&mut self, commit: Option<WriteResult>) {
-        if let Some(WriteResult { rows, .. }) = &commit {
-            if !rows.columns.is_empty() && !rows.is_truncated {
-                (self.rows.columns, self.rows.rows) = (rows.columns.clone(), rows.rows.clone());
-            }
-            if self.is_insert && rows.last_insert_rowid != 0 {
-                self.last_insert_rowid = Some(rows.last_insert_rowid);
-            }
-        }
-        self.commit = commit;
-    }
 }
 
 impl From<Rows> for StatementResult {
@@ -266,7 +262,9 @@ impl Connection {
             }
             Savepoint(name) => {
                 self.forward_statement(statement)?;
-                if self.is_autocommit() {
+                if self.is_autocommit()
+                    || (self.options.begins_with_savepoint && !self.is_in_transaction())
+                {
                     self.transaction.opening = Some(Opening::Savepoint);
                 }
                 self.transaction.savepoints.push(name);

@@ -297,6 +297,9 @@ class Connection:
     def is_in_transaction(self) -> bool: ...
     def set_mode(self, mode: _Mode | None) -> None: ...
     def set_begins_implicitly(self, begins_implicitly: bool) -> None: ...
+    def set_begins_with_savepoint(self, is_enabled: bool) -> None: ...
+    def keep_repeated_reads(self) -> None: ...
+    def sync_without_report(self) -> None: ...
     def set_function(
         self,
         name: str,
@@ -317,6 +320,10 @@ class StatementResult:
     rows: list[_Row]
     is_utf8: bool
     """Whether no value in `rows` is a `NonUtf8Text`."""
+    is_truncated: bool
+    """Whether the statement returns rows that are not known."""
+    transaction_id: str | None
+    """The write that the statement has committed or queued."""
     is_insert: bool
     changed_row_count: int | None
     last_insert_rowid: int | None

@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Self, TypeAlias
 
-from .errors import ProgrammingError
+from .errors import Error, ProgrammingError, build_error
 from .values import create_decoder, find_converter
 
 if TYPE_CHECKING:
@@ -30,6 +30,7 @@ class Cursor:
         """The rowid of the last INSERT. If the server assigns it, `commit` updates it."""
         self._columns: list[str] = []
         self._rows: Iterator[tuple[Any, ...]] = iter(())
+        self._fetch_error: Error | None = None
         self._is_closed = False
 
     @property
@@ -89,12 +90,15 @@ class Cursor:
     def _reset_result(self) -> None:
         self._check_open()
         self._columns, self._rows, self.rowcount = [], iter(()), -1
+        self._fetch_error = None
 
     def _run_statement(self, sql: str, parameters: Parameters) -> None:
         self._reset_result()
         connection = self.connection
         result = connection._native.execute(sql, parameters)
         self._columns, self._rows = result.columns, iter(result.rows)
+        if result.is_truncated:
+            self._fetch_error = _describe_unknown_rows(result.transaction_id)
         if (changed_row_count := result.changed_row_count) is not None:
             self.rowcount = changed_row_count
         if result.is_insert:
@@ -122,11 +126,23 @@ class Cursor:
 
     def _iterate_rows(self) -> Iterator[Any]:
         self._check_open()
+        if self._fetch_error is not None:
+            raise self._fetch_error
         if (factory := self.row_factory) is None:
             return self._rows
         is_row_class = isinstance(factory, type) and issubclass(factory, sqlite3.Row)
         cursor = _create_sqlite_cursor(tuple(self._columns)) if is_row_class else self
         return map(functools.partial(factory, cursor), self._rows)
+
+
+def _describe_unknown_rows(transaction_id: str | None) -> Error:
+    if transaction_id is None:
+        message = "the rows of RETURNING are not known, because the write runs at the commit"
+        return build_error({"error": "Unsupported", "message": message})
+    message = f"write {transaction_id} has succeeded, but the rows of RETURNING are not known"
+    return build_error(
+        {"error": "OutcomeUnknown", "message": message, "transaction_id": transaction_id}
+    )
 
 
 @functools.lru_cache(maxsize=64)

@@ -5,9 +5,12 @@ the first write take no lock; the write is `based_on` them, so it conflicts if t
 changed meanwhile, even through a sync.
 """
 
+import contextlib
 import datetime
+import importlib
 import os
 import sqlite3
+import sys
 import weakref
 from collections.abc import Callable, Iterable
 from os import PathLike
@@ -87,7 +90,7 @@ def connect(
             detect_types=detect_types,
         )
         if not reference.replica.get_status().is_offline:
-            reference.replica.sync()
+            connection._native.sync_without_report()
     except BaseException:
         reference.release_replica()
         raise
@@ -126,6 +129,10 @@ class Connection:
         self._is_closed = False
         self.mode = mode
         self.isolation_level = isolation_level
+        # An engine with `module=lazypage` needs the listeners too, and does not load the dialect.
+        if "sqlalchemy" in sys.modules:
+            with contextlib.suppress(ImportError):
+                importlib.import_module("lazypage.sqlalchemy")
 
     @property
     def mode(self) -> Mode | None:
@@ -153,12 +160,13 @@ class Connection:
 
     @property
     def autocommit(self) -> bool:
-        """Whether `isolation_level` is None."""
+        """Whether `isolation_level` is None. After it is set to False, RELEASE never commits."""
         return self.isolation_level is None
 
     @autocommit.setter
     def autocommit(self, is_autocommit: bool) -> None:
         self.isolation_level = None if is_autocommit is True else ""
+        self._native.set_begins_with_savepoint(is_autocommit is not False)
 
     @property
     def in_transaction(self) -> bool:
@@ -240,6 +248,11 @@ class Connection:
             self.commit()
         else:
             self.rollback()
+
+    def _configure_for_orm(self) -> None:
+        """An ORM's objects keep their first values, and its savepoints lie within a transaction."""
+        self._native.keep_repeated_reads()
+        self._native.set_begins_with_savepoint(False)
 
     def _check_open(self) -> None:
         if self._is_closed:

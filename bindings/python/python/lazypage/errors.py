@@ -18,6 +18,8 @@ class Error(sqlite3.Error):
     """The error kind, as the command line and the Rust client name it."""
     transaction_id: str | None = None
     """The write that the error concerns."""
+    is_queued: bool = False
+    """Whether that write is still in the outbox, so that it must not be repeated."""
     conflict: dict[str, Any] | None = None
     """For a conflict: `sql`, `table`, and the `expected` and `found` rows."""
 
@@ -67,7 +69,7 @@ class ResetError(OperationalError):
 
 
 class UnavailableError(OperationalError):
-    """No answer in time. A write with a `transaction_id` stays queued: do not repeat it."""
+    """No answer in time. Do not repeat a write that `is_queued`."""
 
 
 class NotResidentError(OperationalError):
@@ -132,5 +134,6 @@ def build_error(fields: dict[str, Any]) -> Error:
     error.sqlite_errorcode = code
     error.sqlite_errorname = _RESULT_CODE_NAMES.get(code, "unknown")
     error.transaction_id = fields.get("transaction_id")
+    error.is_queued = fields.get("is_queued", False)
     error.conflict = fields.get("conflict")
     return error

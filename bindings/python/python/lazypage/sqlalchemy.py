@@ -48,6 +48,12 @@ class LazypageDialect(SQLiteDialect_pysqlite):
         return [url.database, options.pop("replica")], options
 
 
+@event.listens_for(pool.Pool, "connect")
+def _configure_connection(dbapi_connection: object, _record: object) -> None:
+    if isinstance(dbapi_connection, dbapi.Connection):
+        dbapi_connection._configure_for_orm()
+
+
 @event.listens_for(orm.Session, "after_begin")
 def _record_connection(session: orm.Session, _transaction: object, connection: Connection) -> None:
     dbapi_connection: object = connection.connection.dbapi_connection

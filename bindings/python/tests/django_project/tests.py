@@ -23,6 +23,16 @@ class QueryTests(TestCase):
         job = Job.objects.get(title__contains="0%", note__details__index=2)
         self.assertEqual((job.is_done, job.due_at, job.price), (True, DUE_AT, Decimal("9.95")))
 
+    def test_date_lookup_in_a_fixed_offset_zone(self) -> None:
+        Job.objects.create(title="pump", due_at=DUE_AT)
+        for zone in (ZoneInfo("Etc/GMT+6"), *map(timezone.get_fixed_timezone, (-330, 345))):
+            with timezone.override(zone):
+                expected = DUE_AT.astimezone(zone)
+                jobs = Job.objects.filter(
+                    due_at__date=expected.date(), due_at__time=expected.time()
+                )
+                self.assertEqual(jobs.count(), 1)
+
 
 class CommitTests(TransactionTestCase):
     def test_functions_savepoints_and_constraints(self) -> None:
@@ -76,8 +86,14 @@ class CommitTests(TransactionTestCase):
             )
         with transaction.atomic():
             jobs = [Job.objects.create(title=title) for title in ("pump", "valve")]
+        jobs += Job.objects.bulk_create([Job(title="wall"), Job(title="window")])
         self.assertEqual(
             [job.pk for job in jobs], [job.pk for job in Job.objects.order_by("title")]
         )
         with connection.cursor() as cursor:
             cursor.execute("DROP TABLE lazypage_sequential_table")
+
+    def test_aggregate_of_no_row_is_none(self) -> None:
+        self.assertEqual(
+            Job.objects.filter(title="").aggregate(value=StdDev("id")), {"value": None}
+        )

@@ -5,7 +5,8 @@ use lazypage_core::{
     script::{Rows, Script, Statement},
 };
 
-use super::{Connection, Phase, StatementResult, syntax::StatementKind};
+use super::syntax::{StatementKind, has_returning_clause};
+use super::{Connection, Phase, StatementResult};
 use crate::{ReadOptions, sql::DEFER_FOREIGN_KEYS};
 
 const DEFERRAL_QUERY: &str = "PRAGMA defer_foreign_keys";
@@ -90,7 +91,8 @@ impl Connection {
         if self.is_autocommit() {
             self.rollback();
         } else {
-            self.transaction.reads.replace_read(&script, result.read_token);
+            let keeps_earlier = self.options.keeps_repeated_reads;
+            self.transaction.reads.add_read(&script, result.read_token, keeps_earlier);
         }
         Ok(result.rows)
     }
@@ -106,6 +108,7 @@ impl Connection {
         if is_autocommit && self.is_buffered() {
             return self.run_single_write(kind, statement);
         }
+        let returns_rows = has_returning_clause(&statement.sql);
         self.finish_reading()?;
         let result = if self.has_written() {
             self.forward_statement(statement)
@@ -134,28 +137,10 @@ impl Connection {
             result.changed_row_count = changes_rows.then(|| writing.get_changed_row_count());
             result.last_insert_rowid = result.is_insert.then(|| writing.get_last_insert_rowid());
         }
+        result.rows.is_truncated = returns_rows && self.is_buffered();
         if is_autocommit {
-            result.set_commit(self.commit()?);
+            self.commit_statement(&mut result, returns_rows)?;
         }
-        Ok(result)
-    }
-
-    /// Runs `statement` as a whole transaction, in one call of the replica.
-    pub(super) fn run_single_write(
-        &mut self,
-        kind: &StatementKind,
-        statement: Statement,
-    ) -> Result<StatementResult> {
-        let pragma = match kind {
-            StatementKind::Vacuum => self.auto_vacuum_pragma.clone(),
-            _ => self.transaction.deferral_pragma.take(),
-        };
-        let script = build_script(pragma.into_iter().chain([statement]));
-        self.sync_once(Some(&script).filter(|_| !self.is_buffered()))?;
-        self.transaction.phase = Phase::Buffering(Box::new(script));
-        let is_insert = *kind == StatementKind::Insert;
-        let mut result = StatementResult { is_insert, ..StatementResult::default() };
-        result.set_commit(self.commit()?);
         Ok(result)
     }
 
@@ -218,19 +203,20 @@ impl Connection {
         Ok(())
     }
 
-    /// Syncs if the options ask for it, and fetches the pages of `script` in that round trip.
-    fn sync_once(&mut self, script: Option<&Script>) -> Result<()> {
+    /// Syncs if the options ask for it, and fetches the pages of `script` in that round trip. No
+    /// caller receives the report, so its refusals go on blocking the writes that depend on them.
+    pub(super) fn sync_once(&mut self, script: Option<&Script>) -> Result<()> {
         if self.options.syncs_before_transaction
             && !self.transaction.is_synced
             && !self.replica.get_status().is_offline
         {
-            self.replica.sync_and_prefetch(script.map(std::slice::from_ref).unwrap_or_default())?;
+            self.replica.sync_before_write(script.map(std::slice::from_ref).unwrap_or_default())?;
         }
         self.transaction.is_synced = true;
         Ok(())
     }
 }
 
-fn build_script(statements: impl IntoIterator<Item = Statement>) -> Script {
+pub(super) fn build_script(statements: impl IntoIterator<Item = Statement>) -> Script {
     Script { statements: statements.into_iter().collect(), ..Script::default() }
 }

@@ -14,21 +14,25 @@ const MAX_SAMPLED_QUERY_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct ReadSet {
-    /// By the digest of the SQL and the parameter values.
-    replaceable_tokens: BTreeMap<[u8; 16], ReadToken>,
+    /// By the digest of the SQL and the parameter values, and by that of a result which is to be kept.
+    replaceable_tokens: BTreeMap<([u8; 16], Option<u64>), ReadToken>,
     /// The reads of `BEGIN` blocks, which a later read does not replace.
     fixed_token: ReadToken,
     is_over_limit: bool,
 }
 
 impl ReadSet {
-    /// Adds the read of `script`. It replaces an earlier one, as redrawing a screen does.
-    pub fn replace_read(&mut self, script: &Script, mut token: ReadToken) {
+    /// Adds the read of `script`. Unless `keeps_earlier`, it replaces an earlier one, as redrawing a
+    /// screen does.
+    pub fn add_read(&mut self, script: &Script, mut token: ReadToken, keeps_earlier: bool) {
         if self.replaceable_tokens.len() >= MAX_SAMPLED_QUERY_COUNT {
             let queries = token.queries.iter_mut();
             queries.flat_map(|query| &mut query.statement.expect).for_each(|it| it.clear_samples());
         }
-        self.replaceable_tokens.insert(script.compute_digest().0, token);
+        let query = token.queries.first().filter(|_| keeps_earlier);
+        let result_digest =
+            query.and_then(|it| Some(it.statement.expect.as_ref()?.result.as_ref()?.digest));
+        self.replaceable_tokens.insert((script.compute_digest().0, result_digest), token);
         self.apply_limit();
     }
 

@@ -88,6 +88,11 @@ pub(super) fn classify_statement(sql: &str) -> Result<StatementKind> {
     }
 }
 
+/// Returns whether the write `sql` returns rows.
+pub(super) fn has_returning_clause(sql: &str) -> bool {
+    tokenize(sql).any(|token| token.is_keyword("RETURNING"))
+}
+
 /// The text of a statement that has not been parsed yet.
 struct Parser<'a>(&'a str);
 

@@ -6,14 +6,11 @@ from tempfile import TemporaryDirectory
 from typing import Any, Self
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db import connections
 from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.base.creation import BaseDatabaseCreation
 from django.db.backends.sqlite3 import _functions
 from django.db.backends.sqlite3 import base as sqlite_backend
 from django.db.backends.sqlite3.features import DatabaseFeatures as SQLiteFeatures
-from django.db.models.signals import post_save
-from django.dispatch import receiver
 from django.utils.asyncio import async_unsafe
 
 import lazypage
@@ -115,6 +112,7 @@ class DatabaseWrapper(sqlite_backend.DatabaseWrapper):
     @async_unsafe
     def get_new_connection(self, conn_params: dict[str, Any]) -> Any:
         connection: Any = lazypage.connect(**conn_params)
+        connection._configure_for_orm()
         _functions.register(connection)
         for sql in ("PRAGMA foreign_keys = ON", *self.init_commands):
             connection.execute(sql)
@@ -130,19 +128,3 @@ class DatabaseWrapper(sqlite_backend.DatabaseWrapper):
 
     def is_in_memory_db(self) -> bool:
         return False
-
-
-@receiver(post_save)
-def _replace_placeholder_at_commit(instance: Any, created: bool, using: str, **_: object) -> None:
-    """Gives a new object of a sequential table the number that its commit assigns."""
-    database, placeholder = connections[using], instance.pk
-    is_placeholder = created and isinstance(placeholder, int) and placeholder < 0
-    if not (is_placeholder and isinstance(database, DatabaseWrapper) and database.in_atomic_block):
-        return
-
-    def replace_placeholder() -> None:
-        key = (instance._meta.db_table.lower(), placeholder)
-        instance.pk = database.connection.assigned_numbers.get(key, instance.pk)
-
-    # It runs before the application's callbacks, which may commit again or read the number.
-    database.run_on_commit.insert(0, (set(database.savepoint_ids), replace_placeholder, False))

@@ -18,6 +18,8 @@ from django.db.backends.sqlite3 import operations as sqlite_operations
 Fragment = tuple[str, Sequence[Any]]
 
 _QUALIFIED_COLUMN = re.compile(r'("[^"]+"|\w+)\."[^"]+"')
+# The names of fixed offsets, such as "-05", "-0500" and "UTC-05:00".
+_FIXED_OFFSET = re.compile(r"(?:UTC)?([+-])(\d\d):?(\d\d)?:?(\d\d)?")
 _DAY_S = 86_400
 # No time zone changes its offset before the first year. After the last, each repeats a yearly rule.
 _FIRST_YEAR, _LAST_YEAR = 1840, 2099
@@ -80,6 +82,10 @@ def _format_search(transitions: Sequence[tuple[int, int]]) -> str:
 
 def _format_local_time(column: str, zone_name: str) -> str:
     """Returns SQL for the UTC time in `column`, in whole seconds, as a time of `zone_name`."""
+    if fixed_offset := _FIXED_OFFSET.fullmatch(zone_name):
+        return "datetime(substr({}, 1, 19), '{}{}:{}:{}')".format(
+            column, *fixed_offset.groups("00")
+        )
     # A year after the last one has the transitions of any year whose March starts on the same day.
     years = {
         (calendar.weekday(it, 3, 1) + 1) % 7: it for it in range(_LAST_YEAR - 11, _LAST_YEAR + 1)
@@ -95,6 +101,8 @@ def _format_local_time(column: str, zone_name: str) -> str:
 
 
 class DatabaseOperations(sqlite_operations.DatabaseOperations):
+    compiler_module = "lazypage.django.compiler"
+
     def _format_lookup(self, template: str | None, sql: str, tzname: str | None) -> Fragment | None:
         """Applies `template` to the local time of `sql`. Returns None if that needs Python."""
         zone_name, stored_zone_name = self._convert_tznames_to_sql(tzname)
@@ -103,7 +111,9 @@ class DatabaseOperations(sqlite_operations.DatabaseOperations):
         if zone_name == stored_zone_name:
             # SQLite would round the fraction of a second.
             time = f"substr({sql}, 1, iif(substr({sql}, 3, 1) = ':', 8, 19))"
-        elif stored_zone_name == "UTC" and not re.search(r"\d:\d", zone_name):
+        elif stored_zone_name == "UTC" and (
+            _FIXED_OFFSET.fullmatch(zone_name) or not re.search(r"\d:\d", zone_name)
+        ):
             time = _format_local_time(sql, zone_name)
         else:
             return None

@@ -1,0 +1,22 @@
+# K200: the RELEASE of an outermost savepoint does not commit
+
+Status: fixed
+
+## Found by
+A model tester of the connectors.
+
+## Symptom
+SAVEPOINT, INSERT, RELEASE and `close` lost the row in the DB-API. `sqlite3` keeps it.
+
+## Cause
+The savepoint lay within the implicit transaction.
+
+## Fix
+As in `sqlite3`, a SAVEPOINT before the first write begins the transaction. It does not after `autocommit = False`, or
+under an ORM, whose rollback must include its nested transactions.
+
+## Cost
+A program that relied on `rollback` after such a RELEASE must set `connection.autocommit = False`.
+
+## Tests
+`test_write_results.py` and `test_sqlalchemy.py`.
