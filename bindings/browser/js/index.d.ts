@@ -102,6 +102,8 @@ export class LazypageError extends Error {
   kind: ErrorKind;
   /** After `Unavailable` the write may be queued: repeat it only with this id. */
   transactionId?: string;
+  /** Set if the write is still queued, whatever the kind. */
+  isQueued?: true;
   conflict?: Conflict;
 }
 

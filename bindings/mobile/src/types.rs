@@ -62,8 +62,7 @@ pub enum ErrorKind {
     Unsupported,
 }
 
-/// What went wrong. After `Unavailable` or `Overloaded` with a `transaction_id`, that write stays
-/// queued: do not repeat it.
+/// What went wrong.
 #[derive(Debug, uniffi::Record)]
 pub struct Failure {
     pub kind: ErrorKind,
@@ -72,6 +71,9 @@ pub struct Failure {
     pub conflict: Option<Conflict>,
     /// SQLite's extended result code, for an `SqlError`.
     pub sqlite_code: Option<i32>,
+    /// Whether the write `transaction_id` stays queued, whatever the kind. Do not repeat it then.
+    #[uniffi(default = false)]
+    pub is_queued: bool,
 }
 
 /// The statement that conflicts, with the rows that the device saw and those on the server.
@@ -108,6 +110,7 @@ impl From<client::Error> for Failure {
             kind: error.kind,
             message: error.message,
             sqlite_code: error.sqlite_code,
+            is_queued: error.is_queued,
             transaction_id: error.transaction_id.map(|id| id.to_string()),
             conflict: error.conflict.map(|conflict| Conflict {
                 sql: conflict.sql,

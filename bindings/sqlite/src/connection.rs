@@ -1,20 +1,21 @@
 //! The settings of the application's connection, for the functions that run SQL apart from it.
 
 use std::collections::BTreeSet;
-use std::ffi::{CStr, CString, c_int, c_void};
+use std::ffi::{c_int, c_void};
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 use std::time::Duration;
 
 use lazypage_client::{ConnectionSettings, Script, UnknownCounters};
 use lazypage_core::{
-    Result, bail,
+    Result, bail, error,
     script::{Counters, Setting, parse_pragma_boolean},
 };
 use parking_lot::Mutex;
 
 use crate::HOST;
+use crate::host_connection::HostConnection;
+use crate::row_log::RowLog;
 
-const SQLITE_ROW: c_int = 100;
 const SQLITE_DBCONFIG_ENABLE_FKEY: c_int = 1002;
 /// The options of `sqlite3_db_config` that a script always runs with.
 const REQUIRED_OPTIONS: [(c_int, &str); 2] =
@@ -30,8 +31,11 @@ const TEMPORARY_OBJECTS_SQL: &str = "
 /// What the extension knows of the connection that has one volume open.
 #[derive(Default)]
 pub struct ConnectionState {
-    /// The `sqlite3` whose main database the volume is. Null for an attached database.
+    /// The `sqlite3`. It is set before the first transaction.
     pub db: AtomicPtr<c_void>,
+    pub row_log: Mutex<RowLog>,
+    /// Whether the URI has `offline=1`.
+    pub is_opened_offline: bool,
     /// SQLite's default is off, and lazypage's is on.
     has_set_foreign_keys: AtomicBool,
     /// The pragmas that are set to a value which a script cannot run with.
@@ -58,9 +62,16 @@ fn is_script_value(name: &str, value: &str) -> Option<bool> {
 }
 
 impl ConnectionState {
-    /// Creates the state of a connection with the URI parameter `user_version`.
-    pub fn new(user_version: Option<i32>) -> Self {
-        Self { user_version, ..Self::default() }
+    /// Creates the state of a connection from its URI parameters.
+    pub fn new(user_version: Option<i32>, is_opened_offline: bool) -> Self {
+        Self { user_version, is_opened_offline, ..Self::default() }
+    }
+
+    /// # Safety
+    /// As for [`HostConnection::new`].
+    pub unsafe fn get_host_connection(&self) -> HostConnection {
+        // SAFETY: guaranteed by the caller.
+        unsafe { HostConnection::new(self.db.load(Ordering::Relaxed)) }
     }
 
     /// Notes that the connection sets the pragma `name` to `value`.
@@ -139,7 +150,7 @@ impl ConnectionState {
         unsafe { (HOST.wait().set_last_insert_rowid)(self.db.load(Ordering::Relaxed), rowid) };
     }
 
-    /// Returns whether SQLite enforces foreign keys. For an attached database it assumes so.
+    /// Returns whether SQLite enforces foreign keys.
     ///
     /// # Safety
     /// Called from a file method of this connection's volume.
@@ -152,10 +163,8 @@ impl ConnectionState {
     /// Called from a SQL function or a file method of this connection.
     unsafe fn is_option_enabled(&self, option: c_int) -> bool {
         let (db, mut is_enabled) = (self.db.load(Ordering::Relaxed), c_int::from(true));
-        if !db.is_null() {
-            // SAFETY: `db` is open, and the value -1 changes nothing.
-            unsafe { (HOST.wait().db_config)(db, option, -1, &raw mut is_enabled) };
-        }
+        // SAFETY: `db` is open, and the value -1 changes nothing.
+        unsafe { (HOST.wait().db_config)(db, option, -1, &raw mut is_enabled) };
         is_enabled != 0
     }
 
@@ -170,19 +179,9 @@ impl ConnectionState {
     /// # Safety
     /// As for [`Self::read_settings`].
     unsafe fn query_integer(&self, sql: &str) -> Result<c_int> {
-        let (host, db) = (HOST.wait(), self.db.load(Ordering::Relaxed));
-        let text = CString::new(sql).unwrap_or_default();
-        let mut statement = std::ptr::null_mut();
-        // SAFETY: `db` is open, and a SQL function may run statements on its own connection.
-        unsafe {
-            (host.prepare_v2)(db, text.as_ptr(), -1, &mut statement, std::ptr::null_mut());
-            let has_row = !statement.is_null() && (host.step)(statement) == SQLITE_ROW;
-            let value = has_row.then(|| (host.column_int)(statement, 0));
-            let message = CStr::from_ptr((host.errmsg)(db)).to_string_lossy().into_owned();
-            (host.finalize)(statement);
-            let Some(value) = value else { bail!(SqlError, "{sql:?} failed: {message}") };
-            Ok(value)
-        }
+        // SAFETY: guaranteed by the caller.
+        let text = unsafe { self.get_host_connection() }.query_text(sql)?;
+        text.parse().map_err(|_| error!(SqlError, "{sql:?} returned {text:?}, not an integer"))
     }
 }
 

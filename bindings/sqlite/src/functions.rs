@@ -17,8 +17,9 @@ use serde_json::{Value as Json, json};
 use crate::HOST;
 use crate::connection::{find_unknown_counters, has_insert};
 use crate::host::Host;
-use crate::registry::{SharedReplica, find_open_file, parse_boolean, set_connection};
+use crate::registry::{SharedReplica, find_open_file, parse_boolean};
 use crate::row_changes::Renumbering;
+use crate::update_hook::install_hook;
 
 const SQLITE_UTF8: c_int = 1;
 /// Keeps a volume's triggers and views from calling the functions.
@@ -103,8 +104,8 @@ impl Call {
         self.run_locked(|replica| {
             self.check_script(replica, &script, true)?;
             let result = write(replica, &script, &options);
-            // A write that timed out stays queued, so its insert may yet commit.
-            let may_commit = result.as_ref().err().is_none_or(|error| error.kind.is_transient());
+            // The insert of a write that stays queued may yet commit.
+            let may_commit = result.as_ref().err().is_none_or(|error| error.is_queued);
             if may_commit && has_insert(&script) {
                 let rowid = result.as_ref().map_or(0, |result| result.rows.last_insert_rowid);
                 // SAFETY: SQLite is inside a function of this connection.
@@ -242,7 +243,7 @@ fn describe_last_error(_call: &Call) -> Result<Json> {
     Ok(with_environment(|environment| environment.error.as_ref().map(json::convert_error)).into())
 }
 
-/// Adds the functions to `db`, and associates it with its volume. SQLite calls this for each new connection.
+/// Adds the functions to `db`, and the hook of its volume. SQLite calls this for each new connection.
 pub unsafe extern "C" fn initialize_connection(
     db: *mut c_void,
     _error_message: *mut *mut c_char,
@@ -251,7 +252,11 @@ pub unsafe extern "C" fn initialize_connection(
     let (flags, null) = (SQLITE_UTF8 | SQLITE_DIRECTONLY, std::ptr::null());
     let Host { create_function, db_filename, .. } = *HOST.wait();
     // SAFETY: `db` is open.
-    set_connection(unsafe { db_filename(db, c"main".as_ptr()) }.addr(), db);
+    unsafe {
+        if let Ok((_, connection)) = find_open_file(db_filename(db, c"main".as_ptr()).addr()) {
+            install_hook(db, &connection);
+        }
+    }
     for function in &FUNCTIONS {
         let (name, data) = (function.name.as_ptr(), std::ptr::from_ref(function).cast());
         for count in function.argument_counts.clone() {

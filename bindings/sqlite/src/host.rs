@@ -7,6 +7,7 @@ use lazypage_vfs::SqliteFunctions;
 pub type EntryPoint =
     unsafe extern "C" fn(*mut c_void, *mut *mut c_char, *const *const c_void) -> c_int;
 pub type ScalarFunction = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_void);
+pub type UpdateHook = unsafe extern "C" fn(*mut c_void, c_int, *const c_char, *const c_char, i64);
 
 /// Declares [`Host`], with each function's index in `sqlite3_api_routines`. SQLite only appends to
 /// that table.
@@ -31,7 +32,7 @@ macro_rules! declare_host {
 
 declare_host! {
     auto_extension @ 192: unsafe extern "C" fn(EntryPoint) -> c_int;
-    column_int @ 28: unsafe extern "C" fn(*mut c_void, c_int) -> c_int;
+    column_text @ 36: unsafe extern "C" fn(*mut c_void, c_int) -> *const c_char;
     context_db_handle @ 149: unsafe extern "C" fn(*mut c_void) -> *mut c_void;
     create_function @ 45: unsafe extern "C" fn(
         *mut c_void, *const c_char, c_int, c_int, *const c_void, ScalarFunction,
@@ -39,10 +40,13 @@ declare_host! {
     ) -> c_int;
     db_config @ 163: unsafe extern "C" fn(*mut c_void, c_int, ...) -> c_int;
     db_filename @ 180: unsafe extern "C" fn(*mut c_void, *const c_char) -> *const c_char;
+    db_name @ 264: unsafe extern "C" fn(*mut c_void, c_int) -> *const c_char;
     errmsg @ 53: unsafe extern "C" fn(*mut c_void) -> *const c_char;
     expanded_sql @ 215: unsafe extern "C" fn(*mut c_void) -> *mut c_char;
+    file_control @ 127: unsafe extern "C" fn(*mut c_void, *const c_char, c_int, *mut c_void) -> c_int;
     finalize @ 57: unsafe extern "C" fn(*mut c_void) -> c_int;
     free @ 58: unsafe extern "C" fn(*mut c_void);
+    get_autocommit @ 60: unsafe extern "C" fn(*mut c_void) -> c_int;
     last_insert_rowid @ 65: unsafe extern "C" fn(*mut c_void) -> i64;
     libversion_number @ 67: unsafe extern "C" fn() -> c_int;
     malloc @ 68: unsafe extern "C" fn(c_int) -> *mut c_void;
@@ -54,8 +58,13 @@ declare_host! {
     result_error @ 80: unsafe extern "C" fn(*mut c_void, *const u8, c_int);
     result_text @ 85: unsafe extern "C" fn(*mut c_void, *const u8, c_int, isize);
     set_last_insert_rowid @ 216: unsafe extern "C" fn(*mut c_void, i64);
+    sql @ 153: unsafe extern "C" fn(*mut c_void) -> *const c_char;
     step @ 94: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_busy @ 184: unsafe extern "C" fn(*mut c_void) -> c_int;
+    stmt_readonly @ 185: unsafe extern "C" fn(*mut c_void) -> c_int;
+    total_changes64 @ 254: unsafe extern "C" fn(*mut c_void) -> i64;
+    txn_state @ 252: unsafe extern "C" fn(*mut c_void, *const c_char) -> c_int;
+    update_hook @ 100: unsafe extern "C" fn(*mut c_void, UpdateHook, *mut c_void) -> *mut c_void;
     uri_parameter @ 189: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char;
     user_data @ 101: unsafe extern "C" fn(*mut c_void) -> *const c_void;
     value_bytes @ 103: unsafe extern "C" fn(*mut c_void) -> c_int;

@@ -2,13 +2,18 @@
 //!
 //! It opens `file:VOLUME?vfs=lazypage&replica=DIRECTORY`. `docs/sqlite-extension.md` is the manual.
 
+mod attachments;
 mod connection;
 mod functions;
 mod host;
+mod host_connection;
 mod registry;
 mod row_changes;
+mod row_log;
 mod running_query;
 mod source;
+mod update_hook;
+mod words;
 mod write_lock;
 
 use std::ffi::{CString, c_char, c_int, c_void};
@@ -63,7 +68,11 @@ unsafe fn register_extension(host: Host) -> Result<()> {
             bail!(InvalidArgument, "another SQLite library in this process has loaded lazypage");
         }
         let register_vfs = || {
-            lazypage_vfs::register_vfs(host.get_vfs_functions(), c"lazypage", source::open_database)
+            lazypage_vfs::register_application_vfs(
+                host.get_vfs_functions(),
+                c"lazypage",
+                source::open_database,
+            )
         };
         REGISTRATION.get_or_init(register_vfs).clone()?;
         (host.auto_extension)(functions::initialize_connection);

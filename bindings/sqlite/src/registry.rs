@@ -4,7 +4,6 @@
 //! process gets `ReplicaLocked`.
 
 use std::collections::BTreeMap;
-use std::ffi::c_void;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -36,6 +35,39 @@ impl SharedReplica {
         self.needs_sync.store(false, Ordering::Relaxed);
         self.replica.sync()
     }
+
+    /// Syncs unless the replica is offline. No caller receives the report, so a refusal in it goes on
+    /// blocking the writes that depend on it.
+    pub fn sync_implicitly(&self) -> Result<()> {
+        if !self.replica.get_status().is_offline {
+            self.needs_sync.store(false, Ordering::Relaxed);
+            self.replica.sync_before_write(&[])?;
+        }
+        Ok(())
+    }
+
+    /// Applies the URI parameter `offline` of a new connection. Fails if that connection, or one of
+    /// `others`, would then not have the state that its URI states.
+    fn apply_offline_parameter(
+        &self,
+        parameter: Option<bool>,
+        others: &[&ConnectionState],
+    ) -> Result<()> {
+        let is_offline = parameter.unwrap_or(false);
+        if self.replica.get_status().is_offline == is_offline {
+            return Ok(());
+        }
+        if others.iter().any(|other| other.is_opened_offline != is_offline) {
+            bail!(
+                InvalidArgument,
+                "the connections of a replica share the parameter `offline`, and an open one has offline={}",
+                u8::from(!is_offline)
+            );
+        }
+        // Without the parameter, an earlier `lazypage_set_offline` stays in effect.
+        parameter.inspect(|&is_offline| self.replica.set_offline(is_offline));
+        Ok(())
+    }
 }
 
 /// One open database's share of a replica.
@@ -59,6 +91,8 @@ impl Registration {
                 .map_err(|_| error!(InvalidArgument, "user_version {text:?} is not an integer"))
         };
         let user_version = request.get_parameter(c"user_version").map(parse_version).transpose()?;
+        let is_offline =
+            request.get_parameter(c"offline").map(|text| parse_boolean(&text)).transpose()?;
         let mut open_files = OPEN_FILES.lock();
         let existing_directory = std::fs::canonicalize(&directory).ok();
         let shared = match open_files
@@ -81,7 +115,9 @@ impl Registration {
             }
         };
         let name_address = request.get_name_address();
-        let connection = Arc::new(ConnectionState::new(user_version));
+        let others = open_files.values().filter(|(other, _)| Arc::ptr_eq(other, &shared));
+        shared.apply_offline_parameter(is_offline, &Vec::from_iter(others.map(|it| &*it.1)))?;
+        let connection = Arc::new(ConnectionState::new(user_version, is_offline == Some(true)));
         open_files.insert(name_address, (shared.clone(), connection.clone()));
         Ok(Self { name_address, connection, shared: Some(shared) })
     }
@@ -104,13 +140,6 @@ impl Drop for Registration {
 pub fn find_open_file(name_address: usize) -> Result<OpenFile> {
     (OPEN_FILES.lock().get(&name_address).cloned())
         .ok_or_else(|| error!(InvalidArgument, "the main database is not opened with vfs=lazypage"))
-}
-
-/// Records that the file at `name_address`, if it is a volume, is the main database of `db`.
-pub fn set_connection(name_address: usize, db: *mut c_void) {
-    if let Some((_, connection)) = OPEN_FILES.lock().get(&name_address) {
-        connection.db.store(db, Ordering::Relaxed);
-    }
 }
 
 fn connect_client(request: &OpenRequest<'_>) -> Result<Client> {

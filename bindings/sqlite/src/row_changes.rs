@@ -4,27 +4,34 @@
 //! come first. The derived script is stored beside them, so that a refused COMMIT can be read,
 //! retried and forced. `journal/extension-row-changes.md` has the alternatives.
 
+mod deltas;
 mod diff;
 mod foreign_keys;
 mod format;
 mod renumbering;
 mod slots;
 mod table;
+mod triggers;
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{
-    ConnectionSettings, ReadOptions, Replica, Script, Value, params, parse_script,
+    ConnectionSettings, ReadOptions, Replica, Script, Statement, Value, params, parse_script,
 };
 use lazypage_core::script::{Setting, Settings};
 use lazypage_core::{Result, bail};
 
+use self::deltas::{RowDeltas, add_default_values, add_unchanged_rows};
 pub use self::diff::TransactionPages;
 use self::diff::{Comparison, Record, TreeChanges};
-use self::foreign_keys::read_foreign_keys;
+use self::foreign_keys::{build_new_key_guard, read_foreign_keys};
 pub use self::renumbering::Renumbering;
 use self::table::{COLUMNS_SQL, RowStatements, Table, quote_name};
+use self::triggers::build_trigger_guard;
+use crate::row_log::{RowEvents, UnobservedChanges};
 
+/// The parameter that marks a derived script which runs with triggers.
+const DERIVED_MARK: &str = "lazypage_is_derived";
 const SEQUENCE_TABLE: &str = "sqlite_sequence";
 const SCHEMA_SQL: &str = "
     SELECT 'sqlite_schema', 1, 1
@@ -65,12 +72,24 @@ impl Schema {
     }
 }
 
+/// What the application's SQLite has told about a transaction, besides its pages.
+pub struct TransactionEvents {
+    pub tables: BTreeMap<String, BTreeMap<i64, RowEvents>>,
+    pub unobserved: UnobservedChanges,
+    pub enforces_foreign_keys: bool,
+}
+
+fn is_derived(script: &Script) -> bool {
+    !script.settings.get(Setting::Triggers)
+        || script.parameters.iter().any(|it| it.0 == DERIVED_MARK)
+}
+
 /// Returns a script that has the effect of `pages`, whose base is what `replica` reads. The script
-/// includes the effects of triggers and foreign keys, so it runs without them.
+/// includes the effects of triggers and foreign keys, so it does not run those again.
 pub fn derive_script(
     replica: &Replica,
     pages: TransactionPages<'_>,
-    enforces_foreign_keys: bool,
+    events: &TransactionEvents,
 ) -> Result<Script> {
     const SCHEMA_MESSAGE: &str = "it changes the schema or the database header";
     if pages.base_page_count == 0 {
@@ -83,27 +102,77 @@ pub fn derive_script(
     let schema = Schema::read(replica)?;
     let all_changes = comparison.compare_trees(&schema.table_roots, &schema.index_roots)?;
     let changed_tables: Vec<_> = (schema.table_names.iter().zip(all_changes))
-        .filter(|(_, changes)| !changes.old_records.is_empty() || !changes.new_records.is_empty())
+        .filter(|(name, changes)| {
+            !changes.old_records.is_empty()
+                || !changes.new_records.is_empty()
+                || events.tables.contains_key(*name)
+        })
         .collect();
     check_autoincrement_counters(&changed_tables)?;
-    let foreign_keys = if enforces_foreign_keys { read_foreign_keys(replica)? } else { Vec::new() };
-    let (mut statements, mut guards) = (RowStatements::default(), Vec::new());
-    for (name, changes) in changed_tables.into_iter().filter(|(name, _)| *name != SEQUENCE_TABLE) {
+    let mut tables = Vec::new();
+    for (name, mut changes) in changed_tables.into_iter().filter(|it| it.0 != SEQUENCE_TABLE) {
         if let Some(virtual_name) = schema.find_virtual_table(name) {
             bail!(SqlError, "it changes the virtual table {virtual_name:?}");
         }
         let table = read_table(replica, name)?;
-        for foreign_key in &foreign_keys {
-            guards.extend(foreign_key.build_guards(&table, &changes)?);
-        }
-        let assigned_rowids = find_assigned_rowids(replica, &table, &changes);
-        table.add_statements(changes, assigned_rowids, &mut statements);
+        add_default_values(replica, &table, &mut changes)?;
+        let rowids = events.tables.get(name).into_iter().flat_map(BTreeMap::keys);
+        add_unchanged_rows(replica, &table, rowids.copied(), &mut changes)?;
+        tables.push((table, changes));
     }
+    build_script(replica, &tables, events)
+}
+
+fn build_script(
+    replica: &Replica,
+    tables: &[(Table, TreeChanges)],
+    events: &TransactionEvents,
+) -> Result<Script> {
+    let all_deltas: Vec<_> =
+        tables.iter().map(|(table, changes)| RowDeltas::new(table, changes, events)).collect();
+    // A row without an event may then have been deleted and inserted again.
+    let has_hidden_change =
+        events.unobserved.count > all_deltas.iter().map(|it| it.unobserved_count).sum();
+    let checks_keys = events.enforces_foreign_keys && !tables.is_empty();
+    let foreign_keys = if checks_keys { read_foreign_keys(replica)? } else { Vec::new() };
+    let (mut statements, mut guards, mut change_kinds) = (RowStatements::default(), vec![], vec![]);
+    for ((table, changes), deltas) in tables.iter().zip(&all_deltas) {
+        let (last_table, last_events) = &events.unobserved.last_statement;
+        let last_events = Some(last_events).filter(|_| table.name.eq_ignore_ascii_case(last_table));
+        for row in &deltas.updated {
+            let update = table.build_update(row.old, row.new, row.events.or(last_events));
+            if update.is_none() || (row.events.is_none() && has_hidden_change) {
+                guards.push(table.build_row_query(row.new));
+            }
+            statements.updates.extend(update);
+        }
+        statements.deletes.extend(deltas.deleted.iter().map(|old| table.build_delete(old)));
+        let assigned_rowids = find_assigned_rowids(replica, table, deltas);
+        let is_assigned = |new: &Record| new.rowid.is_some_and(|it| assigned_rowids.contains(&it));
+        let inserts = deltas.inserted.iter().map(|new| table.build_insert(new, is_assigned(new)));
+        statements.inserts.extend(inserts);
+        for foreign_key in &foreign_keys {
+            guards.extend(foreign_key.build_guards(table, changes)?);
+            guards.extend(foreign_key.build_child_queries(replica, table, &deltas.reused)?);
+        }
+        let row_counts = [deltas.deleted.len(), deltas.updated.len(), deltas.inserted.len()];
+        let keywords = ["DELETE", "UPDATE", "INSERT"].into_iter().zip(row_counts);
+        change_kinds.extend(keywords.filter(|it| it.1 > 0).map(|it| (&*table.name, it.0)));
+    }
+    let table_names = tables.iter().map(|(table, _)| &*table.name);
+    guards.extend(checks_keys.then(|| build_new_key_guard(table_names, &foreign_keys)));
+    let trigger_guard = build_trigger_guard(replica, &change_kinds)?;
+    let settings = Settings::default()
+        .with(Setting::ForeignKeys, false)
+        .with(Setting::Triggers, trigger_guard.is_none());
     let RowStatements { deletes, updates, inserts } = statements;
-    let statements = [deletes, updates, inserts, guards].into_iter().flatten().collect();
-    let settings =
-        Settings::default().with(Setting::ForeignKeys, false).with(Setting::Triggers, false);
-    Ok(Script { statements, settings, ..Script::default() })
+    let mut statements: Vec<_> =
+        [deletes, updates, inserts, guards].into_iter().flatten().chain(trigger_guard).collect();
+    if statements.is_empty() {
+        statements.push(Statement::new("SELECT 1"));
+    }
+    let parameters = vec![(DERIVED_MARK.into(), true.into())];
+    Ok(Script { statements, parameters, settings, ..Script::default() })
 }
 
 fn read_table(replica: &Replica, name: &str) -> Result<Table> {
@@ -126,24 +195,27 @@ fn read_last_rowid(replica: &Replica, table: &Table, options: ReadOptions) -> Re
     Ok(query_integer("SELECT seq FROM sqlite_sequence WHERE name = ?", &name)?.max(highest_rowid))
 }
 
-/// Returns the rowids of `changes` that SQLite may have chosen: the successors of the last one, up
-/// to the first gap. A rowid that is no column is rarely the application's choice, so all count.
-fn find_assigned_rowids(
-    replica: &Replica,
-    table: &Table,
-    changes: &TreeChanges,
-) -> Option<RangeInclusive<i64>> {
-    let rowids: BTreeSet<_> = changes.new_records.iter().filter_map(|it| it.rowid).collect();
-    let is_insert = |rowid| changes.old_records.iter().all(|old| old.rowid != Some(rowid));
-    if table.rowid_name.is_some() || !rowids.last().is_some_and(|last| is_insert(*last)) {
-        return table.rowid_name.map(|_| i64::MIN..=i64::MAX);
+/// Returns the inserted rowids that SQLite may have chosen: the successors of the last one that is not
+/// deleted, up to the first gap. A rowid that is no column is rarely the application's choice, so all
+/// count.
+fn find_assigned_rowids(replica: &Replica, table: &Table, deltas: &RowDeltas<'_>) -> BTreeSet<i64> {
+    let [mut inserted, deleted] = [&deltas.inserted, &deltas.deleted]
+        .map(|records| BTreeSet::from_iter(records.iter().filter_map(|record| record.rowid)));
+    if table.rowid_name.is_some() || inserted.is_empty() {
+        return inserted;
     }
     // If SQLite has looked for the last rowid, its page is resident.
     let mut settings = ConnectionSettings::default();
     settings.set_local_only(true);
-    let base = read_last_rowid(&replica.with_settings(settings), table, ReadOptions::default());
-    let first = base.ok()?.checked_add(1)?;
-    Some(first..=(first..i64::MAX).take_while(|rowid| rowids.contains(rowid)).last()?)
+    let Ok(last) = read_last_rowid(&replica.with_settings(settings), table, ReadOptions::default())
+    else {
+        return BTreeSet::new();
+    };
+    let last_kept = (i64::MIN..=last).rev().find(|rowid| !deleted.contains(rowid)).unwrap_or(last);
+    let successors = (last..=i64::MAX).skip(1).take_while(|rowid| inserted.contains(rowid));
+    let highest = successors.last().unwrap_or(last);
+    inserted.retain(|&rowid| last_kept < rowid && rowid <= highest);
+    inserted
 }
 
 /// Checks that the script's inserts reproduce the changes of `sqlite_sequence`.

@@ -6,7 +6,6 @@
 
 use std::ffi::CStr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use crate::HOST;
 use crate::connection::ConnectionState;
@@ -35,36 +34,20 @@ impl QueryFinder {
     /// # Safety
     /// Called from a file method of the connection's main database.
     pub unsafe fn find_new_query(&mut self) -> Option<&str> {
-        let (host, db) = (HOST.wait(), self.connection.db.load(Ordering::Relaxed));
-        if db.is_null() {
-            return None;
-        }
-        let mut statement = std::ptr::null_mut();
-        let sql = loop {
-            // SAFETY: this thread is inside a call on `db`, so no other can finalize a statement.
-            let sql = unsafe {
-                statement = (host.next_stmt)(db, statement);
-                if statement.is_null() {
-                    return None;
-                }
-                if (host.stmt_busy)(statement) == 0 {
-                    continue;
-                }
-                let text = (host.expanded_sql)(statement);
-                let sql = (!text.is_null()).then(|| CStr::from_ptr(text).to_str().ok());
-                let sql = sql.flatten().map(String::from);
-                (host.free)(text.cast());
-                sql
-            };
-            match sql {
-                Some(sql)
-                    if sql.len() <= MAX_SQL_BYTES && !self.reported_queries.contains(&sql) =>
-                {
-                    break sql;
-                }
-                _ => {}
-            }
+        let host = HOST.wait();
+        // SAFETY: guaranteed by the caller.
+        let statements =
+            unsafe { self.connection.get_host_connection() }.iterate_running_statements();
+        // SAFETY: the statement is not finalized, and its text is copied before it is freed.
+        let expand_sql = |statement| unsafe {
+            let text = (host.expanded_sql)(statement);
+            let sql = (!text.is_null()).then(|| CStr::from_ptr(text).to_str().ok());
+            let sql = sql.flatten().map(String::from);
+            (host.free)(text.cast());
+            sql
         };
+        let sql = (statements.filter_map(expand_sql))
+            .find(|sql| sql.len() <= MAX_SQL_BYTES && !self.reported_queries.contains(sql))?;
         self.reported_queries.truncate(MAX_REMEMBERED_QUERY_COUNT - 1);
         self.reported_queries.insert(0, sql);
         Some(&self.reported_queries[0])

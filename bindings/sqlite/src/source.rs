@@ -4,6 +4,7 @@
 //! commit. If the replica has moved further by then, it reads the old snapshot and the commit's
 //! pages, and any further commit before it ends is stale.
 
+use std::ffi::c_void;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -15,20 +16,24 @@ use lazypage_vfs::{
     with_environment,
 };
 
-use crate::registry::{Registration, parse_boolean};
-use crate::row_changes::{TransactionPages, derive_script};
+use crate::attachments::Attachments;
+use crate::host_connection::HostConnection;
+use crate::registry::Registration;
+use crate::row_changes::{TransactionEvents, TransactionPages, derive_script};
+use crate::row_log::RowLog;
 use crate::running_query::QueryFinder;
 use crate::write_lock::WriteGuard;
 
-const MAX_OFFLINE_COMMIT_BYTES: usize = 64 << 20;
-/// A larger online commit is not worth running twice.
-const MAX_ONLINE_DERIVED_BYTES: usize = 1 << 20;
+const MAX_DERIVED_COMMIT_BYTES: usize = 64 << 20;
 
 struct ReplicaSource {
     /// Set while SQLite holds a lock.
     reader: Option<PageTransaction>,
     /// Set during a write transaction.
     write_guard: Option<WriteGuard>,
+    /// Whether a statement after BEGIN has taken the write lock.
+    is_locked_by_statement: bool,
+    is_main_database: bool,
     /// A commit that `reader` does not include.
     committed_pages: Option<DirtyPages>,
     /// The version that `read_pages` belongs to.
@@ -43,21 +48,16 @@ struct ReplicaSource {
 /// Opens the replica that `request` names, and syncs it unless it is offline.
 pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
     clear_last_error();
-    let is_offline =
-        request.get_parameter(c"offline").map(|text| parse_boolean(&text)).transpose()?;
     let registration = Registration::open(request)?;
     let shared = registration.get_shared();
-    if let Some(is_offline) = is_offline {
-        shared.replica.set_offline(is_offline);
-    }
-    if !shared.replica.get_status().is_offline {
-        shared.sync()?;
-    }
+    shared.sync_implicitly()?;
     let page_size = shared.replica.begin_pages()?.get_view().snapshot.page_size;
     let query_finder = QueryFinder::new(registration.connection.clone());
     let source = ReplicaSource {
         reader: None,
         write_guard: None,
+        is_locked_by_statement: false,
+        is_main_database: false,
         committed_pages: None,
         cached_version: 0,
         read_pages: PageSet::default(),
@@ -81,17 +81,17 @@ fn attach_row_changes(
     writer: &mut PageTransaction,
     read_pages: &PageSet,
     dirty_pages: &DirtyPages,
-    enforces_foreign_keys: bool,
+    events: &TransactionEvents,
 ) -> Result<()> {
     let is_offline = replica.get_status().is_offline;
     let byte_count = dirty_pages.len().saturating_mul(writer.get_page_size());
-    let limit = if is_offline { MAX_OFFLINE_COMMIT_BYTES } else { MAX_ONLINE_DERIVED_BYTES };
+    let limit = MAX_DERIVED_COMMIT_BYTES;
     let result = check_limit("the size of its pages in bytes", byte_count, limit).and_then(|()| {
         let base_page_count = writer.get_page_count();
         let read_base_page = &mut |index| writer.read_page(index);
         let pages = TransactionPages { read_base_page, base_page_count, read_pages, dirty_pages };
-        let script = derive_script(replica, pages, enforces_foreign_keys)?;
-        if script.statements.is_empty() { Ok(()) } else { writer.set_row_changes(script) }
+        let script = derive_script(replica, pages, events)?;
+        writer.set_row_changes(script)
     });
     match result {
         Err(mut error) if is_offline => {
@@ -120,10 +120,54 @@ impl ReplicaSource {
             .ok_or_else(|| error!(Internal, "SQLite accessed the volume without a lock"))
     }
 
-    fn open_reader(&self) -> Result<PageTransaction> {
+    fn get_connection(&self) -> HostConnection {
+        // SAFETY: only the file methods of the connection call a source.
+        unsafe { self.registration.connection.get_host_connection() }
+    }
+
+    fn read_attachments(&self) -> Result<Attachments> {
+        Attachments::read(self.get_connection(), self.registration.name_address)
+    }
+
+    /// Returns whether the transaction that is committing has run a statement that writes the
+    /// volume. After BEGIN IMMEDIATE, only a statement that has matched a row is noticed.
+    fn has_write_statement(&self, attachments: &Attachments) -> bool {
+        let (connection, mut row_log) =
+            (self.get_connection(), self.registration.connection.row_log.lock());
+        let has_unobserved_change = row_log.find_unobserved_changes(connection).count > 0;
+        self.is_locked_by_statement
+            || connection.find_running_write().is_some()
+            || !row_log.tables.is_empty()
+            || (has_unobserved_change && !attachments.has_other_changes())
+    }
+
+    fn check_flush(&self) -> Result<bool> {
+        let attachments = self.read_attachments()?;
+        attachments.check_locking_mode()?;
+        // COMMIT has already ended the explicit transaction, and BEGIN EXCLUSIVE has no lock yet.
+        let can_write_later =
+            !self.get_connection().is_autocommit() || !attachments.volume.has_write_lock;
+        if can_write_later {
+            return attachments.check_early_flush().map(|()| false);
+        }
+        let has_changed_page = attachments.volume.has_open_journal;
+        if has_changed_page || self.has_write_statement(&attachments) {
+            attachments.check_single_database()?;
+        }
+        // A later failure could not roll back a temporary database that precedes the volume.
+        Ok(!has_changed_page && !attachments.is_main_database())
+    }
+
+    fn open_reader(&mut self) -> Result<PageTransaction> {
+        if self.registration.connection.db.load(Ordering::Relaxed).is_null() {
+            bail!(Unsupported, "this SQLite has not sent SQLITE_FCNTL_PDB to the volume");
+        }
+        let attachments = self.read_attachments()?;
+        attachments.check_locking_mode()?;
+        self.is_main_database = attachments.is_main_database();
         let shared = self.registration.get_shared();
-        if shared.needs_sync.load(Ordering::Relaxed) && !shared.replica.get_status().is_offline {
-            shared.sync()?;
+        if shared.needs_sync.load(Ordering::Relaxed) {
+            shared.sync_implicitly()?;
         }
         let reader = shared.replica.begin_pages()?;
         if reader.get_page_size() != self.page_size.as_usize() {
@@ -148,21 +192,31 @@ impl ReplicaSource {
         let write_guard = write_lock.acquire(self.registration.name_address, Duration::ZERO)?;
         self.open_writer(base_version)?;
         self.write_guard = write_guard;
+        self.is_locked_by_statement = !self.get_connection().is_autocommit();
+        *self.registration.connection.row_log.lock() = RowLog::new(self.get_connection());
         Ok(())
     }
 
     fn commit_pages(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
+        let attachments = self.read_attachments()?;
+        attachments.check_single_database()?;
+        if !pages.is_empty() {
+            attachments.check_journal()?;
+        }
         let reader = self.get_reader()?;
         let (base_version, base_view) = (reader.get_content_version(), reader.get_view());
         let shared = self.registration.get_shared();
         let mut writer = self.open_writer(base_version)?;
-        if pages.is_empty() {
-            return Ok(base_version);
-        }
-        writer.set_user_version(self.registration.connection.user_version);
-        // SAFETY: only the VFS commits.
-        let enforces_keys = unsafe { self.registration.connection.enforces_foreign_keys() };
-        attach_row_changes(&shared.replica, &mut writer, &self.read_pages, &pages, enforces_keys)?;
+        let connection = &self.registration.connection;
+        writer.set_user_version(connection.user_version);
+        let mut row_log = std::mem::take(&mut *connection.row_log.lock());
+        let events = TransactionEvents {
+            unobserved: row_log.find_unobserved_changes(self.get_connection()),
+            tables: row_log.tables,
+            // SAFETY: only the VFS commits.
+            enforces_foreign_keys: unsafe { connection.enforces_foreign_keys() },
+        };
+        attach_row_changes(&shared.replica, &mut writer, &self.read_pages, &pages, &events)?;
         writer.set_page_count(pages.get_page_count());
         for entry in pages.iter() {
             let (index, page) = entry?;
@@ -223,9 +277,11 @@ impl PageSource for ReplicaSource {
         }
         let Some(reader) = &mut self.reader else { return self.get_reader().map(drop) };
         self.read_pages.insert(index);
-        // SAFETY: only the VFS calls this method.
-        let describe_query =
-            || unsafe { self.query_finder.find_new_query() }.map(|sql| parse_script(sql, &[]));
+        let describe_query = || {
+            // SAFETY: only the VFS calls this method.
+            let sql = self.is_main_database.then(|| unsafe { self.query_finder.find_new_query() });
+            Some(parse_script(sql??, &[]))
+        };
         reader
             .read_page_for_query(index, page, describe_query)
             .inspect_err(|error| self.handle_error(error))
@@ -240,7 +296,20 @@ impl PageSource for ReplicaSource {
         self.lock_for_writing().inspect_err(|_| clear_last_error())
     }
 
+    fn begin_flush(&mut self) -> Result<bool> {
+        self.check_flush().inspect_err(|_| clear_last_error())
+    }
+
+    fn requires_empty_commit(&mut self) -> bool {
+        self.read_attachments().map_or(true, |attachments| self.has_write_statement(&attachments))
+    }
+
+    fn set_connection(&mut self, connection: *mut c_void) {
+        self.registration.connection.db.store(connection, Ordering::Relaxed);
+    }
+
     fn end_write(&mut self) {
+        *self.registration.connection.row_log.lock() = RowLog::default();
         self.write_guard = None;
     }
 

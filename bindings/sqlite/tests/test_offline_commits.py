@@ -54,7 +54,7 @@ def read_tables(connection: sqlite3.Connection) -> list[Any]:
     return [repr(connection.execute(f"SELECT {it}").fetchall()) for it in selections]
 
 
-class OfflineCommitTest(unittest.TestCase):
+class OfflineTest(unittest.TestCase):
     def open_offline(self, sql: str, suffix: str = "") -> sqlite3.Connection:
         """Creates a volume, and returns a connection that has all its pages."""
         self.volume = Volume(self.id().rsplit(".", 1)[1] + suffix, sql)
@@ -76,6 +76,19 @@ class OfflineCommitTest(unittest.TestCase):
             outbox = call_function(connection, "sync")["conflicts"]
             self.assertEqual([it for it in outbox if it.items() >= new_id.items()], [])
 
+    def resolve_all(self, connection: sqlite3.Connection) -> list[Any]:
+        """Keeps this device's values in every conflict. Returns the renumbered rows."""
+        renumbered = []
+        for _ in range(4):
+            for conflict in call_function(connection, "conflicts"):
+                result = call_function(connection, "resolve", conflict["token"], "mine")
+                renumbered += [(it["table"], it["old"], it["new"]) for it in result["renumbered"]]
+            call_function(connection, "sync")
+        self.assertEqual(call_function(connection, "outbox"), [])
+        return renumbered
+
+
+class OfflineCommitTest(OfflineTest):
     def test_random_transactions_are_retried_exactly(self) -> None:
         prefixes = [
             "PRAGMA page_size = 512;",
@@ -141,17 +154,6 @@ class OfflineCommitTest(unittest.TestCase):
         self.assertEqual(call_function(connection, "sync")["conflicts"][0]["error"], "Conflict")
         self.retry_all(connection, is_forced=True)
         self.assertEqual(self.volume.run_sql("SELECT * FROM note")["rows"], [["b", 1], ["a", 2]])
-
-    def resolve_all(self, connection: sqlite3.Connection) -> list[Any]:
-        """Keeps this device's values in every conflict. Returns the renumbered rows."""
-        renumbered = []
-        for _ in range(4):
-            for conflict in call_function(connection, "conflicts"):
-                result = call_function(connection, "resolve", conflict["token"], "mine")
-                renumbered += [(it["table"], it["old"], it["new"]) for it in result["renumbered"]]
-            call_function(connection, "sync")
-        self.assertEqual(call_function(connection, "outbox"), [])
-        return renumbered
 
     def test_taken_rowids_are_replaced_and_foreign_keys_and_later_commits_follow(self) -> None:
         connection = self.open_offline("""

@@ -25,6 +25,25 @@ pub struct PageTransaction {
     start_statistics: Statistics,
 }
 
+/// Fails if the servers would refuse the size of `script`, so that it could never be retried.
+#[cfg(feature = "sql")]
+fn check_upload_limits(script: &Script) -> Result<()> {
+    use lazypage_core::count_message_bytes;
+    use lazypage_core::limits::{MAX_SCRIPT_BYTES, check_limit};
+    use lazypage_core::wire::{
+        MAX_STAGED_SCRIPT_BYTES, MAX_STAGED_VALUE_COUNT, detach_large_parameters,
+    };
+
+    let mut skeleton = script.to_wire();
+    let parameters = detach_large_parameters(&mut skeleton);
+    let skeleton_bytes = count_message_bytes(&skeleton);
+    check_limit("the script's size in bytes", skeleton_bytes, MAX_SCRIPT_BYTES)?;
+    // A large skeleton is staged too.
+    check_limit("the number of staged values", parameters.len() + 1, MAX_STAGED_VALUE_COUNT)?;
+    let staged_bytes = skeleton_bytes + count_message_bytes(&parameters);
+    check_limit("the size of the staged values in bytes", staged_bytes, MAX_STAGED_SCRIPT_BYTES)
+}
+
 impl Replica {
     /// Begins a transaction on raw pages. If writes in the other modes are queued and the replica
     /// is online, it syncs first.
@@ -137,7 +156,9 @@ impl PageTransaction {
         if let Some(access) = engine.client.get_access().filter(|&access| access < Access::Write) {
             bail!(PermissionDenied, "the token has {access} access; write is required");
         }
-        self.recorded_script = Some(engine.record_strict_script(view.clone(), &script)?);
+        let recorded = engine.record_strict_script(view.clone(), &script)?;
+        check_upload_limits(&recorded)?;
+        self.recorded_script = Some(recorded);
         Ok(())
     }
 

@@ -4,11 +4,12 @@
 //! - The snapshot is chosen when SQLite takes its SHARED lock, and held until it releases it.
 //! - Written pages reach the source only in [`Database::commit`], all together. Whatever remains
 //!   when SQLite gives up its write lock is dropped, together with SQLite's page cache.
+//! - A COMMIT whose pages have not reached the source fails, in [`Database::finish_commit`].
 //! - SQLite's page cache is kept only while the source's version is the one it was filled from.
 
 use bytes::Bytes;
 use lazypage_core::limits::{MAX_PAGE_COUNT, check_limit};
-use lazypage_core::{PageIndex, PageSet, PageSize, Result, bail, error};
+use lazypage_core::{Error, PageIndex, PageSet, PageSize, Result, error};
 
 use crate::header::{self, HEADER_BYTES, HeaderView};
 use crate::schema_digest::compute_schema_digest;
@@ -24,6 +25,15 @@ enum WriteState {
     Committed,
     /// The commit failed. SQLite is rolling back, and its writes are ignored.
     Refused,
+}
+
+/// SQLite increments the change counter only once while it keeps its lock, so a second commit could
+/// not be told from a rollback.
+fn create_kept_lock_error() -> Error {
+    error!(
+        InvalidArgument,
+        "a volume cannot be written with locking_mode=EXCLUSIVE or journal_mode=OFF"
+    )
 }
 
 /// The state behind one open database file.
@@ -142,6 +152,11 @@ impl<S: PageSource + ?Sized> Database<S> {
         Ok(())
     }
 
+    pub(crate) fn lock_exclusively(&mut self) -> Result<()> {
+        self.lock_for_writing()?;
+        if self.source.begin_flush()? { self.finish_commit() } else { Ok(()) }
+    }
+
     pub(crate) fn unlock_to_shared(&mut self) {
         let previous_state = std::mem::replace(&mut self.write_state, WriteState::Idle);
         if !matches!(previous_state, WriteState::Idle) {
@@ -244,11 +259,7 @@ impl<S: PageSource + ?Sized> Database<S> {
         let pages = match &mut self.write_state {
             WriteState::Writing(pages) => pages,
             WriteState::Refused => return Ok(()),
-            // SQLite increments the change counter only once while it keeps its lock, so a second
-            // commit could not be told from a rollback.
-            WriteState::Idle | WriteState::Committed => {
-                bail!(InvalidArgument, "a volume cannot be written with locking_mode=EXCLUSIVE")
-            }
+            WriteState::Idle | WriteState::Committed => return Err(create_kept_lock_error()),
         };
         if page.len() != page_size || !offset.is_multiple_of(page_size as u64) {
             return Err(crate::pragma::create_page_size_error(page_size));
@@ -270,6 +281,10 @@ impl<S: PageSource + ?Sized> Database<S> {
 
     /// Handles `SQLITE_FCNTL_SYNC`, which SQLite sends for a commit and also for a rollback.
     pub(crate) fn commit(&mut self) -> Result<()> {
+        if matches!(self.write_state, WriteState::Refused) {
+            // The rollback is complete.
+            self.unlock_to_shared();
+        }
         let WriteState::Writing(pages) = &self.write_state else { return Ok(()) };
         let Some(written) = pages.get_page(0)? else { return Ok(()) };
         if !self.first_page.is_empty() && !self.header_view.is_commit(&written) {
@@ -280,6 +295,23 @@ impl<S: PageSource + ?Sized> Database<S> {
             std::mem::replace(&mut self.write_state, WriteState::Refused)
         {
             self.publish_pages(pages, &written)?;
+            self.write_state = WriteState::Committed;
+        }
+        Ok(())
+    }
+
+    /// Handles `SQLITE_FCNTL_COMMIT_PHASETWO`, which SQLite sends before it reports a commit.
+    pub(crate) fn finish_commit(&mut self) -> Result<()> {
+        match &self.write_state {
+            WriteState::Committed => return Ok(()),
+            WriteState::Writing(pages) if pages.is_empty() => {}
+            _ => return Err(create_kept_lock_error()),
+        }
+        if self.source.requires_empty_commit() {
+            let page_count = self.get_snapshot()?.page_count;
+            (self.write_state, self.cached_version) = (WriteState::Refused, None);
+            let version = self.source.commit(DirtyPages::new(self.page_size, page_count))?;
+            self.snapshot = Some(SourceSnapshot { page_count, version });
             self.write_state = WriteState::Committed;
         }
         Ok(())

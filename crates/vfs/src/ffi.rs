@@ -25,9 +25,15 @@ pub const OPEN_WAL: c_int = 0x80000;
 
 pub const LOCK_NONE: c_int = 0;
 pub const LOCK_SHARED: c_int = 1;
+pub const LOCK_RESERVED: c_int = 2;
 
 pub const FCNTL_PRAGMA: c_int = 14;
 pub const FCNTL_SYNC: c_int = 21;
+pub const FCNTL_COMMIT_PHASETWO: c_int = 22;
+pub const FCNTL_PDB: c_int = 30;
+/// The file control that calls its argument, a `*mut &mut dyn FnMut()`. Compiling a statement restarts
+/// the connection's busy timeout, except within `sqlite3_file_control`.
+pub const FCNTL_RUN_CALLBACK: c_int = 0x4C_5A80;
 
 pub const IOCAP_SAFE_APPEND: c_int = 0x200;
 pub const IOCAP_SEQUENTIAL: c_int = 0x400;

@@ -51,6 +51,8 @@ pub fn run_guarded(failure_code: c_int, operation: impl FnOnce() -> Result<c_int
 /// would keep part of the statement's changes.
 fn choose_result_code(error: &Error, failure_code: c_int) -> c_int {
     match (error.kind, failure_code) {
+        // The other codes say that nothing was applied.
+        (_, ffi::IOERR_FSYNC) if error.is_queued => failure_code,
         (ErrorKind::StaleSnapshot, ffi::IOERR_LOCK | ffi::IOERR_FSYNC) => ffi::BUSY_SNAPSHOT,
         (ErrorKind::PermissionDenied, ffi::IOERR_LOCK | ffi::IOERR_FSYNC) => ffi::READONLY,
         (ErrorKind::ReplicaLocked, ffi::IOERR_LOCK | ffi::CANTOPEN) => ffi::BUSY,
@@ -161,7 +163,8 @@ unsafe extern "C" fn get_file_size(file: *mut File, size: *mut i64) -> c_int {
 unsafe extern "C" fn lock_file(file: *mut File, level: c_int) -> c_int {
     let operation = |database: &mut Database<dyn PageSource>| match level {
         ffi::LOCK_SHARED => database.lock_shared(),
-        _ => database.lock_for_writing(),
+        ffi::LOCK_RESERVED => database.lock_for_writing(),
+        _ => database.lock_exclusively(),
     };
     // SAFETY: SQLite passes an open file.
     unsafe { run_on_database(file, ffi::IOERR_LOCK, operation) }
@@ -192,7 +195,22 @@ unsafe extern "C" fn control_file(
 ) -> c_int {
     // SAFETY: SQLite passes an open file, and the argument that `operation` documents.
     unsafe {
+        // Another method of `file` may be running, so its state is not borrowed.
+        if operation == ffi::FCNTL_RUN_CALLBACK {
+            let callback = &mut *argument.cast::<&mut dyn FnMut()>();
+            return run_guarded(ffi::ERROR, || {
+                callback();
+                Ok(ffi::OK)
+            });
+        }
         match (operation, get_state(file)) {
+            (ffi::FCNTL_PDB, _) => run_on_database(file, ffi::ERROR, |database| {
+                database.source.set_connection(*argument.cast());
+                Ok(())
+            }),
+            (ffi::FCNTL_COMMIT_PHASETWO, _) => {
+                run_on_database(file, ffi::IOERR_FSYNC, Database::finish_commit)
+            }
             (ffi::FCNTL_SYNC, _) => run_on_database(file, ffi::IOERR_FSYNC, Database::commit),
             (ffi::FCNTL_PRAGMA, FileState::Main(handle, functions)) => {
                 let database = (**handle).as_mut();

@@ -22,10 +22,12 @@ mod spill;
 pub use database::Database;
 pub use dirty_pages::DirtyPages;
 pub use environment::{Environment, with_environment};
-pub use ffi::SqliteFunctions;
+pub use ffi::{FCNTL_RUN_CALLBACK, SqliteFunctions};
 pub use memory::MemorySource;
 pub use partial::{Omission, PartialState, RowKey};
 pub use record::decode_record;
-pub use registration::{DatabaseHandle, OpenRequest, Opener, register_vfs};
+pub use registration::{
+    DatabaseHandle, OpenRequest, Opener, register_application_vfs, register_vfs,
+};
 pub use schema_digest::SchemaKey;
 pub use source::{ContentVersion, PageSource, SourceSnapshot};

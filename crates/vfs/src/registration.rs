@@ -4,6 +4,7 @@
 //! is temporary, so no journal can be hot.
 
 use std::ffi::{CStr, CString, c_char, c_int};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lazypage_core::{Result, bail};
 
@@ -13,6 +14,11 @@ use crate::{Database, PageSource, SqliteFunctions, with_environment};
 
 /// The Unix epoch in milliseconds since the start of the Julian period.
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
+
+/// Precedes the number that [`get_unique_pathname`] appends.
+const SUFFIX_SEPARATOR: char = '#';
+
+type PathnameMethod = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int, *mut c_char) -> c_int;
 
 /// The database behind an open file. It is dropped when SQLite closes the file.
 pub type DatabaseHandle = Box<dyn AsMut<Database<dyn PageSource>>>;
@@ -29,7 +35,8 @@ pub struct OpenRequest<'a> {
 impl OpenRequest<'_> {
     /// Returns the name, without URI parameters.
     pub fn get_name(&self) -> String {
-        self.name.to_string_lossy().into_owned()
+        let name = self.name.to_string_lossy();
+        name.rsplit_once(SUFFIX_SEPARATOR).map_or(&*name, |(name, _)| name).to_owned()
     }
 
     /// Returns the address that `sqlite3_db_filename` returns for this file while it is open.
@@ -58,6 +65,32 @@ struct Registration {
 /// # Safety
 /// `functions` are those of one SQLite library, which stays loaded.
 pub unsafe fn register_vfs(functions: SqliteFunctions, name: &CStr, opener: Opener) -> Result<()> {
+    // SAFETY: guaranteed by the caller.
+    unsafe { register_with_pathnames(functions, name, opener, get_full_pathname) }
+}
+
+/// Like [`register_vfs`], for connections that may ask for a shared cache. Each gets a private one,
+/// because a [`Database`] serves one connection.
+///
+/// # Safety
+/// As for [`register_vfs`].
+pub unsafe fn register_application_vfs(
+    functions: SqliteFunctions,
+    name: &CStr,
+    opener: Opener,
+) -> Result<()> {
+    // SAFETY: guaranteed by the caller.
+    unsafe { register_with_pathnames(functions, name, opener, get_unique_pathname) }
+}
+
+/// # Safety
+/// As for [`register_vfs`].
+unsafe fn register_with_pathnames(
+    functions: SqliteFunctions,
+    name: &CStr,
+    opener: Opener,
+    full_pathname: PathnameMethod,
+) -> Result<()> {
     // SAFETY: guaranteed by the caller. A registered VFS is never freed.
     let Some(default_vfs) =
         (unsafe { (functions.vfs_find)(std::ptr::null()).cast::<Vfs>().as_mut() })
@@ -76,7 +109,7 @@ pub unsafe fn register_vfs(functions: SqliteFunctions, name: &CStr, opener: Open
         open: open_file,
         delete: delete_file,
         access: check_access,
-        full_pathname: get_full_pathname,
+        full_pathname,
         // SQLite's own implementations of these ignore the VFS argument.
         dynamic_loading,
         randomness: Some(fill_random),
@@ -160,6 +193,23 @@ unsafe extern "C" fn get_full_pathname(
         output.copy_from_nonoverlapping(name, length);
     }
     ffi::OK
+}
+
+/// SQLite shares a cache between files with equal results, whatever their URI parameters, and does
+/// not pass `SQLITE_OPEN_SHAREDCACHE` to the VFS.
+unsafe extern "C" fn get_unique_pathname(
+    vfs: *mut Vfs,
+    name: *const c_char,
+    capacity: c_int,
+    output: *mut c_char,
+) -> c_int {
+    static CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let suffix = format!("{SUFFIX_SEPARATOR}{}\0", CALL_COUNT.fetch_add(1, Ordering::Relaxed));
+    // SAFETY: `name` and `unique_name` are NUL-terminated, and the other arguments are forwarded.
+    unsafe {
+        let unique_name = [CStr::from_ptr(name).to_bytes(), suffix.as_bytes()].concat();
+        get_full_pathname(vfs, unique_name.as_ptr().cast(), capacity, output)
+    }
 }
 
 unsafe extern "C" fn fill_random(vfs: *mut Vfs, length: c_int, output: *mut c_char) -> c_int {

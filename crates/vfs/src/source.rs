@@ -1,5 +1,7 @@
 //! The interface between the VFS and whatever holds a volume's pages.
 
+use std::ffi::c_void;
+
 use lazypage_core::{PageIndex, PageSize, Result, bail};
 
 use crate::DirtyPages;
@@ -36,6 +38,22 @@ pub trait PageSource: Send {
     fn begin_write(&mut self) -> Result<()> {
         Ok(())
     }
+
+    /// Called before SQLite writes the transaction's first page: at the commit before any database of
+    /// the connection commits, or earlier if its cache is full. Returns whether the transaction is
+    /// ending without a changed page, and [`Self::requires_empty_commit`] is to be asked now.
+    fn begin_flush(&mut self) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Returns whether `commit` is to be called for a transaction in which SQLite has written no
+    /// page. SQLite writes none for an UPDATE to the current values.
+    fn requires_empty_commit(&mut self) -> bool {
+        false
+    }
+
+    /// Receives the `sqlite3` that has opened the file, before the first `begin_read`.
+    fn set_connection(&mut self, _connection: *mut c_void) {}
 
     /// Called once for each successful `begin_write`, after the commit or the rollback.
     fn end_write(&mut self) {}

@@ -1,14 +1,17 @@
 //! Guards that keep a retry from leaving a row without its parent.
 //!
 //! The derived script runs with foreign keys off, since its rows include their actions. So it ends
-//! with one check for each key value that a child has gained or a parent has lost.
+//! with one check for each key value that a child has gained or a parent has lost, and one for the
+//! foreign keys that are added later.
 
 use std::collections::BTreeMap;
 
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::{Result, bail, error};
+use serde_json::json;
 
 use super::diff::{Record, TreeChanges};
+use super::read_table;
 use super::table::{Table, quote_name};
 
 /// One row for each column of each foreign key. Without a named column, the parent's primary key applies.
@@ -17,6 +20,17 @@ const FOREIGN_KEYS_SQL: &str = r#"
         (SELECT name FROM pragma_table_info(list."table") WHERE pk = list.seq + 1), '')
     FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS list
     WHERE child.type = 'table' ORDER BY child.name, list.id, list.seq"#;
+
+/// Finds no row if a foreign key of one of the tables `?1` is violated, unless `?2` lists it. The order
+/// of the join keeps SQLite from checking any other table.
+const NEW_KEY_GUARD_SQL: &str = r#"SELECT 1 WHERE NOT EXISTS (
+    SELECT 1 FROM sqlite_schema AS child CROSS JOIN pragma_foreign_key_list(child.name) AS list
+        CROSS JOIN pragma_foreign_key_check(child.name) AS violation
+    WHERE child.type = 'table' AND violation.fkid = list.id
+        AND (child.name COLLATE NOCASE IN (SELECT value FROM json_each(?1))
+            OR list."table" COLLATE NOCASE IN (SELECT value FROM json_each(?1)))
+        AND (child.name, list."table", list."from")
+            NOT IN (SELECT value ->> 0, value ->> 1, value ->> 2 FROM json_each(?2)))"#;
 
 /// One side of a foreign key.
 struct KeyColumns {
@@ -47,12 +61,40 @@ pub fn read_foreign_keys(replica: &Replica) -> Result<Vec<ForeignKey>> {
     rows.chunk_by(|a, b| a[..2] == b[..2]).map(parse_key).collect()
 }
 
+/// Returns the guard for the foreign keys of `table_names` that are not among `known_keys`.
+pub fn build_new_key_guard<'a>(
+    table_names: impl Iterator<Item = &'a str>,
+    known_keys: &[ForeignKey],
+) -> Statement {
+    let table_names: Vec<_> = table_names.collect();
+    let is_changed =
+        |side: &KeyColumns| table_names.iter().any(|it| it.eq_ignore_ascii_case(&side.table));
+    let known_columns: Vec<_> = (known_keys.iter())
+        .filter(|key| is_changed(&key.child) || is_changed(&key.parent))
+        .flat_map(|key| {
+            key.child.columns.iter().map(|it| [&key.child.table, &key.parent.table, it])
+        })
+        .collect();
+    Statement {
+        parameters: [json!(table_names), json!(known_columns)]
+            .map(|it| it.to_string().into())
+            .into(),
+        bind: vec!["satisfies_new_foreign_keys".into()],
+        ..Statement::new(NEW_KEY_GUARD_SQL)
+    }
+}
+
 impl KeyColumns {
-    fn format_search(&self) -> String {
+    /// Returns a query of `results` for the rows whose key equals the parameters.
+    fn format_query(&self, results: &str) -> String {
         let terms =
             (1..).zip(&self.columns).map(|(n, name)| format!("{} = ?{n}", quote_name(name)));
         let condition = terms.collect::<Vec<_>>().join(" AND ");
-        format!("EXISTS (SELECT 1 FROM {} WHERE {condition})", quote_name(&self.table))
+        format!("SELECT {results} FROM {} WHERE {condition}", quote_name(&self.table))
+    }
+
+    fn format_search(&self) -> String {
+        format!("EXISTS ({})", self.format_query("1"))
     }
 
     /// Returns the values of these columns that occur more often in `records` than in `others`.
@@ -91,6 +133,39 @@ impl ForeignKey {
         let mut columns = self.child.columns.iter();
         let index = columns.position(|name| is_child && name.eq_ignore_ascii_case(column))?;
         Some((self.parent.table.clone(), self.parent.columns[index].clone()))
+    }
+
+    /// Returns whether the key connects the tables `left` and `right`, in either direction.
+    pub fn connects_tables(&self, left: &str, right: &str) -> bool {
+        [(left, right), (right, left)].iter().any(|(child, parent)| {
+            self.child.table.eq_ignore_ascii_case(child)
+                && self.parent.table.eq_ignore_ascii_case(parent)
+        })
+    }
+
+    /// Returns a query of the children of each of `reused`, the deleted rows of `table` whose keys
+    /// belong to new rows. A conflict then lists a child that another device gave to a deleted row.
+    pub fn build_child_queries(
+        &self,
+        replica: &Replica,
+        table: &Table,
+        reused: &[&Record],
+    ) -> Result<Vec<Statement>> {
+        let list_keys =
+            |old| self.parent.list_surplus_values(table, std::slice::from_ref(old), &[]);
+        let keys = reused.iter().copied().map(list_keys).collect::<Result<Vec<_>>>()?.concat();
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        // An index of the foreign key has these columns, so the query needs no further page.
+        let child = read_table(replica, &self.child.table)?;
+        let names =
+            child.get_rowid_name().into_iter().chain(self.child.columns.iter().map(|it| &**it));
+        let sql = self.child.format_query(&Vec::from_iter(names.map(quote_name)).join(", "));
+        Ok(keys
+            .into_iter()
+            .map(|parameters| Statement { parameters, ..Statement::new(&sql) })
+            .collect())
     }
 
     /// Returns the guards for the changes of `table`. Each is a `Conflict` if it returns no row.

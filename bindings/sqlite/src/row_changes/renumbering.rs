@@ -3,17 +3,20 @@
 //! Only a rowid that SQLite chose is changed. Every declared foreign key follows it, in the refused
 //! COMMIT and in the later ones. The extension cannot tell whether an equal number in another column
 //! means that row, so such a number stops the renumbering unless it is forced.
+//!
+//! A changed statement loses its expectation only if no other device has changed the values that it
+//! overwrites. Otherwise it fails, and the conflict is listed from its renumbered row changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{ReadOptions, Replica, Script, Statement, Value, parse_script};
-use lazypage_core::script::{Setting, tokens::tokenize};
+use lazypage_core::script::{Expectation, RowChange, RowChangeKind, tokens::tokenize};
 use lazypage_core::{Result, bail};
 
 use super::foreign_keys::{ForeignKey, read_foreign_keys};
 use super::slots::{Slot, list_slots};
 use super::table::{ASSIGNED_ROWID_MARK, Table, quote_name};
-use super::{read_last_rowid, read_table};
+use super::{is_derived, read_last_rowid, read_table};
 
 const CONFIRMED: ReadOptions = ReadOptions { confirmed_only: true };
 
@@ -29,6 +32,10 @@ pub struct Renumbering<'a> {
     tables: BTreeMap<String, Table>,
     /// The rows that the writes so far have deleted or inserted. No other device has taken these.
     own_rows: BTreeSet<Row>,
+    /// The rows that the statements so far have inserted, by their old rowids.
+    inserted_rows: BTreeSet<Row>,
+    /// The table, key and column of each value that the statements so far have written.
+    written_cells: BTreeSet<String>,
     /// By table: the highest rowid that the writes insert, or that has been given out.
     last_rowids: BTreeMap<String, i64>,
     /// The new rowid of each row that has been renumbered.
@@ -37,12 +44,19 @@ pub struct Renumbering<'a> {
 
 /// Returns the slots of each statement, or `None` unless `script` was derived from a COMMIT.
 fn parse_derived_script(script: &Script) -> Option<Vec<Vec<Slot>>> {
-    let is_derived = !script.settings.get(Setting::Triggers);
-    is_derived.then(|| script.statements.iter().map(|it| list_slots(&it.sql)).collect())
+    is_derived(script).then(|| script.statements.iter().map(|it| list_slots(&it.sql)).collect())
 }
 
 fn get_integer(statement: &Statement, slot: &Slot) -> Option<i64> {
-    match statement.parameters.get(slot.parameter_index)? {
+    convert_to_integer(statement.parameters.get(slot.parameter_index)?)
+}
+
+fn format_cell(change: &RowChange, column: &str) -> String {
+    format!("{:?}", (&change.table, &change.key, column))
+}
+
+fn convert_to_integer(value: &Value) -> Option<i64> {
+    match value {
         Value::Integer(integer) => Some(*integer),
         // A column without INTEGER affinity stores the rowid of its parent in another form.
         Value::Text(text) => text.parse().ok().filter(|it: &i64| it.to_string() == *text),
@@ -54,7 +68,18 @@ fn get_integer(statement: &Statement, slot: &Slot) -> Option<i64> {
 impl<'a> Renumbering<'a> {
     pub fn new(replica: &'a Replica, is_forced: bool) -> Self {
         let (foreign_keys, tables, own_rows, last_rowids, new_rowids) = Default::default();
-        Self { replica, is_forced, foreign_keys, tables, own_rows, last_rowids, new_rowids }
+        let (inserted_rows, written_cells) = Default::default();
+        Self {
+            replica,
+            is_forced,
+            foreign_keys,
+            tables,
+            own_rows,
+            inserted_rows,
+            written_cells,
+            last_rowids,
+            new_rowids,
+        }
     }
 
     /// Changes nothing unless the first of `scripts`, the refused one, inserts a taken rowid.
@@ -84,11 +109,14 @@ impl<'a> Renumbering<'a> {
             if self.new_rowids.is_empty() && !has_replaced_row {
                 return Ok(());
             }
-            let mut corrections = Vec::new();
-            for (statement, slots) in script.statements.iter_mut().zip(&slots) {
-                corrections.extend(self.rewrite_statement(statement, slots)?);
+            let mut remaining_changes = &mut script.write_set.row_changes[..];
+            for (index, (statement, slots)) in script.statements.iter_mut().zip(&slots).enumerate()
+            {
+                let count =
+                    remaining_changes.partition_point(|it| it.statement_index as usize == index);
+                let changes = remaining_changes.split_off_mut(..count).unwrap_or_default();
+                self.rewrite_statement(statement, slots, changes)?;
             }
-            script.statements.extend(corrections);
         }
         Ok(())
     }
@@ -113,9 +141,9 @@ impl<'a> Renumbering<'a> {
         Ok(None)
     }
 
-    /// Follows the foreign keys of `slot`. Returns the table at their end, if they end at its rowid.
-    fn find_rowid_table(&mut self, slot: &Slot) -> Result<Option<String>> {
-        let (mut table, mut column) = (slot.table.clone(), slot.column.clone());
+    /// Follows the foreign keys of `column`. Returns the table at their end, if they end at its rowid.
+    fn find_rowid_table(&mut self, table: &str, column: &str) -> Result<Option<String>> {
+        let (mut table, mut column) = (table.to_owned(), column.to_owned());
         // The bound ends a cycle of foreign keys.
         for _ in 0..self.foreign_keys.len() {
             let mut keys = self.foreign_keys.iter();
@@ -160,52 +188,110 @@ impl<'a> Renumbering<'a> {
         Ok(self.is_forced)
     }
 
-    /// Puts the new rowids into `statement`. An UPDATE of another device's row keeps its values, so
-    /// that its expectation still holds. The result is then the statement that corrects them.
+    /// Replaces `value` of `column` if it names a renumbered row, and returns whether it does.
+    fn renumber_value(&mut self, table: &str, column: &str, value: &mut Value) -> Result<bool> {
+        let Some(integer) = convert_to_integer(value) else { return Ok(false) };
+        let Some(table) = self.find_rowid_table(table, column)? else { return Ok(false) };
+        let Some(&rowid) = self.new_rowids.get(&(table, integer)) else { return Ok(false) };
+        *value = match value {
+            Value::Text(_) => rowid.to_string().into(),
+            Value::Real(_) => Value::Real(rowid as f64),
+            _ => rowid.into(),
+        };
+        Ok(true)
+    }
+
+    /// Fails if `statement` stores a number that may mean a renumbered row, without a foreign key.
+    /// Returns whether it stores the rowid of a row that these writes have not inserted.
+    fn check_stored_numbers(&mut self, statement: &Statement, slots: &[Slot]) -> Result<bool> {
+        let (own_row, mut names_other_row) = (self.find_row(statement, slots)?, false);
+        for slot in slots.iter().filter(|slot| slot.is_stored) {
+            let Some(integer) = get_integer(statement, slot) else { continue };
+            let location = format!("column {:?} of {:?}", slot.column, slot.table);
+            match self.find_rowid_table(&slot.table, &slot.column)?.map(|table| (table, integer)) {
+                None => {
+                    self.check_number(integer, &location, |row| Some(row) == own_row.as_ref())?
+                }
+                // A table may share its rowids with another, unless a foreign key says how they relate.
+                Some(named) if Some(&named) == own_row.as_ref() => {
+                    self.check_number(integer, &location, |row| {
+                        self.tables[&named.0].rowid_name.is_some()
+                            || self.tables[&row.0].rowid_name.is_some()
+                            || self.new_rowids.get(row) == self.new_rowids.get(&named)
+                            || self
+                                .foreign_keys
+                                .iter()
+                                .any(|it| it.connects_tables(&named.0, &row.0))
+                    })?;
+                }
+                Some(named) => names_other_row |= !self.own_rows.contains(&named),
+            }
+        }
+        Ok(names_other_row)
+    }
+
+    /// Returns whether the values that `change` overwrites are this device's, or are as it saw them.
+    fn has_unchanged_base(&self, change: &RowChange) -> Result<bool> {
+        let is_foreign = |name: &str| !self.written_cells.contains(&format_cell(change, name));
+        let columns = change.columns.iter().filter(|(name, ..)| is_foreign(name));
+        let (names, old_values): (Vec<_>, Vec<_>) =
+            columns.map(|(name, old, _)| (quote_name(name), old.clone())).unzip();
+        if change.kind == RowChangeKind::Insert || names.is_empty() {
+            return Ok(true);
+        }
+        let (terms, key): (Vec<_>, Vec<_>) =
+            change.key.iter().map(|(name, it)| (quote_name(name) + " IS ?", it.clone())).unzip();
+        let (names, table, condition) =
+            (names.join(", "), quote_name(&change.table), terms.join(" AND "));
+        let script = parse_script(&format!("SELECT {names} FROM {table} WHERE {condition}"), &key);
+        Ok(self.replica.query_script(&script, CONFIRMED)?.rows.rows == [old_values])
+    }
+
+    /// Puts the new rowids into `statement`, and into the `changes` that it was recorded with.
     fn rewrite_statement(
         &mut self,
         statement: &mut Statement,
         slots: &[Slot],
-    ) -> Result<Option<Statement>> {
-        let own_row = self.find_row(statement, slots)?;
-        let (mut changes, mut is_guarded) = (Vec::new(), !statement.sql.starts_with("UPDATE"));
+        changes: &mut [RowChange],
+    ) -> Result<()> {
+        let names_other_row = self.check_stored_numbers(statement, slots)?;
+        let row = self.find_row(statement, slots)?;
+        let [is_insert, is_query] =
+            ["INSERT", "SELECT"].map(|verb| statement.sql.starts_with(verb));
+        let is_own_row =
+            is_insert || row.as_ref().is_some_and(|it| self.inserted_rows.contains(it));
+        self.inserted_rows.extend(row.filter(|_| is_insert));
+        // Without `changes`, it is not known whether the row has an old number.
+        let mut is_changed = is_own_row && !is_insert && changes.is_empty();
         for slot in slots {
-            let Some(integer) = get_integer(statement, slot) else { continue };
-            match self.find_rowid_table(slot)? {
-                Some(table) => {
-                    let Some(&rowid) = self.new_rowids.get(&(table, integer)) else { continue };
-                    let is_compared =
-                        |other: &Slot| !other.is_stored && other.column == slot.column;
-                    is_guarded |= slots.iter().any(is_compared);
-                    changes.push((slot.parameter_index, rowid));
-                }
-                None if slot.is_stored => {
-                    let location = format!("column {:?} of {:?}", slot.column, slot.table);
-                    self.check_number(integer, &location, own_row.as_ref())?;
-                }
-                None => {}
+            if let Some(value) = statement.parameters.get_mut(slot.parameter_index) {
+                is_changed |= self.renumber_value(&slot.table, &slot.column, value)?;
             }
         }
-        if changes.is_empty() {
-            return Ok(None);
+        for RowChange { table, key, columns, .. } in changes.iter_mut() {
+            let values =
+                columns.iter_mut().flat_map(|(name, old, new)| [(&*name, old), (&*name, new)]);
+            for (name, value) in values.chain(key.iter_mut().map(|(name, value)| (&*name, value))) {
+                is_changed |= self.renumber_value(table, name, value)?;
+            }
         }
-        let mut rewritten = Statement { expect: None, ..statement.clone() };
-        for (index, rowid) in changes {
-            rewritten.parameters[index] = match rewritten.parameters[index] {
-                Value::Text(_) => rowid.to_string().into(),
-                _ => rowid.into(),
-            };
+        let mut is_recordable = is_changed && (is_own_row || is_query || !changes.is_empty());
+        for change in changes {
+            is_recordable = is_recordable && (is_own_row || self.has_unchanged_base(change)?);
+            self.written_cells.extend(change.columns.iter().map(|it| format_cell(change, &it.0)));
         }
+        if !is_recordable {
+            return Ok(());
+        }
+        // Its parent may be another row by now.
+        let keep_parents = |old| Expectation { tables: Vec::new(), is_partial: true, ..old };
+        statement.expect = statement.expect.take().filter(|_| names_other_row).map(keep_parents);
         // A `bind` without a row is a conflict, so a change to a row that is gone is not dropped.
-        if rewritten.bind.is_empty() && !rewritten.sql.starts_with("INSERT") {
-            rewritten.sql += " RETURNING 1";
-            rewritten.bind.push("has_changed_row".into());
+        if statement.bind.is_empty() && statement.expect.is_none() && !is_insert && !is_query {
+            statement.sql += " RETURNING 1";
+            statement.bind.push("has_changed_row".into());
         }
-        if is_guarded {
-            *statement = rewritten;
-            return Ok(None);
-        }
-        Ok(Some(rewritten))
+        Ok(())
     }
 
     /// Fails if a write that was queued as SQL contains one of the old rowids.
@@ -219,13 +305,18 @@ impl<'a> Renumbering<'a> {
         let inherited = inherited.then_some(script.settings.counters.last_insert_rowid);
         let literals = tokens.filter_map(|token| token.text.parse().ok());
         let mut integers = literals.chain(parameters).chain(inherited);
-        integers.try_for_each(|integer| self.check_number(integer, "a later script", None))
+        integers.try_for_each(|integer| self.check_number(integer, "a later script", |_| false))
     }
 
-    /// Fails if `integer` may mean a renumbered row other than `own_row`.
-    fn check_number(&self, integer: i64, location: &str, own_row: Option<&Row>) -> Result<()> {
+    /// Fails if `integer` may mean a renumbered row for which `is_unrelated` is false.
+    fn check_number(
+        &self,
+        integer: i64,
+        location: &str,
+        is_unrelated: impl Fn(&Row) -> bool,
+    ) -> Result<()> {
         let mut rows = self.tables.keys().map(|table| (table.clone(), integer));
-        let row = rows.find(|row| self.new_rowids.contains_key(row) && Some(row) != own_row);
+        let row = rows.find(|row| self.new_rowids.contains_key(row) && !is_unrelated(row));
         if let Some((table, _)) = row.filter(|_| !self.is_forced) {
             bail!(
                 InvalidArgument,

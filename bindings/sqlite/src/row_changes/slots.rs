@@ -1,6 +1,6 @@
 //! Finds the table and column that each parameter of a derived statement stands for.
 
-use lazypage_core::script::tokens::tokenize;
+use crate::words::split_words;
 
 /// One use of a parameter.
 pub struct Slot {
@@ -9,24 +9,6 @@ pub struct Slot {
     pub parameter_index: usize,
     /// Whether the statement stores the value. Otherwise it searches for it.
     pub is_stored: bool,
-}
-
-/// Returns the tokens of `sql`, with each quoted name as one token without its quotes.
-fn split_words(sql: &str) -> Vec<(String, bool)> {
-    let (mut words, mut previous_end) = (Vec::<(String, bool)>::new(), 0);
-    for token in tokenize(sql) {
-        let quote = token.text.chars().next().filter(|first| "\"`".contains(*first));
-        let text = quote.map_or(token.text, |quote| token.text.trim_matches(quote));
-        match (words.last_mut(), quote) {
-            // A doubled quote splits a name into adjacent tokens.
-            (Some((name, true)), Some(quote)) if previous_end == token.offset => {
-                *name += &format!("{quote}{text}");
-            }
-            _ => words.push((text.to_owned(), quote.is_some())),
-        }
-        previous_end = token.offset + token.text.len();
-    }
-    words
 }
 
 /// Parses the statements of `table.rs` and `foreign_keys.rs`, and those that a resolution puts in

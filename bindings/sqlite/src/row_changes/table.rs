@@ -1,20 +1,21 @@
 //! Writes the changes of one table as INSERT, UPDATE and DELETE statements.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
-
 use lazypage_client::{Statement, Value};
 use lazypage_core::{Result, bail, error};
 
-use super::diff::{Record, TreeChanges};
+use super::diff::Record;
+use crate::row_log::RowEvents;
 
 /// Ends an INSERT whose rowid SQLite has chosen.
 pub const ASSIGNED_ROWID_MARK: &str = " /* assigned rowid */";
+const ROWID_NAMES: [&str; 3] = ["rowid", "_rowid_", "oid"];
 
 pub struct Column {
     pub name: String,
     /// The position in the record. Absent for the INTEGER PRIMARY KEY, which is the rowid.
     pub field_index: Option<usize>,
     pub is_in_primary_key: bool,
+    has_real_affinity: bool,
 }
 
 /// A table, without its generated columns.
@@ -39,6 +40,17 @@ pub fn quote_name(name: &str) -> String {
 }
 
 impl Column {
+    /// The record of a REAL column may hold a whole number as an integer.
+    fn is_same_value(&self, left: &Value, right: &Value) -> bool {
+        match (left, right) {
+            (Value::Real(real), Value::Integer(integer))
+            | (Value::Integer(integer), Value::Real(real)) => {
+                self.has_real_affinity && *real == *integer as f64
+            }
+            _ => left == right,
+        }
+    }
+
     /// Returns `None` if the row was written before ALTER TABLE added the column.
     pub fn get_value(&self, record: &Record) -> Option<Value> {
         match self.field_index {
@@ -70,31 +82,13 @@ impl Table {
         alias.map(|column| &*column.name).or(self.rowid_name)
     }
 
-    pub fn add_statements(
-        &self,
-        changes: TreeChanges,
-        assigned_rowids: Option<RangeInclusive<i64>>,
-        output: &mut RowStatements,
-    ) {
-        let mut old_by_key: BTreeMap<_, _> =
-            changes.old_records.into_iter().map(|old| (self.format_key(&old), old)).collect();
-        for new in changes.new_records {
-            match old_by_key.remove(&self.format_key(&new)) {
-                Some(old) => output.updates.extend(self.build_update(&old, &new)),
-                None => {
-                    let mut insert = self.build_insert(&new);
-                    if assigned_rowids
-                        .as_ref()
-                        .zip(new.rowid)
-                        .is_some_and(|it| it.0.contains(&it.1))
-                    {
-                        insert.sql += ASSIGNED_ROWID_MARK;
-                    }
-                    output.inserts.push(insert);
-                }
-            }
-        }
-        output.deletes.extend(old_by_key.values().map(|old| self.build_delete(old)));
+    /// Returns the length of a record that has every one of `columns`.
+    pub fn count_fields(&self) -> usize {
+        self.columns.iter().filter_map(|column| Some(column.field_index? + 1)).max().unwrap_or(0)
+    }
+
+    pub fn format_column_names(&self) -> String {
+        Vec::from_iter(self.columns.iter().map(|column| quote_name(&column.name))).join(", ")
     }
 
     fn get_primary_key(&self, record: &Record) -> Vec<(&Column, Value)> {
@@ -103,7 +97,7 @@ impl Table {
     }
 
     /// Returns a key that two versions of one row share.
-    fn format_key(&self, record: &Record) -> (Option<i64>, Vec<String>) {
+    pub fn format_key(&self, record: &Record) -> (Option<i64>, Vec<String>) {
         let primary_key = self.get_primary_key(record).into_iter();
         (record.rowid, primary_key.map(|(_, value)| format!("{value:?}")).collect())
     }
@@ -125,20 +119,42 @@ impl Table {
         terms.join(" AND ")
     }
 
-    fn build_delete(&self, old: &Record) -> Statement {
+    pub fn build_delete(&self, old: &Record) -> Statement {
         let mut parameters = Parameters::default();
         let condition = self.build_condition(old, &mut parameters);
         let table = quote_name(&self.name);
         parameters.into_statement(format!("DELETE FROM {table} WHERE {condition}"))
     }
 
-    /// Returns `None` if no column has changed.
-    fn build_update(&self, old: &Record, new: &Record) -> Option<Statement> {
+    /// Returns a query of the row `new`, so that a conflict lists any value that another device has
+    /// changed in it.
+    pub fn build_row_query(&self, new: &Record) -> Statement {
+        let mut parameters = Parameters::default();
+        let condition = self.build_condition(new, &mut parameters);
+        let (table, columns) = (quote_name(&self.name), self.format_column_names());
+        parameters.into_statement(format!("SELECT {columns} FROM {table} WHERE {condition}"))
+    }
+
+    /// Assigns the columns that have changed, or that `events` has assigned. Returns `None` without any.
+    pub fn build_update(
+        &self,
+        old: &Record,
+        new: &Record,
+        events: Option<&RowEvents>,
+    ) -> Option<Statement> {
+        let is_assigned = |name: &str| events.is_some_and(|events| events.is_assigned(name));
+        // Such a statement may have moved another row to this key.
+        let is_key_assigned =
+            self.columns.iter().any(|it| it.is_in_primary_key && is_assigned(&it.name))
+                || ROWID_NAMES.into_iter().any(is_assigned);
         let mut parameters = Parameters::default();
         let mut assignments = Vec::new();
-        for column in &self.columns {
-            let old_value = column.get_value(old);
-            if let Some(value) = column.get_value(new).filter(|it| Some(it) != old_value.as_ref()) {
+        for column in self.columns.iter().filter(|column| !column.is_in_primary_key) {
+            let Some(value) = column.get_value(new) else { continue };
+            if is_key_assigned
+                || is_assigned(&column.name)
+                || column.get_value(old).is_none_or(|old| !column.is_same_value(&old, &value))
+            {
                 let parameter = parameters.bind_value(value);
                 assignments.push(format!("{} = {parameter}", quote_name(&column.name)));
             }
@@ -153,7 +169,7 @@ impl Table {
         Some(parameters.into_statement(sql))
     }
 
-    fn build_insert(&self, new: &Record) -> Statement {
+    pub fn build_insert(&self, new: &Record, has_assigned_rowid: bool) -> Statement {
         let table = quote_name(&self.name);
         let mut parameters = Parameters::default();
         let (mut names, mut values) = (Vec::new(), Vec::new());
@@ -172,8 +188,10 @@ impl Table {
             ));
         }
         let (names, values) = (names.join(", "), values.join(", "));
-        parameters
-            .into_statement(format!("INSERT OR ABORT INTO {table} ({names}) VALUES ({values})"))
+        let mark = if has_assigned_rowid { ASSIGNED_ROWID_MARK } else { "" };
+        parameters.into_statement(format!(
+            "INSERT OR ABORT INTO {table} ({names}) VALUES ({values}){mark}"
+        ))
     }
 
     /// Creates the table from the rows of [`COLUMNS_SQL`].
@@ -182,8 +200,14 @@ impl Table {
         let (mut columns, mut all_names) = (Vec::new(), Vec::new());
         let (mut stored_count, mut has_hidden_rowid) = (0, true);
         for row in rows {
-            let [Text(column_name), Integer(hidden), Integer(key_rank), Integer(key_kind), index] =
-                &row[..]
+            let [
+                Text(column_name),
+                Integer(hidden),
+                Integer(key_rank),
+                Integer(key_kind),
+                index,
+                is_real,
+            ] = &row[..]
             else {
                 bail!(Internal, "unexpected description of a column of {name:?}: {row:?}");
             };
@@ -199,11 +223,16 @@ impl Table {
             all_names.push(column_name.to_ascii_lowercase());
             if *hidden == 0 {
                 let is_in_primary_key = *key_rank > 0;
-                columns.push(Column { name: column_name.clone(), field_index, is_in_primary_key });
+                columns.push(Column {
+                    name: column_name.clone(),
+                    field_index,
+                    is_in_primary_key,
+                    has_real_affinity: *is_real == Integer(1),
+                });
             }
         }
         let find_rowid_name = || {
-            let mut names = ["rowid", "_rowid_", "oid"].into_iter();
+            let mut names = ROWID_NAMES.into_iter();
             let unused_name = names.find(|name| !all_names.iter().any(|other| other == name));
             unused_name.ok_or_else(|| error!(SqlError, "columns of {name:?} hide its rowid"))
         };
@@ -218,8 +247,8 @@ const KEY_WITHOUT_INDEX: i64 = 0;
 const KEY_WITHOUT_ROWID: i64 = 2;
 
 /// Describes each column of the table `?1`: its name, whether it is generated, its rank in the
-/// primary key, the kind of that key, and its position in the key's index. Only the index of a
-/// table with a rowid has the column -1.
+/// primary key, the kind of that key, its position in the key's index, and whether it is REAL.
+/// Only the index of a table with a rowid has the column -1.
 pub const COLUMNS_SQL: &str = "
     WITH key_column AS (
         SELECT cid, seqno FROM pragma_index_list(?1) AS list, pragma_index_xinfo(list.name)
@@ -227,5 +256,6 @@ pub const COLUMNS_SQL: &str = "
     )
     SELECT name, hidden, pk,
         (SELECT CASE WHEN count(*) = 0 THEN 0 WHEN min(cid) = -1 THEN 1 ELSE 2 END FROM key_column),
-        (SELECT min(seqno) FROM key_column WHERE key_column.cid = info.cid)
+        (SELECT min(seqno) FROM key_column WHERE key_column.cid = info.cid),
+        type LIKE '%REAL%' OR type LIKE '%FLOA%' OR type LIKE '%DOUB%'
     FROM pragma_table_xinfo(?1) AS info ORDER BY cid";

@@ -11,12 +11,15 @@ use crate::{
     SyncReport, UploadProgress, WriteConflict, WriteResult, WriteStatus,
 };
 
-/// Converts an error to `{error, message}`, with `transaction_id`, `retry_after_ms` and `conflict`
-/// where they apply.
+/// Converts an error to `{error, message}`, with `transaction_id`, `is_queued`, `retry_after_ms` and
+/// `conflict` where they apply.
 pub fn convert_error(error: &Error) -> Json {
     let mut json = json!({ "error": error.kind.to_string(), "message": error.message });
     if let Some(transaction_id) = error.transaction_id {
         json["transaction_id"] = transaction_id.to_string().into();
+    }
+    if error.is_queued {
+        json["is_queued"] = true.into();
     }
     if let Some(retry_after_ms) = error.retry_after_ms {
         json["retry_after_ms"] = retry_after_ms.into();

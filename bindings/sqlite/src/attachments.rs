@@ -1,0 +1,96 @@
+//! Refuses what the other databases of a connection can do to a volume.
+//!
+//! A pragma without a schema name applies to every database, but SQLite offers it only to the main
+//! one. And a commit of two databases is not atomic, since the servers may refuse the volume's part,
+//! or apply it later.
+
+use lazypage_core::{Result, bail, error};
+
+use crate::host_connection::{HostConnection, HostSchema};
+
+/// The databases of a connection, as seen from one of its volumes.
+pub struct Attachments {
+    connection: HostConnection,
+    pub volume: HostSchema,
+    /// The volume's position in the order of commits.
+    volume_index: usize,
+    others: Vec<HostSchema>,
+}
+
+/// SQLite does not tell whether a locked database in WAL mode has changed.
+fn may_have_changed(schema: &HostSchema) -> bool {
+    schema.has_write_lock && schema.has_open_journal
+}
+
+impl Attachments {
+    pub fn read(connection: HostConnection, name_address: usize) -> Result<Self> {
+        let mut others = connection.list_schemas();
+        let volume_index = (others.iter().position(|schema| schema.name_address == name_address))
+            .ok_or_else(|| {
+            error!(Internal, "the volume is not a database of its connection")
+        })?;
+        Ok(Self { connection, volume: others.remove(volume_index), volume_index, others })
+    }
+
+    pub fn is_main_database(&self) -> bool {
+        self.volume_index == 0
+    }
+
+    /// Returns whether the transaction may have changed another database, also a temporary one.
+    pub fn has_other_changes(&self) -> bool {
+        self.others.iter().any(may_have_changed)
+    }
+
+    /// Fails if SQLite would keep its lock, and so its snapshot, after the transaction.
+    pub fn check_locking_mode(&self) -> Result<()> {
+        if !self.is_main_database()
+            && self.connection.query_in_file_method(&self.volume, "PRAGMA locking_mode")?
+                != "normal"
+        {
+            bail!(
+                InvalidArgument,
+                "an attached volume cannot have locking_mode=EXCLUSIVE; use PRAGMA main.locking_mode"
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if the transaction may have changed another durable database. SQLite can still roll
+    /// back a temporary one after the volume's commit has failed.
+    pub fn check_single_database(&self) -> Result<()> {
+        if self.others.iter().any(|other| other.is_durable && may_have_changed(other)) {
+            bail!(
+                InvalidArgument,
+                "a transaction cannot write a volume and another database; BEGIN IMMEDIATE counts \
+                 as a write of a database in WAL mode"
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails unless [`Self::check_single_database`] can wait until the volume's own commit. SQLite
+    /// has by then committed an earlier database in WAL mode.
+    pub fn check_early_flush(&self) -> Result<()> {
+        let earlier = &self.others[..self.volume_index];
+        if earlier.iter().any(|other| other.is_durable && other.has_open_journal) {
+            bail!(
+                InvalidArgument,
+                "a transaction on a volume that is attached after a written database, or one in WAL \
+                 mode, cannot be EXCLUSIVE or exceed the volume's cache_size"
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if SQLite has changed pages without a journal, so that a ROLLBACK TO or a failed
+    /// statement may have left its changes.
+    pub fn check_journal(&self) -> Result<()> {
+        if !self.volume.has_open_journal {
+            bail!(
+                InvalidArgument,
+                "an attached volume cannot have journal_mode=OFF; use PRAGMA main.journal_mode"
+            );
+        }
+        Ok(())
+    }
+}

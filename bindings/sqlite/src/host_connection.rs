@@ -1,0 +1,122 @@
+//! Calls on the application's `sqlite3`.
+
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+
+use lazypage_core::{Result, bail};
+use lazypage_vfs::FCNTL_RUN_CALLBACK;
+
+use crate::HOST;
+
+const SQLITE_ROW: c_int = 100;
+const SQLITE_TXN_WRITE: c_int = 2;
+const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
+
+/// A connection, while SQLite is calling the extension from it.
+#[derive(Clone, Copy)]
+pub struct HostConnection(*mut c_void);
+
+/// `main`, `temp` or an attached database.
+pub struct HostSchema {
+    name: *const c_char,
+    /// The address that `sqlite3_db_filename` returns.
+    pub name_address: usize,
+    /// False for a temporary or in-memory database.
+    pub is_durable: bool,
+    pub has_write_lock: bool,
+    /// A rollback journal is open from the first changed page on, and a WAL always.
+    pub has_open_journal: bool,
+}
+
+impl HostConnection {
+    /// # Safety
+    /// The result is used only while this thread is inside a SQL function, a hook or a file method
+    /// that SQLite has called for `db`.
+    pub unsafe fn new(db: *mut c_void) -> Self {
+        Self(db)
+    }
+
+    pub fn is_autocommit(self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { (HOST.wait().get_autocommit)(self.0) != 0 }
+    }
+
+    /// The result lacks the rows that a running statement has changed itself.
+    pub fn get_total_changes(self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { (HOST.wait().total_changes64)(self.0) }
+    }
+
+    /// Returns the open databases, in the order in which SQLite commits them.
+    pub fn list_schemas(self) -> Vec<HostSchema> {
+        let (host, db) = (HOST.wait(), self.0);
+        // SAFETY: the connection is open. A `sqlite3_file` starts with its methods, which are null
+        // unless it is open.
+        let describe_schema = |index| unsafe {
+            let name = Some((host.db_name)(db, index)).filter(|name| !name.is_null())?;
+            let file_name = (host.db_filename)(db, name);
+            let mut journal: *const *const c_void = std::ptr::null();
+            (host.file_control)(db, name, SQLITE_FCNTL_JOURNAL_POINTER, (&raw mut journal).cast());
+            Some(HostSchema {
+                name,
+                name_address: file_name.addr(),
+                is_durable: file_name.as_ref().is_some_and(|first_byte| *first_byte != 0),
+                has_write_lock: (host.txn_state)(db, name) == SQLITE_TXN_WRITE,
+                has_open_journal: journal.as_ref().is_some_and(|methods| !methods.is_null()),
+            })
+        };
+        (0..).map_while(describe_schema).collect()
+    }
+
+    /// Iterates over the statements that have been stepped and not reset, newest first.
+    pub fn iterate_running_statements(self) -> impl Iterator<Item = *mut c_void> {
+        let host = HOST.wait();
+        // SAFETY: this thread is inside a call on the connection, so no other can finalize a statement.
+        let find_next = move |statement: &*mut c_void| unsafe {
+            Some((host.next_stmt)(self.0, *statement)).filter(|next| !next.is_null())
+        };
+        // SAFETY: as above.
+        let is_running = |statement: &*mut c_void| unsafe { (host.stmt_busy)(*statement) != 0 };
+        std::iter::successors(find_next(&std::ptr::null_mut()), find_next).filter(is_running)
+    }
+
+    /// Returns the SQL of a running statement that writes. It is empty for a blob handle, and valid
+    /// until the extension returns to SQLite.
+    pub fn find_running_write(self) -> Option<*const c_char> {
+        let host = HOST.wait();
+        // SAFETY: the statements are not finalized.
+        unsafe {
+            let mut statements = self.iterate_running_statements();
+            let sql = (host.sql)(statements.find(|&it| (host.stmt_readonly)(it) == 0)?);
+            Some(if sql.is_null() { c"".as_ptr() } else { sql })
+        }
+    }
+
+    /// Returns the first value of `sql`, as text. Within a file method, use [`Self::query_in_file_method`].
+    pub fn query_text(self, sql: &str) -> Result<String> {
+        let (host, text) = (HOST.wait(), CString::new(sql).unwrap_or_default());
+        let mut statement = std::ptr::null_mut();
+        // SAFETY: the connection is open, and each text is copied before the next call.
+        unsafe {
+            let copy_text = |text| CStr::from_ptr(text).to_string_lossy().into_owned();
+            (host.prepare_v2)(self.0, text.as_ptr(), -1, &mut statement, std::ptr::null_mut());
+            let has_row = !statement.is_null() && (host.step)(statement) == SQLITE_ROW;
+            let value = has_row.then(|| (host.column_text)(statement, 0));
+            let value = value.filter(|text| !text.is_null()).map(copy_text);
+            let message = copy_text((host.errmsg)(self.0));
+            (host.finalize)(statement);
+            let Some(value) = value else { bail!(SqlError, "{sql:?} failed: {message}") };
+            Ok(value)
+        }
+    }
+
+    /// Like [`Self::query_text`], within a file method of the volume `schema`. `sql` must access no
+    /// database.
+    pub fn query_in_file_method(self, schema: &HostSchema, sql: &str) -> Result<String> {
+        let mut result = None;
+        let mut callback: &mut dyn FnMut() = &mut || result = Some(self.query_text(sql));
+        let argument = (&raw mut callback).cast();
+        // SAFETY: the connection is open, and `argument` has the type that the file control requires.
+        unsafe { (HOST.wait().file_control)(self.0, schema.name, FCNTL_RUN_CALLBACK, argument) };
+        result.unwrap_or_else(|| bail!(Internal, "the file control has not run {sql:?}"))
+    }
+}

@@ -1,0 +1,32 @@
+# K69: an attached volume inherits locking_mode and journal_mode
+
+Status: fixed
+
+## Found by
+A model tester of assumptions about POSIX and SQLite.
+
+## Symptom
+After `PRAGMA locking_mode = EXCLUSIVE` and one stale COMMIT, every COMMIT on an attached volume succeeded, and none was
+stored. Reads omitted the replica's own commits. With `journal_mode = OFF`, a DELETE that was rolled back to a savepoint
+committed.
+
+## Cause
+SQLite offers a pragma without a schema name only to the main database. The VFS ignored writes after a refusal until an
+unlock, which never came.
+
+## Fix
+The VFS fails `SQLITE_FCNTL_COMMIT_PHASETWO` unless the pages have reached the source, so no state can acknowledge an
+unsent commit. The extension learns its connection from `SQLITE_FCNTL_PDB`. An attached volume reads `PRAGMA
+locking_mode` when it is locked and when it commits, and requires an open journal for changed pages.
+
+Setting the mode back does not work: SQLite rejects a schema name while it loads the schema, which is when ATTACH takes
+the lock. Compiling the pragma also restarts the busy timeout, so it runs inside `sqlite3_file_control`, which restores
+that.
+
+## Cost
+One pragma per transaction of an attached volume, which a trace or an authorizer sees. If the pragma is set within a
+transaction that only reads, SQLite calls the VFS no more, and that connection keeps its snapshot. Its writes fail.
+
+## Tests
+`system/exclusive_locking_mode_discards_commits`, `siblings/attached_volume_accepts_refused_pragmas`, and
+`test_attachments.py` of the extension.
