@@ -61,7 +61,7 @@ class RecoveryTest(OfflineTest):
             ["(status, id INTEGER PRIMARY KEY)", "(status, id PRIMARY KEY) WITHOUT ROWID"]
         ):
             schema = f"""CREATE TABLE job {key}; INSERT INTO job VALUES ('open', 1);
-                ALTER TABLE job ADD hours REAL DEFAULT 2; ALTER TABLE job ADD owner"""
+                ALTER TABLE job ADD hours DEFAULT 2; ALTER TABLE job ADD owner"""
             theirs = "UPDATE job SET hours = 3.5, owner = 'Ann'"
             connection = self.run_race(index, "UPDATE job SET status = 'done'", theirs, schema)
             self.assertEqual(self.list_rows(connection), [])
