@@ -31,6 +31,7 @@ mod client;
 mod conflicts;
 #[cfg(feature = "sql")]
 mod connection;
+mod data_version;
 mod download;
 mod engine;
 #[cfg(feature = "native")]

@@ -5,6 +5,7 @@ mod numbers;
 mod pins;
 mod pragma;
 mod read;
+mod refused_write;
 mod replay;
 mod scratch;
 mod session;
