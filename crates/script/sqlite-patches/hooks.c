@@ -191,8 +191,24 @@ static int lazypageLocaltime(sqlite3_context *context, i64 unix_time_s, struct t
   return 0;
 }
 
+/*
+** Like sqlite3RegisterLikeFunctions, whose definitions are not deterministic and so make a schema
+** with LIKE unreadable. After a failed allocation, that also changes the definitions of the process.
+*/
+static int lazypageRegisterLike(sqlite3 *db, int is_case_sensitive) {
+  const struct compareInfo *info = is_case_sensitive ? &likeInfoAlt : &likeInfoNorm;
+  int count, flags = SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS;
+  for (count = 2; count <= 3; count++) {
+    int code = sqlite3_create_function(db, "like", count, flags, (void *)info, likeFunc, 0, 0);
+    if (code != SQLITE_OK) return code;
+    sqlite3FindFunction(db, "like", count, SQLITE_UTF8, 0)->funcFlags |=
+        SQLITE_FUNC_LIKE | (is_case_sensitive ? SQLITE_FUNC_CASE : 0);
+  }
+  return SQLITE_OK;
+}
+
 /* Sets the value of each Setting (crates/core/src/script/settings.rs), in that order. */
-void lazypage_sqlite3_apply_settings(sqlite3 *db, const u8 *values, int changes_like) {
+int lazypage_sqlite3_apply_settings(sqlite3 *db, const u8 *values, int changes_like) {
   enum { CASE_SENSITIVE_LIKE = 3, WRITABLE_SCHEMA = 7 };
   static const u64 flags[] = {SQLITE_ForeignKeys,  SQLITE_EnableTrigger,
                               SQLITE_RecTriggers,  0,
@@ -204,8 +220,8 @@ void lazypage_sqlite3_apply_settings(sqlite3 *db, const u8 *values, int changes_
   }
   db->flags |= SQLITE_Defensive;
   if (values[WRITABLE_SCHEMA]) db->flags &= ~(u64)SQLITE_Defensive;
-  if (changes_like) sqlite3RegisterLikeFunctions(db, values[CASE_SENSITIVE_LIKE]);
   sqlite3ExpirePreparedStatements(db, 0);
+  return changes_like ? lazypageRegisterLike(db, values[CASE_SENSITIVE_LIKE]) : SQLITE_OK;
 }
 
 /* Forgets the values that PRAGMA auto_vacuum and page_size have left for the next VACUUM. */

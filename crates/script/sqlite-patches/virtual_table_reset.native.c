@@ -1,5 +1,5 @@
 /*
-** Lets a pooled connection (pool.rs) with FTS5 tables or statistics move to another volume.
+** Lets a pooled connection (pool.rs) with FTS5 tables or statistics move to another snapshot.
 */
 
 /* pool.rs mirrors these results. */

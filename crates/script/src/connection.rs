@@ -10,17 +10,21 @@ use lazypage_core::{Error, ErrorKind, PageSet, Result, bail, error};
 use lazypage_vfs::{
     ContentVersion, Database, DirtyPages, Environment, PageSource, with_environment,
 };
+use libsqlite3_sys::SQLITE_CONSTRAINT;
 
 use crate::budget::CpuMeter;
 use crate::overlay::LayeredSource;
 use crate::session::Session;
-use crate::sqlite::{Handle, ValueRef, allocator};
+use crate::sqlite::{Handle, ValueRef, allocator, stack};
 use crate::transaction::{RowUse, Transaction};
 use crate::{
     ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };
 
 mod device;
+
+/// An error message is truncated to this length.
+const MAX_MESSAGE_BYTES: usize = 8 << 10;
 
 /// Owns the database that SQLite's open file also points to.
 struct SharedDatabase<S: PageSource>(NonNull<Database<LayeredSource<S>>>);
@@ -50,6 +54,8 @@ pub struct Connection<S: PageSource + 'static> {
     memory_allowance: i64,
     /// The overlay's version after the last transaction, if that changed pages.
     unconfirmed_version: Option<ContentVersion>,
+    /// Whether SQLite has ever reported an error other than a violated constraint.
+    has_failed: bool,
 }
 
 // SAFETY: the connection owns every pointer and `Rc` in it, none escapes, and SQLite's multi-thread
@@ -81,6 +87,7 @@ impl<S: PageSource + 'static> Connection<S> {
             },
             memory_allowance: allocator::UNLIMITED_BYTES,
             unconfirmed_version: None,
+            has_failed: false,
         })
     }
 
@@ -272,7 +279,7 @@ impl<S: PageSource + 'static> Connection<S> {
         self.get_overlay().trace.take().unwrap_or_default()
     }
 
-    /// Switches to another volume with the same page size. Only the schema caches are kept.
+    /// Switches to another source with the same page size. Only the schema caches are kept.
     pub(crate) fn replace_source(&mut self, source: S) {
         self.discard_kept_changes();
         self.unconfirmed_version = None;
@@ -281,9 +288,9 @@ impl<S: PageSource + 'static> Connection<S> {
         (overlay.source, overlay.trace) = (source, None);
     }
 
-    /// Returns whether the schema caches are valid for any volume with the same schema pages.
-    pub(crate) fn has_shareable_schema(&self) -> bool {
-        self.session.has_shareable_schema()
+    /// Returns whether the connection is as good as new for any snapshot with the same schema pages.
+    pub(crate) fn is_reusable(&self) -> bool {
+        !self.has_failed && self.session.has_shareable_schema()
     }
 
     fn get_database(&mut self) -> &mut Database<LayeredSource<S>> {
@@ -321,13 +328,25 @@ impl<S: PageSource + 'static> Connection<S> {
     ) -> Result<T> {
         with_environment(|environment| std::mem::swap(environment, &mut self.environment));
         let outer_allowance = allocator::replace_allowance(self.memory_allowance);
-        let result = operation(self);
+        let result = stack::limit_stack(self.sandbox.is_some(), || operation(self));
+        let result = result.map_err(|error| self.handle_error(error));
         if !self.is_in_transaction() {
             self.end_transaction();
         }
         self.memory_allowance = allocator::replace_allowance(outer_allowance);
         with_environment(|environment| std::mem::swap(environment, &mut self.environment));
         result
+    }
+
+    /// Notes a failure that may have left state in SQLite, and truncates the message of `error`,
+    /// which can quote any value or name.
+    fn handle_error(&mut self, mut error: Error) -> Error {
+        self.has_failed |= error.sqlite_code.is_some_and(|code| code & 0xFF != SQLITE_CONSTRAINT);
+        if error.message.len() > MAX_MESSAGE_BYTES {
+            let end = error.message.floor_char_boundary(MAX_MESSAGE_BYTES);
+            error.message = format!("{}...", &error.message[..end]);
+        }
+        error
     }
 
     fn apply_limits(&mut self, sandbox: Option<Sandbox>) {

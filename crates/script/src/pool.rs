@@ -1,13 +1,14 @@
-//! Idle connections, reused for any volume that has the same schema pages.
+//! Idle connections, reused for any snapshot of their volume that has the same schema pages.
 //!
 //! Reuse saves opening SQLite, parsing the schema and compiling statements. Invariant: an idle
 //! connection keeps only what follows from its [`SchemaKey`], and no page of it is read again.
+//! No connection moves to another volume, so state that SQLite keeps unnoticed cannot reach one.
 
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use lazypage_core::{PageIndex, PageSize, Result};
+use lazypage_core::{PageIndex, PageSize, Result, VolumeId};
 use lazypage_vfs::{PageSource, SchemaKey, SourceSnapshot};
 
 use crate::{Connection, ConnectionOptions, Sandbox};
@@ -48,7 +49,8 @@ impl<S: PageSource> PageSource for AttachedSource<S> {
     }
 }
 
-type IdleConnections<S> = VecDeque<(SchemaKey, Connection<AttachedSource<S>>)>;
+type PoolKey = (VolumeId, SchemaKey);
+type IdleConnections<S> = VecDeque<(PoolKey, Connection<AttachedSource<S>>)>;
 
 /// Sandboxed connections. The sandbox refuses all SQL that would leave state on one.
 pub struct ConnectionPool<S: PageSource + 'static> {
@@ -76,9 +78,9 @@ impl<S: PageSource + 'static> ConnectionPool<S> {
     }
 
     /// Returns a connection that reads every page it needs from `source`, as a new one would.
-    pub fn acquire_connection(&self, mut source: S) -> Result<PooledConnection<'_, S>> {
+    pub fn acquire_connection(&self, volume_id: VolumeId, mut source: S) -> Result<PooledConnection<'_, S>> {
         // The first transaction repeats a failed read, and reports its error.
-        let key = SchemaKey::read_from(&mut source).ok().flatten();
+        let key = SchemaKey::read_from(&mut source).ok().flatten().map(|key| (volume_id, key));
         let reused = {
             let mut idle = self.lock_idle();
             let position = idle.iter().rposition(|(other, _)| Some(*other) == key);
@@ -111,7 +113,7 @@ impl<S: PageSource + 'static> ConnectionPool<S> {
 /// A connection that returns to its pool when it is dropped.
 pub struct PooledConnection<'a, S: PageSource + 'static> {
     pool: &'a ConnectionPool<S>,
-    key: Option<SchemaKey>,
+    key: Option<PoolKey>,
     /// Absent only during the drop.
     connection: Option<Connection<AttachedSource<S>>>,
 }
@@ -167,7 +169,7 @@ fn drop_volume_state<S: PageSource + 'static>(_: &mut Connection<S>) -> bool {
 impl<S: PageSource + 'static> Drop for PooledConnection<'_, S> {
     fn drop(&mut self) {
         let Some((key, mut connection)) = self.key.zip(self.connection.take()) else { return };
-        if std::thread::panicking() || !connection.has_shareable_schema() {
+        if std::thread::panicking() || !connection.is_reusable() {
             return;
         }
         connection.rollback_transaction();

@@ -58,6 +58,8 @@ pub struct Session {
     /// `PRAGMA cache_size` needs the schema, so it runs in the first transaction.
     pending_cache_bytes: Option<usize>,
     settings: Settings,
+    /// False after SQLite has applied only a part of some settings.
+    are_settings_applied: bool,
     /// Whether a statement of this transaction has created a temporary object.
     pub may_have_temporary_objects: bool,
     /// Whether cached statements may have been compiled under `PRAGMA defer_foreign_keys`.
@@ -78,11 +80,12 @@ impl Session {
             is_schema_unloaded: false,
             pending_cache_bytes: Some(cache_bytes),
             settings: Settings::default(),
+            are_settings_applied: true,
             may_have_temporary_objects: false,
             has_deferred_foreign_keys: false,
             handle,
         };
-        session.handle.apply_settings(session.settings, session.settings);
+        session.handle.apply_settings(Some(session.settings), session.settings)?;
         session.run_unauthorized(|handle| {
             handle.query_rows(&format!("PRAGMA page_size = {page_size}"))
         })?;
@@ -153,12 +156,15 @@ impl Session {
     }
 
     /// Applies `settings`, but not their counters.
-    pub fn apply_settings(&mut self, settings: Settings) {
-        if Setting::ALL.iter().any(|&setting| settings.get(setting) != self.settings.get(setting)) {
-            self.handle.apply_settings(self.settings, settings);
+    pub fn apply_settings(&mut self, settings: Settings) -> Result<()> {
+        let current = std::mem::take(&mut self.are_settings_applied).then_some(self.settings);
+        let differs = |other: Settings| Setting::ALL.iter().any(|&it| settings.get(it) != other.get(it));
+        if current.is_none_or(differs) {
             self.statements.clear();
+            self.handle.apply_settings(current, settings)?;
         }
-        self.settings = settings;
+        (self.settings, self.are_settings_applied) = (settings, true);
+        Ok(())
     }
 
     pub fn has_temporary_objects(&self) -> Result<bool> {
@@ -175,7 +181,7 @@ impl Session {
             self.statements.clear();
         }
         if self.settings.get(Setting::WritableSchema) {
-            self.apply_settings(self.settings.with(Setting::WritableSchema, false));
+            self.apply_settings(self.settings.with(Setting::WritableSchema, false))?;
         }
         if self.may_have_temporary_objects {
             // Changing this pragma closes the temporary database.

@@ -5,6 +5,7 @@ mod callbacks;
 mod ffi;
 pub mod functions;
 mod hooks;
+pub mod stack;
 mod statement;
 mod value;
 
@@ -199,10 +200,14 @@ impl Handle {
     /// Converts a result code. An error of the VFS or a callback takes precedence, even over
     /// success: SQLite ignores some, for example in `integrity_check`.
     fn check_code(&self, code: c_int) -> Result<(), Failure> {
-        let callback_error = self.callbacks.error.take();
+        let (callback_error, is_too_deep) = (self.callbacks.error.take(), stack::take_failure());
         if let Some(error) =
             with_environment(|environment| environment.error.take()).or(callback_error)
         {
+            return Err(error.into());
+        }
+        if is_too_deep {
+            let error = error!(LimitExceeded, "the statement nests too deeply for the stack");
             return Err(error.into());
         }
         if code == constants::SQLITE_OK {
@@ -218,7 +223,7 @@ impl Handle {
         Err(match code & 0xFF {
             constants::SQLITE_NOMEM if is_sandboxed => error!(
                 LimitExceeded,
-                "the transaction exceeds max_memory_bytes, or nests too deeply"
+                "the transaction exceeds max_memory_bytes"
             )
             .into(),
             constants::SQLITE_TOOBIG => error!(LimitExceeded, "{message}").into(),

@@ -3,8 +3,9 @@
 //! BEGIN, COMMIT and ROLLBACK in the SQL, and statements that SQLite runs only outside a
 //! transaction, divide it into several SQLite transactions. The overlay keeps the whole atomic.
 
-use lazypage_core::script::{ReadToken, Rows, Script, Statement};
-use lazypage_core::{Error, Result, bail};
+use lazypage_core::limits::check_limit;
+use lazypage_core::script::{ReadToken, RowidSource, Rows, Script, Statement};
+use lazypage_core::{Error, Result, bail, error};
 use lazypage_vfs::with_environment;
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
@@ -21,6 +22,9 @@ mod statement;
 mod step;
 
 pub use step::Step;
+
+/// A recording lists and sorts a key for each reserved block, outside SQLite's limits.
+const MEMORY_BYTES_PER_BLOCK: usize = 128;
 
 /// What the caller does with a statement's rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +76,12 @@ impl Transaction {
         explains_conflicts: bool,
     ) -> Result<Self> {
         check_expectation_sizes(script)?;
+        if let (Some(sandbox), RowidSource::Reserved(reservation)) = (sandbox, &script.rowids)
+            && options.mode.is_recording()
+        {
+            let limit = (sandbox.max_memory_bytes / MEMORY_BYTES_PER_BLOCK) as u64;
+            check_limit("the number of reserved rowid blocks", reservation.count_blocks(), limit)?;
+        }
         let tracker = ChangeTracker::new(script, options);
         let mut transaction = Self {
             mode: options.mode,
@@ -108,7 +118,7 @@ impl Transaction {
         if let Some(token) = &script.based_on {
             verify_read_token(session, token, explains_conflicts)?;
         }
-        session.apply_settings(script.settings);
+        session.apply_settings(script.settings)?;
         session.handle.set_counters(script.settings.counters);
         with_environment(|environment| environment.time_ms = Some(script.time_ms));
         let has_fallback =
@@ -145,6 +155,9 @@ impl Transaction {
             *script.write_set =
                 recorder.into_write_set(script.list_reserved_keys(), has_placeholder);
         }
+        let ranges = &tracker.rowids.sequential_ranges;
+        let range_bytes = ranges.iter().map(|range| size_of_val(range) + range.0.len()).sum();
+        charge_output_bytes(&mut self.remaining_output_bytes, range_bytes)?;
         Ok(Execution {
             rows: Rows {
                 last_insert_rowid: settings.counters.last_insert_rowid,
@@ -210,6 +223,12 @@ impl Transaction {
             script.statements.push(create_statement());
         }
     }
+}
+
+fn charge_output_bytes(remaining_bytes: &mut usize, byte_count: usize) -> Result<()> {
+    *remaining_bytes = (remaining_bytes.checked_sub(byte_count))
+        .ok_or_else(|| error!(LimitExceeded, "the result exceeds max_output_bytes"))?;
+    Ok(())
 }
 
 fn create_recorded_script(session: &Session, script: &Script) -> Result<Script> {

@@ -153,7 +153,7 @@ pub fn verify_read_token(
     for (index, query) in token.queries.iter().enumerate() {
         let statement = &query.statement;
         let settings = query.settings.with(Setting::WritableSchema, false);
-        session.apply_settings(settings);
+        session.apply_settings(settings)?;
         session.handle.set_counters(settings.counters);
         // A token of release 0.1.0 has no time zone. Another zone can only cause a conflict.
         session.handle.callbacks.local_time.replace(LocalTime::new(

@@ -87,6 +87,12 @@ pub struct RowidReservation {
 }
 
 impl RowidReservation {
+    /// Returns the number of its blocks.
+    pub fn count_blocks(&self) -> u64 {
+        let counts = self.blocks.iter().map(|range| range.end.saturating_sub(range.start));
+        counts.fold(0, u64::saturating_add)
+    }
+
     fn get_lane(&self) -> (u64, u64) {
         if self.slot.is_some() { SLOT_LANE } else { SURPLUS_LANE }
     }

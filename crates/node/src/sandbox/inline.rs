@@ -120,7 +120,8 @@ impl InlineRunner {
             let connection = match &mut self.connection {
                 Some(connection) => connection,
                 empty => {
-                    empty.insert(get_connection_pool().acquire_connection(self.pages.clone())?)
+                    let volume_id = self.pages.0.lock().view.get_info().volume_id;
+empty.insert(get_connection_pool().acquire_connection(volume_id, self.pages.clone())?)
                 }
             };
             run_on_connection(connection, script, &options, is_pinned)

@@ -12,6 +12,7 @@ use super::{
     Interruption, ScriptResult,
     protocol::{Job, NodeMessage, WorkerEvent, WorkerMessage, encode_message},
     source::SharedPages,
+    worker::ExceededLimit,
     worker_pool::WorkerLease,
 };
 
@@ -43,12 +44,16 @@ pub async fn run_job(
     let worker = lease.get_worker()?;
     let (mut interruption, mut next_index) = (None, None);
     let result = loop {
-        let Some(WorkerMessage { read_indexes, event }) = worker.exchange_message(message).await?
-        else {
-            let limit = limits.max_cpu_time;
-            let error =
-                error!(LimitExceeded, "the transaction exceeds max_cpu_time of {limit:.1?}");
-            return interruption.map_or(Ok(Err(error)), Err);
+        let WorkerMessage { read_indexes, event } = match worker.exchange_message(message).await? {
+            Ok(reply) => reply,
+            Err(exceeded) => {
+                let limit = match exceeded {
+                    ExceededLimit::CpuTime => format!("max_cpu_time of {:.1?}", limits.max_cpu_time),
+                    ExceededLimit::Memory => "max_memory_bytes, or its worker's stack".into(),
+                };
+                let error = error!(LimitExceeded, "the transaction exceeds {limit}");
+                return interruption.map_or(Ok(Err(error)), Err);
+            }
         };
         let traced = {
             let mut pages = shared.0.lock();
@@ -90,6 +95,7 @@ fn create_job<'a>(
     let page_size = pages.view.get_info().page_size;
     let earned_time = TRACE_CPU_TIME_PER_KIB * u32::from(page_size) / 1024;
     Job {
+        volume_id: pages.view.get_info().volume_id,
         page_size,
         page_count: pages.snapshot.page_count,
         version: pages.snapshot.version,

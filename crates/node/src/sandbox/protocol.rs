@@ -4,7 +4,7 @@
 
 use std::{borrow::Cow, time::Duration};
 
-use lazypage_core::{CompressedPage, PageIndex, PageSize, Result, error, script::Script};
+use lazypage_core::{CompressedPage, PageIndex, PageSize, Result, VolumeId, error, script::Script};
 use lazypage_script::{ContentVersion, RunOptions};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -15,6 +15,7 @@ pub const LENGTH_BYTES: usize = size_of::<u32>();
 /// One script, and the snapshot that it runs on.
 #[derive(Serialize, Deserialize)]
 pub struct Job<'a> {
+    pub volume_id: VolumeId,
     pub page_size: PageSize,
     pub page_count: u32,
     pub version: ContentVersion,

@@ -180,7 +180,7 @@ impl<'a> SqlSession<'a> {
     pub async fn read_more_pages(&mut self) -> Result<PageList> {
         let worker = self.worker.as_mut().expect("a worker has the pages").get_worker()?;
         match worker.exchange_message(encode_message(&NodeMessage::ReadMorePages)?).await? {
-            Some(WorkerMessage { event: WorkerEvent::MorePages(pages), .. }) => pages,
+            Ok(WorkerMessage { event: WorkerEvent::MorePages(pages), .. }) => pages,
             _ => bail!(Internal, "the SQL worker did not send the changed pages"),
         }
     }

@@ -28,6 +28,13 @@ use super::{
 const MAX_REPLY_BYTES: usize = 8 * MAX_MESSAGE_BYTES;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The limit at which a script has ended its worker.
+pub enum ExceededLimit {
+    CpuTime,
+    /// Rust aborts after a failed allocation or a stack overflow. A repetition would do the same.
+    Memory,
+}
+
 /// Dropping it kills the process.
 pub struct Worker {
     process: Child,
@@ -68,17 +75,19 @@ impl Worker {
         matches!(self.process.try_wait(), Ok(None))
     }
 
-    /// Sends the encoded `message`, and returns the reply. It is `None` if the process has ended
-    /// because its script used up its CPU time.
-    pub async fn exchange_message(&mut self, message: Vec<u8>) -> Result<Option<WorkerMessage>> {
+    /// Sends the encoded `message`, and returns the reply.
+    pub async fn exchange_message(&mut self, message: Vec<u8>) -> Result<Result<WorkerMessage, ExceededLimit>> {
         let cause = match self.exchange_bytes(message).await {
-            Ok(body) => return decode_message(&body).map(Some),
+            Ok(body) => return decode_message(&body).map(Ok),
             Err(cause) => cause,
         };
         match timeout(EXIT_TIMEOUT, self.process.wait()).await {
-            Ok(Ok(status)) if status.signal() == Some(libc::SIGPROF) => Ok(None),
+            Ok(Ok(status)) if status.signal() == Some(libc::SIGPROF) => Ok(Err(ExceededLimit::CpuTime)),
             Ok(Ok(status)) => {
                 tracing::warn!(%status, "a SQL worker has ended");
+                if matches!(status.signal(), Some(libc::SIGABRT | libc::SIGSEGV)) {
+                    return Ok(Err(ExceededLimit::Memory));
+                }
                 bail!(Unavailable, "the SQL worker has ended with {status}")
             }
             _ => bail!(Unavailable, "the SQL worker does not answer: {cause}"),

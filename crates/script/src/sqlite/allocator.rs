@@ -1,4 +1,4 @@
-//! A per-thread limit on SQLite's heap growth and stack depth.
+//! A per-thread limit on SQLite's heap growth.
 //!
 //! SQLite's own limit covers the whole process, so one
 //! script could make the transactions of other volumes fail.
@@ -7,30 +7,13 @@ use std::cell::Cell;
 
 /// Far from overflow in both directions.
 pub const UNLIMITED_BYTES: i64 = i64::MAX / 2;
-/// Leaves room for the page source on a default stack of 2 MiB. SQLite's own depth limits apply to
-/// each kind of nesting separately, and 1,000 nested triggers alone take over 1.4 MB.
-const MAX_STACK_BYTES: usize = 768 << 10;
 
 thread_local! {
     static REMAINING_BYTES: Cell<i64> = const { Cell::new(UNLIMITED_BYTES) };
-    /// Allocations fail in frames below this address, which makes SQLite's recursion unwind.
-    static STACK_FLOOR: Cell<usize> = const { Cell::new(0) };
-}
-
-fn get_stack_address() -> usize {
-    let marker = 0_u8;
-    (&raw const marker).addr()
 }
 
 /// Sets by how much SQLite's heap may grow on this thread, and returns the previous allowance.
-/// A limited allowance also limits the stack depth below the caller.
 pub fn replace_allowance(byte_count: i64) -> i64 {
-    let is_limited = byte_count < UNLIMITED_BYTES / 2;
-    STACK_FLOOR.set(if is_limited {
-        get_stack_address().saturating_sub(MAX_STACK_BYTES)
-    } else {
-        0
-    });
     REMAINING_BYTES.replace(byte_count)
 }
 
@@ -49,9 +32,9 @@ mod native {
 
     use libsqlite3_sys::{SQLITE_CONFIG_GETMALLOC, SQLITE_CONFIG_MALLOC, sqlite3_mem_methods};
 
-    use super::{REMAINING_BYTES, STACK_FLOOR, get_stack_address};
+    use super::REMAINING_BYTES;
     use crate::budget::{abandon_short_run, permits_block};
-    use crate::sqlite::ffi;
+    use crate::sqlite::{ffi, stack::check_stack};
 
     /// Also the alignment that SQLite requires.
     const HEADER_BYTES: usize = 8;
@@ -76,7 +59,7 @@ mod native {
         let remaining = REMAINING_BYTES.get() - i64::from(size - old_size);
         let is_allowed = size <= old_size
             || (remaining >= 0
-                && get_stack_address() >= STACK_FLOOR.get()
+                && check_stack()
                 && permits_block(size as usize));
         if is_allowed {
             REMAINING_BYTES.set(remaining);

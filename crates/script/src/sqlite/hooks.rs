@@ -45,7 +45,7 @@ unsafe extern "C" {
         db: *mut ffi::sqlite3,
         values: *const u8,
         changes_like: c_int,
-    );
+    ) -> c_int;
     fn lazypage_sqlite3_visit_row(
         db: *mut ffi::sqlite3,
         root_page: u32,
@@ -74,13 +74,16 @@ pub fn find_system_offset(unix_time_s: i64) -> Option<i32> {
 }
 
 impl Handle {
-    /// Replaces the `current` settings. SQLite then compiles every statement again.
-    pub fn apply_settings(&self, current: Settings, new: Settings) {
+    /// Replaces the `current` settings, which are `None` if unknown. SQLite then compiles every
+    /// statement again.
+    pub fn apply_settings(&self, current: Option<Settings>, new: Settings) -> Result<()> {
         let values = Setting::ALL.map(|setting| u8::from(new.get(setting)));
-        let changes_like =
-            current.get(Setting::CaseSensitiveLike) != new.get(Setting::CaseSensitiveLike);
+        let like = Setting::CaseSensitiveLike;
+        let changes_like = current.is_none_or(|current| current.get(like) != new.get(like));
         // SAFETY: the connection is open, and `values` has one byte for each setting.
-        unsafe { lazypage_sqlite3_apply_settings(self.raw, values.as_ptr(), changes_like.into()) }
+        Ok(self.check_code(unsafe {
+            lazypage_sqlite3_apply_settings(self.raw, values.as_ptr(), changes_like.into())
+        })?)
     }
 
     /// Forgets the `auto_vacuum` and `page_size` that pragmas have requested for the next VACUUM.

@@ -29,7 +29,7 @@ impl Transaction {
             Setting::WritableSchema => self.reload_edited_schema(session)?,
             _ => {}
         }
-        session.apply_settings(settings);
+        session.apply_settings(settings)?;
         Ok(())
     }
 
@@ -45,9 +45,9 @@ impl Transaction {
             handle.query_rows(&format!("PRAGMA schema_version = {}", version.wrapping_add(1)))?;
             handle.query_rows("PRAGMA writable_schema = RESET")
         })?;
-        session.apply_settings(settings.with(Setting::WritableSchema, false));
+        session.apply_settings(settings.with(Setting::WritableSchema, false))?;
         let result = session.handle.query_rows("SELECT 1 FROM main.sqlite_schema LIMIT 1");
-        session.apply_settings(settings);
+        session.apply_settings(settings)?;
         session.invalidate_schema();
         if let Err(error) = result {
             // Unlike SqlError, this kind ends an interactive transaction.

@@ -8,7 +8,7 @@ use lazypage_core::{Result, bail};
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
 use super::step::{Effects, RowSink, Step, run_step};
-use super::{RowUse, Transaction};
+use super::{RowUse, Transaction, charge_output_bytes};
 use crate::lexer::Verb;
 use crate::rowids::SEQUENTIAL_TABLE;
 use crate::session::Session;
@@ -71,14 +71,14 @@ impl Transaction {
         let suspends_foreign_keys =
             prepared.accesses.drops_table && !settings.is_specified(Setting::ForeignKeys);
         if suspends_foreign_keys {
-            session.apply_settings(settings.with(Setting::ForeignKeys, false));
+            session.apply_settings(settings.with(Setting::ForeignKeys, false))?;
         }
         let effects = match leaves_transaction {
             true => self.run_outside_transaction(session, &step, sink),
             false => run_step(session, &step, &arguments.values, sink),
         };
         if suspends_foreign_keys {
-            session.apply_settings(settings);
+            session.apply_settings(settings)?;
         }
         self.update_caches(session, &step);
         let effects = effects.map_err(|error| step.location.complete_conflict(error))?;
@@ -255,6 +255,10 @@ impl Transaction {
         // A server returns them only for a read, since outcome records do not store them.
         let has_types = !self.is_sandboxed || self.read_token.is_some();
         let declared_types = if has_types { &prepared.compiled.declared_types[..] } else { &[] };
+        if sink.rows.is_some() {
+            let names = prepared.compiled.columns.iter().chain(declared_types.iter().flatten());
+            charge_output_bytes(&mut self.remaining_output_bytes, names.map(String::len).sum())?;
+        }
         let create_rows = |rows| Rows {
             columns: prepared.compiled.columns.clone(),
             rows,

@@ -5,8 +5,9 @@ use std::rc::Rc;
 use lazypage_core::script::{
     Expectation, ReuseCheck, Setting, Statement, TableExpectation, Value, is_placeholder,
 };
-use lazypage_core::{Error, Result, bail, error};
+use lazypage_core::{Error, Result, bail};
 
+use super::charge_output_bytes;
 use crate::catalog::SchemaChange;
 use crate::changes::{TrackedStatement, contains_placeholder};
 use crate::comparison::{Comparison, TableDigest};
@@ -55,8 +56,7 @@ impl RowSink<'_> {
         }
         if let Some(rows) = &mut self.rows {
             let byte_count = row.iter().map(|value| value.get_byte_count()).sum();
-            self.remaining_output_bytes = (self.remaining_output_bytes.checked_sub(byte_count))
-                .ok_or_else(|| error!(LimitExceeded, "the result exceeds max_output_bytes"))?;
+            charge_output_bytes(&mut self.remaining_output_bytes, byte_count)?;
             rows.push(row.iter().map(|value| value.to_value()).collect());
         }
         self.digest.iter_mut().for_each(|digest| digest.add_row(row));

@@ -4,6 +4,7 @@ mod checked;
 mod columns;
 mod decoding;
 mod execution;
+mod nesting;
 mod permissions;
 mod pool;
 mod rowids;

@@ -1,6 +1,6 @@
-//! Connections that move between volumes.
+//! Connections that move between snapshots.
 
-use lazypage_core::{ErrorKind, PageSet, Result, error};
+use lazypage_core::{ErrorKind, PageSet, Result, VolumeId, error};
 use lazypage_script::{ConnectionPool, MemorySource, RunOptions};
 
 use crate::support::{Volume, create_script, format_rows};
@@ -9,7 +9,7 @@ const SCHEMA: &str =
     "CREATE TABLE job (id INTEGER PRIMARY KEY, name); CREATE INDEX i ON job (name);";
 
 fn query_pooled(pool: &ConnectionPool<MemorySource>, volume: &Volume, sql: &str) -> Result<String> {
-    let mut connection = pool.acquire_connection(volume.source.clone())?;
+    let mut connection = pool.acquire_connection(VolumeId::default(), volume.source.clone())?;
     Ok(format_rows(&connection.run_script(&create_script(sql), &RunOptions::default())?.rows))
 }
 
@@ -21,7 +21,7 @@ fn create_volumes(sql: &str) -> [Volume; 2] {
 #[test]
 fn connection_is_shared_between_equal_schemas_and_keeps_no_data() {
     let (pool, [first, second]) = (ConnectionPool::new(), create_volumes(SCHEMA));
-    let mut connection = pool.acquire_connection(first.source.clone()).unwrap();
+    let mut connection = pool.acquire_connection(VolumeId::default(), first.source.clone()).unwrap();
     let insert = create_script("INSERT INTO job (name) VALUES ('kept')");
     let changes = connection.run_script(&insert, &RunOptions::default()).unwrap().changes;
     connection.keep_changes(changes.unwrap()).unwrap();
@@ -99,7 +99,7 @@ fn connection_with_statistics_is_shared_and_plans_with_those_of_its_volume() {
     let root_page_sql = "SELECT rootpage - 1 FROM sqlite_schema WHERE name = 'sqlite_stat1'";
     for (volume, expected) in volumes.iter().zip(&expected_rows) {
         let index = query_pooled(&pool, volume, root_page_sql).unwrap().parse().unwrap();
-        let mut connection = pool.acquire_connection(volume.source.clone()).unwrap();
+        let mut connection = pool.acquire_connection(VolumeId::default(), volume.source.clone()).unwrap();
         volume.source.inject_read_error(index, error!(NotResident, "the statistics"));
         let mut run_script = || connection.run_script(&create_script(sql), &RunOptions::default());
         assert_eq!(run_script().unwrap_err().kind, ErrorKind::NotResident);
@@ -151,4 +151,24 @@ fn discarded_changes_leave_the_page_cache_and_trace_the_same_pages() {
         pages
     };
     assert_eq!(trace_pages(true), trace_pages(false));
+}
+
+#[test]
+fn connection_is_reused_only_within_its_volume_and_without_an_error() {
+    let (pool, volume) = (ConnectionPool::new(), Volume::create(SCHEMA));
+    for (id, sql, expected_count) in
+        [(1, "SELECT 1", 1), (2, "SELECT 1", 2), (1, "SELECT 1", 2), (1, "SELECT absent", 1)]
+    {
+        let connection = pool.acquire_connection(VolumeId([id; 16]), volume.source.clone());
+        _ = connection.unwrap().run_script(&create_script(sql), &RunOptions::default());
+        assert_eq!(pool.count_idle_connections(), expected_count, "volume {id}: {sql}");
+    }
+}
+
+#[test]
+fn like_setting_keeps_a_schema_with_like_readable() {
+    let mut volume = Volume::create(SCHEMA);
+    assert_eq!(volume.query("PRAGMA case_sensitive_like = ON; SELECT 'a' LIKE 'A'"), "0");
+    let sql = "CREATE INDEX open ON job (id) WHERE name LIKE 'open%'; SELECT 'a' LIKE 'A'";
+    assert_eq!(volume.query(sql), "1");
 }

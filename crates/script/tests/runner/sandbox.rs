@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazypage_core::ErrorKind;
-use lazypage_core::script::{ReadToken, Script, Statement, TokenQuery};
+use lazypage_core::script::{ReadToken, RowidReservation, RowidSource, Script, Statement, TokenQuery};
 use lazypage_script::{RunMode, RunOptions, Sandbox, is_terminal_error};
 
 use crate::support::{Volume, create_script};
@@ -187,4 +187,22 @@ fn oversized_expectation_is_refused() {
         device.upload_outbox(&mut server).remove(0).unwrap_err().kind,
         ErrorKind::LimitExceeded
     );
+}
+
+#[test]
+fn oversized_rowid_reservation_is_not_recorded() {
+    let blocks = vec![0..1 << 21, 1 << 22..1 << 23];
+    let rowids = RowidSource::Reserved(RowidReservation { blocks, ..Default::default() });
+    let script = Script { rowids, ..create_script("INSERT INTO item VALUES (2)") };
+    let result = Volume::create_server(SCHEMA).run_script(&script, &RunMode::RecordChecked.into());
+    assert_eq!(result.map(drop).unwrap_err().kind, ErrorKind::LimitExceeded);
+}
+
+#[test]
+fn messages_and_column_names_are_bounded() {
+    let (mut server, options) = (Volume::create_server(SCHEMA), RunOptions::default());
+    let error = server.run_sql("SELECT '{}' ->> ('$' || hex(zeroblob(1000000)))").unwrap_err();
+    assert!(error.message.starts_with("bad JSON path") && error.message.capacity() < 20_000);
+    let sql = format!("SELECT 1 AS {}", "a".repeat(2 << 20));
+    assert_refused(&mut server, &sql, &options, ErrorKind::LimitExceeded, "max_output_bytes");
 }
