@@ -1,7 +1,8 @@
 //! Limits the memory of a decoded message, which its encoded size does not.
 //!
 //! One byte encodes a NULL that takes 32, and six bytes a page set that takes 4 MB. A list whose
-//! elements can expand like that is declared with `#[serde(with = "counted_list")]`.
+//! elements can expand like that is declared with `#[serde(with = "counted_list")]`, and a box with
+//! `counted_box`.
 
 use std::cell::Cell;
 
@@ -62,6 +63,12 @@ pub(crate) fn add_page_set_blocks(block_count: u64) -> Result<()> {
 pub fn count_message_bytes(value: &impl Serialize) -> usize {
     let (encoded_bytes, size) = measure_size(|| postcard::experimental::serialized_size(value));
     encoded_bytes.unwrap_or(usize::MAX).max(size.list_bytes.div_ceil(MAX_LIST_EXPANSION))
+}
+
+/// Returns an estimate of the memory of `value`: its encoded size and that of its lists.
+pub fn count_memory_bytes(value: &impl Serialize) -> usize {
+    let (encoded_bytes, size) = measure_size(|| postcard::experimental::serialized_size(value));
+    encoded_bytes.unwrap_or(usize::MAX).saturating_add(size.list_bytes)
 }
 
 /// A 32-bit device must not count less than the 64-bit node that decodes its request.
@@ -135,5 +142,56 @@ pub(crate) mod counted_nested_list {
     ) -> Result<Vec<Vec<T>>, D::Error> {
         let lists: Vec<OwnedList<T>> = counted_list::deserialize(deserializer)?;
         Ok(lists.into_iter().map(|list| list.0).collect())
+    }
+}
+
+/// Encodes and decodes a box as usual, and counts its memory.
+pub(crate) mod counted_box {
+    use super::*;
+
+    pub trait Boxed {
+        fn count_bytes(&self) -> usize;
+    }
+
+    impl<T> Boxed for Box<T> {
+        fn count_bytes(&self) -> usize {
+            count_list_bytes::<T>(1)
+        }
+    }
+
+    impl<T> Boxed for Option<Box<T>> {
+        fn count_bytes(&self) -> usize {
+            self.as_ref().map_or(0, Boxed::count_bytes)
+        }
+    }
+
+    pub fn serialize<T: Boxed + Serialize, S: Serializer>(
+        value: &T,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        add_size(value.count_bytes(), 0);
+        value.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, T: Boxed + Deserialize<'de>, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        let value = T::deserialize(deserializer)?;
+        add_size(value.count_bytes(), 0).check_limits().map_err(de::Error::custom)?;
+        Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::script::{Rows, TableExpectation};
+
+    #[test]
+    fn boxed_sample_counts_towards_the_decoded_size() {
+        let table = TableExpectation { sample: Some(Box::default()), ..Default::default() };
+        let bytes = postcard::to_stdvec(&table).unwrap();
+        let (_, size) = measure_size(|| postcard::from_bytes::<TableExpectation>(&bytes).unwrap());
+        assert_eq!(size.list_bytes, size_of::<Rows>());
     }
 }

@@ -79,6 +79,7 @@ pub struct Script {
     pub based_on: Option<ReadToken>,
     pub rowids: RowidSource,
     pub reuse_check: ReuseCheck,
+    #[serde(with = "crate::decoded_size::counted_box")]
     pub write_set: Box<WriteSet>,
 }
 

@@ -20,6 +20,7 @@ use crate::admission::create_overload_error;
 
 /// A reservation above this size is large.
 const SMALL_BYTES: usize = 256 << 10;
+const MAX_UNCHARGED_RESULT_BYTES: usize = 1 << 10;
 
 /// The hash of a volume's name.
 type VolumeKey = u64;
@@ -87,6 +88,15 @@ impl Reservation {
     /// Adds `byte_count`, or fails with `Overloaded`.
     pub fn add_bytes(&self, byte_count: usize) -> Result<()> {
         self.grow(byte_count).map(drop)
+    }
+
+    /// Like [`Self::add_bytes`], for results that accumulate, and so are never exempt from the budget.
+    pub fn add_result_bytes(&self, byte_count: usize) -> Result<()> {
+        // Small results are covered by the charge for their request.
+        if byte_count > MAX_UNCHARGED_RESULT_BYTES && self.grow(byte_count)? < byte_count {
+            return Err(create_overload_error("the request's results exceed its memory".into()));
+        }
+        Ok(())
     }
 
     /// Returns the reserved bytes.

@@ -7,17 +7,25 @@ use std::collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry};
 
 use lazypage_core::{Lsn, TransactionId};
 
-use crate::{Disposition, MAX_ADMITTED_WRITES, Notification, Waiter, sequencer::Notifications};
+use crate::{Disposition, MAX_ADMITTED_WRITES, Notification, Submission, Waiter, sequencer::Notifications};
 
 /// Must exceed the writes that can be pending, so that a fresh lookup reaches the oldest one kept.
 const CAPACITY: usize = 2 * MAX_ADMITTED_WRITES;
 /// Ended waiters are removed once in this many calls of `watch_decision`.
 const CLEANUP_PERIOD: u64 = 64;
 
+struct Decision {
+    disposition: Disposition,
+    /// The LSN of the snapshot that the write made, if any.
+    commit_lsn: Option<Lsn>,
+    /// The number of earlier decisions of this sequencer.
+    index: u64,
+}
+
 /// The hash maps are never iterated, so their random order changes no result.
 pub struct RecentWrites<W> {
-    /// With the LSN of the snapshot that the write made, if any.
-    dispositions: HashMap<TransactionId, (Disposition, Option<Lsn>)>,
+    dispositions: HashMap<TransactionId, Decision>,
+    decision_count: u64,
     order: VecDeque<TransactionId>,
     /// For each id, the number of running requests that carry it.
     arrival_counts: HashMap<TransactionId, usize>,
@@ -29,7 +37,7 @@ pub struct RecentWrites<W> {
 impl<W: Waiter> RecentWrites<W> {
     pub fn new() -> Self {
         let (dispositions, order, arrival_counts, waiters) = Default::default();
-        Self { dispositions, order, arrival_counts, waiters, watch_count: 0 }
+        Self { dispositions, order, arrival_counts, waiters, decision_count: 0, watch_count: 0 }
     }
 
     pub fn push_decision(
@@ -41,14 +49,13 @@ impl<W: Waiter> RecentWrites<W> {
     ) {
         if self.order.len() == CAPACITY
             && let Some(oldest) = self.order.pop_front()
+            && self.dispositions[&oldest].index + CAPACITY as u64 == self.decision_count
         {
             self.dispositions.remove(&oldest);
         }
         self.order.push_back(id);
-        assert!(
-            self.dispositions.insert(id, (disposition, commit_lsn)).is_none(),
-            "{id} was decided twice"
-        );
+        self.dispositions.insert(id, Decision { disposition, commit_lsn, index: self.decision_count });
+        self.decision_count += 1;
         let waiters = self.waiters.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
         notifications.extend(waiters.map(|(_, it)| (it, Notification::Decided(disposition))));
     }
@@ -72,16 +79,26 @@ impl<W: Waiter> RecentWrites<W> {
     }
 
     pub fn find_decision(&self, id: TransactionId) -> Option<Disposition> {
-        self.dispositions.get(&id).map(|(disposition, _)| *disposition)
+        self.dispositions.get(&id).map(|decision| decision.disposition)
     }
 
     pub fn find_commit_lsn(&self, id: TransactionId) -> Option<Lsn> {
-        self.dispositions.get(&id)?.1
+        self.dispositions.get(&id)?.commit_lsn
     }
 
-    /// Returns whether the latest `decision_count` decisions are known not to have `id`.
-    pub fn excludes_write(&self, id: TransactionId, decision_count: u64) -> bool {
-        decision_count <= self.order.len() as u64 && !self.dispositions.contains_key(&id)
+    /// Returns whether the id of `submission` is known to have no outcome record. Its lookup has not
+    /// covered the latest `unsearched_count` decisions.
+    pub fn excludes_write(&self, submission: &Submission, unsearched_count: u64) -> bool {
+        let has_expired = |decision: &Decision| {
+            submission.has_searched_all_layers
+                && decision.index + unsearched_count < self.decision_count
+        };
+        unsearched_count <= self.order.len() as u64
+            && self.dispositions.get(&submission.transaction_id).is_none_or(has_expired)
+    }
+
+    pub fn take_waiters(&mut self) -> impl Iterator<Item = W> {
+        std::mem::take(&mut self.waiters).into_values()
     }
 
     pub fn add_arrival(&mut self, id: TransactionId) {

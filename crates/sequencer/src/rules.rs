@@ -78,18 +78,16 @@ pub fn check_predecessor(
     }
 }
 
-/// Fails if a write for `user_version` is below the volume's `minimum`. With `must_state`, it also
-/// fails if the volume has a minimum and the write states no version.
-pub fn check_user_version(
-    user_version: Option<i32>,
-    minimum: Option<i32>,
-    must_state: bool,
-) -> Result<()> {
-    let Some(minimum) = minimum.filter(|it| user_version.map_or(must_state, |own| own < *it))
+/// Stands for the version of a script that states none, which any minimum refuses.
+pub const UNKNOWN_USER_VERSION: i32 = i32::MIN;
+
+/// Fails if a write for `user_version` is below the volume's `minimum`.
+pub fn check_user_version(user_version: Option<i32>, minimum: Option<i32>) -> Result<()> {
+    let Some((version, minimum)) = user_version.zip(minimum).filter(|(own, minimum)| own < minimum)
     else {
         return Ok(());
     };
-    let version = user_version.map_or("none".into(), |version| version.to_string());
+    let version = if version == UNKNOWN_USER_VERSION { "none".into() } else { version.to_string() };
     bail!(
         SchemaOutdated,
         "the write's user_version is {version}, and the volume requires {minimum}"

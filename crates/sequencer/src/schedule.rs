@@ -100,6 +100,16 @@ impl<J, W: Waiter> Schedule<J, W> {
         }
     }
 
+    /// Ends the reservation and drops all tickets. Returns their waiters.
+    pub fn cancel_tickets(&mut self) -> impl Iterator<Item = W> {
+        self.holder = None;
+        self.tickets.drain(..).flat_map(|ticket| ticket.waiters)
+    }
+
+    pub fn is_reserved(&self) -> bool {
+        self.holder.is_some()
+    }
+
     /// Returns whether a reservation is held or a ticket keeps a position.
     pub fn has_tickets(&mut self, now: Time) -> bool {
         self.drop_abandoned_tickets(now);

@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - At most one write has the turn, and it makes at most one entry.
-//! - No transaction id gets a second entry.
+//! - No transaction id gets a second entry while its outcome record exists.
 //! - Entries are applied in order, and at most [`MAX_ADMITTED_WRITES`] are pending.
 //! - After the first failure no entry is built. So the entries of a replacement sequencer follow all
 //!   entries of its predecessor in the log.
@@ -137,7 +137,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
         };
         let outcome_count = self.head.outcome_count;
         let unsearched_count = outcome_count.saturating_sub(submission.searched_count);
-        if !self.recent.excludes_write(submission.transaction_id, unsearched_count) {
+        if !self.recent.excludes_write(&submission, unsearched_count) {
             self.schedule.finish_write(&submission, now);
             return Step::LookUpAgain { job, outcome_count };
         }
@@ -169,6 +169,7 @@ impl<J, W: Waiter> Sequencer<J, W> {
         Ok(Entry {
             base,
             base_outcome_count: self.head.outcome_count,
+            user_version: turn.submission.user_version.filter(|_| disposition == Disposition::Success),
             record: OutcomeRecord { transaction_id, digest, device, time_ms, lsn, outcome },
             transition: Transition { head, transaction_id, disposition, rowid_changes: changes },
         })
@@ -225,10 +226,11 @@ impl<J, W: Waiter> Sequencer<J, W> {
         self.notifications.extend(waiters.map(|waiter| (waiter, Notification::Applied)));
     }
 
-    /// Records that the oldest pending entry was rejected, or that its fate is unknown. All pending
-    /// and queued writes stay undecided.
+    /// Records that the oldest pending entry was rejected, or that its fate is unknown, or that the
+    /// term has ended. All pending and queued writes stay undecided, and every waiter fails.
     pub fn handle_failure(&mut self, error: Error) {
         let waiters = std::mem::take(&mut self.apply_waiters).into_values().flatten();
+        let waiters = waiters.chain(self.schedule.cancel_tickets()).chain(self.recent.take_waiters());
         self.notifications.extend(waiters.map(|it| (it, Notification::Failed(error.clone()))));
         self.applied_count = Err(error);
     }
@@ -290,7 +292,13 @@ impl<J, W: Waiter> Sequencer<J, W> {
         waiter: W,
         now: Time,
     ) -> Result<()> {
+        self.get_applied_count()?;
         self.schedule.request_reservation(request, waiter, now, &mut self.notifications)
+    }
+
+    /// Returns whether a ticket holds the reservation.
+    pub fn is_reserved(&self) -> bool {
+        self.schedule.is_reserved()
     }
 
     /// Gives up a ticket, whether it is queued or holds the reservation.

@@ -47,7 +47,7 @@ pub enum Notification {
     Decided(Disposition),
     /// The awaited number of writes is applied.
     Applied,
-    /// An entry was rejected, so the awaited writes are undecided.
+    /// The sequencer has failed, so the awaited writes are undecided.
     Failed(Error),
 }
 
@@ -73,6 +73,10 @@ pub struct Submission {
     pub time_ms: u64,
     /// The number of applied writes among which `transaction_id` was not found.
     pub searched_count: u64,
+    /// Whether that lookup also covered the records from before the write's stated creation.
+    pub has_searched_all_layers: bool,
+    /// The version that must not be below the volume's minimum when the write takes effect.
+    pub user_version: Option<i32>,
     /// The reservation ticket that the write carries.
     pub ticket: Option<TicketUse>,
 }
@@ -144,6 +148,8 @@ pub struct Entry {
     pub base: SnapshotId,
     /// The outcome count that the write was decided on.
     pub base_outcome_count: u64,
+    /// [`Submission::user_version`], unless the write is refused.
+    pub user_version: Option<i32>,
     /// Its outcome must not be revealed before the entry is applied.
     pub record: OutcomeRecord,
     /// For `handle_proposed`.

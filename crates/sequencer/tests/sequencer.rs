@@ -48,6 +48,8 @@ impl Driver {
             device: device.into(),
             time_ms: 0,
             searched_count: self.sequencer.get_applied_count().unwrap_or(0),
+            has_searched_all_layers: false,
+            user_version: None,
             ticket: None,
         }
     }
@@ -323,5 +325,33 @@ fn sequencer_fails_unless_the_applied_head_is_one_of_its_own_snapshots() {
         // The result of an earlier entry may still be on its way.
         sequencer.handle_applied();
         assert_eq!(sequencer.check_applied_head(ids[2]), Err(error));
+    }
+}
+
+#[test]
+fn failure_answers_the_waiters_of_tickets_and_refuses_new_ones() {
+    let mut driver = Driver::new();
+    let _owners = [driver.reserve("holder", 1, 3), driver.reserve("waiter", 2, 3)];
+    driver.run_step(Duration::ZERO);
+    driver.take_notifications();
+    let error = error!(Unavailable, "the term has ended");
+    driver.sequencer.handle_failure(error.clone());
+    assert_eq!(driver.take_notifications(), [("waiter", Notification::Failed(error.clone()))]);
+    let request =
+        ReservationRequest { ticket: 3, device: "late".into(), duration: SECOND, is_renewable: false };
+    let result = driver.sequencer.request_reservation(request, create_waiter("late").1, Time::ZERO);
+    assert_eq!(result, Err(error));
+}
+
+#[test]
+fn id_runs_again_only_if_a_complete_lookup_has_missed_its_applied_record() {
+    let mut driver = Driver::new();
+    let submission = driver.create_submission("a");
+    for (searched_count, has_searched_all_layers, is_run) in
+        [(0, false, true), (0, true, false), (1, false, false), (1, true, true), (1, true, false)]
+    {
+        let repeated = Submission { searched_count, has_searched_all_layers, ..submission.clone() };
+        driver.sequencer.push_write(repeated, "a", Time::ZERO).unwrap();
+        assert_eq!(driver.run_step(Duration::ZERO) == Step::Run("a"), is_run);
     }
 }

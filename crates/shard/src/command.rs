@@ -191,6 +191,9 @@ pub(crate) struct Write {
     pub periods: RetentionPeriods,
     pub entry: TailEntry,
     pub rowid_changes: RowidChanges,
+    /// Rejects the write if it is below the volume's minimum.
+    #[serde(with = "lazypage_core::version2::added_field")]
+    pub user_version: Option<i32>,
 }
 
 /// A write, as the tail keeps it.

@@ -32,6 +32,8 @@ pub struct WriteProposal {
     pub base: SnapshotId,
     /// The outcome count at that head. Every write adds one.
     pub base_outcome_count: u64,
+    /// The write is not applied if this is below the volume's minimum.
+    pub user_version: Option<i32>,
     /// With `change`, the outcome must be `Committed` with the snapshot that
     /// `base.derive_next(transaction_id, page_count, content)` returns.
     pub record: OutcomeRecord,

@@ -59,10 +59,13 @@ impl Shard {
     /// After an immediate error nothing was enqueued. After a later error the write is undecided:
     /// drop everything that was chained on it. A base that is not the head gives `Unavailable`.
     pub fn propose_write(&self, proposal: WriteProposal) -> Result<Pending<()>> {
-        let WriteProposal { term, volume_id, base, base_outcome_count, mut record, change } =
+        let WriteProposal { term, volume_id, base, base_outcome_count, user_version, mut record, change } =
             proposal;
         let (unflushed_bytes, table) = {
             let state = self.lock_state();
+            if state.get_volume(volume_id).is_ok_and(|it| it.is_outdated(user_version)) {
+                bail!(SchemaOutdated, "the write's user_version is below the volume's minimum");
+            }
             let table =
                 state.get_volume(volume_id).ok().and_then(|it| it.page_table.get().cloned());
             (state.get_unflushed_bytes(), table)
@@ -103,6 +106,7 @@ impl Shard {
             base_outcome_count,
             periods,
             entry: TailEntry { record, commit },
+            user_version,
             rowid_changes,
         };
         let operation = Operation::Volume(volume_id, VolumeOperation::Write(Box::new(write)));

@@ -52,6 +52,7 @@ pub struct ResultExpectation {
     #[serde(with = "postcard::fixint::le")]
     pub digest: u64,
     /// The first rows, to explain a conflict. Not uploaded.
+    #[serde(with = "crate::decoded_size::counted_box")]
     pub sample: Option<Box<Rows>>,
 }
 
@@ -68,5 +69,6 @@ pub struct TableExpectation {
     /// may have been reused, and is absent if their keys rule that out.
     pub row_digest: Option<[u8; 8]>,
     /// The first row images, to explain a conflict. Not uploaded.
+    #[serde(with = "crate::decoded_size::counted_box")]
     pub sample: Option<Box<Rows>>,
 }

@@ -141,6 +141,7 @@ pub struct Write {
     /// An earlier write, sent in another exchange, whose recorded outcome this one waits for.
     pub after: Option<WriteRef>,
     /// Earlier writes that must have succeeded. Otherwise this one is refused as `Blocked`.
+    #[serde(with = "crate::decoded_size::counted_list")]
     pub requires: Vec<WriteRef>,
     pub body: WriteBody,
 }
@@ -151,7 +152,7 @@ pub enum WriteBody {
     /// `strict` mode.
     Pages(PageCommit),
     /// `checked` and `script` mode.
-    Script(Box<Script>),
+    Script(#[serde(with = "crate::decoded_size::counted_box")] Box<Script>),
     /// Records a refusal of this kind, unless the id already has an outcome, which is returned.
     Cancel(crate::ErrorKind),
     /// Like `Script`. If a chunk is missing, the write is undecided with `NotResident`. No

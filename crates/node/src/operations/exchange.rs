@@ -64,7 +64,6 @@ pub async fn run_exchange(
         if !record_indexes.is_empty() {
             let base = RecordingBase {
                 lsn: record_lsn,
-                is_known: known_snapshot.is_some_and(|known| known.lsn == record_lsn),
                 prelude: record_prelude,
                 equivalent_lsn: record_equivalent_lsn,
             };

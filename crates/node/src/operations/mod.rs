@@ -79,7 +79,10 @@ pub async fn run_operation(
             send_prefetch(context, &view, prefetch).await
         }
         Operation::Changes { since, until } => {
-            let view = context.open_snapshot(volume, until).await?;
+            let view = match until {
+                Some(_) => context.open_readable_snapshot(volume, until).await?,
+                None => context.open_snapshot(volume, None).await?,
+            };
             let until = view.get_info().id.lsn;
             if since > until {
                 bail!(SnapshotNotFound, "since is {since}, which is past snapshot {until}");

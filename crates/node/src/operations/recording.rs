@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use lazypage_core::{
-    ErrorKind, Lsn, Outcome, Result, TransactionId, script::Script, wire::WriteRef,
+    ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, script::Script, wire::WriteRef,
 };
 use lazypage_script::{RunMode, RunOptions};
 use lazypage_sequencer::{Disposition, TicketUse};
@@ -24,8 +24,6 @@ pub type Recordings = HashMap<TransactionId, Recording>;
 /// What the device saw before the writes of an exchange.
 pub struct RecordingBase {
     pub lsn: Lsn,
-    /// Whether the device has named the snapshot's hash, which proves that it holds the snapshot.
-    pub is_known: bool,
     /// The device's writes that the snapshot lacks. Those without an outcome have their reference.
     pub prelude: Vec<(Option<WriteRef>, Script)>,
     /// The snapshot that is `lsn` with the leading writes of `prelude` that have an outcome.
@@ -126,9 +124,7 @@ pub async fn record_writes(
     }
     let record = async {
         let view = context.shard.open_snapshot(volume_id, base.lsn).await?;
-        if !base.is_known {
-            context.check_may_read(volume_id, base.lsn).await?;
-        }
+        context.check_may_read(volume_id, base.lsn).await?;
         let get_mode = |index: usize| match steps[index] {
             (_, Some(_)) => RunMode::RecordChecked,
             (Some(_), None) => RunMode::RecordScript,
@@ -179,7 +175,11 @@ async fn record_scripts(
         let mode = get_mode(index);
         let options = RunOptions { skip_row_guards: mode != RunMode::RecordChecked, ..mode.into() };
         let result = session.run_script(script, &options, index + 1 < scripts.len()).await?;
-        recordings.push(result.map(|output| output.recorded_script.unwrap_or_default()));
+        let recording = result.map(|output| output.recorded_script.unwrap_or_default());
+        // The request's charge covers a copy of the script.
+        let added_bytes = count_memory_bytes(&recording).saturating_sub(count_memory_bytes(script));
+        context.memory.add_result_bytes(added_bytes)?;
+        recordings.push(recording);
     }
     Ok(recordings)
 }

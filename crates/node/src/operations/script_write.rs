@@ -5,6 +5,7 @@
 //! during the turn only if it succeeded and the head has moved.
 
 use std::{
+    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -28,6 +29,9 @@ use crate::{
 /// After this many warm-ups a script goes to a worker, so that it finishes even if its pages do not
 /// fit the cache together.
 const MAX_WARM_UP_COUNT: u32 = 8;
+/// How long a script first keeps its worker while a reservation delays it. The time doubles up to
+/// the maximum, which exceeds a device's reservation, so that a series of those cannot starve it.
+const WORKER_HOLD_TIMES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(4);
 const CHUNKS_IN_FLIGHT: usize = 8;
 
 /// The limits of an administrator's script under a reservation, which may build an index on the
@@ -142,13 +146,36 @@ impl Writer<'_> {
                 session.run_in_worker(&run.script, &self.sequencer.complete_options(run)).await?,
             );
         }
-        let mut turn = match self.submit_action(submission, Action::TakeTurn).await? {
-            TurnResult::Turn(turn) => turn,
-            turn_result => return Ok(turn_result),
+        let mut hold_time = *WORKER_HOLD_TIMES.start();
+        let mut turn = loop {
+            let mut request = std::pin::pin!(self.submit_action(submission.clone(), Action::TakeTurn));
+            let mut has_worker = true;
+            let turn = loop {
+                match tokio::time::timeout(hold_time, &mut request).await {
+                    Ok(Ok(TurnResult::Turn(turn))) => break turn,
+                    Ok(turn_result) => return turn_result,
+                    // The reservation's holder may need the worker for its own reads.
+                    Err(_) if !is_migration && self.sequencer.is_reserved() => {
+                        session.release_worker();
+                        has_worker = false;
+                    }
+                    Err(_) => {}
+                }
+            };
+            // A refusal is final on any snapshot that follows the write's predecessors.
+            let is_usable = |output: &ScriptOutput| {
+                session.get_info().id == turn.head.snapshot.id
+                    && (has_worker || !output.changes.as_ref().is_some_and(|it| it.has_more))
+            };
+            result = result.filter(|result| result.as_ref().ok().is_none_or(is_usable));
+            if has_worker || result.is_some() {
+                break turn;
+            }
+            turn.postpone_write();
+            session.lease_worker().await?;
+            hold_time = (2 * hold_time).min(*WORKER_HOLD_TIMES.end());
         };
-        // A refusal is final on any snapshot that follows the write's predecessors.
-        let is_current = session.get_info().id == turn.head.snapshot.id;
-        let result = match result.filter(|result| is_current || result.is_err()) {
+        let result = match result {
             Some(result) => result,
             None => {
                 session.replace_view(self.open_decided_head().await?);

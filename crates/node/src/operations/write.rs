@@ -3,16 +3,16 @@
 //! Everything that can wait happens off the volume's serial path: predecessors, the outcome lookup,
 //! decoding pages and warming the cache.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::{AtomicUsize, Ordering::Relaxed}};
 
 use lazypage_core::{
-    Access, Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, error,
+    Access, Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, count_memory_bytes, error,
     script::Script,
     wire::{PageCommit, WriteRef},
 };
 use lazypage_sequencer::{
     Disposition, Submission, TicketUse,
-    rules::{answer_duplicate, bound_creation, check_base, check_user_version, is_final_refusal},
+    rules::{UNKNOWN_USER_VERSION, answer_duplicate, bound_creation, check_base, check_user_version, is_final_refusal},
 };
 use lazypage_shard::VolumeHead;
 
@@ -46,13 +46,15 @@ pub struct Writer<'a> {
     pub(super) context: &'a Context<'a>,
     pub(super) volume_id: VolumeId,
     pub sequencer: Arc<Sequencer>,
+    /// The size of the latest outcome, which is charged to the request before its next write.
+    uncharged_bytes: AtomicUsize,
 }
 
 impl<'a> Writer<'a> {
     /// Fails unless this node leads the volume's shard.
     pub fn open(context: &'a Context<'a>, volume_id: VolumeId) -> Result<Self> {
         let sequencer = context.node.sequencers.get_sequencer(context.shard, volume_id)?;
-        Ok(Self { context, volume_id, sequencer })
+        Ok(Self { context, volume_id, sequencer, uncharged_bytes: 0.into() })
     }
 
     /// Waits until an earlier write is decided, and returns its disposition.
@@ -98,12 +100,15 @@ impl<'a> Writer<'a> {
         required_lsn: Option<Lsn>,
     ) -> Result<Option<Decision>> {
         let Context { node, shard, claims, .. } = self.context;
-        let reference = match intent {
+        let mut reference = match intent {
             Intent::Script { script, .. } => {
                 bound_creation(reference, script.time_ms, node.clock.read_time_ms())
             }
             _ => reference,
         };
+        // The first write of a request is never refused for the memory of outcomes.
+        self.context.memory.add_result_bytes(self.uncharged_bytes.swap(0, Relaxed))?;
+        let user_version = self.find_user_version(intent);
         loop {
             // The head is read before the lookup: if it is past a strict write's base and the
             // lookup finds nothing, another write holds base + 1 for good.
@@ -111,7 +116,7 @@ impl<'a> Writer<'a> {
             let lookup = shard.find_outcome(self.volume_id, reference).await?;
             if let Some(record) = lookup.record {
                 let outcome = answer_duplicate(self.context.redact_record(record), digest);
-                return Ok(Some(outcome.into()));
+                return Ok(Some(self.count_decision(outcome.into())));
             }
             let submission = Submission {
                 transaction_id: reference.id,
@@ -119,10 +124,12 @@ impl<'a> Writer<'a> {
                 device: claims.device.clone(),
                 time_ms: node.clock.read_time_ms(),
                 searched_count: lookup.outcome_count,
+                has_searched_all_layers: reference.is_supplied,
+                user_version,
                 ticket,
             };
             let turn_result = match intent {
-                _ if let Err(error) = self.check_version(head, intent) => {
+                _ if let Err(error) = check_user_version(user_version, head.minimum_user_version) => {
                     if required_lsn.is_some() {
                         // The recording fills in a missing version.
                         return Ok(None);
@@ -150,12 +157,18 @@ impl<'a> Writer<'a> {
                     self.submit_action(submission, action).await
                 }
             };
+            // The minimum has risen while the write waited.
+            if turn_result.as_ref().is_err_and(|error| error.kind == ErrorKind::SchemaOutdated) {
+                continue;
+            }
             match turn_result? {
-                TurnResult::Decided(decision) => return Ok(Some(decision)),
+                TurnResult::Decided(decision) => return Ok(Some(self.count_decision(decision))),
                 TurnResult::NeedsRecording => return Ok(None),
                 TurnResult::Superseded { outcome_count } => {
                     self.wait_until_applied(outcome_count).await?;
                     self.check_sequencer_is_current()?;
+                    // If it was decided here, its record may precede its stated creation.
+                    reference.is_supplied |= self.sequencer.find_decision(reference.id).is_some();
                 }
                 TurnResult::Interrupted(..) | TurnResult::Turn(_) => {
                     unreachable!("scripts handle these")
@@ -164,15 +177,22 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn check_version(&self, head: VolumeHead, intent: &Intent) -> Result<()> {
-        let (user_version, must_state) = match intent {
+    /// Counts the memory of an outcome, which the request keeps until it is sent.
+    fn count_decision(&self, decision: Decision) -> Decision {
+        self.uncharged_bytes.fetch_add(count_memory_bytes(&decision.outcome), Relaxed);
+        decision
+    }
+
+    /// Returns the version that the volume's minimum applies to, unless the write is exempt.
+    fn find_user_version(&self, intent: &Intent) -> Option<i32> {
+        match intent {
             Intent::Script { script, .. } => {
-                (script.user_version, self.context.claims.access < Access::Admin)
+                let is_exempt = self.context.claims.access == Access::Admin;
+                script.user_version.or((!is_exempt).then_some(UNKNOWN_USER_VERSION))
             }
-            Intent::Pages { commit, .. } => (commit.user_version, false),
-            _ => return Ok(()),
-        };
-        check_user_version(user_version, head.minimum_user_version, must_state)
+            Intent::Pages { commit, .. } => commit.user_version,
+            _ => None,
+        }
     }
 
     pub(super) async fn submit_action(

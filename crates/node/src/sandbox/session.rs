@@ -163,6 +163,11 @@ impl<'a> SqlSession<'a> {
         Ok(())
     }
 
+    /// Returns the worker to the pool, with any changed pages that it has not sent.
+    pub fn release_worker(&mut self) {
+        self.worker = None;
+    }
+
     /// Runs `script` in the session's worker.
     pub async fn run_in_worker(
         &mut self,

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lazypage_core::{Lsn, Result, TransactionId, error};
+use lazypage_core::{Error, Lsn, Result, TransactionId, error};
 use lazypage_script::RunOptions;
 use lazypage_sequencer::{
     Disposition, Head, Notification, ReservationRequest, Step, Submission, Time,
@@ -128,7 +128,30 @@ impl Sequencer {
         self.start_task();
         match grant.await {
             Ok(Notification::Granted(duration)) => Ok(duration),
+            Ok(Notification::Failed(error)) => Err(error),
             _ => Err(error!(Unavailable, "a newer request took over the ticket")),
+        }
+    }
+
+    /// Returns whether a ticket holds the reservation.
+    pub fn is_reserved(&self) -> bool {
+        self.machine.lock().is_reserved()
+    }
+
+    /// Fails every write and waiter, now and in future.
+    fn handle_failure(self: &Arc<Self>, error: Error) {
+        self.update_machine(|machine, _| machine.handle_failure(error));
+        self.start_task();
+    }
+
+    /// Fails the sequencer if its term has ended.
+    fn check_term(self: &Arc<Self>) {
+        let status = self.shard.get_status();
+        // A leader that hands over still applies its pending entries, or learns that they failed.
+        let has_stepped_down =
+            !status.is_serving && self.get_applied_count() == Some(self.get_head().outcome_count);
+        if status.term != self.term || has_stepped_down {
+            self.handle_failure(error!(Unavailable, "this node no longer leads the volume's shard"));
         }
     }
 
@@ -296,8 +319,7 @@ impl Sequencer {
 async fn report_results(sequencer: Arc<Sequencer>, mut result: Pending<()>) {
     loop {
         if let Err(error) = result.await {
-            sequencer.update_machine(|machine, _| machine.handle_failure(error));
-            return sequencer.start_task();
+            return sequencer.handle_failure(error);
         }
         sequencer.update_machine(|machine, _| machine.handle_applied());
         let mut proposals = sequencer.proposals.lock();

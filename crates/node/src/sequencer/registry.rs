@@ -55,7 +55,7 @@ impl Sequencers {
             sampled_count: outcome_count,
             writes_per_s: 0,
         };
-        entries.insert(volume_id, entry);
+        entries.insert(volume_id, entry).inspect(|replaced| replaced.sequencer.check_term());
         Ok(sequencer)
     }
 
@@ -64,6 +64,7 @@ impl Sequencers {
     pub fn run_maintenance(&self) {
         let now = Instant::now();
         self.0.lock().retain(|_, Entry { sequencer, used_at, sampled_count, writes_per_s }| {
+            sequencer.check_term();
             let count = sequencer.get_head().outcome_count;
             let rate = count - std::mem::replace(sampled_count, count);
             let previous_rate = std::mem::replace(writes_per_s, rate);

@@ -260,11 +260,11 @@ impl Turn {
         let (term, volume_id) = (sequencer.term, self.head.snapshot.volume_id);
         // No failure can be reported between the machine's check and the proposal.
         let (outcome, head, result) = sequencer.update_machine(|machine, _| {
-            let Entry { base, base_outcome_count, record, transition } =
+            let Entry { base, base_outcome_count, user_version, record, transition } =
                 machine.build_entry(effect)?;
             let outcome = record.outcome.clone();
             let proposal =
-                WriteProposal { term, volume_id, base, base_outcome_count, record, change };
+                WriteProposal { term, volume_id, base, base_outcome_count, user_version, record, change };
             let result = sequencer.shard.propose_write(proposal)?;
             machine.handle_proposed(transition);
             Result::<_>::Ok((outcome, machine.get_head(), result))
@@ -273,6 +273,11 @@ impl Turn {
         let applied = sequencer.wait_until_applied(head.outcome_count).boxed();
         self.head = head;
         Ok(Decision { outcome, applied })
+    }
+
+    /// Ends the turn of a write that is going to be submitted again.
+    pub fn postpone_write(mut self) {
+        self.will_return = true;
     }
 
     /// Ends the turn. The caller runs the next write.

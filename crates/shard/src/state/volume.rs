@@ -310,8 +310,16 @@ impl Volume {
         self.tail.get_staged_layers().is_empty()
     }
 
-    /// Refuses a write whose base is not the head.
+    /// Returns whether `user_version` is below the volume's minimum.
+    pub fn is_outdated(&self, user_version: Option<i32>) -> bool {
+        user_version.is_some() && user_version < self.head.minimum_user_version
+    }
+
+    /// Refuses a write whose base is not the head, or whose version is outdated by now.
     pub fn check_base(&self, write: &Write) -> Result<()> {
+        if self.is_outdated(write.user_version) {
+            bail!(Unavailable, "the minimum user_version has risen since the write was decided");
+        }
         let (head, outcome_count) = (self.head.snapshot.id, self.head.outcome_count);
         if (write.base, write.base_outcome_count) != (head, outcome_count) {
             bail!(

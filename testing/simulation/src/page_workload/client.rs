@@ -131,7 +131,7 @@ impl Client {
             };
             let (base_outcome_count, change) = (head.outcome_count + offset, Some(change));
             let proposal =
-                WriteProposal { term, volume_id, base, base_outcome_count, record, change };
+                WriteProposal { term, volume_id, base, base_outcome_count, user_version: None, record, change };
             pending_writes.push((id, shard.propose_write(proposal)?));
             base = id;
         }
