@@ -15,7 +15,9 @@ mod value;
 pub mod write_set;
 
 pub use conflict::{Conflict, ConflictKind};
-pub use expectation::{ColumnTag, Expectation, ResultExpectation, TableExpectation};
+pub use expectation::{
+    ColumnTag, Expectation, ParentExpectation, Parents, ResultExpectation, TableExpectation,
+};
 pub use read_token::{ReadToken, TokenQuery};
 pub use rowid_history::{ReuseCheck, ReusedRowids, RowidChanges, RowidHistory};
 pub use rowids::{
@@ -114,11 +116,11 @@ impl Script {
         }
     }
 
-    /// Returns whether every statement has an expectation that is not partial.
+    /// Returns whether every statement has a complete expectation.
     pub fn is_recorded(&self) -> bool {
         self.statements
             .iter()
-            .all(|statement| statement.expect.as_ref().is_some_and(|it| !it.is_partial))
+            .all(|statement| statement.expect.as_ref().is_some_and(Expectation::is_complete))
     }
 
     /// Returns a digest of the SQL and the parameters. Recording does not change it.

@@ -181,7 +181,9 @@ fn run_pooled(source: &MemorySource, scripts: &[Script], mode: RunMode) -> Resul
     let options = RunOptions { reused_rowids: ReusedRowids::create_empty(), ..mode.into() };
     for script in scripts {
         let initial_count = ALLOCATION_COUNT.load(Ordering::Relaxed);
-        let execution = pool.acquire_connection(Default::default(), source.clone())?.run_script(script, &options)?;
+        let execution = pool
+            .acquire_connection(Default::default(), source.clone())?
+            .run_script(script, &options)?;
         allocation_count += ALLOCATION_COUNT.load(Ordering::Relaxed) - initial_count;
         source.apply_pages(&execution.changes.ok_or("a job update changes pages")?)?;
     }

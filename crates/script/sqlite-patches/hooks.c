@@ -126,23 +126,26 @@ static int lazypageIsExternal(Table *table, const char *suffix) {
 
 /*
 ** Passes visit_row the bytes of a row that are on its leaf page, and the size of the whole row.
-** Does not call it if the row is missing, or if a partial write lacks its page.
+** Does not call it if there is no such row. Also reads all pages of a row of up to max_size bytes.
+** Unlike a statement's, a failed read leaves the transaction open.
 */
-int lazypage_sqlite3_visit_row(sqlite3 *db, Pgno root_page, i64 rowid, void *context,
+int lazypage_sqlite3_visit_row(sqlite3 *db, Pgno root_page, i64 rowid, u32 max_size, void *context,
                                void (*visit_row)(void *, const u8 *, u32 local_size, u32 size)) {
   BtCursor cursor;
   int comparison = -1, code;
   u32 local_size;
   sqlite3BtreeCursorZero(&cursor);
   code = sqlite3BtreeCursor(db->aDb[0].pBt, root_page, 0, 0, &cursor);
-  if (code == SQLITE_OK) {
-    code = sqlite3BtreeTableMoveto(&cursor, rowid, 0, &comparison);
-    code = lazypage_assume_rowid_unused(&cursor, code, &comparison);
-  }
+  if (code == SQLITE_OK) code = sqlite3BtreeTableMoveto(&cursor, rowid, 0, &comparison);
   if (code == SQLITE_OK && comparison == 0) {
     u32 size = sqlite3BtreePayloadSize(&cursor);
     const u8 *bytes = sqlite3BtreePayloadFetch(&cursor, &local_size);
+    u32 offset, step = cursor.pBt->usableSize - 4;
+    u8 byte;
     visit_row(context, bytes, local_size, size);
+    for (offset = local_size; offset < size && size <= max_size && !code; offset += step) {
+      code = sqlite3BtreePayload(&cursor, offset, 1, &byte);
+    }
   }
   sqlite3BtreeCloseCursor(&cursor);
   return code;

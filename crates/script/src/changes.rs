@@ -11,6 +11,7 @@ use lazypage_core::{Result, TableAction, TablePermissions, bail};
 
 use crate::authorizer::{Accesses, check_table_permission};
 use crate::comparison::{ComparedRowids, Comparison, TableDigest};
+use crate::parents::ParentRowids;
 use crate::rowids::RowidAssigner;
 use crate::schema::{Schema, Table};
 use crate::sqlite::ValueRef;
@@ -71,14 +72,13 @@ pub struct TrackedStatement {
     pub spatial_ids: Option<BTreeSet<(String, i64)>>,
     /// The tables whose documents the statement names by values that cannot be verified.
     pub unverified_tables: BTreeSet<String>,
-    /// The root page and rowid of each row that a changed row has been made to reference.
-    pub parent_rows: BTreeSet<(u32, i64)>,
+    pub parents: ParentRowids,
     is_direct_virtual_update: bool,
 }
 
 impl TrackedStatement {
     pub fn new(schema: Rc<Schema>, accesses: Rc<Accesses>, comparison: Option<Comparison>) -> Self {
-        let (digests, spatial_ids, unverified_tables, parent_rows) = Default::default();
+        let (digests, spatial_ids, unverified_tables, parents) = Default::default();
         let is_direct_virtual_update = false;
         Self {
             schema,
@@ -87,7 +87,7 @@ impl TrackedStatement {
             digests,
             spatial_ids,
             unverified_tables,
-            parent_rows,
+            parents,
             is_direct_virtual_update,
         }
     }
@@ -181,7 +181,7 @@ impl ChangeTracker {
                 if new_rowid.is_some() { TableAction::Update } else { TableAction::Delete };
             check_table_permission(self.permissions.as_ref(), action, &table.name)?;
         }
-        if self.reuse_check == ReuseCheck::RefuseListed
+        if matches!(self.reuse_check, ReuseCheck::RefuseListed | ReuseCheck::RefuseListedSince(_))
             && event.is_direct
             && table.is_ordinary()
             && table.key_column_count == 0
@@ -210,24 +210,12 @@ impl ChangeTracker {
         if let Some(recorder) = &mut self.recorder {
             recorder.add_change(&event, candidate.is_some());
         }
-        self.collect_parent_rows(&event);
-        self.compare_change(&event)
-    }
-
-    fn collect_parent_rows(&mut self, event: &RowEvent<'_>) {
-        let is_needed = self.recorder.is_some()
-            || self.reuse_check == ReuseCheck::Always
-            || self.reused_rowids.has_listed_rowids();
-        let statement = self.statement.as_mut().filter(|it| is_needed && it.comparison.is_some());
-        let (Some(statement), Some(new)) = (statement, &event.new) else { return };
-        for reference in &event.table.references {
-            let value = new.get_value(reference.column);
-            if event.old.as_ref().is_none_or(|old| old.get_value(reference.column) != value) {
-                statement
-                    .parent_rows
-                    .extend(reference.parent_root_page.zip(value.convert_to_rowid()));
-            }
+        if let Some(statement) = self.statement.as_mut().filter(|it| it.comparison.is_some())
+            && (self.recorder.is_some() || !self.reused_rowids.is_empty())
+        {
+            statement.parents.add_change(&event);
         }
+        self.compare_change(&event)
     }
 
     /// Covers the values that a full-text table without content indexes, and does not store.

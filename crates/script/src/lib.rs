@@ -13,6 +13,7 @@ mod digest;
 mod lexer;
 mod options;
 mod overlay;
+mod parents;
 mod pool;
 mod rowids;
 mod schema;

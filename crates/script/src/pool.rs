@@ -78,7 +78,11 @@ impl<S: PageSource + 'static> ConnectionPool<S> {
     }
 
     /// Returns a connection that reads every page it needs from `source`, as a new one would.
-    pub fn acquire_connection(&self, volume_id: VolumeId, mut source: S) -> Result<PooledConnection<'_, S>> {
+    pub fn acquire_connection(
+        &self,
+        volume_id: VolumeId,
+        mut source: S,
+    ) -> Result<PooledConnection<'_, S>> {
         // The first transaction repeats a failed read, and reports its error.
         let key = SchemaKey::read_from(&mut source).ok().flatten().map(|key| (volume_id, key));
         let reused = {

@@ -98,6 +98,8 @@ pub struct Table {
     pub rowid_alias: Option<String>,
     pub is_rowid_referenced: bool,
     pub references: Vec<Reference>,
+    /// Each generated column that references a rowid, with its parent's root page.
+    pub generated_references: Vec<(String, u32)>,
     /// The index of a column that changes with each write of the row, by a rule of SQLite's.
     pub version_column: Option<usize>,
 }
@@ -406,13 +408,16 @@ impl Loader<'_> {
                 let child = tables.get_mut(&name).expect("the name is a key of `tables`");
                 let column =
                     child.columns.iter().position(|it| it.name.eq_ignore_ascii_case(source));
-                // A generated column is neither.
                 if column.is_some() || child.is_rowid_alias(source) {
                     child.references.push(Reference {
                         column,
                         parent_name: parent_name.clone(),
                         parent_root_page,
                     });
+                } else {
+                    child
+                        .generated_references
+                        .extend(parent_root_page.map(|it| (source.clone(), it)));
                 }
             }
         }

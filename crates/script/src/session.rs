@@ -14,6 +14,7 @@ use crate::lexer::{Verb, find_conditional_name, find_verb, has_order_by, may_wri
 use crate::rowids::SEQUENTIAL_TABLE;
 use crate::schema::Schema;
 use crate::sqlite::{CompiledStatement, Failure, Handle};
+use crate::time_zone::names_zone_modifier;
 
 const MAX_CACHED_STATEMENT_COUNT: usize = 128;
 const MAX_CACHED_STATEMENT_BYTES: usize = 128 << 10;
@@ -29,6 +30,8 @@ pub struct PreparedStatement {
     pub verb: Verb,
     /// Whether it, or a view that it reads, has ORDER BY.
     pub has_order_by: bool,
+    /// Whether it reads a view that names the modifier `localtime` or `utc`.
+    pub reads_local_time_view: bool,
     pub is_write: bool,
     /// The name in `CREATE ... IF NOT EXISTS name`.
     pub conditional_name: Option<String>,
@@ -158,7 +161,8 @@ impl Session {
     /// Applies `settings`, but not their counters.
     pub fn apply_settings(&mut self, settings: Settings) -> Result<()> {
         let current = std::mem::take(&mut self.are_settings_applied).then_some(self.settings);
-        let differs = |other: Settings| Setting::ALL.iter().any(|&it| settings.get(it) != other.get(it));
+        let differs =
+            |other: Settings| Setting::ALL.iter().any(|&it| settings.get(it) != other.get(it));
         if current.is_none_or(differs) {
             self.statements.clear();
             self.handle.apply_settings(current, settings)?;
@@ -237,8 +241,9 @@ impl Session {
             let Accesses { setting, defers_foreign_keys, .. } = accesses;
             accesses = Accesses { setting, defers_foreign_keys, ..Accesses::default() };
         }
-        let has_order_by = has_order_by(sql)
-            || (!compiled.columns.is_empty() && self.reads_ordered_view(&accesses)?);
+        let views =
+            if compiled.columns.is_empty() { Vec::new() } else { self.read_views(&accesses)? };
+        let has_order_by = has_order_by(sql) || views.iter().any(|sql| has_order_by(sql));
         let verb = find_verb(sql);
         // SQLite does not count `PRAGMA journal_mode` as read-only, although it changes no page here.
         let is_write = !compiled.is_read_only
@@ -250,6 +255,7 @@ impl Session {
             accesses: Rc::new(accesses),
             verb,
             has_order_by,
+            reads_local_time_view: views.iter().any(|sql| names_zone_modifier(sql)),
             is_write,
             conditional_name: find_conditional_name(sql),
         });
@@ -266,16 +272,19 @@ impl Session {
         Ok(statement)
     }
 
-    fn reads_ordered_view(&self, accesses: &Accesses) -> Result<bool> {
+    /// Returns the definitions of the views that a statement reads.
+    fn read_views(&self, accesses: &Accesses) -> Result<Vec<String>> {
         if accesses.contexts.is_empty() {
-            return Ok(false);
+            return Ok(Vec::new());
         }
         let sql = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'view'";
         // A context has the spelling of the statement that names the view.
         let is_read = |name: &str| accesses.contexts.iter().any(|it| it.eq_ignore_ascii_case(name));
-        Ok(self.handle.query_rows(sql)?.iter().any(|row| {
-            matches!(&row[..], [Value::Text(name), Value::Text(sql)] if is_read(name) && has_order_by(sql))
-        }))
+        let get_definition = |row: &Vec<Value>| match &row[..] {
+            [Value::Text(name), Value::Text(sql)] if is_read(name) => Some(sql.clone()),
+            _ => None,
+        };
+        Ok(self.handle.query_rows(sql)?.iter().filter_map(get_definition).collect())
     }
 
     pub fn read_user_version(&self) -> Result<i32> {

@@ -221,11 +221,9 @@ impl Handle {
         let sqlite_code =
             Some(if extended_code & 0xFF == code & 0xFF { extended_code } else { code });
         Err(match code & 0xFF {
-            constants::SQLITE_NOMEM if is_sandboxed => error!(
-                LimitExceeded,
-                "the transaction exceeds max_memory_bytes"
-            )
-            .into(),
+            constants::SQLITE_NOMEM if is_sandboxed => {
+                error!(LimitExceeded, "the transaction exceeds max_memory_bytes").into()
+            }
             constants::SQLITE_TOOBIG => error!(LimitExceeded, "{message}").into(),
             constants::SQLITE_NOMEM
             | constants::SQLITE_IOERR

@@ -1,6 +1,7 @@
 //! The time zone of the `localtime` and `utc` modifiers, and its capture on a device.
 
-use lazypage_core::script::{Script, TimeZone, Value};
+use lazypage_core::script::tokens::tokenize;
+use lazypage_core::script::{Conflict, ConflictKind, Script, TimeZone, Value};
 use lazypage_core::{Result, error};
 
 use crate::sqlite::find_system_offset;
@@ -15,6 +16,8 @@ const SAMPLING_INTERVAL_S: i64 = 7 * 86_400;
 pub struct LocalTime {
     zone: TimeZone,
     time_ms: u64,
+    /// The zone and the time of a token's query, which answer before `zone` while it is verified.
+    pub query_zone: Option<(TimeZone, u64)>,
     /// Whether this machine's time zone answers what `zone` does not.
     has_fallback: bool,
     /// The greatest distance from `time_ms` of a lookup that used the fallback.
@@ -23,18 +26,40 @@ pub struct LocalTime {
 
 impl LocalTime {
     pub fn new(zone: &TimeZone, time_ms: u64, has_fallback: bool) -> Self {
-        Self { zone: zone.clone(), time_ms, has_fallback, fallback_distance_s: None }
+        Self {
+            zone: zone.clone(),
+            time_ms,
+            query_zone: None,
+            has_fallback,
+            fallback_distance_s: None,
+        }
     }
 
     pub fn find_offset(&mut self, unix_time_s: i64) -> Result<i32> {
-        let offset = self.zone.find_offset(unix_time_s, self.time_ms).or_else(|| {
+        let query_zone = self.query_zone.as_ref();
+        let offset = query_zone.and_then(|(zone, time_ms)| zone.find_offset(unix_time_s, *time_ms));
+        let offset = offset.or(self.zone.find_offset(unix_time_s, self.time_ms)).or_else(|| {
             let distance_s = unix_time_s.abs_diff((self.time_ms / 1000) as i64);
             self.fallback_distance_s = self.fallback_distance_s.max(Some(distance_s));
             find_system_offset(unix_time_s).filter(|_| self.has_fallback)
         });
-        offset.ok_or_else(|| {
-            error!(SqlError, "the script has no time zone offset for the Unix time {unix_time_s}")
+        offset.ok_or_else(|| match self.query_zone {
+            // The query has met a time that it did not meet on the device.
+            Some(_) => {
+                Conflict { kind: ConflictKind::ReadTokenChanged, ..Conflict::default() }.into()
+            }
+            None => error!(
+                SqlError,
+                "the script has no time zone offset for the Unix time {unix_time_s}"
+            ),
         })
+    }
+
+    /// Makes [`Self::complete_zone`] return a known zone.
+    pub fn require_zone(&mut self) {
+        if self.zone == TimeZone::Unknown {
+            self.fallback_distance_s.get_or_insert(0);
+        }
     }
 
     /// Returns a time zone that answers all lookups so far.
@@ -46,22 +71,33 @@ impl LocalTime {
     }
 }
 
-/// Stores this machine's time zone in `script`, unless it has one. Call it after setting `time_ms`.
+/// Returns whether `sql` has the literal `'localtime'` or `'utc'`.
+pub fn names_zone_modifier(sql: &str) -> bool {
+    tokenize(sql).any(|token| token.is_keyword("'localtime'") || token.is_keyword("'utc'"))
+}
+
+/// Stores this machine's time zone in `script`, unless it has one. Call it after setting `time_ms`
+/// and `based_on`, whose queries use it where their own zones have no offset.
 ///
-/// Unless the script names a modifier, only the current offset is stored. A recording adds the
-/// others if a view, trigger or default needs them.
+/// Unless the script or its token names a modifier, only the current offset is stored. A recording
+/// adds the others if a view, trigger or default needs them.
 pub fn capture_time_zone(script: &mut Script) {
     if script.time_zone != TimeZone::Unknown {
         return;
     }
-    let has_word = |text: &str, word: &[u8]| {
-        text.as_bytes().windows(word.len()).any(|window| window.eq_ignore_ascii_case(word))
-    };
     let is_modifier = |value: &Value| matches!(value, Value::Text(text) if ["localtime", "utc"].iter().any(|it| it.eq_ignore_ascii_case(text)));
-    let mut texts = script.statements.iter().map(|statement| &statement.sql);
-    let names_modifier = texts.any(|sql| has_word(sql, b"'localtime'") || has_word(sql, b"'utc'"))
-        || script.iterate_parameters().any(is_modifier);
-    script.time_zone = read_system_zone(script.time_ms, names_modifier);
+    let mut queries = script.based_on.iter().flat_map(|token| &token.queries);
+    let needs_transitions = script.statements.iter().any(|it| names_zone_modifier(&it.sql))
+        || script.iterate_parameters().any(is_modifier)
+        || queries.any(|query| match query.time_zone {
+            TimeZone::Unknown => {
+                names_zone_modifier(&query.statement.sql)
+                    || query.statement.parameters.iter().any(is_modifier)
+            }
+            TimeZone::Current(_) => true,
+            TimeZone::Transitions(_) => false,
+        });
+    script.time_zone = read_system_zone(script.time_ms, needs_transitions);
 }
 
 fn read_system_zone(time_ms: u64, needs_transitions: bool) -> TimeZone {

@@ -115,16 +115,16 @@ impl Transaction {
         session.handle.callbacks.authorizer.borrow_mut().requires_portability =
             !transaction.is_local;
         session.run_command("BEGIN")?;
+        let has_fallback =
+            sandbox.is_none() || matches!(options.mode, RunMode::Plain | RunMode::Replay);
+        let local_time = LocalTime::new(&script.time_zone, script.time_ms, has_fallback);
+        session.handle.callbacks.local_time.replace(local_time);
         if let Some(token) = &script.based_on {
             verify_read_token(session, token, explains_conflicts)?;
         }
         session.apply_settings(script.settings)?;
         session.handle.set_counters(script.settings.counters);
         with_environment(|environment| environment.time_ms = Some(script.time_ms));
-        let has_fallback =
-            sandbox.is_none() || matches!(options.mode, RunMode::Plain | RunMode::Replay);
-        let local_time = LocalTime::new(&script.time_zone, script.time_ms, has_fallback);
-        session.handle.callbacks.local_time.replace(local_time);
         if options.mode.is_recording() {
             transaction.recorded_script = Some(create_recorded_script(session, script)?);
         }

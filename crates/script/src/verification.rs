@@ -10,7 +10,6 @@ use lazypage_vfs::with_environment;
 
 use crate::digest::ResultDigest;
 use crate::session::{PreparedStatement, Session};
-use crate::time_zone::LocalTime;
 
 /// Characters of a statement that a conflict repeats.
 const MAX_CONFLICT_SQL_LENGTH: usize = 2048;
@@ -155,12 +154,8 @@ pub fn verify_read_token(
         let settings = query.settings.with(Setting::WritableSchema, false);
         session.apply_settings(settings)?;
         session.handle.set_counters(settings.counters);
-        // A token of release 0.1.0 has no time zone. Another zone can only cause a conflict.
-        session.handle.callbacks.local_time.replace(LocalTime::new(
-            &query.time_zone,
-            query.time_ms,
-            true,
-        ));
+        session.handle.callbacks.local_time.borrow_mut().query_zone =
+            Some((query.time_zone.clone(), query.time_ms));
         let prepared = session.prepare_statement(&statement.sql)?;
         let expected =
             statement.expect.as_ref().and_then(|expectation| expectation.result.as_ref());
@@ -171,10 +166,12 @@ pub fn verify_read_token(
         session.handle.callbacks.random_state.set(query.seed);
         let mut digest = create_result_digest(&prepared, statement, keeps_samples);
         let arguments: Vec<&Value> = statement.parameters.iter().collect();
-        session.digest_rows(&prepared, &arguments, &mut digest)?;
         let location = Location { index, sql: &statement.sql };
+        (session.digest_rows(&prepared, &arguments, &mut digest))
+            .map_err(|error| location.complete_conflict(error))?;
         verify_result(location, ConflictKind::ReadTokenChanged, expected, digest, &prepared)?;
     }
+    session.handle.callbacks.local_time.borrow_mut().query_zone = None;
     Ok(())
 }
 

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry};
 
 use lazypage_core::{Lsn, TransactionId};
 
-use crate::{Disposition, MAX_ADMITTED_WRITES, Notification, Submission, Waiter, sequencer::Notifications};
+use crate::{
+    Disposition, MAX_ADMITTED_WRITES, Notification, Submission, Waiter, sequencer::Notifications,
+};
 
 /// Must exceed the writes that can be pending, so that a fresh lookup reaches the oldest one kept.
 const CAPACITY: usize = 2 * MAX_ADMITTED_WRITES;
@@ -54,7 +56,8 @@ impl<W: Waiter> RecentWrites<W> {
             self.dispositions.remove(&oldest);
         }
         self.order.push_back(id);
-        self.dispositions.insert(id, Decision { disposition, commit_lsn, index: self.decision_count });
+        self.dispositions
+            .insert(id, Decision { disposition, commit_lsn, index: self.decision_count });
         self.decision_count += 1;
         let waiters = self.waiters.extract_if((id, 0)..=(id, u64::MAX), |_, _| true);
         notifications.extend(waiters.map(|(_, it)| (it, Notification::Decided(disposition))));

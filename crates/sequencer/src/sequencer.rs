@@ -169,7 +169,10 @@ impl<J, W: Waiter> Sequencer<J, W> {
         Ok(Entry {
             base,
             base_outcome_count: self.head.outcome_count,
-            user_version: turn.submission.user_version.filter(|_| disposition == Disposition::Success),
+            user_version: turn
+                .submission
+                .user_version
+                .filter(|_| disposition == Disposition::Success),
             record: OutcomeRecord { transaction_id, digest, device, time_ms, lsn, outcome },
             transition: Transition { head, transaction_id, disposition, rowid_changes: changes },
         })
@@ -230,7 +233,8 @@ impl<J, W: Waiter> Sequencer<J, W> {
     /// term has ended. All pending and queued writes stay undecided, and every waiter fails.
     pub fn handle_failure(&mut self, error: Error) {
         let waiters = std::mem::take(&mut self.apply_waiters).into_values().flatten();
-        let waiters = waiters.chain(self.schedule.cancel_tickets()).chain(self.recent.take_waiters());
+        let waiters =
+            waiters.chain(self.schedule.cancel_tickets()).chain(self.recent.take_waiters());
         self.notifications.extend(waiters.map(|it| (it, Notification::Failed(error.clone()))));
         self.applied_count = Err(error);
     }

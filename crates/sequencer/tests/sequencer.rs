@@ -337,8 +337,12 @@ fn failure_answers_the_waiters_of_tickets_and_refuses_new_ones() {
     let error = error!(Unavailable, "the term has ended");
     driver.sequencer.handle_failure(error.clone());
     assert_eq!(driver.take_notifications(), [("waiter", Notification::Failed(error.clone()))]);
-    let request =
-        ReservationRequest { ticket: 3, device: "late".into(), duration: SECOND, is_renewable: false };
+    let request = ReservationRequest {
+        ticket: 3,
+        device: "late".into(),
+        duration: SECOND,
+        is_renewable: false,
+    };
     let result = driver.sequencer.request_reservation(request, create_waiter("late").1, Time::ZERO);
     assert_eq!(result, Err(error));
 }

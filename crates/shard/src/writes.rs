@@ -59,8 +59,15 @@ impl Shard {
     /// After an immediate error nothing was enqueued. After a later error the write is undecided:
     /// drop everything that was chained on it. A base that is not the head gives `Unavailable`.
     pub fn propose_write(&self, proposal: WriteProposal) -> Result<Pending<()>> {
-        let WriteProposal { term, volume_id, base, base_outcome_count, user_version, mut record, change } =
-            proposal;
+        let WriteProposal {
+            term,
+            volume_id,
+            base,
+            base_outcome_count,
+            user_version,
+            mut record,
+            change,
+        } = proposal;
         let (unflushed_bytes, table) = {
             let state = self.lock_state();
             if state.get_volume(volume_id).is_ok_and(|it| it.is_outdated(user_version)) {

@@ -153,7 +153,6 @@ impl Replica {
     /// Returns `script` with everything that determines its result.
     pub(super) fn prepare_script(&self, script: &Script, attempt: &Attempt) -> Script {
         let mut script = self.pin_script_environment(script);
-        capture_time_zone(&mut script);
         if attempt.mode == WriteMode::Strict {
             script.rowids = RowidSource::Native;
         }
@@ -162,6 +161,7 @@ impl Replica {
         }
         let rebase_token = |token| self.engine.lock().state.rebase_read_token(token);
         script.based_on = script.based_on.map(rebase_token);
+        capture_time_zone(&mut script);
         script
     }
 
@@ -377,7 +377,8 @@ impl Replica {
                 &session.get_connection().get_partial_state().skipped_tables,
             );
         }
-        entry.is_recorded = recorded.is_some() && (is_exact || attempt.mode == WriteMode::Script);
+        entry.is_recorded = (recorded.as_ref())
+            .is_some_and(|script| attempt.mode != WriteMode::Checked || script.is_recorded());
         // A strict transaction that has outgrown its recording is kept as pages alone.
         let keeps_script = recorded.is_some() || script.statements.iter().any(is_vacuum);
         let script = recorded.map_or(script, Arc::new);
@@ -419,7 +420,7 @@ fn limit_expectations(script: &mut Script, skipped_tables: &BTreeSet<String>) {
     let writes = script.statements.iter_mut().filter(|statement| may_write(&statement.sql));
     for expectation in writes.filter_map(|statement| statement.expect.as_mut()) {
         expectation.tables.retain(|changes| !skipped_tables.contains(&changes.table));
-        expectation.is_partial = true;
+        (expectation.is_partial, expectation.parents) = (true, Default::default());
     }
 }
 

@@ -33,7 +33,7 @@ pub enum ConflictKind {
     /// A rowid of the script's reservation is in use, because the replica was cloned or restored,
     /// or because another writer chose that number.
     RowidTaken,
-    /// A foreign key of a changed row names a rowid that now belongs to another row.
+    /// A foreign key of a changed row names a rowid that may now belong to another row.
     ParentReplaced,
 }
 
@@ -91,6 +91,10 @@ impl Conflict {
                 let tables = &statement.expect.as_ref()?.tables;
                 &tables.iter().find(|expected| is_conflicting_table(&expected.table))?.sample
             }
+            ConflictKind::ParentReplaced => {
+                let mut parents = statement.expect.as_ref()?.parents.as_slice().iter();
+                &parents.find(|parent| is_conflicting_table(&parent.table))?.rows.as_ref()?.sample
+            }
             _ => return None,
         };
         sample.as_deref()
@@ -129,7 +133,9 @@ impl fmt::Display for Conflict {
             ConflictKind::ConstraintChanged => {
                 ("statement", "has another constraint result than on the device")
             }
-            ConflictKind::ParentReplaced => ("statement", "refers to a row that has been replaced"),
+            ConflictKind::ParentReplaced => {
+                ("statement", "refers to a row that may have been replaced")
+            }
             ConflictKind::RowidTaken => ("statement", "was given a rowid that another row has"),
         };
         let sql = abbreviate_text(self.sql.trim(), MESSAGE_TEXT_LENGTH);

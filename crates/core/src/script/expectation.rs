@@ -27,9 +27,7 @@ pub struct Expectation {
     /// One entry for each table that changed, directly or through triggers and cascades.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub tables: Vec<TableExpectation>,
-    /// Covers the rows whose rowids the statement stored in foreign keys, if the device had them.
-    /// It is compared only if one of those rowids is known to have been reused.
-    pub parent_digest: Option<[u8; 8]>,
+    pub parents: Parents,
     /// Whether the device skipped the writes to tables that `tables` does not list. A recording then
     /// adds them.
     pub is_partial: bool,
@@ -42,7 +40,46 @@ impl Expectation {
     pub fn clear_samples(&mut self) {
         self.result.iter_mut().for_each(|result| result.sample = None);
         self.tables.iter_mut().for_each(|table| table.sample = None);
+        if let Parents::Values(parents) = &mut self.parents {
+            parents.iter_mut().flat_map(|it| &mut it.rows).for_each(|rows| rows.sample = None);
+        }
     }
+
+    /// Returns whether a recording with all pages would add nothing.
+    pub fn is_complete(&self) -> bool {
+        !self.is_partial && self.parents.as_slice().iter().all(|parent| parent.rows.is_some())
+    }
+}
+
+/// The rows whose rowids a statement stored in foreign keys. They are compared if one of those
+/// rowids may have been reused. The variant order is part of the stored formats: append only.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Parents {
+    #[default]
+    None,
+    /// A digest of their bytes on leaf pages, as release 0.2.0 recorded it.
+    StoredBytes([u8; 8]),
+    /// One entry for each foreign key.
+    Values(#[serde(with = "crate::decoded_size::counted_list")] Vec<ParentExpectation>),
+}
+
+impl Parents {
+    /// Returns the entries of [`Self::Values`].
+    pub fn as_slice(&self) -> &[ParentExpectation] {
+        if let Self::Values(parents) = self { parents } else { &[] }
+    }
+}
+
+/// The rows that a statement made one foreign key name, as they were after the statement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ParentExpectation {
+    /// The tag of the child's table and column, which a rename of the parent table leaves alone.
+    pub reference: ColumnTag,
+    /// The parent table.
+    pub table: String,
+    /// All their columns, of which the rowid's is first. Absent if they were not read, because they
+    /// are large or their pages are missing: any possible reuse is then a conflict.
+    pub rows: Option<ResultExpectation>,
 }
 
 /// The rows that a statement returned.

@@ -172,9 +172,9 @@ impl ReusedRowids {
         })
     }
 
-    /// Returns whether [`Self::is_listed`] is true for any rowid.
-    pub fn has_listed_rowids(&self) -> bool {
-        !self.reuses.is_empty()
+    /// Returns whether no rowid can have been reused.
+    pub fn is_empty(&self) -> bool {
+        self.is_complete && self.reuses.is_empty()
     }
 
     /// Returns a superset that is small enough for an outcome record.
@@ -201,6 +201,8 @@ pub enum ReuseCheck {
     RefuseListed,
     /// Every rowid may have been reused. For a write that was recorded on another volume.
     Always,
+    /// Like `RefuseListed`, for a write that was recorded again on the snapshot with this LSN.
+    RefuseListedSince(Lsn),
 }
 
 #[cfg(test)]

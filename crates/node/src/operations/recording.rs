@@ -3,7 +3,8 @@
 use std::{collections::HashMap, sync::Arc};
 
 use lazypage_core::{
-    ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, script::Script, wire::WriteRef,
+    ErrorKind, Lsn, Outcome, Result, TransactionId, count_memory_bytes, script::Script,
+    wire::WriteRef,
 };
 use lazypage_script::{RunMode, RunOptions};
 use lazypage_sequencer::{Disposition, TicketUse};

@@ -31,7 +31,8 @@ use crate::{
 const MAX_WARM_UP_COUNT: u32 = 8;
 /// How long a script first keeps its worker while a reservation delays it. The time doubles up to
 /// the maximum, which exceeds a device's reservation, so that a series of those cannot starve it.
-const WORKER_HOLD_TIMES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(4);
+const WORKER_HOLD_TIMES: RangeInclusive<Duration> =
+    Duration::from_millis(250)..=Duration::from_secs(4);
 const CHUNKS_IN_FLIGHT: usize = 8;
 
 /// The limits of an administrator's script under a reservation, which may build an index on the
@@ -148,7 +149,8 @@ impl Writer<'_> {
         }
         let mut hold_time = *WORKER_HOLD_TIMES.start();
         let mut turn = loop {
-            let mut request = std::pin::pin!(self.submit_action(submission.clone(), Action::TakeTurn));
+            let mut request =
+                std::pin::pin!(self.submit_action(submission.clone(), Action::TakeTurn));
             let mut has_worker = true;
             let turn = loop {
                 match tokio::time::timeout(hold_time, &mut request).await {

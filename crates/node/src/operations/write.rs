@@ -3,16 +3,23 @@
 //! Everything that can wait happens off the volume's serial path: predecessors, the outcome lookup,
 //! decoding pages and warming the cache.
 
-use std::sync::{Arc, atomic::{AtomicUsize, Ordering::Relaxed}};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use lazypage_core::{
-    Access, Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, count_memory_bytes, error,
+    Access, Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, count_memory_bytes,
+    error,
     script::Script,
     wire::{PageCommit, WriteRef},
 };
 use lazypage_sequencer::{
     Disposition, Submission, TicketUse,
-    rules::{UNKNOWN_USER_VERSION, answer_duplicate, bound_creation, check_base, check_user_version, is_final_refusal},
+    rules::{
+        UNKNOWN_USER_VERSION, answer_duplicate, bound_creation, check_base, check_user_version,
+        is_final_refusal,
+    },
 };
 use lazypage_shard::VolumeHead;
 
@@ -129,7 +136,9 @@ impl<'a> Writer<'a> {
                 ticket,
             };
             let turn_result = match intent {
-                _ if let Err(error) = check_user_version(user_version, head.minimum_user_version) => {
+                _ if let Err(error) =
+                    check_user_version(user_version, head.minimum_user_version) =>
+                {
                     if required_lsn.is_some() {
                         // The recording fills in a missing version.
                         return Ok(None);

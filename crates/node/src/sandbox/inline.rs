@@ -121,7 +121,9 @@ impl InlineRunner {
                 Some(connection) => connection,
                 empty => {
                     let volume_id = self.pages.0.lock().view.get_info().volume_id;
-empty.insert(get_connection_pool().acquire_connection(volume_id, self.pages.clone())?)
+                    empty.insert(
+                        get_connection_pool().acquire_connection(volume_id, self.pages.clone())?,
+                    )
                 }
             };
             run_on_connection(connection, script, &options, is_pinned)

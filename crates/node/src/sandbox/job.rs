@@ -48,7 +48,9 @@ pub async fn run_job(
             Ok(reply) => reply,
             Err(exceeded) => {
                 let limit = match exceeded {
-                    ExceededLimit::CpuTime => format!("max_cpu_time of {:.1?}", limits.max_cpu_time),
+                    ExceededLimit::CpuTime => {
+                        format!("max_cpu_time of {:.1?}", limits.max_cpu_time)
+                    }
                     ExceededLimit::Memory => "max_memory_bytes, or its worker's stack".into(),
                 };
                 let error = error!(LimitExceeded, "the transaction exceeds {limit}");

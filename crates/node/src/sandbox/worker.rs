@@ -76,13 +76,18 @@ impl Worker {
     }
 
     /// Sends the encoded `message`, and returns the reply.
-    pub async fn exchange_message(&mut self, message: Vec<u8>) -> Result<Result<WorkerMessage, ExceededLimit>> {
+    pub async fn exchange_message(
+        &mut self,
+        message: Vec<u8>,
+    ) -> Result<Result<WorkerMessage, ExceededLimit>> {
         let cause = match self.exchange_bytes(message).await {
             Ok(body) => return decode_message(&body).map(Ok),
             Err(cause) => cause,
         };
         match timeout(EXIT_TIMEOUT, self.process.wait()).await {
-            Ok(Ok(status)) if status.signal() == Some(libc::SIGPROF) => Ok(Err(ExceededLimit::CpuTime)),
+            Ok(Ok(status)) if status.signal() == Some(libc::SIGPROF) => {
+                Ok(Err(ExceededLimit::CpuTime))
+            }
             Ok(Ok(status)) => {
                 tracing::warn!(%status, "a SQL worker has ended");
                 if matches!(status.signal(), Some(libc::SIGABRT | libc::SIGSEGV)) {

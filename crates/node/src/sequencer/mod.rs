@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lazypage_core::{Error, Lsn, Result, TransactionId, error};
+use lazypage_core::{Error, Lsn, Result, TransactionId, error, script::ReuseCheck};
 use lazypage_script::RunOptions;
 use lazypage_sequencer::{
     Disposition, Head, Notification, ReservationRequest, Step, Submission, Time,
@@ -151,7 +151,10 @@ impl Sequencer {
         let has_stepped_down =
             !status.is_serving && self.get_applied_count() == Some(self.get_head().outcome_count);
         if status.term != self.term || has_stepped_down {
-            self.handle_failure(error!(Unavailable, "this node no longer leads the volume's shard"));
+            self.handle_failure(error!(
+                Unavailable,
+                "this node no longer leads the volume's shard"
+            ));
         }
     }
 
@@ -196,7 +199,11 @@ impl Sequencer {
 
     /// Returns the options of `run` on the head. They are also safe on any earlier snapshot.
     pub fn complete_options(&self, run: &ScriptRun) -> RunOptions {
-        let reused_rowids = self.machine.lock().find_reused_rowids(run.base_lsn);
+        let base_lsn = match run.script.reuse_check {
+            ReuseCheck::RefuseListedSince(lsn) => lsn,
+            _ => run.base_lsn,
+        };
+        let reused_rowids = self.machine.lock().find_reused_rowids(base_lsn);
         RunOptions { reused_rowids, ..run.options.clone() }
     }
 

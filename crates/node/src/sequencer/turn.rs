@@ -263,8 +263,15 @@ impl Turn {
             let Entry { base, base_outcome_count, user_version, record, transition } =
                 machine.build_entry(effect)?;
             let outcome = record.outcome.clone();
-            let proposal =
-                WriteProposal { term, volume_id, base, base_outcome_count, user_version, record, change };
+            let proposal = WriteProposal {
+                term,
+                volume_id,
+                base,
+                base_outcome_count,
+                user_version,
+                record,
+                change,
+            };
             let result = sequencer.shard.propose_write(proposal)?;
             machine.handle_proposed(transition);
             Result::<_>::Ok((outcome, machine.get_head(), result))

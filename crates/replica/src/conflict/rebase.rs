@@ -441,7 +441,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             old.expect.as_ref().zip(new[0].expect.as_mut()).filter(|_| !rewriting.is_pinned)
         {
             // No listing shows a parent row.
-            new.parent_digest = old.parent_digest;
+            new.parents.clone_from(&old.parents);
             if !is_different {
                 new.tables.clone_from(&old.tables);
             }

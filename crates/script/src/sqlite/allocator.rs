@@ -57,10 +57,8 @@ mod native {
     /// Counts a block's change of size against the allowance. Returns false if it exceeds a limit.
     fn charge_bytes(old_size: c_int, size: c_int) -> bool {
         let remaining = REMAINING_BYTES.get() - i64::from(size - old_size);
-        let is_allowed = size <= old_size
-            || (remaining >= 0
-                && check_stack()
-                && permits_block(size as usize));
+        let is_allowed =
+            size <= old_size || (remaining >= 0 && check_stack() && permits_block(size as usize));
         if is_allowed {
             REMAINING_BYTES.set(remaining);
         } else {

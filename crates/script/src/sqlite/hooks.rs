@@ -50,6 +50,7 @@ unsafe extern "C" {
         db: *mut ffi::sqlite3,
         root_page: u32,
         rowid: i64,
+        max_size: u32,
         context: *mut c_void,
         visit_row: unsafe extern "C" fn(*mut c_void, *const u8, u32, u32),
     ) -> c_int;
@@ -73,6 +74,15 @@ pub fn find_system_offset(unix_time_s: i64) -> Option<i32> {
     (is_found != 0).then_some(offset_s)
 }
 
+/// What a row's leaf page shows of it.
+#[derive(Clone, Copy, Default)]
+pub struct StoredRow {
+    pub byte_count: u32,
+    pub overflow_bytes: u32,
+    /// Covers `byte_count` and the bytes on the leaf page.
+    pub leaf_hash: u64,
+}
+
 impl Handle {
     /// Replaces the `current` settings, which are `None` if unknown. SQLite then compiles every
     /// statement again.
@@ -92,28 +102,35 @@ impl Handle {
         unsafe { lazypage_sqlite3_reset_vacuum_options(self.raw) }
     }
 
-    /// Hashes the size of a row and the bytes on its leaf page, which a foreign key check has read.
-    /// Returns 0 if there is no such row, or if a partial write lacks that page.
-    pub fn hash_stored_row(&self, root_page: u32, rowid: i64) -> Result<u64> {
-        unsafe extern "C" fn hash_row(
-            hash: *mut c_void,
+    /// Looks up a row, and reads all its pages if it has at most `max_bytes`. After a page miss, the
+    /// transaction is still open.
+    pub fn find_stored_row(
+        &self,
+        root_page: u32,
+        rowid: i64,
+        max_bytes: u32,
+    ) -> Result<Option<StoredRow>> {
+        unsafe extern "C" fn describe_row(
+            row: *mut c_void,
             bytes: *const u8,
             local_size: u32,
-            size: u32,
+            byte_count: u32,
         ) {
-            // SAFETY: `hash` is the variable below, and `bytes` has `local_size` bytes.
+            // SAFETY: `row` is the variable below, and `bytes` has `local_size` bytes.
             unsafe {
                 let bytes = std::slice::from_raw_parts(bytes, local_size as usize);
-                *hash.cast::<u64>() = ValueRef::Blob(bytes).compute_hash(size.into());
+                let leaf_hash = ValueRef::Blob(bytes).compute_hash(byte_count.into());
+                let overflow_bytes = byte_count.saturating_sub(local_size);
+                *row.cast() = Some(StoredRow { byte_count, overflow_bytes, leaf_hash });
             }
         }
-        let mut hash = 0_u64;
+        let mut row = None::<StoredRow>;
+        let context = (&raw mut row).cast();
         // SAFETY: the connection is open and in a write transaction, and `root_page` is of a table.
-        let code = unsafe {
-            lazypage_sqlite3_visit_row(self.raw, root_page, rowid, (&raw mut hash).cast(), hash_row)
-        };
-        self.check_code(code)?;
-        Ok(hash)
+        self.check_code(unsafe {
+            lazypage_sqlite3_visit_row(self.raw, root_page, rowid, max_bytes, context, describe_row)
+        })?;
+        Ok(row)
     }
 
     pub fn get_counters(&self) -> Counters {

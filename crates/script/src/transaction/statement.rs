@@ -2,7 +2,7 @@
 
 use lazypage_core::script::write_set::check_placeholders;
 use lazypage_core::script::{
-    ConflictKind, Expectation, RowidChanges, Rows, Setting, Statement, TokenQuery, Value,
+    ConflictKind, Expectation, Parents, RowidChanges, Rows, Setting, Statement, TokenQuery, Value,
 };
 use lazypage_core::{Result, bail};
 use libsqlite3_sys::SQLITE_CONSTRAINT;
@@ -273,7 +273,7 @@ impl Transaction {
     }
 
     /// Removes from `effects` what it verifies, including an expected failure. Returns the complete
-    /// expectation if `expected` is partial.
+    /// expectation if `expected` is incomplete.
     fn verify_effects(
         &mut self,
         step: &Step<'_>,
@@ -296,23 +296,16 @@ impl Transaction {
         }
         let unlisted_tables =
             verify_changes(*location, expected, std::mem::take(&mut effects.tables))?;
-        // A foreign key that was added since the recording has no digest.
-        if !expected.is_partial
-            && effects
-                .parent_digest
-                .zip(expected.parent_digest)
-                .is_some_and(|(found, expected)| found != expected)
-        {
-            return Err(location.create_conflict(ConflictKind::ParentReplaced).into());
-        }
+        let parents = std::mem::replace(&mut effects.parents, Ok(Parents::None))
+            .map_err(|conflict| location.complete_conflict((*conflict).into()))?;
         if !prepared.compiled.is_read_only {
             let (index, sql) = self.last_recorded_write.get_or_insert_default();
             *index = location.index;
             sql.clone_from(&step.statement.sql);
         }
-        Ok(expected.is_partial.then(|| Expectation {
+        Ok((!expected.is_complete()).then(|| Expectation {
             tables: expected.tables.iter().cloned().chain(unlisted_tables).collect(),
-            parent_digest: effects.parent_digest,
+            parents,
             is_partial: false,
             ..expected.clone()
         }))
@@ -330,7 +323,7 @@ impl Transaction {
         let mut expectation = Expectation {
             result: (!columns.is_empty()).then(|| digest.into_expectation(columns)),
             tables: std::mem::take(&mut effects.tables),
-            parent_digest: effects.parent_digest,
+            parents: effects.parents.as_mut().map(std::mem::take).unwrap_or_default(),
             is_partial: false,
             error_code: effects.sql_failure.as_ref().map(|(code, _)| *code),
         };
@@ -356,7 +349,12 @@ impl Transaction {
         if !step.prepared.accesses.reads_counters() {
             settings.counters = Default::default();
         }
-        let time_zone = session.handle.callbacks.local_time.borrow_mut().complete_zone();
+        let mut local_time = session.handle.callbacks.local_time.borrow_mut();
+        // Other rows may need the zone, and the query's text does not show that.
+        if step.prepared.reads_local_time_view {
+            local_time.require_zone();
+        }
+        let time_zone = local_time.complete_zone();
         let query =
             TokenQuery { statement, time_ms: self.time_ms, seed: step.seed, settings, time_zone };
         self.read_token.get_or_insert_default().queries.push(query);

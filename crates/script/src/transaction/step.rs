@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use lazypage_core::script::{
-    Expectation, ReuseCheck, Setting, Statement, TableExpectation, Value, is_placeholder,
+    Expectation, Parents, Statement, TableExpectation, Value, is_placeholder,
 };
 use lazypage_core::{Error, Result, bail};
 
@@ -13,6 +13,7 @@ use crate::changes::{TrackedStatement, contains_placeholder};
 use crate::comparison::{Comparison, TableDigest};
 use crate::digest::ResultDigest;
 use crate::lexer::Verb;
+use crate::parents::{ParentResult, check_parents};
 use crate::rowids::RowidAssigner;
 use crate::schema::Schema;
 use crate::session::{PreparedStatement, Session};
@@ -93,8 +94,7 @@ impl RowSink<'_> {
 pub struct Effects<'a> {
     pub sink: RowSink<'a>,
     pub tables: Vec<TableExpectation>,
-    /// The value for [`Expectation::parent_digest`]. When verifying, only if it must be compared.
-    pub parent_digest: Option<[u8; 8]>,
+    pub parents: ParentResult,
     /// The size of the samples in `tables`.
     pub sample_bytes: usize,
     /// An error of the SQL itself, with its result code.
@@ -191,43 +191,17 @@ fn run_tracked_statement<'a>(
     let has_matched_row = changed_row_count > 0 || has_changed_view();
     record_spatial_changes(session, spatial_rows)?;
     digest_index_versions(session)?;
-    let is_applied = sql_failure.is_none() || changed_row_count > 0;
-    let parent_digest =
-        is_applied.then(|| digest_parent_rows(session, step)).transpose()?.flatten();
+    let is_applied =
+        (sql_failure.is_none() || changed_row_count > 0) && session.handle.is_in_transaction();
+    let parents = if is_applied { check_parents(session, step)? } else { Ok(Parents::None) };
     let (tables, sample_bytes) = (Vec::new(), 0);
     Ok(Effects {
         sink,
         tables,
-        parent_digest,
+        parents,
         sample_bytes,
         sql_failure,
         changed_row_count,
         has_matched_row,
     })
-}
-
-/// A foreign key check accepts any row with the right rowid, also one that has replaced the parent.
-fn digest_parent_rows(session: &Session, step: &Step<'_>) -> Result<Option<[u8; 8]>> {
-    let mut tracker = session.handle.callbacks.tracker.borrow_mut();
-    let Some(statement) = &mut tracker.statement else { return Ok(None) };
-    let (rows, schema) = (std::mem::take(&mut statement.parent_rows), statement.schema.clone());
-    let is_reused = |(root_page, rowid): &(u32, i64)| {
-        let table = schema.tables_by_root.get(root_page);
-        tracker.reuse_check == ReuseCheck::Always
-            || table.is_some_and(|table| tracker.reused_rowids.is_listed(&table.name, *rowid))
-    };
-    if !rows.iter().any(|row| step.expected.is_none_or(|it| it.is_partial) || is_reused(row))
-        || step.prepared.accesses.changes_schema
-        || !session.get_settings().get(Setting::ForeignKeys)
-    {
-        return Ok(None);
-    }
-    drop(tracker);
-    let mut digest = 0_u64;
-    for (root_page, rowid) in rows {
-        session.check_cpu_time()?;
-        let hash = session.handle.hash_stored_row(root_page, rowid)?;
-        digest = digest.wrapping_add(ValueRef::Integer(rowid).compute_hash(hash));
-    }
-    Ok(Some(digest.to_le_bytes()))
 }

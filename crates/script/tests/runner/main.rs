@@ -5,6 +5,7 @@ mod columns;
 mod decoding;
 mod execution;
 mod nesting;
+mod parents;
 mod permissions;
 mod pool;
 mod rowids;

@@ -31,7 +31,9 @@ fn run_on_small_stack(sql: &str) -> [Result<String>; 2] {
 
 #[test]
 fn chain_of_deep_expressions_runs_without_flattening() {
-    for template in ["SELECT a$operators a FROM $source", "SELECT DISTINCT a$operators a FROM $source"] {
+    for template in
+        ["SELECT a$operators a FROM $source", "SELECT DISTINCT a$operators a FROM $source"]
+    {
         for result in run_on_small_stack(&build_chain(template, 20)) {
             assert_eq!(result.unwrap(), "0", "{template}");
         }

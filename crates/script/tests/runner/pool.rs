@@ -21,7 +21,8 @@ fn create_volumes(sql: &str) -> [Volume; 2] {
 #[test]
 fn connection_is_shared_between_equal_schemas_and_keeps_no_data() {
     let (pool, [first, second]) = (ConnectionPool::new(), create_volumes(SCHEMA));
-    let mut connection = pool.acquire_connection(VolumeId::default(), first.source.clone()).unwrap();
+    let mut connection =
+        pool.acquire_connection(VolumeId::default(), first.source.clone()).unwrap();
     let insert = create_script("INSERT INTO job (name) VALUES ('kept')");
     let changes = connection.run_script(&insert, &RunOptions::default()).unwrap().changes;
     connection.keep_changes(changes.unwrap()).unwrap();
@@ -99,7 +100,8 @@ fn connection_with_statistics_is_shared_and_plans_with_those_of_its_volume() {
     let root_page_sql = "SELECT rootpage - 1 FROM sqlite_schema WHERE name = 'sqlite_stat1'";
     for (volume, expected) in volumes.iter().zip(&expected_rows) {
         let index = query_pooled(&pool, volume, root_page_sql).unwrap().parse().unwrap();
-        let mut connection = pool.acquire_connection(VolumeId::default(), volume.source.clone()).unwrap();
+        let mut connection =
+            pool.acquire_connection(VolumeId::default(), volume.source.clone()).unwrap();
         volume.source.inject_read_error(index, error!(NotResident, "the statistics"));
         let mut run_script = || connection.run_script(&create_script(sql), &RunOptions::default());
         assert_eq!(run_script().unwrap_err().kind, ErrorKind::NotResident);

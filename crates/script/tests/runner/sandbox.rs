@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use lazypage_core::ErrorKind;
-use lazypage_core::script::{ReadToken, RowidReservation, RowidSource, Script, Statement, TokenQuery};
+use lazypage_core::script::{
+    ReadToken, RowidReservation, RowidSource, Script, Statement, TokenQuery,
+};
 use lazypage_script::{RunMode, RunOptions, Sandbox, is_terminal_error};
 
 use crate::support::{Volume, create_script};

@@ -252,3 +252,17 @@ fn auto_vacuum_pragma_applies_to_a_vacuum_of_the_same_call_only() {
     assert_eq!(volume.query("VACUUM; PRAGMA auto_vacuum"), "0");
     assert_eq!(volume.query("PRAGMA auto_vacuum = INCREMENTAL; VACUUM; PRAGMA auto_vacuum"), "2");
 }
+
+#[test]
+fn read_token_is_never_checked_in_the_time_zone_of_the_server() {
+    let mut server = Volume::create_server("CREATE TABLE visit (start)");
+    let sql = "SELECT 1 FROM visit WHERE date(start, 'localtime') = '2027-03-01'";
+    let based_on = Some(server.create_device().read_rows(sql).1);
+    server.query("INSERT INTO visit VALUES ('2027-03-02 20:00')");
+    let mut write = Script { based_on, ..create_script("SELECT 1") };
+    for time_zone in [TimeZone::Unknown, TimeZone::Transitions(vec![(0, -23 * 3600)])] {
+        expect_conflict(server.submit_script(&Script { time_zone, ..write.clone() }));
+    }
+    capture_time_zone(&mut write);
+    server.submit_script(&write).unwrap();
+}

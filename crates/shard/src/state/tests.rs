@@ -52,7 +52,7 @@ fn create_commit(state: &ShardState, clock_ms: u64) -> Command {
         periods: PERIODS,
         entry,
         rowid_changes: Default::default(),
-user_version: None,
+        user_version: None,
     };
     create_command(clock_ms, Operation::Volume(ID, VolumeOperation::Write(write.into())))
 }

@@ -148,7 +148,7 @@ impl From<VolumeOperation> for command::VolumeOperation {
                 periods: write.periods,
                 entry: write.entry.into(),
                 rowid_changes: Default::default(),
-user_version: None,
+                user_version: None,
             })),
             TakeLease { lease_id, device, duration_ms, released } => {
                 Self::TakeLease { lease_id, device, duration_ms, released, slot_owner: None }

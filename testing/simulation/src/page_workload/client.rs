@@ -130,8 +130,15 @@ impl Client {
                 outcome: Outcome::Committed { snapshot: id, rows: Default::default() },
             };
             let (base_outcome_count, change) = (head.outcome_count + offset, Some(change));
-            let proposal =
-                WriteProposal { term, volume_id, base, base_outcome_count, user_version: None, record, change };
+            let proposal = WriteProposal {
+                term,
+                volume_id,
+                base,
+                base_outcome_count,
+                user_version: None,
+                record,
+                change,
+            };
             pending_writes.push((id, shard.propose_write(proposal)?));
             base = id;
         }

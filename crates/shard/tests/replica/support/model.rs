@@ -160,7 +160,15 @@ impl VolumeModel {
             },
         };
         let (term, base_outcome_count) = (shard.get_status().term, self.outcome_count);
-        WriteProposal { term, volume_id: self.id, base, base_outcome_count, user_version: None, record, change }
+        WriteProposal {
+            term,
+            volume_id: self.id,
+            base,
+            base_outcome_count,
+            user_version: None,
+            record,
+            change,
+        }
     }
 
     /// Advances the model by `write`.

@@ -195,7 +195,7 @@ impl VolumeWriter {
             outcome: Outcome::Committed { snapshot: self.head, rows: Default::default() },
         };
         Ok(shard.propose_write(WriteProposal {
-user_version: None,
+            user_version: None,
             term: shard.get_status().term,
             volume_id: self.id,
             base,

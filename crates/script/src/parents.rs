@@ -1,0 +1,231 @@
+//! Records and compares the rows that a statement's new foreign key values name.
+//!
+//! A foreign key check accepts any row with the right rowid, also one that has replaced the parent.
+//! Invariant: each such rowid is known not to be reused, or its row has the recorded values, or the
+//! write conflicts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use lazypage_core::script::{
+    ColumnTag, Conflict, ConflictKind, Expectation, ParentExpectation, Parents, ResultExpectation,
+    Value,
+};
+use lazypage_core::{ErrorKind, Result};
+
+use crate::changes::RowEvent;
+use crate::digest::ResultDigest;
+use crate::schema::{Schema, Table, quote_identifier};
+use crate::session::Session;
+use crate::sqlite::ValueRef;
+use crate::transaction::Step;
+
+/// A device leaves a larger parent to the server, so that a new child does not download it.
+const MAX_DEVICE_ROW_BYTES: u32 = 16 << 10;
+/// Larger parents, or more overflow pages of one foreign key, could exceed the sandbox's limits.
+const MAX_ROW_BYTES: u32 = 8 << 20;
+const MAX_OVERFLOW_BYTES: u64 = 64 << 20;
+
+/// The rowids that one statement has stored in foreign keys.
+#[derive(Default)]
+pub struct ParentRowids {
+    /// By [`ParentExpectation::reference`] and the parent's root page.
+    rowids: BTreeMap<([u8; 2], u32), BTreeSet<i64>>,
+    /// The keys of the changed rows whose foreign keys are generated, which the hook cannot read.
+    generated_rows: Vec<(Rc<Table>, Vec<Value>)>,
+}
+
+impl ParentRowids {
+    pub fn add_change(&mut self, event: &RowEvent<'_>) {
+        let (Some(new), table) = (&event.new, event.table) else { return };
+        for reference in &table.references {
+            let value = new.get_value(reference.column);
+            if event.old.as_ref().is_none_or(|old| old.get_value(reference.column) != value)
+                && let Some(root_page) = reference.parent_root_page
+            {
+                let column = reference.column.map_or("", |index| &table.columns[index].name);
+                self.add_value(table, column, root_page, value);
+            }
+        }
+        if !table.generated_references.is_empty() {
+            let key = match table.has_rowid {
+                true => vec![Value::Integer(new.rowid)],
+                false => table.iterate_key(&new.values).map(|(_, it)| it.to_value()).collect(),
+            };
+            self.generated_rows.push((table.clone(), key));
+        }
+    }
+
+    fn add_value(&mut self, child: &Table, column: &str, root_page: u32, value: ValueRef<'_>) {
+        if let Some(rowid) = value.convert_to_rowid() {
+            let reference = ColumnTag::from_name(&format!("{}.{column}", child.name));
+            self.rowids.entry((reference.0, root_page)).or_default().insert(rowid);
+        }
+    }
+
+    fn read_generated_values(&mut self, session: &mut Session) -> Result<()> {
+        for (table, key) in std::mem::take(&mut self.generated_rows) {
+            let key_columns = table.columns.iter().filter(|column| column.is_primary_key);
+            let names: Vec<_> = match table.has_rowid {
+                true => vec![quote_identifier(table.get_rowid_name())],
+                false => key_columns.map(|column| quote_identifier(&column.name)).collect(),
+            };
+            let (name, condition) = (quote_identifier(&table.name), names.join(" = ? AND "));
+            for (column, root_page) in &table.generated_references {
+                let selected = quote_identifier(column);
+                let sql = format!("SELECT {selected} FROM main.{name} WHERE {condition} = ?");
+                let prepared = session.prepare_statement(&sql)?;
+                prepared.compiled.run(&session.handle, &Vec::from_iter(&key), |row| {
+                    self.add_value(&table, column, *root_page, row[0]);
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the first parent table with a rowid that may have been reused.
+    fn find_reused_table<'a>(
+        &self,
+        session: &Session,
+        schema: &'a Schema,
+    ) -> Option<&'a Rc<Table>> {
+        self.rowids.iter().find_map(|((_, root_page), rowids)| {
+            schema.tables_by_root.get(root_page).filter(|table| has_reuse(session, table, rowids))
+        })
+    }
+
+    /// Returns the digest for [`Parents::StoredBytes`], unless it would omit overflow pages.
+    fn digest_stored_bytes(&self, session: &Session) -> Result<Option<[u8; 8]>> {
+        let rows = (self.rowids.iter())
+            .flat_map(|(&(_, root_page), rowids)| rowids.iter().map(move |it| (root_page, *it)));
+        let mut digest = 0_u64;
+        for (root_page, rowid) in BTreeSet::from_iter(rows) {
+            session.check_cpu_time()?;
+            let row = session.handle.find_stored_row(root_page, rowid, 0)?.unwrap_or_default();
+            if row.overflow_bytes > 0 {
+                return Ok(None);
+            }
+            digest = digest.wrapping_add(ValueRef::Integer(rowid).compute_hash(row.leaf_hash));
+        }
+        Ok(Some(digest.to_le_bytes()))
+    }
+}
+
+fn has_reuse(session: &Session, table: &Table, rowids: &BTreeSet<i64>) -> bool {
+    let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
+    rowids.iter().any(|rowid| reused_rowids.contains(&table.name, *rowid))
+}
+
+fn create_conflict(table: &Table, found: Option<ResultExpectation>) -> Box<Conflict> {
+    Box::new(Conflict {
+        kind: ConflictKind::ParentReplaced,
+        table: Some(table.name.clone()),
+        found: *found.and_then(|rows| rows.sample).unwrap_or_default(),
+        ..Conflict::default()
+    })
+}
+
+/// The value for [`Expectation::parents`], or a conflict that lacks its statement.
+pub type ParentResult = Result<Parents, Box<Conflict>>;
+
+/// Compares the parents of `step`, which has just run, or records those that it does not expect.
+pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentResult> {
+    let mut tracker = session.handle.callbacks.tracker.borrow_mut();
+    let is_recording = tracker.recorder.is_some();
+    let statement = tracker.statement.as_mut().filter(|_| !step.prepared.accesses.changes_schema);
+    let Some(statement) = statement else { return Ok(Ok(Parents::None)) };
+    let (mut found, schema) = (std::mem::take(&mut statement.parents), statement.schema.clone());
+    drop(tracker);
+    let is_listed_completely = step.expected.is_some_and(|expected| !expected.is_partial);
+    if let Some(Expectation { parents: Parents::StoredBytes(digest), .. }) = step.expected
+        && is_listed_completely
+    {
+        return Ok(match found.find_reused_table(session, &schema) {
+            Some(table) if found.digest_stored_bytes(session)? != Some(*digest) => {
+                Err(create_conflict(table, None))
+            }
+            _ => Ok(Parents::StoredBytes(*digest)),
+        });
+    }
+    found.read_generated_values(session)?;
+    let expected_parents = step.expected.map_or(&[][..], |expected| expected.parents.as_slice());
+    let mut parents = Vec::new();
+    for (&(tag, root_page), rowids) in &found.rowids {
+        let Some(table) = schema.tables_by_root.get(&root_page) else { continue };
+        // One column can reference several tables.
+        let candidates = expected_parents.iter().filter(|parent| parent.reference.0 == tag);
+        let expected = candidates.max_by_key(|parent| parent.table == table.name);
+        // The foreign key was added after the recording.
+        if expected.is_none() && is_listed_completely {
+            continue;
+        }
+        let expected_rows = expected.and_then(|parent| parent.rows.as_ref());
+        if is_recording {
+            let rows = match expected_rows {
+                Some(rows) => Some(rows.clone()),
+                None => digest_parents(session, table, rowids, None)?,
+            };
+            let (reference, table) = (ColumnTag(tag), table.name.clone());
+            parents.push(ParentExpectation { reference, table, rows });
+        } else if has_reuse(session, table, rowids) {
+            let rows = digest_parents(session, table, rowids, expected_rows)?;
+            if rows.as_ref().zip(expected_rows).is_none_or(|(it, other)| it.digest != other.digest)
+            {
+                return Ok(Err(create_conflict(table, rows)));
+            }
+        }
+    }
+    Ok(Ok(if parents.is_empty() { Parents::None } else { Parents::Values(parents) }))
+}
+
+/// Digests the `recorded` columns of the rows `rowids`, or else all. Returns `None` if it cannot.
+fn digest_parents(
+    session: &mut Session,
+    table: &Table,
+    rowids: &BTreeSet<i64>,
+    recorded: Option<&ResultExpectation>,
+) -> Result<Option<ResultExpectation>> {
+    if !can_read_rows(session, table, rowids)? {
+        return Ok(None);
+    }
+    let [name, key] = [&table.name, table.get_rowid_name()].map(quote_identifier);
+    let columns = table.columns.iter().map(|it| format!(", parent.{}", quote_identifier(&it.name)));
+    let columns: String = columns.collect();
+    let sql =
+        format!("SELECT parent.{key}{columns} FROM main.{name} parent WHERE parent.{key} = ?");
+    let prepared = match session.prepare_statement(&sql) {
+        // A name is not UTF-8.
+        Err(error) if error.kind == ErrorKind::SqlError => return Ok(None),
+        prepared => prepared?,
+    };
+    let tags = Vec::from_iter(prepared.compiled.columns.iter().map(|it| ColumnTag::from_name(it)));
+    let mut digest = ResultDigest::new(&tags, recorded, false, true);
+    for rowid in rowids {
+        session.digest_rows(&prepared, &[&Value::Integer(*rowid)], &mut digest)?;
+    }
+    Ok(Some(digest.into_expectation(&prepared.compiled.columns)))
+}
+
+/// Returns whether the rows `rowids` are small enough, and have all their pages.
+fn can_read_rows(session: &Session, table: &Table, rowids: &BTreeSet<i64>) -> Result<bool> {
+    let callbacks = &session.handle.callbacks;
+    let reads_large_rows = callbacks.authorizer.borrow().is_sandboxed
+        || callbacks.tracker.borrow().keeps_large_samples;
+    let max_bytes = if reads_large_rows { MAX_ROW_BYTES } else { MAX_DEVICE_ROW_BYTES };
+    let mut overflow_bytes = 0;
+    for rowid in rowids {
+        session.check_cpu_time()?;
+        let row = match session.handle.find_stored_row(table.root_page, *rowid, max_bytes) {
+            Err(error) if error.kind == ErrorKind::NotResident => return Ok(false),
+            row => row?.unwrap_or_default(),
+        };
+        overflow_bytes += u64::from(row.overflow_bytes);
+        if (row.overflow_bytes > 0 && row.byte_count > max_bytes)
+            || overflow_bytes > MAX_OVERFLOW_BYTES
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,89 @@
+//! A new child row is never filed under a row that has replaced its parent.
+
+use lazypage_core::script::{ConflictKind, Parents};
+use lazypage_script::RunMode;
+
+use crate::support::{Device, Volume};
+
+const REPLACE_SQL: &str = "REPLACE INTO job SELECT id, form, 'Baker' FROM job";
+/// Makes the rowid history incomplete.
+const RESET_SQL: &str = "CREATE TABLE scratch (value); DROP TABLE scratch";
+
+fn queue_child(form_bytes: usize, child_definition: &str) -> (Volume, Device) {
+    let server = Volume::create_server(&format!(
+        "CREATE TABLE job (id INTEGER PRIMARY KEY, form, customer);
+        INSERT INTO job VALUES (1, zeroblob({form_bytes}), 'Adams');
+        CREATE TABLE note {child_definition}"
+    ));
+    let mut device = server.create_device();
+    device.queue_write("INSERT INTO note VALUES (1)", RunMode::RecordChecked);
+    (server, device)
+}
+
+fn is_refused((mut server, device): (Volume, Device), concurrent_sql: &str) -> bool {
+    server.query(concurrent_sql);
+    let Err(error) = device.upload_outbox(&mut server).remove(0) else { return false };
+    assert_eq!(error.conflict.map(|it| it.kind), Some(ConflictKind::ParentReplaced));
+    true
+}
+
+#[test]
+fn parent_is_compared_by_value_whenever_its_rowid_may_be_reused() {
+    let rebuild_sql = "CREATE TABLE new (added, customer, id INTEGER PRIMARY KEY, form);
+        INSERT INTO new SELECT 7, customer, id, form FROM job; DROP TABLE job;
+        ALTER TABLE new RENAME TO job";
+    for (form_bytes, child) in [
+        (10, "(job_id REFERENCES job)"),
+        (9000, "(job_id REFERENCES job)"),
+        (10, "(id INTEGER PRIMARY KEY REFERENCES job)"),
+        (10, "(number, job_id AS (number + 0) REFERENCES job)"),
+        (10, "(number PRIMARY KEY, job_id AS (number) STORED REFERENCES job) WITHOUT ROWID"),
+    ] {
+        for (sql, expected) in [
+            (REPLACE_SQL, true),
+            (&format!("{REPLACE_SQL}; {RESET_SQL}"), true),
+            (&format!("{REPLACE_SQL}; ALTER TABLE job RENAME TO task"), true),
+            (RESET_SQL, false),
+            ("ALTER TABLE job RENAME TO task", false),
+            (rebuild_sql, false),
+            ("UPDATE job SET customer = 'Baker'", false),
+        ] {
+            assert_eq!(is_refused(queue_child(form_bytes, child), sql), expected, "{child}: {sql}");
+        }
+    }
+}
+
+#[test]
+fn unread_parent_conflicts_with_any_possible_reuse_until_a_server_has_recorded_it() {
+    let queue_large_child = || queue_child(100_000, "(job_id REFERENCES job)");
+    assert!(!is_refused(queue_large_child(), "UPDATE job SET customer = 'Baker'"));
+    assert!(is_refused(queue_large_child(), RESET_SQL));
+    for (sql, expected) in [(RESET_SQL, false), (REPLACE_SQL, true)] {
+        let (mut server, mut device) = queue_large_child();
+        assert!(!device.outbox[0].is_recorded());
+        let recording =
+            server.connection.run_script(&device.outbox[0], &RunMode::RecordChecked.into());
+        device.outbox[0] = recording.unwrap().script.unwrap();
+        assert_eq!(is_refused((server, device), sql), expected, "{sql}");
+    }
+}
+
+#[test]
+fn digest_of_release_0_2_is_still_compared() {
+    for (sql, expected) in [(RESET_SQL, false), (&format!("{REPLACE_SQL}; {RESET_SQL}"), true)] {
+        let (server, mut device) = queue_child(10, "(job_id REFERENCES job)");
+        let expectation = device.outbox[0].statements[0].expect.as_mut().unwrap();
+        expectation.parents = Parents::StoredBytes(compute_stored_digest());
+        assert_eq!(is_refused((server, device), sql), expected, "{sql}");
+    }
+}
+
+/// Applies the formula of release 0.2.0 to the record of job 1.
+fn compute_stored_digest() -> [u8; 8] {
+    use xxhash_rust::xxh3::xxh3_64;
+    let hash_value = |seed: u64, type_code: u64, bytes: &[u8]| {
+        xxh3_64([seed, type_code, xxh3_64(bytes)].map(u64::to_le_bytes).as_flattened())
+    };
+    let record = [&[4, 0, 32, 23][..], &[0; 10], b"Adams"].concat();
+    hash_value(hash_value(record.len() as u64, 4, &record), 1, &1_i64.to_le_bytes()).to_le_bytes()
+}
