@@ -107,6 +107,8 @@ pub struct ChangeTracker {
     pub reuse_check: ReuseCheck,
     pub keeps_large_samples: bool,
     refuses_placeholders: bool,
+    /// Whether this run is the one that commits.
+    is_commit: bool,
 }
 
 impl ChangeTracker {
@@ -114,6 +116,7 @@ impl ChangeTracker {
         let rowids = RowidAssigner::new(script, options);
         Self {
             statement: None,
+            is_commit: options.mode == RunMode::Verify,
             keeps_large_samples: options.keep_large_samples,
             refuses_placeholders: options.mode == RunMode::RecordChecked && !rowids.is_native(),
             rowids,
@@ -211,7 +214,9 @@ impl ChangeTracker {
             recorder.add_change(&event, candidate.is_some());
         }
         if let Some(statement) = self.statement.as_mut().filter(|it| it.comparison.is_some())
-            && (self.recorder.is_some() || !self.reused_rowids.is_empty())
+            && (self.recorder.is_some()
+                || !self.reused_rowids.is_empty()
+                || (self.is_commit && statement.schema.has_sequential_table))
         {
             statement.parents.add_change(&event);
         }

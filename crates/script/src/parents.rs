@@ -1,4 +1,5 @@
-//! Records and compares the rows that a statement's new foreign key values name.
+//! Records and compares the rows that a statement's new foreign key values name, or the keys of
+//! the rows that it changes.
 //!
 //! A foreign key check accepts any row with the right rowid, also one that has replaced the parent.
 //! Invariant: each such rowid is known not to be reused, or its row has the recorded values, or the
@@ -15,7 +16,7 @@ use lazypage_core::{ErrorKind, Result};
 
 use crate::changes::RowEvent;
 use crate::digest::ResultDigest;
-use crate::schema::{Schema, Table, quote_identifier};
+use crate::schema::{RowidColumn, Schema, Table, quote_identifier};
 use crate::session::Session;
 use crate::sqlite::ValueRef;
 use crate::transaction::Step;
@@ -31,23 +32,36 @@ const MAX_OVERFLOW_BYTES: u64 = 64 << 20;
 pub struct ParentRowids {
     /// By [`ParentExpectation::reference`] and the parent's root page.
     rowids: BTreeMap<([u8; 2], u32), BTreeSet<i64>>,
+    /// The root pages and rowids that [`Parents::StoredBytes`] covers.
+    direct_rows: BTreeSet<(u32, i64)>,
     /// The keys of the changed rows whose foreign keys are generated, which the hook cannot read.
     generated_rows: Vec<(Rc<Table>, Vec<Value>)>,
 }
 
 impl ParentRowids {
     pub fn add_change(&mut self, event: &RowEvent<'_>) {
-        let (Some(new), table) = (&event.new, event.table) else { return };
+        let table = event.table;
+        let find_new_value = |column| {
+            let [old, new] =
+                [&event.old, &event.new].map(|it| Some(it.as_ref()?.get_value(column)));
+            new.filter(|_| new != old)
+        };
         for reference in &table.references {
-            let value = new.get_value(reference.column);
-            if event.old.as_ref().is_none_or(|old| old.get_value(reference.column) != value)
-                && let Some(root_page) = reference.parent_root_page
-            {
-                let column = reference.column.map_or("", |index| &table.columns[index].name);
-                self.add_value(table, column, root_page, value);
+            let rowid = find_new_value(reference.column).and_then(ValueRef::convert_to_rowid);
+            self.direct_rows.extend(reference.parent_root_page.zip(rowid));
+        }
+        for column in &table.rowid_columns {
+            let Some(index) = column.stored_column else { continue };
+            // A key with a rowid identifies its row only as long as that rowid identifies its own.
+            let is_key = index.is_none_or(|index| table.columns[index].is_primary_key);
+            let old_key = event.old.as_ref().filter(|_| is_key).map(|old| old.get_value(index));
+            for value in old_key.into_iter().chain(find_new_value(index)) {
+                self.add_value(table, column, value);
             }
         }
-        if !table.generated_references.is_empty() {
+        if let Some(new) = &event.new
+            && table.rowid_columns.iter().any(|column| column.stored_column.is_none())
+        {
             let key = match table.has_rowid {
                 true => vec![Value::Integer(new.rowid)],
                 false => table.iterate_key(&new.values).map(|(_, it)| it.to_value()).collect(),
@@ -56,10 +70,10 @@ impl ParentRowids {
         }
     }
 
-    fn add_value(&mut self, child: &Table, column: &str, root_page: u32, value: ValueRef<'_>) {
+    fn add_value(&mut self, child: &Table, column: &RowidColumn, value: ValueRef<'_>) {
         if let Some(rowid) = value.convert_to_rowid() {
-            let reference = ColumnTag::from_name(&format!("{}.{column}", child.name));
-            self.rowids.entry((reference.0, root_page)).or_default().insert(rowid);
+            let reference = ColumnTag::from_name(&format!("{}.{}", child.name, column.name));
+            self.rowids.entry((reference.0, column.root_page)).or_default().insert(rowid);
         }
     }
 
@@ -71,12 +85,12 @@ impl ParentRowids {
                 false => key_columns.map(|column| quote_identifier(&column.name)).collect(),
             };
             let (name, condition) = (quote_identifier(&table.name), names.join(" = ? AND "));
-            for (column, root_page) in &table.generated_references {
-                let selected = quote_identifier(column);
+            for column in table.rowid_columns.iter().filter(|it| it.stored_column.is_none()) {
+                let selected = quote_identifier(&column.name);
                 let sql = format!("SELECT {selected} FROM main.{name} WHERE {condition} = ?");
                 let prepared = session.prepare_statement(&sql)?;
                 prepared.compiled.run(&session.handle, &Vec::from_iter(&key), |row| {
-                    self.add_value(&table, column, *root_page, row[0]);
+                    self.add_value(&table, column, row[0]);
                     Ok(())
                 })?;
             }
@@ -90,17 +104,19 @@ impl ParentRowids {
         session: &Session,
         schema: &'a Schema,
     ) -> Option<&'a Rc<Table>> {
-        self.rowids.iter().find_map(|((_, root_page), rowids)| {
-            schema.tables_by_root.get(root_page).filter(|table| has_reuse(session, table, rowids))
+        let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
+        self.direct_rows.iter().find_map(|(root_page, rowid)| {
+            schema
+                .tables_by_root
+                .get(root_page)
+                .filter(|it| reused_rowids.contains(&it.name, *rowid))
         })
     }
 
     /// Returns the digest for [`Parents::StoredBytes`], unless it would omit overflow pages.
     fn digest_stored_bytes(&self, session: &Session) -> Result<Option<[u8; 8]>> {
-        let rows = (self.rowids.iter())
-            .flat_map(|(&(_, root_page), rowids)| rowids.iter().map(move |it| (root_page, *it)));
         let mut digest = 0_u64;
-        for (root_page, rowid) in BTreeSet::from_iter(rows) {
+        for &(root_page, rowid) in &self.direct_rows {
             session.check_cpu_time()?;
             let row = session.handle.find_stored_row(root_page, rowid, 0)?.unwrap_or_default();
             if row.overflow_bytes > 0 {
@@ -112,9 +128,25 @@ impl ParentRowids {
     }
 }
 
-fn has_reuse(session: &Session, table: &Table, rowids: &BTreeSet<i64>) -> bool {
-    let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
-    rowids.iter().any(|rowid| reused_rowids.contains(&table.name, *rowid))
+/// Returns whether one of `rowids` may name another row than on the device. This transaction can
+/// give the number of a deleted row to one of its own in a sequential table, also later on.
+fn has_reuse(
+    session: &Session,
+    schema: &Schema,
+    table: &Table,
+    rowids: &BTreeSet<i64>,
+) -> Result<bool> {
+    let tracker = session.handle.callbacks.tracker.borrow();
+    for &rowid in rowids {
+        if tracker.reused_rowids.contains(&table.name, rowid)
+            || tracker.rowids.find_sequential_ordinal(table, rowid).is_some()
+            || (schema.has_sequential_table
+                && session.handle.find_stored_row(table.root_page, rowid, 0)?.is_none())
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn create_conflict(table: &Table, found: Option<ResultExpectation>) -> Box<Conflict> {
@@ -168,7 +200,7 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
             };
             let (reference, table) = (ColumnTag(tag), table.name.clone());
             parents.push(ParentExpectation { reference, table, rows });
-        } else if has_reuse(session, table, rowids) {
+        } else if has_reuse(session, &schema, table, rowids)? {
             let rows = digest_parents(session, table, rowids, expected_rows)?;
             if rows.as_ref().zip(expected_rows).is_none_or(|(it, other)| it.digest != other.digest)
             {

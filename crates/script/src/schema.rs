@@ -1,7 +1,7 @@
 //! What the recorder needs to know about tables: column names, keys, and where a virtual table
 //! keeps its rows.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::c_int;
 use std::rc::Rc;
 
@@ -24,6 +24,8 @@ pub struct Column {
     /// The position among all declared columns.
     pub position: c_int,
     pub is_primary_key: bool,
+    /// The one-based position in the primary key, or 0.
+    key_position: i64,
     /// Whether a foreign key references it.
     pub is_referenced: bool,
     /// The text of the DEFAULT clause, or `NULL`.
@@ -38,6 +40,7 @@ impl Column {
             tag,
             position,
             is_primary_key: false,
+            key_position: 0,
             is_referenced: false,
             default_sql,
         }
@@ -80,6 +83,16 @@ pub struct Reference {
     pub parent_root_page: Option<u32>,
 }
 
+/// A column that references a rowid, directly or through the columns that it references.
+#[derive(Debug)]
+pub struct RowidColumn {
+    pub name: String,
+    /// Like [`Reference::column`]. Absent for a generated column.
+    pub stored_column: Option<Option<usize>>,
+    /// Of the table that has the rowid.
+    pub root_page: u32,
+}
+
 /// A table whose changes are compared.
 #[derive(Debug, Default)]
 pub struct Table {
@@ -98,8 +111,8 @@ pub struct Table {
     pub rowid_alias: Option<String>,
     pub is_rowid_referenced: bool,
     pub references: Vec<Reference>,
-    /// Each generated column that references a rowid, with its parent's root page.
-    pub generated_references: Vec<(String, u32)>,
+    /// The columns whose values are rowids of other rows.
+    pub rowid_columns: Vec<RowidColumn>,
     /// The index of a column that changes with each write of the row, by a rule of SQLite's.
     pub version_column: Option<usize>,
 }
@@ -124,6 +137,18 @@ impl Table {
         let is_rowid = name.map_or(self.rowid_alias.is_some(), |name| self.is_rowid_alias(name));
         self.is_rowid_referenced |= is_rowid;
         is_rowid.then_some(self.root_page)
+    }
+
+    /// Returns the index in `columns` of the column `name`, or `Some(None)` for the rowid's alias.
+    fn find_stored_column(&self, name: &str) -> Option<Option<usize>> {
+        let index = self.columns.iter().position(|it| it.name.eq_ignore_ascii_case(name));
+        (index.is_some() || self.is_rowid_alias(name)).then_some(index)
+    }
+
+    /// Returns the name of the column at the zero-based `index` of the primary key.
+    fn find_key_name(&self, index: i64) -> Option<&String> {
+        let column = self.columns.iter().find(|column| column.key_position == index + 1);
+        column.map(|column| &column.name).or(self.rowid_alias.as_ref())
     }
 
     /// Returns the name of the rowid in a conflict's rows.
@@ -360,7 +385,11 @@ impl Loader<'_> {
                 && *hidden != HIDDEN_COLUMN
                 && !GENERATED_COLUMNS.contains(hidden)
             {
-                let mut column = Column { is_primary_key: *key > 0, ..Column::new(name, position) };
+                let mut column = Column {
+                    is_primary_key: *key > 0,
+                    key_position: *key,
+                    ..Column::new(name, position)
+                };
                 has_integer_key |= *key > 0 && declared_type.eq_ignore_ascii_case("INTEGER");
                 if let Text(sql) = default {
                     column.default_sql.clone_from(sql);
@@ -396,28 +425,56 @@ impl Loader<'_> {
         };
         let names: Vec<_> =
             tables.values().filter(has_keys).map(|it| it.name.to_ascii_lowercase()).collect();
+        // From each table and column to those that it references, all in lowercase.
+        let mut targets = BTreeMap::<[String; 2], Vec<[String; 2]>>::new();
         for name in names {
             let sql = format!("PRAGMA main.foreign_key_list({})", quote_identifier(&name));
             for row in self.handle.query_rows(&sql)? {
-                let [_, _, Value::Text(parent_name), Value::Text(source), target, ..] = &row[..]
+                let [
+                    _,
+                    Value::Integer(index),
+                    Value::Text(parent_name),
+                    Value::Text(source),
+                    target,
+                    ..,
+                ] = &row[..]
                 else {
                     continue;
                 };
                 let parent = tables.get_mut(&parent_name.to_ascii_lowercase());
+                let target_name = match target {
+                    Value::Text(target) => Some(target),
+                    _ => parent.as_ref().and_then(|parent| parent.find_key_name(*index)),
+                };
+                let create_key = |names: [&String; 2]| names.map(|it| it.to_ascii_lowercase());
+                (targets.entry(create_key([&name, source])).or_default())
+                    .extend(target_name.map(|column| create_key([parent_name, column])));
                 let parent_root_page = parent.and_then(|parent| parent.mark_referenced(target));
                 let child = tables.get_mut(&name).expect("the name is a key of `tables`");
-                let column =
-                    child.columns.iter().position(|it| it.name.eq_ignore_ascii_case(source));
-                if column.is_some() || child.is_rowid_alias(source) {
+                if let Some(column) = child.find_stored_column(source) {
                     child.references.push(Reference {
                         column,
                         parent_name: parent_name.clone(),
                         parent_root_page,
                     });
-                } else {
-                    child
-                        .generated_references
-                        .extend(parent_root_page.map(|it| (source.clone(), it)));
+                }
+            }
+        }
+        for (source @ [table_name, name], direct_targets) in &targets {
+            let (mut pending, mut visited) =
+                (Vec::from_iter(direct_targets), HashSet::from([source]));
+            while let Some(target @ [parent_name, column]) = pending.pop() {
+                self.handle.callbacks.check_cpu_time()?;
+                if !visited.insert(target) {
+                    continue;
+                }
+                pending.extend(targets.get(target).into_iter().flatten());
+                let parent = tables.get(parent_name).filter(|it| it.is_rowid_alias(column));
+                if let Some(root_page) = parent.map(|parent| parent.root_page)
+                    && let Some(table) = tables.get_mut(table_name)
+                {
+                    let (name, stored_column) = (name.clone(), table.find_stored_column(name));
+                    table.rowid_columns.push(RowidColumn { name, stored_column, root_page });
                 }
             }
         }

@@ -51,8 +51,10 @@ impl Expectation {
     }
 }
 
-/// The rows whose rowids a statement stored in foreign keys. They are compared if one of those
-/// rowids may have been reused. The variant order is part of the stored formats: append only.
+/// The rows whose rowids a statement stored in foreign keys, or that are in the keys of the rows that
+/// it changed. They are compared if one of those rowids may have been reused.
+///
+/// The variant order is part of the stored formats: append only.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Parents {
     #[default]

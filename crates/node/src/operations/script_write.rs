@@ -165,9 +165,9 @@ impl Writer<'_> {
                 }
             };
             // A refusal is final on any snapshot that follows the write's predecessors.
+            let is_current = session.get_info().id == turn.head.snapshot.id;
             let is_usable = |output: &ScriptOutput| {
-                session.get_info().id == turn.head.snapshot.id
-                    && (has_worker || !output.changes.as_ref().is_some_and(|it| it.has_more))
+                is_current && (has_worker || !output.changes.as_ref().is_some_and(|it| it.has_more))
             };
             result = result.filter(|result| result.as_ref().ok().is_none_or(is_usable));
             if has_worker || result.is_some() {

@@ -146,6 +146,7 @@ struct WorkerProcess {
 impl WorkerProcess {
     fn run_job(&mut self, job: Job<'_>) -> Result<ScriptResult> {
         let Job {
+            volume_id,
             page_size,
             page_count,
             version,
@@ -168,9 +169,10 @@ impl WorkerProcess {
         let options = RunOptions { sandbox, ..options.into_owned() };
         self.unsent = None;
         replace_cpu_timer(max_cpu_time);
-        let result = (self.connections.acquire_connection(source)).and_then(|mut connection| {
-            run_on_connection(&mut connection, &script, &options, is_pinned)
-        });
+        let result =
+            (self.connections.acquire_connection(volume_id, source)).and_then(|mut connection| {
+                run_on_connection(&mut connection, &script, &options, is_pinned)
+            });
         replace_cpu_timer(Duration::ZERO);
         let execution = match result {
             Err(error) if is_terminal_error(&error) => return Ok(Err(error)),

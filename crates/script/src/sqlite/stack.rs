@@ -8,10 +8,9 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-/// The limit in the sandbox, which makes a worker's results independent of its stack's size.
-const MAX_SANDBOXED_BYTES: usize = 768 << 10;
-/// SQLite gets a quarter of the remaining stack, or up to half if that is less than this.
-const MIN_USABLE_BYTES: usize = 128 << 10;
+/// SQLite gets this much, but at most three quarters of the remaining stack. Outside the sandbox,
+/// whose results must not depend on the stack's size, it gets at least one quarter.
+const USABLE_BYTES: usize = 768 << 10;
 
 thread_local! {
     static FLOOR_ADDRESS: Cell<usize> = const { Cell::new(0) };
@@ -38,9 +37,9 @@ fn find_remaining_bytes() -> Option<usize> {
 /// Calls `operation`, and limits the stack that SQLite uses below the caller.
 pub fn limit_stack<T>(is_sandboxed: bool, operation: impl FnOnce() -> T) -> T {
     let usable_bytes = find_remaining_bytes().map_or(usize::MAX, |remaining_bytes| {
-        MIN_USABLE_BYTES.clamp(remaining_bytes / 4, remaining_bytes / 2)
+        USABLE_BYTES.clamp(remaining_bytes / 4, remaining_bytes / 4 * 3)
     });
-    let max_bytes = if is_sandboxed { MAX_SANDBOXED_BYTES } else { usize::MAX };
+    let max_bytes = if is_sandboxed { USABLE_BYTES } else { usize::MAX };
     let floor_address = get_stack_address().saturating_sub(usable_bytes.min(max_bytes));
     let outer_address = FLOOR_ADDRESS.replace(floor_address);
     let result = operation();

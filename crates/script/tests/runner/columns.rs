@@ -277,7 +277,9 @@ fn reference_to_a_reused_rowid_conflicts() {
         (&own_replacement, "SELECT 1"),
     ];
     check_cases(&cases, true, true);
-    check_cases(&cases[1..2], false, true);
+    // Without the history, an edit cannot be told from a replacement.
+    check_cases(&cases[1..2], false, false);
+    check_cases(&cases[2..], false, true);
 }
 
 #[test]

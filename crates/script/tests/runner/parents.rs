@@ -87,3 +87,36 @@ fn compute_stored_digest() -> [u8; 8] {
     let record = [&[4, 0, 32, 23][..], &[0; 10], b"Adams"].concat();
     hash_value(hash_value(record.len() as u64, 4, &record), 1, &1_i64.to_le_bytes()).to_le_bytes()
 }
+
+#[test]
+fn rowid_in_a_key_is_followed_to_its_row() {
+    let schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, form, customer);
+        CREATE TABLE step (number, job_id REFERENCES job, done, PRIMARY KEY (job_id, number));
+        CREATE TABLE photo (job_id, number, FOREIGN KEY (job_id, number) REFERENCES step);
+        INSERT INTO job VALUES (1, 0, 'Adams'); INSERT INTO step VALUES (5, 1, 0)";
+    for write in ["UPDATE step SET done = 1", "DELETE FROM step", "INSERT INTO photo VALUES (1, 5)"]
+    {
+        for (sql, expected) in [(RESET_SQL, false), (REPLACE_SQL, true)] {
+            let server = Volume::create_server(schema);
+            let mut device = server.create_device();
+            device.queue_write(write, RunMode::RecordChecked);
+            assert_eq!(is_refused((server, device), sql), expected, "{write}: {sql}");
+        }
+    }
+}
+
+#[test]
+fn own_sequential_row_does_not_replace_a_deleted_parent() {
+    let [parent, child] =
+        ["INSERT INTO job (customer) VALUES ('Baker')", "INSERT INTO note VALUES (1)"];
+    for write in [format!("{parent}; {child}"), format!("{child}; {parent}")] {
+        let server = Volume::create_server(
+            "CREATE TABLE lazypage_sequential_table AS SELECT 'job' AS name;
+            CREATE TABLE job (id INTEGER PRIMARY KEY, customer); INSERT INTO job VALUES (1, 'Adams');
+            CREATE TABLE note (job_id REFERENCES job DEFERRABLE INITIALLY DEFERRED)",
+        );
+        let mut device = server.create_device();
+        device.queue_write(&write, RunMode::RecordChecked);
+        assert!(is_refused((server, device), "DELETE FROM job"), "{write}");
+    }
+}
