@@ -63,7 +63,7 @@ class Client:
     def create_volume(self, volume: str, *, page_size: int = 4096) -> None: ...
     def delete_volume(self, volume: str) -> None: ...
     def import_file(self, path: _Path, volume: str) -> int:
-        """Creates `volume` from a SQLite file that this process does not have open."""
+        """Creates `volume` from a SQLite file."""
     def export_file(self, volume: str, path: _Path, *, snapshot: int | None = None) -> int:
         """Writes a plain SQLite file, and returns its LSN."""
 

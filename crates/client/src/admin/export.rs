@@ -39,9 +39,42 @@ impl Admin {
             write_all_at(output.as_file(), &bytes, offset).map_err(convert_error)
         })?;
 
-        output.commit().map_err(convert_error)?;
+        check_output_path(path)?;
+        commit_output(output, path).map_err(convert_error)?;
         Ok(snapshot)
     }
+}
+
+/// `AtomicWriteFile::commit` gives the file a temporary name before its last fsync, and keeps that
+/// name after a failure. Here a temporary name exists only between a link and a rename, and
+/// only if `path` exists.
+fn commit_output(output: AtomicWriteFile, path: &Path) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        use std::os::fd::AsRawFd;
+
+        use rustix::fs::{AtFlags, CWD, linkat};
+
+        output.sync_all()?;
+        let (path, source) =
+            (std::path::absolute(path)?, format!("/proc/self/fd/{}", output.as_raw_fd()));
+        let link_file = |path: &Path| Ok(linkat(CWD, &source, CWD, path, AtFlags::SYMLINK_FOLLOW)?);
+        let directory = path.parent().unwrap_or(&path);
+        let replace_file = |_| {
+            tempfile::Builder::new()
+                .make_in(directory, link_file)?
+                .persist(&path)
+                .map_err(io::Error::from)
+        };
+        // A file system without hard links has no unnamed files either.
+        if link_file(&path).or_else(replace_file).is_ok() {
+            output.discard()?;
+            return crate::file_store::system::sync_directory(directory);
+        }
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = path;
+    output.commit()
 }
 
 fn check_output_path(path: &Path) -> Result<()> {

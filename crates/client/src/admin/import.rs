@@ -35,8 +35,7 @@ impl Admin {
     /// Creates the volume `name` with the committed content of the SQLite database at `path`.
     ///
     /// The file and its `-wal` or `-journal` are only read. Other processes may keep using it:
-    /// WAL-mode writers continue, and rollback-journal writers wait for the import. The calling
-    /// process must not have it open, because closing a file releases the process's POSIX locks.
+    /// WAL-mode writers continue, and rollback-journal writers wait for the import.
     pub fn import_file(
         &self,
         path: &Path,

@@ -7,6 +7,7 @@
 //! Invariant: the pages returned form one committed state. SQLite's own file locks keep that state
 //! in place, and [`SqliteFile::verify_unchanged`] detects a writer that the locks did not stop.
 
+mod descriptor;
 mod header;
 mod journal;
 mod locks;
@@ -20,6 +21,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use descriptor::SharedFile;
 use header::{DatabaseHeader, HEADER_BYTES};
 
 use crate::file_store::system::read_exact_at;
@@ -62,15 +64,12 @@ struct JournalPages {
 }
 
 /// One committed state of a SQLite database file. Reads may run on several threads.
-///
-/// Closing any descriptor of a file releases the POSIX locks of the whole process, so the calling
-/// process must not have the same database open through SQLite.
 pub struct SqliteFile {
-    file: File,
+    file: SharedFile,
     file_version: FileVersion,
     overlay: Option<JournalPages>,
     /// Holds the locks that stop checkpoints and restarts of the write-ahead log.
-    _wal_index: Option<File>,
+    _wal_index: Option<SharedFile>,
     page_size: u32,
     page_count: u32,
 }
@@ -89,15 +88,19 @@ impl SqliteFile {
         if !path.metadata()?.is_file() {
             return Err(SourceError::NotRegularFile);
         }
-        let file = File::open(&path)?;
+        let file = SharedFile::open(&path)?;
         locks::lock_database_shared(&file, lock_timeout)?;
-        let wal_index = open_side_file(&path, "-shm")?;
+        let wal_index = open_side_file(&path, "-shm", SharedFile::open)?;
         if let Some(wal_index) = &wal_index {
             locks::lock_wal_index_shared(wal_index, lock_timeout)?;
         }
         let file_version = read_file_version(&file)?;
         // SQLite discards the side files of an empty database.
-        let overlay = if file_version.size_bytes == 0 { None } else { read_overlay(&path, &file)? };
+        let overlay = if file_version.size_bytes == 0 {
+            None
+        } else {
+            read_overlay(&path, &file, wal_index.as_deref())?
+        };
         let mut database = Self {
             file,
             file_version,
@@ -207,22 +210,32 @@ impl SqliteFile {
 
 /// Returns a side file of `path` that SQLite would apply to a file written there.
 pub fn find_side_file(path: &Path) -> Option<PathBuf> {
+    // The log of an open database may be empty for now.
+    if let Ok(Some(wal_index)) = open_side_file(path, "-shm", SharedFile::open)
+        && locks::is_wal_index_in_use(&wal_index).unwrap_or(true)
+    {
+        return Some(build_side_file_path(path, "-wal"));
+    }
     ["-wal", "-journal"]
         .into_iter()
         .map(|suffix| build_side_file_path(path, suffix))
         .find(|side_path| side_path.metadata().is_ok_and(|metadata| metadata.len() > 0))
 }
 
-fn read_overlay(path: &Path, database: &File) -> Result<Option<JournalPages>, SourceError> {
+fn read_overlay(
+    path: &Path,
+    database: &File,
+    wal_index: Option<&File>,
+) -> Result<Option<JournalPages>, SourceError> {
     // The journal of a live writer is not hot: our shared lock keeps it from changing the file.
     if !locks::has_reserved_lock(database)?
-        && let Some(journal) = open_side_file(path, "-journal")?
+        && let Some(journal) = open_side_file(path, "-journal", |path| File::open(path))?
         && let Some(overlay) = journal::index_hot_journal(journal)?
     {
         return Ok(Some(overlay));
     }
-    match open_side_file(path, "-wal")? {
-        Some(wal) => wal::index_committed_frames(wal),
+    match open_side_file(path, "-wal", |path| File::open(path))? {
+        Some(wal) => wal::index_committed_frames(wal, wal_index),
         None => Ok(None),
     }
 }
@@ -233,9 +246,13 @@ fn build_side_file_path(path: &Path, suffix: &str) -> PathBuf {
     name.into()
 }
 
-fn open_side_file(path: &Path, suffix: &str) -> Result<Option<File>, SourceError> {
+fn open_side_file<T>(
+    path: &Path,
+    suffix: &str,
+    open_file: fn(&Path) -> io::Result<T>,
+) -> Result<Option<T>, SourceError> {
     let path = build_side_file_path(path, suffix);
-    match File::open(&path) {
+    match open_file(&path) {
         Ok(file) => Ok(Some(file)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(source) => Err(SourceError::SideFile { path, source }),

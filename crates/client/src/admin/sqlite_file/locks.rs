@@ -14,7 +14,9 @@ const SHARED_RANGE: Range<u64> = PENDING_BYTE + 2..PENDING_BYTE + 512;
 /// Read locks 0 and 1 of the `-shm` file. A checkpoint needs the first exclusively to write the
 /// main file, and a writer needs the second exclusively to restart the log.
 const WAL_READ_RANGE: Range<u64> = 123..125;
-const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// Every connection holds this lock of the `-shm` file for as long as it is open.
+const WAL_CONNECTION_RANGE: Range<u64> = 128..129;
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Takes SQLite's SHARED lock until `file` is closed. Rollback-journal writers wait meanwhile.
 pub(super) fn lock_database_shared(file: &File, timeout: Duration) -> Result<(), SourceError> {
@@ -30,6 +32,17 @@ pub(super) fn lock_wal_index_shared(
     timeout: Duration,
 ) -> Result<(), SourceError> {
     wait_for_read_lock(wal_index, WAL_READ_RANGE, timeout)
+}
+
+/// Whether a live connection uses `wal_index`, so that SQLite trusts its content.
+pub(super) fn is_wal_index_in_use(wal_index: &File) -> io::Result<bool> {
+    system::is_range_locked(wal_index, WAL_CONNECTION_RANGE)
+}
+
+/// Releases the locks that were taken through `file`.
+#[cfg(unix)]
+pub(super) fn unlock_file(file: &File) -> io::Result<()> {
+    system::unlock_range(file, 0..SHARED_RANGE.end)
 }
 
 /// Whether a live connection has a write transaction open.
@@ -59,9 +72,9 @@ mod system {
     use super::*;
 
     // Open file description locks also conflict with those of SQLite in this process.
-    #[cfg(target_os = "linux")]
+    #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
     const COMMANDS: (libc::c_int, libc::c_int) = (libc::F_OFD_SETLK, libc::F_OFD_GETLK);
-    #[cfg(not(target_os = "linux"))]
+    #[cfg(not(any(target_os = "linux", target_os = "android", target_vendor = "apple")))]
     const COMMANDS: (libc::c_int, libc::c_int) = (libc::F_SETLK, libc::F_GETLK);
     const SET_LOCK: libc::c_int = COMMANDS.0;
     const GET_LOCK: libc::c_int = COMMANDS.1;
@@ -123,7 +136,9 @@ mod system {
 
     use windows_sys::Win32::{
         Foundation::ERROR_LOCK_VIOLATION,
-        Storage::FileSystem::{LOCKFILE_FAIL_IMMEDIATELY, LockFileEx, UnlockFile},
+        Storage::FileSystem::{
+            LOCKFILE_EXCLUSIVE_LOCK, LOCKFILE_FAIL_IMMEDIATELY, LockFileEx, UnlockFile,
+        },
         System::IO::OVERLAPPED,
     };
 
@@ -131,12 +146,17 @@ mod system {
 
     /// Returns `false` if another open file has an exclusive lock in `range`.
     pub fn try_lock_range_shared(file: &File, range: Range<u64>) -> io::Result<bool> {
+        try_lock_range(file, range, 0)
+    }
+
+    fn try_lock_range(file: &File, range: Range<u64>, flags: u32) -> io::Result<bool> {
         let mut position = OVERLAPPED::default();
         position.Anonymous.Anonymous.Offset = range.start as u32;
         let (handle, length) = (file.as_raw_handle(), (range.end - range.start) as u32);
         // SAFETY: the handle is open and synchronous, so `position` outlives the operation.
-        match unsafe { LockFileEx(handle, LOCKFILE_FAIL_IMMEDIATELY, 0, length, 0, &mut position) }
-        {
+        match unsafe {
+            LockFileEx(handle, flags | LOCKFILE_FAIL_IMMEDIATELY, 0, length, 0, &mut position)
+        } {
             0 => match io::Error::last_os_error() {
                 error if error.raw_os_error() == Some(ERROR_LOCK_VIOLATION as i32) => Ok(false),
                 error => Err(error),
@@ -156,7 +176,7 @@ mod system {
 
     /// Windows cannot query a lock, so this takes and releases one.
     pub fn is_range_locked(file: &File, range: Range<u64>) -> io::Result<bool> {
-        if !try_lock_range_shared(file, range.clone())? {
+        if !try_lock_range(file, range.clone(), LOCKFILE_EXCLUSIVE_LOCK)? {
             return Ok(true);
         }
         unlock_range(file, range).map(|()| false)

@@ -1,18 +1,44 @@
-//! Indexes the committed frames of a `-wal` file, as SQLite's WAL recovery does.
+//! Indexes the committed frames of a `-wal` file, as a new SQLite connection would see them.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 
-use super::{JournalPages, SourceError, is_valid_page_size, read_u32, try_read_at};
+use super::{JournalPages, SourceError, is_valid_page_size, locks, read_u32, try_read_at};
 
 const WAL_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// The least significant bit selects the byte order of the checksums.
 const WAL_MAGIC: u32 = 0x377f_0682;
 const WAL_FORMAT_VERSION: u32 = 3_007_000;
+const INDEX_HEADER_BYTES: usize = 48;
+/// The two copies of the index header differ while a writer updates them, or if it died then.
+const INDEX_HEADER_READ_COUNT: usize = 50;
+
+/// Returns the count of committed frames according to `wal_index`, or `None` if SQLite would recover
+/// the log instead. Later frames are those of a writer that died, and the next writer overwrites them.
+fn read_committed_frame_count(wal_index: &File) -> Result<Option<u32>, SourceError> {
+    for _ in 0..INDEX_HEADER_READ_COUNT {
+        let mut copies = [0; 2 * INDEX_HEADER_BYTES];
+        if !locks::is_wal_index_in_use(wal_index)? || !try_read_at(wal_index, &mut copies, 0)? {
+            break;
+        }
+        let (header, second_copy) = copies.split_at(INDEX_HEADER_BYTES);
+        let is_initialized = header[12] != 0;
+        if is_initialized && header == second_copy {
+            // `mxFrame` is in the machine's byte order.
+            return Ok(Some(u32::from_be(read_u32(header, 16))));
+        }
+        std::thread::sleep(locks::RETRY_INTERVAL);
+    }
+    Ok(None)
+}
 
 /// Returns the newest committed frame of each page, or `None` if the log holds no commit.
-pub(super) fn index_committed_frames(file: File) -> Result<Option<JournalPages>, SourceError> {
+pub(super) fn index_committed_frames(
+    file: File,
+    wal_index: Option<&File>,
+) -> Result<Option<JournalPages>, SourceError> {
+    let frame_count = wal_index.map(read_committed_frame_count).transpose()?.flatten();
     // A live writer appends for as long as we read; stop at the commits that exist now.
     let file_bytes = file.metadata()?.len();
     let mut header = [0; WAL_HEADER_BYTES];
@@ -38,7 +64,9 @@ pub(super) fn index_committed_frames(file: File) -> Result<Option<JournalPages>,
     let mut page_count = 0;
     let mut frame = vec![0; FRAME_HEADER_BYTES + page_size as usize];
     let mut offset = WAL_HEADER_BYTES as u64;
-    while offset < file_bytes && try_read_at(&file, &mut frame, offset)? {
+    let end_offset =
+        frame_count.map_or(file_bytes, |count| offset + u64::from(count) * frame.len() as u64);
+    while offset < end_offset && try_read_at(&file, &mut frame, offset)? {
         checksum.add_bytes(&frame[..8]);
         checksum.add_bytes(&frame[FRAME_HEADER_BYTES..]);
         let page_number = read_u32(&frame, 0);
