@@ -80,6 +80,7 @@ impl Shard {
         if unflushed_bytes >= self.config.flush_bytes {
             self.background.flush_signal.notify_one();
         }
+        self.check_flushable(volume_id)?;
         self.check_backlog("unflushed tail", unflushed_bytes, self.config.max_backlog_bytes)?;
         self.check_log_size()?;
         self.check_fence()?;

@@ -45,6 +45,8 @@ pub struct CompactionPolicy {
     pub max_object_overhead: f64,
     /// No further task is added to a plan whose inputs have reached this size.
     pub max_plan_bytes: u64,
+    /// Every partly unreferenced object up to this name is relocated, whatever that gains.
+    pub purge_watermark: Option<ObjectId>,
 }
 
 impl Default for CompactionPolicy {
@@ -62,6 +64,7 @@ impl Default for CompactionPolicy {
             max_object_overhead: 1.25,
             min_garbage_bytes: 32 << 10,
             max_plan_bytes: 256 << 20,
+            purge_watermark: None,
         }
     }
 }
@@ -320,11 +323,10 @@ fn select_sparse_objects<K>(
     sparse.sort_by(|left, right| left.1.total_cmp(&right.1));
     let mut selected = BTreeSet::new();
     for (object, _, dead) in sparse {
-        if dead_bytes <= limit {
-            break;
+        if dead_bytes > limit || Some(object) <= policy.purge_watermark {
+            dead_bytes -= dead;
+            selected.insert(object);
         }
-        dead_bytes -= dead;
-        selected.insert(object);
     }
     selected
 }

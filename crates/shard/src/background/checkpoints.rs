@@ -61,7 +61,7 @@ impl Shard {
         let term = self.get_serving_term()?;
         let generation = self.ensure_generation(term).await?;
         self.confirm_storage_writer().await?;
-        self.flush_tails(u64::MAX).await?;
+        self.flush_intact_tails().await?;
         let watermark = self.names.get_watermark(generation.current, term);
         self.propose_in_term(term, Operation::AdvanceWatermark(watermark)).await?;
 

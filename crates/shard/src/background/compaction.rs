@@ -142,6 +142,8 @@ impl Shard {
         let busy_lsns = state.busy_lsns.lock().clone();
         let volumes: Vec<_> =
             self.lock_state().iter_volumes().map(|v| describe_volume(v)).collect();
+        let purge_watermark = self.lock_state().header.purge_watermark;
+        let policy = &CompactionPolicy { purge_watermark, ..policy.clone() };
         state.failed_tasks.lock().retain(|_, (_, retry_time)| *retry_time > Instant::now());
         let failed_tasks = state.failed_tasks.lock().clone();
         let get_busy_lsn = |volume_id: &VolumeId| {

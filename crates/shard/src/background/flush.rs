@@ -3,7 +3,7 @@
 use std::{mem::replace, sync::Arc};
 
 use futures::{StreamExt, stream};
-use lazypage_core::{Result, SnapshotId, wire::SnapshotInfo};
+use lazypage_core::{ErrorKind, Result, SnapshotId, VolumeId, bail, wire::SnapshotInfo};
 use lazypage_layers::{CommitRecord, FlushCommit, Layer, LayerError, LayerStore, VolumeFlush};
 use tokio::time::{Instant, timeout};
 
@@ -90,7 +90,7 @@ impl Shard {
                 (state.change_counts.writes, state.get_unflushed_bytes())
             };
             tracker.observe_count(write_count, Instant::now());
-            if unflushed_bytes < config.flush_bytes.min(config.max_backlog_bytes)
+            if unflushed_bytes < config.flush_bytes.min(config.max_backlog_bytes).max(1)
                 && !tracker.is_due(config.flush_interval, config.idle_delay, Instant::now())
             {
                 _ = timeout(self.get_poll_interval(), self.background.flush_signal.notified())
@@ -124,17 +124,26 @@ impl Shard {
         let mut writer = self.layer_store.start_flush(names);
         let (mut written, mut first_error) = (Vec::new(), None);
         while let Some((flush, selection)) = flushes.next().await {
-            let result = match flush {
+            let result: Result<()> = match flush {
                 Ok(flush) => match writer.add_volume(&flush).await {
                     Err(error @ LayerError::Storage(_)) => return Err(error.into()),
                     result => result.map_err(Into::into),
                 },
                 Err(error) => Err(error),
             };
+            let volume = selection.0.volume_id;
             match result {
-                Ok(()) => written.push(selection),
+                Ok(()) => {
+                    self.background.damaged_volumes.lock().remove(&volume);
+                    written.push(selection);
+                }
                 Err(error) => {
-                    let volume = selection.0.volume_id;
+                    if error.kind == ErrorKind::Corrupt {
+                        self.background
+                            .damaged_volumes
+                            .lock()
+                            .insert(volume, error.message.clone());
+                    }
                     tracing::warn!(shard = self.id, %volume, %error, "cannot flush");
                     self.background.counters.lock().background_error_count += 1;
                     first_error.get_or_insert(error);
@@ -147,8 +156,24 @@ impl Shard {
         }
     }
 
+    /// Refuses a write of a volume whose tail cannot be flushed, and would use up the shard's backlog.
+    pub(crate) fn check_flushable(&self, volume_id: VolumeId) -> Result<()> {
+        match self.background.damaged_volumes.lock().get(&volume_id) {
+            Some(message) => bail!(Unavailable, "volume {volume_id} is damaged: {message}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Flushes all tails but those of damaged volumes, which the flush loop reports.
+    pub(super) async fn flush_intact_tails(&self) -> Result<()> {
+        match self.flush_tails(u64::MAX).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => Ok(()),
+            result => result,
+        }
+    }
+
     /// Flushes the applied writes. Above `byte_limit`, it takes an equal share of each tail.
-    pub(super) async fn flush_tails(&self, byte_limit: u64) -> Result<()> {
+    async fn flush_tails(&self, byte_limit: u64) -> Result<()> {
         let _flush_guard = self.background.flush_lock.lock().await;
         let selections: Vec<_> = {
             let state = self.lock_state();

@@ -66,6 +66,8 @@ pub(crate) struct Background {
     requested_checkpoint: SharedStep,
     /// By step, in the current term.
     faults: Mutex<BTreeMap<&'static str, FaultTracker>>,
+    /// The error message of each volume whose last flush found a base missing or corrupt.
+    damaged_volumes: Mutex<BTreeMap<VolumeId, String>>,
     compaction: compaction::CompactionState,
     /// The newest checkpoint that this replica stored and knows to be committed.
     committed_checkpoint: watch::Sender<Option<Arc<CheckpointSummary>>>,
@@ -98,9 +100,12 @@ impl Shard {
     pub async fn collect_garbage_now(&self, volume_id: VolumeId) -> Result<()> {
         let flush = async {
             self.propose_in_term(self.get_serving_term()?, Operation::Tick).await?;
-            self.flush_tails(u64::MAX).await
+            self.flush_intact_tails().await
         };
         self.background.requested_flush.run_step(flush).await?;
+        if let Some(message) = self.background.damaged_volumes.lock().get(&volume_id) {
+            lazypage_core::bail!(Corrupt, "{message}");
+        }
         self.compact_volume(volume_id).await?;
         let sweep = async {
             self.compact_shared_objects().await;
@@ -164,6 +169,7 @@ impl Shard {
                 _ = loops => return,
             }
             self.background.faults.lock().clear();
+            self.background.damaged_volumes.lock().clear();
         }
     }
 

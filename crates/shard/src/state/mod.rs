@@ -70,6 +70,9 @@ pub(crate) struct ShardHeader {
     pub watermark: Option<ObjectId>,
     /// The report of the last rebuild, for a repeated request.
     pub rebuild_report: Option<Arc<RebuildReport>>,
+    /// Objects up to this name may hold bytes of a purged volume, wherever no volume refers to them.
+    #[serde(with = "lazypage_core::version2::added_field")]
+    pub purge_watermark: Option<ObjectId>,
     tombstones: Tombstones,
     released_leases: released::ReleasedLeases,
     admin_results: AdminResults,
@@ -253,11 +256,16 @@ impl ShardState {
                 })?;
             }
             Operation::Batch(operations) => {
-                let mut response = Ok(None);
+                let (mut response, mut has_purged_volume) = (Ok(None), false);
                 for (id, operation) in operations {
                     if self.volumes.contains_key(&id) {
                         response = response.and(self.apply_to_volume(id, operation).and(Ok(None)));
+                    } else {
+                        has_purged_volume = true;
                     }
+                }
+                if has_purged_volume {
+                    self.raise_purge_watermark();
                 }
                 return response;
             }
@@ -399,7 +407,16 @@ impl ShardState {
             self.indexes.update_volume(&volume, fields, IndexedFields::default());
             self.change_counts.storage += 1;
             self.changed_heads.push(id);
+            if !volume.manifest.get_layers().is_empty() {
+                self.raise_purge_watermark();
+            }
         }
+    }
+
+    fn raise_purge_watermark(&mut self) {
+        let extents = self.iter_volumes().flat_map(|volume| volume.manifest.iter_extents());
+        let newest_object = extents.map(|extent| extent.object).max();
+        self.header.purge_watermark = self.header.purge_watermark.max(newest_object);
     }
 
     fn check_name_is_free(&self, name: &str) -> Result<()> {

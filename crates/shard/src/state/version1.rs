@@ -193,6 +193,7 @@ impl From<ShardHeader> for super::ShardHeader {
             generation: header.generation,
             watermark: header.watermark,
             rebuild_report: header.rebuild_report.map(|report| Arc::new(report.into())),
+            purge_watermark: None,
             tombstones: header.tombstones,
             released_leases: header.released_leases,
             admin_results: header.admin_results,
