@@ -5,12 +5,12 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lazypage_core::Access;
 use lazypage_store::StoreAddress;
 use lazypage_transport::{
     ClientConfig, keys,
-    token::{ALL_VOLUMES, Claims, TokenIssuer},
+    token::{ALL_VOLUMES, Claims, TokenIssuer, TokenVerifier},
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,13 @@ pub fn write_admin_config(path: &Path, deployment: &Deployment) -> Result<()> {
     let (endpoints, key_directory) = (deployment.list_endpoints(), &deployment.key_dir);
     let issuer = TokenIssuer::load(key_directory)?;
     let token = issue_token(&issuer, "admin", &[ALL_VOLUMES], Access::Admin, ADMIN_TOKEN_LIFETIME)?;
+    if key_directory.join(keys::TOKEN_KEYS_FILE).exists() {
+        let result = TokenVerifier::load(key_directory)?.verify_token(&token, SystemTime::now());
+        result.with_context(|| {
+            let issuer_path = key_directory.join(keys::TOKEN_ISSUER_FILE);
+            format!("{} is not a current admin issuer; replace it by one", issuer_path.display())
+        })?;
+    }
     let ca = keys::read_device_roots(key_directory)?;
     let config = ClientConfig { endpoints, ca, token, ..ClientConfig::default() };
     let settings = AdminSettings {

@@ -176,7 +176,8 @@ impl Deployment {
     }
 
     /// Resolves relative paths against `directory`.
-    pub fn with_base_directory(self, directory: &Path) -> Self {
+    pub fn with_base_directory(mut self, directory: &Path) -> Self {
+        self.tuning.browser_certificate.iter_mut().for_each(|it| it.resolve_paths(directory));
         let (key_dir, data_dir) = (directory.join(&self.key_dir), directory.join(&self.data_dir));
         Self { key_dir, data_dir, ..self }
     }

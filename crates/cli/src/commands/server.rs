@@ -82,6 +82,7 @@ pub fn load_node_config(config_path: &Path) -> Result<NodeConfig> {
     let directory = config_path.with_file_name("");
     config.data_dir = directory.join(&config.data_dir);
     config.key_dir = directory.join(&config.key_dir);
+    config.tuning.browser_certificate.iter_mut().for_each(|it| it.resolve_paths(&directory));
     Ok(config)
 }
 

@@ -24,6 +24,14 @@ pub struct BrowserCertificate {
     pub key_file: PathBuf,
 }
 
+impl BrowserCertificate {
+    /// Resolves relative paths against `directory`.
+    pub fn resolve_paths(&mut self, directory: &std::path::Path) {
+        self.certificate_file = directory.join(&self.certificate_file);
+        self.key_file = directory.join(&self.key_file);
+    }
+}
+
 /// The latest valid content of a [`BrowserCertificate`].
 #[derive(Debug)]
 pub(super) struct BrowserKey {
