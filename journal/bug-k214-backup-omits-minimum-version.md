@@ -1,0 +1,12 @@
+# K214: a backup omits the minimum version of the exported schema
+
+Status: fixed
+
+Found by a model tester of the operator's tools. After a migration during the backup and a restore, an outdated write
+committed.
+
+**Cause.** All settings were read before the first export.
+
+**Fix.** Each volume's settings are read after its export, and its id must be unchanged.
+
+**Tests.** `operator/backup_omits_minimum_user_version_of_exported_schema`.

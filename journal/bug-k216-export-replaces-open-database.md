@@ -1,0 +1,11 @@
+# K216: an export replaces an open WAL database
+
+Status: fixed
+
+Found by a model tester of the operator's tools. The file was malformed after that program's next commit.
+
+**Cause.** An empty `-wal` file was ignored, and the check ran only at the start.
+
+**Fix.** The export is refused while a connection holds the `-shm` file, and checks again before it replaces the file.
+
+**Tests.** `operator/export_replaces_open_wal_database`.

@@ -1,0 +1,23 @@
+# K44: `cluster remove` succeeds before a store's objects are copied
+
+Status: fixed
+
+Found by a model tester of the operator's tools, and by a model tester who followed other testers' leads. Removing
+stopped or paused stores in turn lost most volumes.
+
+**Cause.** Silence counted as a finished drain. A running store's drain trusted its own index and that of the
+destinations.
+
+**Fix.** `set_store_state` alone decides. The store must be draining, and every store that answers must report 0
+unconfirmed objects from a round that began after the drain and covers all objects from before it. Any other silent
+store blocks the removal for `dead_timeout`. Each check opens the copy's file, and the draining store has the
+destinations verify their content.
+
+**Cost.** Removing a dead store takes as long as rebuilding its copies. A repair round opens every file. An object that
+can never get its third copy, such as one with the same block corrupt everywhere, blocks removals until its volume is
+purged.
+
+**Tests.** `operations/removing_dead_stores_in_turn_loses_objects`, `siblings/paused_store_is_removed_before_its_drain`,
+`siblings/store_removal_trusts_missing_copies`, and
+`store_that_is_stopped_or_wiped_is_removed_only_after_its_objects_are_copied`. Two tests in `rebalancing.rs` changed
+with the API: they drain a dead store first, and poll the removal itself.

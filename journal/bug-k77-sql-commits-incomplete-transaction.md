@@ -1,0 +1,17 @@
+# K77: `lazypage sql` commits an incomplete or rolled-back transaction
+
+Status: fixed
+
+Found by a model tester of the connectors, and by a model tester who followed other testers' leads. Half of a truncated
+dump committed. So did the rest of a transaction after a failed dot command, a repeated savepoint name, or a `#` comment
+before BEGIN.
+
+**Cause.** The extent of a transaction was inferred from the connection's state, which a failure changes.
+
+**Fix.** `TransactionBoundaries` takes it from the text alone. Any failure within it skips the rest, and input that ends
+within it is rolled back. A statement with a syntax error may have been a BEGIN, so later writes are deferred until a
+BEGIN or the end shows that it was not. Stopping at the first syntax error would have been simpler, but the shell
+promises to continue.
+
+**Tests.** `connectors/sql_command_commits_incomplete_transaction`, `siblings/shell_hash_comment_hides_begin`,
+`piped_sql_keeps_its_literals_and_commits_no_part_of_a_failed_transaction`.
