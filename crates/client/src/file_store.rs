@@ -60,11 +60,19 @@ impl FileStore {
 /// Creates the marker file in `directory`, unless a file of the replica would replace another one.
 fn mark_directory(directory: &Path) -> Result<()> {
     let has_entry = |name: &str| directory.join(name).symlink_metadata().is_ok();
-    let is_version_1 = ["state.0", "state.1"].iter().any(|name| {
-        let (path, mut magic) = (directory.join(name), [0; VERSION_1_MAGIC.len()]);
-        let read_magic = |file| system::read_exact_at(&file, &mut magic, 0);
-        path.is_file() && File::open(path).and_then(read_magic).is_ok() && magic == VERSION_1_MAGIC
-    });
+    // A replica of 0.1.0 that has stored no state has all its files, and no magic.
+    let is_empty = |name: &str| directory.join(name).metadata().is_ok_and(|it| it.len() == 0);
+    let is_unused = VERSION_1_NAMES
+        .iter()
+        .all(|name| is_empty(name) || name.starts_with("index") && has_entry(name));
+    let is_version_1 = is_unused
+        || ["state.0", "state.1"].iter().any(|name| {
+            let (path, mut magic) = (directory.join(name), [0; VERSION_1_MAGIC.len()]);
+            let read_magic = |file| system::read_exact_at(&file, &mut magic, 0);
+            path.is_file()
+                && File::open(path).and_then(read_magic).is_ok()
+                && magic == VERSION_1_MAGIC
+        });
     let is_foreign =
         |name: &&str| has_entry(name) && !(is_version_1 && VERSION_1_NAMES.contains(name));
     let foreign_name = FILE_NAMES.into_iter().chain([LOCK_NAME]).find(is_foreign);

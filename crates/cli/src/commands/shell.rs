@@ -122,7 +122,7 @@ impl Shell<'_> {
     fn handle_line(&mut self, line: &str) -> Result<ControlFlow<()>> {
         let command = line.trim_start_matches(BYTE_ORDER_MARK).trim();
         if command.starts_with('.') && self.input.is_empty() {
-            if matches!(command, ".quit" | ".exit") {
+            if matches!(command.split_whitespace().next(), Some(".q" | ".quit" | ".exit")) {
                 return Ok(ControlFlow::Break(()));
             }
             self.handle_command(Command::Dot(command.to_owned()))?;
