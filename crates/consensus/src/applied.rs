@@ -78,6 +78,11 @@ impl AppliedState {
         }
     }
 
+    /// Returns the id of the last applied entry.
+    pub fn get_log_id(&self) -> Option<LogId> {
+        self.progress.lock().log_id
+    }
+
     pub fn get_snapshot_log_id(&self) -> Option<LogId> {
         self.progress.lock().snapshot_log_id
     }

@@ -1,8 +1,11 @@
 //! Settings of a host, and the timeouts derived from them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
+
+use crate::MarkerStore;
 
 /// Settings of a host.
 #[derive(Clone, Debug)]
@@ -20,6 +23,8 @@ pub struct HostConfig {
     /// Runs the groups, and should be a [`crate::ConsensusThread`]. Snapshots load on the runtime
     /// that opens the host, which by default runs the groups too.
     pub runtime: Option<Handle>,
+    /// Without it, the rollback of a disk to a time when its node was a sole voter is not detected.
+    pub marker_store: Option<Arc<dyn MarkerStore>>,
 }
 
 impl Default for HostConfig {
@@ -30,6 +35,7 @@ impl Default for HostConfig {
             max_pending_bytes: 64 << 20,
             segment_bytes: 32 << 20,
             runtime: None,
+            marker_store: None,
         }
     }
 }

@@ -15,15 +15,20 @@ use crate::context::Context;
 use crate::entry::Snapshot;
 use crate::inbox::{Event, InboundBatch, Inbox};
 use crate::link::Link;
-use crate::message::{Body, MAX_BATCH_BYTES, Message, Request};
+use crate::message::{Body, MAX_BATCH_BYTES, Message, Reply, Request};
 use crate::outbox::Outbox;
 use crate::pacing::Pacer;
 use crate::proposal::Demand;
 use crate::recovery::send_report;
 use crate::replica::GroupReplica;
+use crate::running::RunningReplica;
 use crate::shared::SharedReplica;
 use crate::wal::Wal;
 use crate::{BoxError, Error, GroupId, NodeId};
+
+/// The number of ticks without a write after which the log syncs an empty frame. A stalled disk
+/// must be noticed, and its voters demoted, before a peer's recovery needs their reports.
+const DISK_PROBE_TICKS: u32 = 20;
 
 /// The work that a step leaves to the driver.
 #[derive(Default)]
@@ -74,6 +79,8 @@ pub(crate) struct Engine {
     /// The groups with proposals in their log that are not yet applied.
     replicating_groups: BTreeSet<GroupId>,
     tick_time: Instant,
+    /// The number of ticks since the last fsync.
+    idle_disk_ticks: u32,
     /// No replica campaigns before this time or the next tick.
     election_time: Option<Instant>,
     round_time: Option<Instant>,
@@ -108,6 +115,7 @@ impl Engine {
             demanding_groups: BTreeSet::new(),
             replicating_groups: BTreeSet::new(),
             tick_time: now,
+            idle_disk_ticks: 0,
             election_time: None,
             round_time: None,
             sync_time: None,
@@ -127,6 +135,7 @@ impl Engine {
         if std::mem::replace(&mut self.environment.synced_sequence, synced_sequence)
             < synced_sequence
         {
+            self.idle_disk_ticks = 0;
             for group_id in std::mem::take(&mut self.unsynced_groups) {
                 if let Some((replica, mut context)) = self.open_replica(group_id)
                     && let Some(running) = replica.get_running()
@@ -142,7 +151,7 @@ impl Engine {
             Event::Batch(batch) => return self.handle_batch(batch),
             Event::Start(mut replica) => {
                 let group_id = replica.shared.group_id;
-                replica.handle_tick(&mut self.environment.get_context(group_id));
+                replica.start_incarnation(&mut self.environment.get_context(group_id), 0);
                 self.replicas.insert(group_id, *replica);
                 self.changed_groups.insert(group_id);
             }
@@ -180,7 +189,20 @@ impl Engine {
     }
 
     fn handle_messages(&mut self, sender: NodeId, messages: Vec<Message>) -> Result<(), Error> {
-        for Message { group_id, body } in messages {
+        for Message { group_id, incarnation, mut peer_incarnations, body } in messages {
+            let context = &mut self.environment.get_context(group_id);
+            let known_incarnation = context.get_incarnation(sender);
+            // A host also reports for a replica that does not run.
+            let is_exempt =
+                matches!(body, Body::Reply(Reply::Report { .. } | Reply::Superseded(_)));
+            if incarnation < known_incarnation && !is_exempt {
+                context.send_message(sender, Reply::Superseded(known_incarnation));
+                continue;
+            }
+            if incarnation > known_incarnation {
+                peer_incarnations.insert(sender, incarnation);
+            }
+            context.merge_incarnations(peer_incarnations);
             if let Body::Request(Request::GetReport { nonce, last_log_id }) = body {
                 let leader_bound = self.open_replica(group_id).and_then(|(replica, context)| {
                     replica.get_running()?.raft.fence_follower(&context, sender)
@@ -260,6 +282,13 @@ impl Engine {
         }
         if is_tick {
             self.tick_time = now + self.environment.heartbeat_interval;
+            self.idle_disk_ticks = self.idle_disk_ticks.saturating_add(1);
+            let Environment { wal, synced_sequence, .. } = &self.environment;
+            if self.idle_disk_ticks >= DISK_PROBE_TICKS
+                && wal.get_written_sequence() == *synced_sequence
+            {
+                wal.request_sync();
+            }
         }
         self.election_time = None;
         for (&group_id, replica) in &mut self.replicas {
@@ -350,9 +379,12 @@ impl Engine {
                 let running = self.replicas.get_mut(&group_id).and_then(GroupReplica::get_running);
                 let context = &mut self.environment.get_context(group_id);
                 let max_bytes = batch.get_remaining_bytes();
-                let request =
-                    running.and_then(|it| it.raft.build_append(context, target, max_bytes));
-                request.into_iter().for_each(|request| batch.add_request(group_id, request));
+                if let Some(RunningReplica { raft, .. }) = running
+                    && let Some(request) = raft.build_append(context, target, max_bytes)
+                {
+                    let has_peer_incarnations = raft.may_change_membership(target, &request);
+                    batch.add_message(context.build_message(request.into(), has_peer_incarnations));
+                }
             }
             if !batch.messages.is_empty() {
                 link.is_batch_in_flight = true;

@@ -167,9 +167,9 @@ impl GroupHandle {
         metrics
     }
 
-    /// Returns when a leader last sent entries or a heartbeat to this replica.
-    pub fn get_last_append_time(&self) -> Option<Instant> {
-        self.replica.observations.lock().last_append_time
+    /// Returns when this replica last led, or got entries or a heartbeat from a leader.
+    pub fn get_last_contact_time(&self) -> Option<Instant> {
+        self.replica.observations.lock().last_contact_time
     }
 
     /// Watches the index of the last applied entry.

@@ -26,8 +26,8 @@ use crate::replica::GroupReplica;
 use crate::shared::SharedReplica;
 use crate::wal::{HardState, Record, Wal};
 use crate::{
-    Disk, Error, Group, GroupHandle, GroupId, GroupOptions, HostConfig, Network, NodeId,
-    StateMachine, SyncStatistics,
+    Disk, Error, Group, GroupHandle, GroupId, GroupOptions, HostConfig, LogPosition, Network,
+    NodeId, StateMachine, SyncStatistics,
 };
 
 /// Timers have this resolution.
@@ -39,6 +39,7 @@ struct HostState {
     /// The driver and the log's writer.
     tasks: [JoinHandle<()>; 2],
     failure: watch::Sender<Option<String>>,
+    application_runtime: Handle,
 }
 
 /// The Raft groups of one node. Clones share the host, which runs until [`Host::shutdown`].
@@ -86,12 +87,34 @@ impl Host {
             runtime.spawn(async move { writer.run_writer().await }),
         ];
         let shared = Arc::new(SharedHost { node_id, config, wal, inbox });
-        Ok(Self(Arc::new(HostState { shared, groups: Mutex::default(), tasks, failure })))
+        let (groups, application_runtime) = (Mutex::default(), Handle::current());
+        Ok(Self(Arc::new(HostState { shared, groups, tasks, failure, application_runtime })))
     }
 
     /// Returns this node's id.
     pub fn get_node_id(&self) -> NodeId {
         self.0.shared.node_id
+    }
+
+    /// Returns the id of the cluster that the write-ahead log belongs to, if it has one.
+    pub fn get_cluster_id(&self) -> Option<[u8; 16]> {
+        self.0.shared.wal.get_cluster_id()
+    }
+
+    /// Records `cluster_id` in the write-ahead log, unless that has an id already. It is durable
+    /// before any later record.
+    pub fn record_cluster_id(&self, cluster_id: [u8; 16]) {
+        self.0.shared.wal.record_cluster_id(cluster_id);
+    }
+
+    /// Returns for how long the current write of the log has waited for the disk.
+    pub fn get_stall_duration(&self) -> Duration {
+        self.0.shared.wal.get_stall_duration()
+    }
+
+    /// Sets whether this node passes on its leaderships and accepts none, because it cannot serve.
+    pub fn set_declining_leadership(&self, is_declining: bool) {
+        self.0.shared.inbox.is_releasing_leadership.store(is_declining, Ordering::Relaxed);
     }
 
     /// Sets whether the machine is short of CPU. If so, commands wait up to 64 ms for their entry
@@ -137,11 +160,12 @@ impl Host {
     /// `start_group`. Commands that are not in this node's log are lost even if they were
     /// acknowledged, and other replicas discard their logs when they learn of it.
     /// `first_command` is applied after the existing log, and before anything is served.
+    /// Returns the first position of the new era.
     pub async fn force_group(
         &self,
         group_id: GroupId,
         first_command: Option<Bytes>,
-    ) -> Result<(), Error> {
+    ) -> Result<LogPosition, Error> {
         let SharedHost { node_id, wal, .. } = &*self.0.shared;
         if self.is_started(group_id) {
             return Err(Error::GroupExists(group_id));
@@ -158,7 +182,8 @@ impl Host {
         };
         let term = state.vote.map_or(0, |vote| vote.term).max(last_log_id.term);
         let log_id = LogId::new(get_forced_term(term), last_log_id.index + 1);
-        self.write_membership(group_id, state, log_id, [*node_id].into(), first_command).await
+        self.write_membership(group_id, state, log_id, [*node_id].into(), first_command).await?;
+        Ok(log_id.build_position(0))
     }
 
     async fn write_membership(
@@ -198,7 +223,8 @@ impl Host {
         if groups.contains_key(&group_id) {
             return Err(Error::GroupExists(group_id));
         }
-        let replica = Arc::new(SharedReplica::new(group_id, state_machine.clone(), &host.config));
+        let (machine, runtime) = (state_machine.clone(), self.0.application_runtime.clone());
+        let replica = Arc::new(SharedReplica::new(group_id, machine, &host.config, runtime));
         replica.settings.lock().seed_nodes = options.seed_nodes;
         host.inbox.push_event(Event::Start(Box::new(GroupReplica::new(replica.clone()))));
         let handle = GroupHandle { host: host.clone(), replica };
@@ -246,7 +272,7 @@ impl Host {
     /// It returns within a few seconds even if no other voter accepts.
     pub async fn release_leadership(&self) {
         let host = &self.0.shared;
-        host.inbox.is_releasing_leadership.store(true, Ordering::Relaxed);
+        self.set_declining_leadership(true);
         // The later rounds catch a transfer to this node that was already in progress.
         for _ in 0..3 {
             join_all(self.list_groups().iter().map(GroupHandle::transfer_to_any_voter)).await;

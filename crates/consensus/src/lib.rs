@@ -10,7 +10,7 @@
 //! - A command is applied, and its proposal resolves, only after a majority has fsynced it.
 //! - At most one node leads a group in a term, and it never leads that term again after a restart.
 //! - Every start is a recovery: a replica answers no Raft message until its peers have bounded
-//!   what it may have forgotten.
+//!   what it may have forgotten. It also fences every earlier process of the node (`incarnation`).
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![warn(missing_docs)]
 
@@ -27,7 +27,9 @@ mod error;
 mod group;
 mod host;
 mod inbox;
+mod incarnation;
 mod link;
+mod markers;
 mod message;
 mod network;
 mod outbox;
@@ -51,6 +53,7 @@ pub use disk::{Disk, FileDisk};
 pub use error::{Error, ProposeError};
 pub use group::{Group, GroupHandle, GroupOptions};
 pub use host::Host;
+pub use markers::{MarkerId, MarkerStore};
 pub use network::Network;
 pub use proposal::Proposal;
 pub use shared::rank_leaders;

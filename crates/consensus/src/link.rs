@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::message::{MAX_BATCH_BYTES, Message, Request, encode_batch};
+use crate::message::{MAX_BATCH_BYTES, Message, encode_batch};
 use crate::outbox::PeerOutbox;
 use crate::{GroupId, NodeId};
 
@@ -95,11 +95,7 @@ impl BatchBuilder {
         MAX_BATCH_BYTES.saturating_sub(self.bytes)
     }
 
-    pub fn add_request(&mut self, group_id: GroupId, request: Request) {
-        self.add_message(Message { group_id, body: request.into() });
-    }
-
-    fn add_message(&mut self, message: Message) {
+    pub fn add_message(&mut self, message: Message) {
         self.bytes += message.estimate_entry_bytes();
         self.messages.push(message);
     }

@@ -6,10 +6,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Entry, LogId, Snapshot, Vote};
+use crate::incarnation::{Incarnation, Incarnations};
 use crate::report::Report;
 use crate::{Error, GroupId, NodeId};
 
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 3;
 /// The size at which a batch stops taking log entries.
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 
@@ -81,6 +82,10 @@ pub(crate) enum Reply {
         nonce: u64,
         report: Box<Report>,
     },
+    /// The message was ignored, because its sender's node is known to have this later incarnation.
+    Superseded(Incarnation),
+    /// Follows `Appended` if the follower's disk has made no progress for this many ticks.
+    DiskStalled(u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,6 +97,10 @@ pub(crate) enum Body {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Message {
     pub group_id: GroupId,
+    /// That of the sender.
+    pub incarnation: Incarnation,
+    /// Those that the sender knows, if the receiver may lack them.
+    pub peer_incarnations: Incarnations,
     pub body: Body,
 }
 

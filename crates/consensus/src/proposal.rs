@@ -195,6 +195,11 @@ impl ProposalQueue {
     /// Refuses the queued commands and reads, and all later ones.
     pub fn close(&self) {
         self.queues.lock().is_closed = true;
+        self.refuse_all();
+    }
+
+    /// Refuses the queued commands and reads.
+    pub fn refuse_all(&self) {
         self.take_reads();
         self.refuse_commands(None, &ProposeError::NotLeader { leader: None });
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use crate::applied::Erased;
 use crate::context::Context;
-use crate::entry::Snapshot;
+use crate::entry::{LogId, Snapshot};
+use crate::era::check_same_era;
+use crate::incarnation::Incarnation;
 use crate::message::{Body, Reply};
 use crate::recovery::{BoundMonitor, Recovery};
 use crate::running::RunningReplica;
@@ -15,7 +17,7 @@ enum Phase {
     /// The next tick starts a recovery.
     Idle,
     Recovering(Recovery),
-    LoadingSnapshot,
+    LoadingSnapshot(LogId),
     /// Only in this phase does the replica answer Raft messages.
     Running(Box<RunningReplica>, BoundMonitor),
 }
@@ -34,6 +36,21 @@ impl GroupReplica {
         Self { shared, phase: Phase::Idle, requested_load: None, is_loading: false }
     }
 
+    /// Starts a recovery under an incarnation above `superseding`. The applied state is kept.
+    pub fn start_incarnation(&mut self, context: &mut Context, superseding: Incarnation) {
+        context.draw_incarnation(superseding);
+        self.clear_status();
+        (self.phase, self.requested_load) = (Phase::Idle, None);
+        self.handle_tick(context);
+    }
+
+    fn clear_status(&self) {
+        self.shared.observations.lock().followers = None;
+        self.shared.status.send_modify(|status| {
+            (status.is_serving, status.is_recovered, status.leader) = (false, false, None);
+        });
+    }
+
     pub fn get_running(&mut self) -> Option<&mut RunningReplica> {
         match &mut self.phase {
             Phase::Running(running, _) => Some(running),
@@ -43,11 +60,15 @@ impl GroupReplica {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         let lost_node = self.get_lost_node(context);
+        if self.get_running().is_none() {
+            // They were queued while an earlier incarnation served.
+            self.shared.proposals.refuse_all();
+        }
         match &mut self.phase {
             Phase::Idle => self.phase = Phase::Recovering(Recovery::new(context)),
-            Phase::Recovering(_) | Phase::LoadingSnapshot => {}
+            Phase::Recovering(_) | Phase::LoadingSnapshot(_) => {}
             Phase::Running(running, bound_monitor) => {
-                running.raft.set_lost_node(lost_node);
+                running.set_lost_node(context, lost_node);
                 running.handle_tick(context);
                 let blocker = bound_monitor.handle_tick(context);
                 self.publish_blocker(blocker);
@@ -64,14 +85,16 @@ impl GroupReplica {
     fn advance_recovery(&mut self, context: &mut Context) {
         let lost_node = self.get_lost_node(context);
         let Phase::Recovering(recovery) = &mut self.phase else { return };
-        if !recovery.try_complete(context, lost_node) {
-            let blocker = recovery.send_queries(context, &self.shared.settings.lock().seed_nodes);
+        let seed_nodes = self.shared.settings.lock().seed_nodes.clone();
+        if !recovery.try_complete(context, &self.shared.markers.lock(), &seed_nodes, lost_node) {
+            let blocker = recovery.send_queries(context, &seed_nodes);
             return self.publish_blocker(blocker);
         }
         self.publish_blocker(None);
-        self.requested_load = context.read_log(|log| log.state.snapshot.clone());
-        match self.requested_load {
-            Some(_) => self.phase = Phase::LoadingSnapshot,
+        self.requested_load = (context.read_log(|log| log.state.snapshot.clone()))
+            .filter(|snapshot| Some(snapshot.log_id) > self.shared.applied.get_log_id());
+        match &self.requested_load {
+            Some(snapshot) => self.phase = Phase::LoadingSnapshot(snapshot.log_id),
             None => self.start_raft(context),
         }
     }
@@ -99,7 +122,20 @@ impl GroupReplica {
         body: Body,
     ) -> Result<(), Error> {
         match (&mut self.phase, body) {
+            (_, Body::Reply(Reply::Superseded(incarnation)))
+                if incarnation > context.get_incarnation(context.node_id) =>
+            {
+                if self.get_running().is_some() {
+                    let reason = "another process has used this node's id; recovering again";
+                    tracing::warn!(group_id = context.group_id, sender, "{reason}");
+                }
+                self.start_incarnation(context, incarnation);
+            }
             (Phase::Recovering(recovery), Body::Reply(Reply::Report { nonce, report })) => {
+                if self.shared.applied.get_log_id().is_some() {
+                    let vote = context.read_log(|log| log.state.vote);
+                    check_same_era(context.group_id, vote, report.vote)?;
+                }
                 recovery.handle_report(context, sender, nonce, *report);
                 self.advance_recovery(context);
             }
@@ -123,7 +159,7 @@ impl GroupReplica {
         match &mut self.phase {
             Phase::Recovering(recovery) => recovery.schedule_retry(context, target),
             Phase::Running(running, _) => running.raft.handle_send_failure(context, target),
-            Phase::Idle | Phase::LoadingSnapshot => {}
+            Phase::Idle | Phase::LoadingSnapshot(_) => {}
         }
     }
 
@@ -144,14 +180,14 @@ impl GroupReplica {
             (Phase::Running(running, _), Ok(loaded)) => {
                 running.install_snapshot(context, snapshot, loaded);
             }
-            // The leader offers its newest snapshot again.
-            (Phase::Running(..), Err(_)) => {}
-            (_, Ok(loaded)) => {
+            (Phase::LoadingSnapshot(log_id), Ok(loaded)) if *log_id == snapshot.log_id => {
                 self.shared.applied.install_snapshot(snapshot, loaded);
                 self.start_raft(context);
             }
             // Object storage is down, or the peers know a newer snapshot by now.
-            (_, Err(_)) => self.phase = Phase::Idle,
+            (Phase::LoadingSnapshot(_), Err(_)) => self.phase = Phase::Idle,
+            // A leader offers its newest snapshot again, or an earlier incarnation began the load.
+            _ => {}
         }
     }
 }
@@ -159,9 +195,7 @@ impl GroupReplica {
 impl Drop for GroupReplica {
     fn drop(&mut self) {
         self.shared.proposals.close();
-        self.shared.status.send_modify(|status| {
-            (status.is_serving, status.is_recovered, status.leader) = (false, false, None);
-        });
+        self.clear_status();
         self.shared.is_stopped.send_replace(true);
     }
 }

@@ -1,6 +1,6 @@
 //! A replica after its recovery: it connects Raft to the state machine and to the waiting callers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tokio::sync::oneshot;
@@ -9,6 +9,7 @@ use crate::applied::Erased;
 use crate::configuration::MembershipChange;
 use crate::context::Context;
 use crate::entry::{EntryPayload, LogId, Payload, Snapshot};
+use crate::era::get_era_start;
 use crate::message::{Body, Reply, Request};
 use crate::proposal::{CommandWaiter, Demand, ReadWaiter};
 use crate::raft::Raft;
@@ -78,12 +79,14 @@ pub(crate) struct RunningReplica {
 }
 
 impl RunningReplica {
-    /// The state machine must hold the snapshot at which the log begins.
+    /// The state machine must hold the snapshot at which the log begins, or a later state.
     pub fn new(context: &Context, shared: Arc<SharedReplica>) -> Self {
+        let (mut raft, applied) = (Raft::new(context), shared.applied.get_log_id());
+        raft.raise_committed_end(applied.map_or(0, LogId::get_end));
         Self {
-            raft: Raft::new(context),
+            raft,
             shared,
-            applied: context.read_log(|log| log.state.purged),
+            applied,
             recovery_target: context.read_log(|log| Some(log.get_upper_bound()?.log_id)),
             recovery_sequence: None,
             published: StatusKey::default(),
@@ -184,7 +187,34 @@ impl RunningReplica {
             return Err(Error::Refused("the previous membership is not yet committed".into()));
         }
         let next = membership.configuration.select_next(change, context.node_id)?;
+        if let Some(next) = next.as_ref().filter(|it| it.list_voters().len() > 1)
+            && membership.configuration.list_voters().len() == 1
+            && !self.ensure_era_marker(&next.nodes)
+        {
+            return Err(Error::Refused("the marker of the sole voter is not yet stored".into()));
+        }
         Ok(next.map(EntryPayload::Membership))
+    }
+
+    /// Returns whether a marker says that the current era has more than one voter.
+    fn ensure_era_marker(&self, node_ids: &BTreeSet<NodeId>) -> bool {
+        self.shared.markers.lock().ensure_stored(get_era_start(self.raft.get_term()), node_ids)
+    }
+
+    /// Lets an election replace `lost_node`, once each membership that it may hold has a marker.
+    /// It may lack the newest one, since one of two voters stores a change before the other.
+    pub fn set_lost_node(&mut self, context: &Context, lost_node: Option<NodeId>) {
+        let configuration = &self.raft.get_membership().configuration;
+        let lost_node = lost_node.filter(|node_id| {
+            configuration.needs_voter(*node_id) && {
+                let memberships =
+                    context.read_log(|log| Vec::from_iter(log.iter_memberships().take(2)));
+                let markers = &mut *self.shared.markers.lock();
+                let mut log_ids = memberships.iter().filter_map(|membership| membership.log_id);
+                log_ids.all(|log_id| markers.ensure_stored(log_id, &configuration.nodes))
+            }
+        });
+        self.raft.set_lost_node(lost_node);
     }
 
     fn can_append_commands(&self) -> bool {
@@ -237,6 +267,12 @@ impl RunningReplica {
         if self.serving_ticks == BALANCING_TICKS {
             self.serving_ticks = 0;
             self.balance_leadership(context);
+            let configuration = &self.raft.get_membership().configuration;
+            if self.shared.markers.lock().may_lack_markers()
+                && configuration.list_voters().len() > 1
+            {
+                self.ensure_era_marker(&configuration.nodes);
+            }
         }
     }
 
@@ -308,8 +344,9 @@ impl RunningReplica {
         let (followed, membership) = (self.raft.get_followed_leader(), self.raft.get_membership());
         {
             let observations = &mut *self.shared.observations.lock();
-            let contact_time = followed.map(|(_, time)| time);
-            observations.last_append_time = observations.last_append_time.max(contact_time);
+            let contact_time =
+                followed.map(|(_, time)| time).or(self.raft.is_leader().then_some(context.now));
+            observations.last_contact_time = observations.last_contact_time.max(contact_time);
             observations.followers =
                 self.raft.is_leader().then(|| self.raft.iter_followers().collect());
         }

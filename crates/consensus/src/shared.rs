@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::applied::{AppliedState, ErasedMachine};
+use crate::markers::Markers;
 use crate::proposal::ProposalQueue;
 use crate::raft::FollowerStatus;
 use crate::{GroupId, GroupStatus, HostConfig, NodeId};
@@ -26,7 +28,7 @@ pub(crate) struct Settings {
 /// What changes too often to be part of the status.
 #[derive(Default)]
 pub(crate) struct Observations {
-    pub last_append_time: Option<Instant>,
+    pub last_contact_time: Option<Instant>,
     /// Present on the leader.
     pub followers: Option<Vec<FollowerStatus>>,
 }
@@ -39,10 +41,16 @@ pub(crate) struct SharedReplica {
     pub is_stopped: watch::Sender<bool>,
     pub settings: Mutex<Settings>,
     pub observations: Mutex<Observations>,
+    pub markers: Mutex<Markers>,
 }
 
 impl SharedReplica {
-    pub fn new(group_id: GroupId, machine: Arc<dyn ErasedMachine>, config: &HostConfig) -> Self {
+    pub fn new(
+        group_id: GroupId,
+        machine: Arc<dyn ErasedMachine>,
+        config: &HostConfig,
+        application_runtime: Handle,
+    ) -> Self {
         Self {
             group_id,
             applied: AppliedState::new(machine),
@@ -51,6 +59,8 @@ impl SharedReplica {
             is_stopped: watch::Sender::new(false),
             settings: Mutex::default(),
             observations: Mutex::default(),
+            markers: Markers::new(group_id, config.marker_store.clone(), application_runtime)
+                .into(),
         }
     }
 

@@ -72,6 +72,8 @@ pub enum RecoveryBlocker {
         /// The last index in that log.
         last_log_index: u64,
     },
+    /// Only object storage can show that the replica's membership is the newest, and it does not answer.
+    UnavailableMarker,
 }
 
 impl fmt::Display for RecoveryBlocker {
@@ -87,6 +89,11 @@ impl fmt::Display for RecoveryBlocker {
                 "the group is halted: entry {bound_index} may have been committed, but the most \
                  recent log, on node {newest_node}, ends at {last_log_index}; restore the lost \
                  disk, or run `lazypage cluster force` on node {newest_node}"
+            ),
+            Self::UnavailableMarker => write!(
+                formatter,
+                "recovery is waiting for object storage, which must confirm that the group has no \
+                 other voters; with `lazypage store`, all stores but one must run"
             ),
         }
     }
@@ -116,7 +123,7 @@ pub struct GroupMetrics {
     pub command_count: u64,
     /// On the leader, the last index that each replica is known to hold.
     pub matched_indexes: BTreeMap<NodeId, u64>,
-    /// On the leader, for how long each other replica has not answered. Time counts only while the
-    /// leader runs and has a quorum.
+    /// On the leader, for how long each other replica has not answered, or its disk has stalled.
+    /// Silence counts only while the leader runs and has a quorum.
     pub silence_durations: BTreeMap<NodeId, Duration>,
 }

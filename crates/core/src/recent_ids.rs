@@ -27,6 +27,11 @@ impl<Id: PartialEq, const LIMIT: usize, Value> RecentIds<Id, LIMIT, Value> {
         self.get_value(id).is_some()
     }
 
+    /// Iterates over the ids, oldest first.
+    pub fn iter_ids(&self) -> impl Iterator<Item = &Id> {
+        self.0.iter().map(|(id, _)| id)
+    }
+
     /// Adds `id` and evicts the oldest id above `LIMIT`. An id that is present keeps its value.
     pub fn insert_id(&mut self, id: Id, value: Value) {
         if !self.contains_id(&id) {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use lazypage_core::{
     Result, bail, error,
-    wire::{Envelope, Frame, Operation, Request, decode_envelope},
+    wire::{ClusterOperation, Envelope, Frame, Operation, Request, decode_envelope},
 };
 use lazypage_shard::Shard;
 use lazypage_transport::{
@@ -27,7 +27,7 @@ use crate::{
     NodeAddress,
     node::Node,
     operations::cluster::run_cluster_operation,
-    request::{AuthorizedRequest, authenticate_token, authorize_request},
+    request::{AuthorizedRequest, authenticate_token, authorize_request, check_claims},
     serving::{count_error, keep_alive, send_last_frame, serve_request, serve_request_for_peer},
 };
 
@@ -38,6 +38,9 @@ const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The leader sends a frame at least every second, so a longer silence is a failure.
 const FORWARD_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A follower that has not heard from its leader for this long serves no read, because it may be
+/// cut off and miss a revocation.
+const FOLLOWER_CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Larger requests use their own connection, so that they do not delay small ones.
 const MAX_URGENT_REQUEST_BYTES: usize = 64 << 10;
 
@@ -82,6 +85,7 @@ impl RequestHandler for Node {
         let _in_flight = self.track_request();
         let result = async {
             let request = authorize_request(self, request, context.is_first_request)?;
+            wait_for_revocations(self, &request).await?;
             match &request.request {
                 Request::Volume { volume, .. } => {
                     let shard_id = find_shard_id(&volume.name, self.topology.get_shard_count());
@@ -99,6 +103,31 @@ impl RequestHandler for Node {
             send_last_frame(&sink, Err(error)).await;
         }
     }
+}
+
+/// Waits until this node can tell whether the device of `request` is revoked, and checks that.
+async fn wait_for_revocations(node: &Node, request: &AuthorizedRequest) -> Result<()> {
+    let deadline = Instant::now() + LEADER_TIMEOUT;
+    while !can_authorize(node, &request.request) {
+        if Instant::now() >= deadline {
+            bail!(
+                Unavailable,
+                "{} has not read the revoked devices from object storage",
+                node.name
+            );
+        }
+        sleep(LEADER_POLL_INTERVAL).await;
+    }
+    check_claims(node, &request.claims)
+}
+
+/// The status needs no revocations, so that it can show why object storage is unavailable.
+fn can_authorize(node: &Node, request: &Request) -> bool {
+    node.topology.knows_revocations() || is_status_request(request)
+}
+
+fn is_status_request(request: &Request) -> bool {
+    matches!(request, Request::Cluster(ClusterOperation::Status))
 }
 
 /// Sends the whole reply to `request`, or returns the error that is to be its last frame.
@@ -129,7 +158,9 @@ pub async fn route_request(
 }
 
 fn find_serving_shard(node: &Node, shard_id: u32, request: &Request) -> Option<Shard> {
-    let shard = node.topology.get_shard(shard_id)?;
+    let shard = node.topology.get_shard(shard_id).filter(|shard| {
+        can_authorize(node, request) && (!shard.is_unverified() || is_status_request(request))
+    })?;
     let status = shard.get_status();
     let has_snapshot = || match request {
         Request::Volume { volume, operation: Operation::Fetch { lsn: Some(lsn), .. } }
@@ -139,7 +170,12 @@ fn find_serving_shard(node: &Node, shard_id: u32, request: &Request) -> Option<S
         }
         _ => false,
     };
-    (status.is_serving || (status.is_recovered && has_snapshot())).then_some(shard)
+    let is_connected = || {
+        let contact_time = shard.get_group().get_last_contact_time();
+        contact_time.is_some_and(|time| time.elapsed() < FOLLOWER_CONTACT_TIMEOUT)
+    };
+    (status.is_serving || (status.is_recovered && has_snapshot() && is_connected()))
+        .then_some(shard)
 }
 
 /// Relays the leader's reply. Returns false if nothing was relayed, so the request can be retried.

@@ -4,15 +4,17 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::OptionFuture, stream::BoxStream};
+use futures::{FutureExt, future::OptionFuture};
 use lazypage_consensus::{ConsensusThread, FileDisk, GroupId, Host, HostConfig};
 use lazypage_layers::{CacheOptions, LayerStore};
-use lazypage_placement::{Directory, METADATA_GROUP_ID, bootstrap_cluster};
+use lazypage_placement::{
+    Directory, METADATA_GROUP_ID, PeerGuard, Topology, bootstrap_cluster, force_metadata_group,
+};
 use lazypage_shard::{Ownership, ShardConfig, WallClock, encode_forced_recovery_command};
 use lazypage_store::{ObjectStorage, ObjectStorageConfig, serve_monitoring};
 use lazypage_transport::{
     keys::PeerIdentity,
-    peer::{PeerClient, PeerError, PeerServer, Responder, Service},
+    peer::{PeerClient, PeerServer, Responder, Service},
     server::{DeviceServer, DeviceServerConfig},
     token::TokenVerifier,
 };
@@ -23,15 +25,17 @@ use object_store::{
 use tokio::{net::TcpListener, runtime::Handle, time::sleep};
 
 use crate::{
-    NodeAddress, NodeConfig,
-    assembly::{ENCODED_REQUEST_DIVISOR, Forwarder, NodeParts},
+    NodeConfig,
+    assembly::{ENCODED_REQUEST_DIVISOR, NodeParts},
     clock::Clock,
     node::Node,
     operations::cluster::{check_readiness, run_storage_monitor},
     routing::handle_forwarded_request,
     runtimes::{get_background_runtime, get_peer_runtime},
     test_hooks::TestHooks,
-    topology::{PeerNetwork, create_peer_handler, read_busy_time},
+    topology::{
+        MembershipMarkers, PeerNetwork, create_guarded_handler, create_peer_handler, read_busy_time,
+    },
 };
 
 /// How long a stopping node waits for the requests that it has accepted.
@@ -42,37 +46,113 @@ const MIN_REQUEST_MEMORY_BYTES: usize = 512 << 20;
 struct Consensus {
     identity: PeerIdentity,
     peers: PeerClient,
+    guard: PeerGuard,
+    control_network: Arc<PeerNetwork>,
     directory: Arc<Directory>,
     host: Host,
 }
 
 impl Consensus {
-    /// The groups and their connections run on `runtime`.
-    async fn open(config: &NodeConfig, runtime: Handle) -> anyhow::Result<Self> {
+    /// The groups and their connections run on `runtime`. A host that starts no group needs no `storage`.
+    async fn open(
+        config: &NodeConfig,
+        disk: FileDisk,
+        runtime: Handle,
+        storage: Option<&NodeStorage>,
+    ) -> anyhow::Result<Self> {
         anyhow::ensure!(config.shard_count > 0, "shard_count is 0");
         let identity = PeerIdentity::load(&config.key_dir)
             .with_context(|| format!("cannot load keys from {}", config.key_dir.display()))?;
-        let disk = FileDisk::open(config.data_dir.join("log"))
-            .with_context(|| format!("cannot open the log in {}", config.data_dir.display()))?;
         let peers = PeerClient::new(&identity);
         let directory = Directory::open(Some(config.data_dir.join("topology")), &config.nodes);
-        let network = PeerNetwork {
-            peers: {
-                let _guard = runtime.enter();
-                PeerClient::new(&identity)
-            },
+        check_shard_count(&directory.get_topology(), config)?;
+        let guard = PeerGuard {
+            node_id: config.id,
+            shard_count: config.shard_count,
             directory: directory.clone(),
-            service: Service::Raft,
         };
-        let host_config = HostConfig { runtime: Some(runtime), ..HostConfig::default() };
-        let host = Host::open(config.id, host_config, Arc::new(disk), Arc::new(network)).await?;
-        Ok(Self { identity, peers, directory, host })
+        let raft_peers = {
+            let _runtime_guard = runtime.enter();
+            PeerClient::new(&identity)
+        };
+        let network = PeerNetwork::new(raft_peers, guard.clone(), Service::Raft);
+        let marker_store = storage.map(|NodeStorage { store, ownership, .. }| {
+            let (store, ownership) = (store.clone(), ownership.clone());
+            Arc::new(MembershipMarkers { store, directory: directory.clone(), ownership }) as _
+        });
+        let host_config =
+            HostConfig { runtime: Some(runtime), marker_store, ..HostConfig::default() };
+        let host = Host::open(config.id, host_config, Arc::new(disk), network).await?;
+        let control_network = PeerNetwork::new(peers.clone(), guard.clone(), Service::Control);
+        Ok(Self { identity, peers, guard, control_network, directory, host })
+    }
+}
+
+/// Opens the log, whose lock keeps a second process out of the node's directory.
+fn open_log(config: &NodeConfig) -> anyhow::Result<FileDisk> {
+    FileDisk::open(config.data_dir.join("log"))
+        .with_context(|| format!("cannot open the log in {}", config.data_dir.display()))
+}
+
+/// Names hash to shards, so a node with another count would look for volumes in the wrong ones.
+fn check_shard_count(topology: &Topology, config: &NodeConfig) -> anyhow::Result<()> {
+    match topology.get_shard_count().filter(|count| *count != config.shard_count) {
+        Some(count) => anyhow::bail!(
+            "shard_count is {}, but the cluster was created with {count} shards",
+            config.shard_count
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Returns once the node learns a topology with another number of shards.
+async fn watch_shard_count(directory: &Directory, config: &NodeConfig) -> anyhow::Result<()> {
+    let mut topology = directory.watch_topology();
+    check_shard_count(
+        topology.wait_for(|it| check_shard_count(it, config).is_err()).await?.as_ref(),
+        config,
+    )
+}
+
+/// A node's connection to object storage.
+struct NodeStorage {
+    store: Arc<dyn ObjectStore>,
+    layer_store: LayerStore,
+    ownership: Ownership,
+}
+
+impl NodeStorage {
+    fn open(config: &NodeConfig, hooks: Option<&TestHooks>) -> anyhow::Result<Self> {
+        let tuning = &config.tuning;
+        let storage_delay = hooks.map_or(Duration::ZERO, TestHooks::read_storage_delay);
+        let storage = ObjectStorage::open(&config.object_storage, &config.key_dir)?;
+        let object_store = add_storage_delay(storage.store, storage_delay);
+        let cache_directory = config.data_dir.join("cache");
+        std::fs::create_dir_all(&cache_directory)?;
+        let cache_options = CacheOptions {
+            memory_bytes: tuning.memory_cache_bytes,
+            disk_directory: (tuning.disk_cache_bytes > 0).then_some(cache_directory),
+            disk_bytes: tuning.disk_cache_bytes,
+            ..match config.object_storage {
+                ObjectStorageConfig::Store { .. } if storage_delay.is_zero() => {
+                    CacheOptions::for_low_latency()
+                }
+                _ => CacheOptions::default(),
+            }
+        };
+        let layer_store = LayerStore::open(object_store.clone(), cache_options)?;
+        if let Some(reader) = storage.local_reader.filter(|_| storage_delay.is_zero()) {
+            layer_store.set_local_reader(reader);
+        }
+        let ownership = Ownership::new(object_store.clone(), config.shard_count);
+        Ok(Self { store: object_store, layer_store, ownership })
     }
 }
 
 /// Makes this node an initial voter. Run once on each initial node, before its first start.
 pub async fn bootstrap_node(config: &NodeConfig) -> anyhow::Result<()> {
-    let Consensus { host, directory, .. } = Consensus::open(config, Handle::current()).await?;
+    let Consensus { host, directory, .. } =
+        Consensus::open(config, open_log(config)?, Handle::current(), None).await?;
     bootstrap_cluster(&host, &directory, &config.nodes, config.shard_count).await?;
     host.shutdown().await;
     Ok(())
@@ -84,7 +164,8 @@ pub async fn force_node(
     config: &NodeConfig,
     mut group_ids: Vec<GroupId>,
 ) -> anyhow::Result<Vec<GroupId>> {
-    let Consensus { host, .. } = Consensus::open(config, Handle::current()).await?;
+    let Consensus { host, directory, .. } =
+        Consensus::open(config, open_log(config)?, Handle::current(), None).await?;
     let stored_groups = host.list_stored_groups();
     anyhow::ensure!(!stored_groups.is_empty(), "{} holds no replica", config.data_dir.display());
     if group_ids.is_empty() {
@@ -102,9 +183,12 @@ pub async fn force_node(
         );
     }
     for &group_id in &group_ids {
-        let command =
-            (group_id != METADATA_GROUP_ID).then(|| encode_forced_recovery_command(rand::random()));
-        host.force_group(group_id, command).await?;
+        if group_id == METADATA_GROUP_ID {
+            force_metadata_group(&host, &directory).await?;
+        } else {
+            host.force_group(group_id, Some(encode_forced_recovery_command(rand::random())))
+                .await?;
+        }
     }
     host.shutdown().await;
     Ok(group_ids)
@@ -119,18 +203,23 @@ pub async fn run_node(
     shutdown: impl Future<Output = ()> + Send,
 ) -> anyhow::Result<()> {
     let consensus_thread = ConsensusThread::start().context("cannot start the consensus thread")?;
-    let consensus = Consensus::open(&config, consensus_thread.get_runtime()).await?;
+    let (disk, hooks) = (open_log(&config)?, TestHooks::from_environment());
+    let storage = NodeStorage::open(&config, hooks.as_ref())?;
+    let consensus =
+        Consensus::open(&config, disk, consensus_thread.get_runtime(), Some(&storage)).await?;
+    let (host, peers, guard) =
+        (consensus.host.clone(), consensus.peers.clone(), consensus.guard.clone());
+    let control_network = consensus.control_network.clone();
+    control_network.check_no_duplicate().await?;
     let (address, identity) = (config.peer_listen, consensus.identity.clone());
     let peer_server = get_peer_runtime()
         .spawn(async move { PeerServer::bind(address, &identity).await })
         .await?
         .with_context(|| format!("cannot listen on peer_listen {}", config.peer_listen))?;
-    let (host, peers) = (consensus.host.clone(), consensus.peers.clone());
-    let hooks = TestHooks::from_environment();
-    let node = Arc::new(start_node(&config, consensus, hooks.as_ref())?);
+    let node = Arc::new(start_node(&config, consensus, storage, hooks.as_ref())?);
     let clock_offsets = hooks.as_ref().map(|hooks| follow_clock_offset(hooks, &node));
     node.admission.watch_runtime(&consensus_thread.get_runtime());
-    register_peer_handlers(&peer_server, &node);
+    register_peer_handlers(&peer_server, &guard, &node);
     let device_config = DeviceServerConfig {
         node_id: config.id,
         browser_certificate: config.tuning.browser_certificate.clone(),
@@ -155,9 +244,12 @@ pub async fn run_node(
     tokio::select! {
         () = shutdown => {}
         error = host.wait_for_failure() => return Err(error.into()),
+        error = node.get_placement().wait_for_failure() => return Err(error.into()),
+        error = control_network.wait_for_failed_bootstrap() => return Err(error),
+        result = watch_shard_count(&node.topology.directory, &config) => return result,
         () = node.run_maintenance() => {}
         () = keys.run_exchange(&peer_server, &peers, list_peer_addresses) => {}
-        () = run_storage_monitor(&node) => {}
+        () = run_storage_monitor(&node, &config.object_storage) => {}
         Some(()) = OptionFuture::from(monitoring) => {}
         Some(()) = OptionFuture::from(clock_offsets) => {}
     }
@@ -177,39 +269,20 @@ pub async fn run_node(
 fn start_node(
     config: &NodeConfig,
     consensus: Consensus,
+    NodeStorage { store: object_store, layer_store, ownership }: NodeStorage,
     hooks: Option<&TestHooks>,
 ) -> anyhow::Result<Node> {
-    let Consensus { peers, directory, host, .. } = consensus;
+    let Consensus { peers, guard, control_network, directory, host, .. } = consensus;
     let (tuning, clock) = (&config.tuning, Clock::default());
     anyhow::ensure!(
         tuning.request_memory_bytes >= MIN_REQUEST_MEMORY_BYTES,
         "request_memory_bytes is {}, below the minimum of {MIN_REQUEST_MEMORY_BYTES}",
         tuning.request_memory_bytes
     );
-    let storage_delay = hooks.map_or(Duration::ZERO, TestHooks::read_storage_delay);
-    let storage = ObjectStorage::open(&config.object_storage, &config.key_dir)?;
-    let object_store = add_storage_delay(storage.store, storage_delay);
-    let cache_directory = config.data_dir.join("cache");
-    std::fs::create_dir_all(&cache_directory)?;
-    let cache_options = CacheOptions {
-        memory_bytes: tuning.memory_cache_bytes,
-        disk_directory: (tuning.disk_cache_bytes > 0).then_some(cache_directory),
-        disk_bytes: tuning.disk_cache_bytes,
-        ..match config.object_storage {
-            ObjectStorageConfig::Store { .. } if storage_delay.is_zero() => {
-                CacheOptions::for_low_latency()
-            }
-            _ => CacheOptions::default(),
-        }
-    };
-    let layer_store = LayerStore::open(object_store.clone(), cache_options)?;
-    if let Some(reader) = storage.local_reader.filter(|_| storage_delay.is_zero()) {
-        layer_store.set_local_reader(reader);
-    }
     let shard_clock = clock.clone();
     let shard_config = ShardConfig {
         shard_count: config.shard_count,
-        ownership: Some(Ownership::new(object_store.clone(), config.shard_count)),
+        ownership: Some(ownership),
         deleted_volume_retention: tuning.deleted_volume_retention,
         snapshot_retention: tuning.retention,
         lease_duration: tuning.lease,
@@ -224,16 +297,11 @@ fn start_node(
         wall_clock: WallClock(Arc::new(move || shard_clock.read_time_ms())),
         ..ShardConfig::default()
     };
-    let control_network = Arc::new(PeerNetwork {
-        peers: peers.clone(),
-        directory: directory.clone(),
-        service: Service::Control,
-    });
     let parts = NodeParts {
         host,
         directory,
         control_network,
-        forwarder: Arc::new(peers),
+        forwarder: PeerNetwork::new(peers, guard, Service::Forward),
         object_store,
         layer_store,
         shard_config,
@@ -242,18 +310,6 @@ fn start_node(
         read_busy_time,
     };
     Node::assemble(parts, tuning)
-}
-
-impl Forwarder for PeerClient {
-    fn forward_message(
-        &self,
-        target: &NodeAddress,
-        lane: u8,
-        message: Bytes,
-    ) -> Result<BoxStream<'static, Result<Bytes, PeerError>>, PeerError> {
-        let channel = self.get_channel(&target.peer_address, Service::Forward, lane);
-        Ok(channel.start_call(message)?.boxed())
-    }
 }
 
 fn add_storage_delay(store: Arc<dyn ObjectStore>, delay: Duration) -> Arc<dyn ObjectStore> {
@@ -270,24 +326,25 @@ fn add_storage_delay(store: Arc<dyn ObjectStore>, delay: Duration) -> Arc<dyn Ob
     Arc::new(ThrottledStore::new(store, throttle))
 }
 
-fn register_peer_handlers(server: &PeerServer, node: &Arc<Node>) {
+fn register_peer_handlers(server: &PeerServer, guard: &PeerGuard, node: &Arc<Node>) {
     let host = node.topology.local.host.clone();
     let handle_raft = move |request| {
         let host = host.clone();
         async move { host.handle_request(request).await.ok() }.boxed()
     };
-    server.register_handler(Service::Raft, create_peer_handler(handle_raft));
+    server.register_handler(Service::Raft, create_peer_handler(guard.clone(), handle_raft));
     let placement = node.topology.placement.clone();
     let handle_control = move |request| {
         let placement = placement.clone();
         async move { placement.handle_request(request).await.ok() }.boxed()
     };
-    server.register_handler(Service::Control, create_peer_handler(handle_control));
+    server.register_handler(Service::Control, create_peer_handler(guard.clone(), handle_control));
     let (node, runtime) = (node.clone(), Handle::current());
     let handle_forward = move |message: Bytes, responder: Responder| {
         runtime.spawn(handle_forwarded_request(node.clone(), message, responder));
     };
-    server.register_handler(Service::Forward, Arc::new(handle_forward));
+    server
+        .register_handler(Service::Forward, create_guarded_handler(guard.clone(), handle_forward));
 }
 
 async fn follow_clock_offset(hooks: &TestHooks, node: &Node) {

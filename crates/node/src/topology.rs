@@ -1,59 +1,31 @@
 //! Connects the node to the placement service: its local replicas, and where the others are.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
-
-use async_trait::async_trait;
-use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::BoxFuture};
-use lazypage_consensus::{
-    BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Network, NodeId,
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
 };
+
+use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, NodeId};
 use lazypage_core::{Error, Result, TransactionId, error};
 use lazypage_layers::LayerStore;
 use lazypage_placement::{Change, Directory, LostNode, NodeAddress, Placement, ShardHost};
 use lazypage_shard::{Shard, ShardConfig};
-use lazypage_transport::peer::{PeerClient, PeerHandler, Responder, Service};
 use object_store::ObjectStore;
 use parking_lot::{Mutex, RwLock};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+mod membership_markers;
+mod peer_network;
 mod processor_time;
 
+pub use membership_markers::MembershipMarkers;
+pub use peer_network::{PeerNetwork, create_guarded_handler, create_peer_handler};
 pub use processor_time::read_busy_time;
 
 /// The interval between queries for a shard's leader, and their timeout.
 const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Carries one service's requests to other nodes, by node id.
-pub struct PeerNetwork {
-    pub peers: PeerClient,
-    pub directory: Arc<Directory>,
-    pub service: Service,
-}
-
-#[async_trait]
-impl Network for PeerNetwork {
-    async fn send_request(&self, target: NodeId, request: Bytes) -> Result<Bytes, BoxError> {
-        let node = self.directory.get_address(target).ok_or("the node's address is not known")?;
-        let channel = self.peers.get_channel(&node.peer_address, self.service, 0);
-        Ok(channel.start_call(request)?.next().await.ok_or("the reply is empty")??)
-    }
-}
-
-/// Returns a handler that answers each request with the result of `handle`. A failed request gets
-/// no reply, which fails the call.
-pub fn create_peer_handler(
-    handle: impl Fn(Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync + 'static,
-) -> Arc<dyn PeerHandler> {
-    Arc::new(move |request: Bytes, responder: Responder| {
-        let mut reply = handle(request).map(|reply| reply.map(|reply| responder.send_reply(reply)));
-        // The first poll keeps Raft messages in order, and often completes the request.
-        if (&mut reply).now_or_never().is_none() {
-            tokio::spawn(reply);
-        }
-    })
-}
 
 /// The shard replicas on this node.
 pub struct LocalShards {
@@ -97,12 +69,23 @@ pub struct LeaderHint {
     query_time: Option<Instant>,
 }
 
+/// The revocations that this node has found in object storage, until the topology has them.
+pub struct ListedRevocations {
+    /// That of the topology before the listing.
+    pub era: u64,
+    /// Each device with the sequence of its record.
+    pub devices: BTreeMap<String, u64>,
+}
+
 /// What this node knows of the cluster.
 pub struct Topology {
     pub directory: Arc<Directory>,
     pub placement: Placement,
     pub local: Arc<LocalShards>,
     pub leader_hints: Arc<Mutex<HashMap<GroupId, LeaderHint>>>,
+    pub listed_revocations: RwLock<Option<ListedRevocations>>,
+    /// Held during an import of the stored revocations.
+    pub import_lock: tokio::sync::Mutex<()>,
 }
 
 impl Topology {
@@ -181,9 +164,26 @@ impl Topology {
 
     /// Returns whether the tokens of `device` are refused.
     pub fn is_device_revoked(&self, device: &str) -> bool {
-        let ownership = self.local.config.ownership.as_ref();
-        self.directory.is_device_revoked(device)
-            || ownership.is_some_and(|it| it.get_revocations().contains_device(device))
+        let is_listed = |listed: &ListedRevocations| {
+            listed.devices.get(device).is_some_and(|sequence| {
+                !self.directory.get_topology().revocations.is_restored_after(device, *sequence)
+            })
+        };
+        // A listed device is forgotten only once the topology has it, so this order misses none.
+        self.listed_revocations.read().as_ref().is_some_and(is_listed)
+            || self.directory.is_device_revoked(device)
+    }
+
+    /// Returns whether [`Self::is_device_revoked`] covers the revocations in object storage.
+    pub fn knows_revocations(&self) -> bool {
+        let topology = self.directory.get_topology();
+        topology.revocations.is_imported
+            || self.local.config.ownership.is_none()
+            || self
+                .listed_revocations
+                .read()
+                .as_ref()
+                .is_some_and(|it| it.era == topology.get_era())
     }
 
     /// Commits the revocation of `device`. Other nodes learn it with their next heartbeat.
@@ -222,7 +222,7 @@ impl Topology {
     }
 }
 
-fn convert_placement_error(error: lazypage_placement::Error) -> Error {
+pub fn convert_placement_error(error: lazypage_placement::Error) -> Error {
     match error {
         lazypage_placement::Error::Refused(message) => error!(InvalidArgument, "{message}"),
         lazypage_placement::Error::Unavailable(message) => error!(Unavailable, "{message}"),

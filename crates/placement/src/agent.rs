@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lazypage_consensus::{BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, NodeId};
+use lazypage_consensus::{
+    BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Membership, NodeId,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::controller::Controller;
 use crate::machine::MetadataMachine;
 use crate::{
-    Directory, METADATA_GROUP_ID, PlacementConfig, ReplicaReport, ShardHost, Topology, membership,
+    Directory, METADATA_GROUP_ID, NodeAddress, PlacementConfig, ReplicaReport, ShardHost, Topology,
+    membership,
 };
 
 pub(crate) struct Agent {
@@ -24,6 +27,8 @@ pub(crate) struct Agent {
     pub controller: Mutex<Option<Arc<Controller>>>,
     /// The latest time at which the local topology is known to have been the newest.
     pub confirmation_time: Mutex<Option<Instant>>,
+    pub address: NodeAddress,
+    pub start_time: Instant,
 }
 
 impl Agent {
@@ -39,24 +44,47 @@ impl Agent {
         assigned.map(|(group_id, _)| *group_id).collect()
     }
 
-    /// Returns whether each assigned replica has recovered, and votes unless it is leaving.
+    /// Returns whether each assigned replica has recovered, is in contact with its leader, and
+    /// votes unless it is leaving.
     pub fn is_ready(&self) -> bool {
         let (topology, node_id) = (self.directory.get_topology(), self.host.get_node_id());
-        let replicas = self.replicas.lock();
+        let (replicas, timeout) = (self.replicas.lock(), self.config.demotion_timeout);
         let is_replica_ready = |group_id: &GroupId| {
             let Some(group) = replicas.get(group_id) else { return false };
-            let GroupStatus { is_recovered, membership, .. } = group.get_status();
+            let GroupStatus { is_recovered, is_serving, membership, .. } = group.get_status();
+            // After a longer silence, the leader may have demoted this replica.
+            let is_current = is_serving
+                || group.get_last_contact_time().is_some_and(|it| it.elapsed() < timeout);
             let is_voter = membership.voters.contains(&node_id)
                 && !membership.changing_voters.contains(&node_id);
-            is_recovered && (is_voter || topology.groups[group_id].leaving.contains(&node_id))
+            is_recovered
+                && is_current
+                && (is_voter || topology.groups[group_id].leaving.contains(&node_id))
         };
         topology.nodes.contains_key(&node_id)
+            && self.host.get_stall_duration() < timeout
             && self.list_assigned_groups(&topology).iter().all(is_replica_ready)
     }
 
-    /// Starts the replicas in `group_ids` that are not running, and passes the topology to all.
-    pub fn start_replicas(&self, group_ids: impl IntoIterator<Item = GroupId>) {
+    /// Returns whether another process may run as this node. A recovery here would fence it, so
+    /// the controller decides first, unless it is unreachable: its group may need this node.
+    fn awaits_address_change(&self, topology: &Topology) -> bool {
+        let contact_time = self.confirmation_time.lock().unwrap_or(self.start_time);
+        topology
+            .nodes
+            .get(&self.address.id)
+            .is_some_and(|it| it.address.peer_address != self.address.peer_address)
+            && contact_time.elapsed() < self.config.get_liveness_timeout()
+    }
+
+    /// Starts the stored replicas and those in `group_ids`, and passes the topology to all.
+    pub fn start_replicas(&self, mut group_ids: BTreeSet<GroupId>) {
         let topology = self.directory.get_topology();
+        topology.cluster_id.into_iter().for_each(|id| self.host.record_cluster_id(id));
+        group_ids.extend(self.host.list_stored_groups());
+        if self.awaits_address_change(&topology) {
+            group_ids.clear();
+        }
         let list_seed_nodes = |group_id| -> BTreeSet<NodeId> {
             let assignment = topology.groups.get(&group_id);
             assignment.into_iter().flat_map(|assignment| assignment.list_hosts()).collect()
@@ -93,23 +121,33 @@ impl Agent {
     }
 
     /// Starts and removes local replicas, and advances the membership of the groups led here.
-    pub async fn reconcile_replicas(&self) {
+    /// `query_replicas` returns the status of a group's assigned replicas.
+    pub async fn reconcile_replicas<Query: Future<Output = Vec<GroupStatus>>>(
+        &self,
+        query_replicas: impl Fn(GroupId) -> Query,
+    ) {
         // An old topology may start a replica, which is harmless, but never removes one.
         let confirmation_time = (*self.confirmation_time.lock())
             .filter(|time| time.elapsed() < self.config.get_liveness_timeout());
         let is_confirmed = confirmation_time.is_some();
         let topology = self.directory.get_topology();
         let assigned_groups = self.list_assigned_groups(&topology);
-        self.start_replicas(assigned_groups.iter().copied());
+        self.start_replicas(assigned_groups.clone());
         let replicas = self.replicas.lock().clone();
         join_all(replicas.iter().map(async |(&group_id, group)| {
             let result = match topology.groups.get(&group_id) {
-                Some(assignment) if assigned_groups.contains(&group_id) => {
+                Some(assignment)
+                    if assigned_groups.contains(&group_id) || group.get_status().is_serving =>
+                {
                     let timeout = self.config.demotion_timeout;
                     membership::advance_membership(group, assignment, is_confirmed, timeout).await
                 }
                 // A later append may come from a leader whose newer topology assigns this node.
-                Some(_) if confirmation_time > group.get_last_append_time() => {
+                Some(_)
+                    if is_confirmed
+                        && query_replicas(group_id).await.iter().any(|it| self.has_left(it))
+                        && confirmation_time > group.get_last_contact_time() =>
+                {
                     self.remove_replica(group_id).await
                 }
                 _ => Ok(()),
@@ -119,6 +157,13 @@ impl Agent {
             }
         }))
         .await;
+    }
+
+    /// Returns whether `status` is that of a leader whose group no longer has this node. After a
+    /// force, the topology may lack a move that the group has completed.
+    fn has_left(&self, status: &GroupStatus) -> bool {
+        let Membership { voters, is_committed, .. } = &status.membership;
+        status.is_serving && *is_committed && !voters.contains(&self.address.id)
     }
 
     async fn remove_replica(&self, group_id: GroupId) -> Result<(), lazypage_consensus::Error> {

@@ -13,8 +13,8 @@ use crate::machine::MetadataMachine;
 use crate::move_pacer::MovePacer;
 use crate::protocol::{Operation, Outcome, Request};
 use crate::{
-    Change, ClusterStatus, Directory, Error, LoadBalancer, NodeAddress, NodeStatus, Observation,
-    PlacementConfig, Topology, membership, plan_topology,
+    Change, ClusterStatus, Directory, Error, LoadBalancer, Node, NodeAddress, NodeStatus,
+    Observation, PlacementConfig, StorageState, Topology, membership, plan_topology,
 };
 
 /// The size of the metadata log at which it is replaced by a snapshot.
@@ -90,33 +90,77 @@ impl Controller {
             | Operation::ListReplicas
             | Operation::DeclareNodeLost(_) => return Outcome::ReplicaStatus(None),
             Operation::Change(change_id, change) => {
-                self.commit_change(|next| next.apply_change_once(change_id, change)).await
+                // A refusal is committed too.
+                let mut result = Ok(());
+                let commit = self.commit_change(|next| {
+                    result = next.apply_change_once(change_id, change);
+                    Ok(())
+                });
+                commit.await.and(result)
             }
-            Operation::Heartbeat(address, replicas, load) => {
+            Operation::Update(update) => {
+                let apply_update = |next: &mut Topology| {
+                    next.apply_update(update);
+                    Ok(())
+                };
+                self.commit_change(apply_update).await
+            }
+            Operation::Heartbeat { address, bootstrap_id, replicas, load } => {
+                if let Some(refusal) = self.check_new_address(&address) {
+                    return refusal;
+                }
                 let topology_version = request.topology_version;
                 let status = NodeStatus { is_live: true, topology_version, replicas, load };
-                self.record_heartbeat(address, status).await
+                self.record_heartbeat(address, bootstrap_id, status).await
             }
         };
         result.map_or_else(Outcome::Failed, |()| Outcome::Done)
     }
 
+    /// Returns a refusal if `address` is new, and its node may still run at the recorded one.
+    fn check_new_address(&self, address: &NodeAddress) -> Option<Outcome> {
+        let topology = self.directory.get_topology();
+        let recorded = &topology.nodes.get(&address.id)?.address;
+        if recorded == address || topology.bootstrap_ids.get(&address.id) == Some(&None) {
+            return None;
+        }
+        let heartbeats = self.lock_heartbeats()?;
+        let is_recent = |time: Instant| time.elapsed() < self.config.get_liveness_timeout();
+        if heartbeats.by_node.get(&address.id).is_some_and(|(time, _)| is_recent(*time)) {
+            return Some(Outcome::DuplicateNode(recorded.peer_address.clone()));
+        }
+        let reason = format!("node {} may still run at {}", address.id, recorded.peer_address);
+        is_recent(heartbeats.serving_since?.1)
+            .then_some(Outcome::Failed(Error::Unavailable(reason)))
+    }
+
     async fn record_heartbeat(
         &self,
         address: NodeAddress,
+        bootstrap_id: u64,
         status: NodeStatus,
     ) -> Result<(), Error> {
         let node_id = address.id;
         let topology = self.directory.get_topology();
-        let recorded = topology.nodes.get(&node_id).map(|node| &node.address);
-        if recorded != Some(&address) {
-            if let Some(recorded) = recorded
-                && self.build_status().nodes.get(&node_id).is_some_and(|node| node.is_live)
-            {
-                let other = &recorded.peer_address;
-                return Err(Error::Refused(format!("node {node_id} already runs at {other}")));
-            }
-            self.commit_change(|next| next.apply_change(Change::AddNode(address))).await?;
+        let StorageState { claim, confirmed_addresses, .. } = &topology.storage;
+        let may_confirm = claim.is_none() || confirmed_addresses.contains(&address.peer_address);
+        let is_unconfirmed =
+            |node: &Node| !confirmed_addresses.contains(&node.address.peer_address);
+        if topology.nodes.get(&node_id).map(|node| &node.address) != Some(&address)
+            || topology.bootstrap_ids.get(&node_id) == Some(&None)
+            || (may_confirm && topology.nodes.values().any(is_unconfirmed))
+        {
+            self.commit_change(|next| {
+                next.apply_change(Change::AddNode(address))?;
+                next.bootstrap_ids
+                    .entry(node_id)
+                    .and_modify(|id| _ = id.get_or_insert(bootstrap_id));
+                if may_confirm {
+                    next.confirm_addresses();
+                }
+                Ok(())
+            })
+            .await?;
         }
         if let Some(mut heartbeats) = self.lock_heartbeats() {
             let led_groups = status.replicas.iter().filter(|(_, it)| it.status.is_serving);

@@ -3,40 +3,76 @@
 //! The copy is kept in a file, so that a restarted node finds its peers and refuses revoked devices
 //! before the metadata group is available.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use atomic_write_file::AtomicWriteFile;
-use lazypage_consensus::NodeId;
+use lazypage_consensus::{Host, NodeId};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::format::{decode_value, encode_value};
-use crate::{NodeAddress, Topology};
+use crate::format::{decode_topology, encode_value};
+use crate::{Error, NodeAddress, Topology};
 
 /// The newest committed topology that this node knows, and the addresses of the nodes.
 pub struct Directory {
     path: Option<PathBuf>,
-    configured_nodes: BTreeMap<NodeId, NodeAddress>,
+    /// A peer is removed from these when it reports new addresses.
+    configured_nodes: Mutex<BTreeMap<NodeId, NodeAddress>>,
     topology: watch::Sender<Arc<Topology>>,
+    log: OnceLock<LogIdentity>,
+}
+
+/// What the node's write-ahead log held when the node started.
+struct LogIdentity {
+    node_id: NodeId,
+    cluster_id: Option<[u8; 16]>,
+    has_groups: bool,
 }
 
 impl Directory {
     /// Reads the copy at `path`, if there is a valid one. Without `path`, nothing is stored.
-    /// An address in `configured_nodes` overrides the one in the topology.
+    /// An address in `configured_nodes` overrides the one in the topology, until that one changes.
     pub fn open(path: Option<PathBuf>, configured_nodes: &[NodeAddress]) -> Arc<Self> {
         let data = path.as_ref().and_then(|path| fs::read(path).ok());
         let topology = data.and_then(|data| {
             let warn = |error: &_| tracing::warn!(?path, %error, "ignoring the stored topology");
-            decode_value::<Topology>(&data).inspect_err(warn).ok()
+            decode_topology(&data).inspect_err(warn).ok()
         });
         Arc::new(Self {
             path,
-            configured_nodes: configured_nodes.iter().map(|it| (it.id, it.clone())).collect(),
+            configured_nodes: Mutex::new(
+                configured_nodes.iter().map(|it| (it.id, it.clone())).collect(),
+            ),
+            log: OnceLock::new(),
             topology: watch::Sender::new(Arc::new(topology.unwrap_or_default())),
         })
+    }
+
+    /// Fails if the log of `host` belongs to another cluster than the stored topology.
+    pub(crate) fn attach_log(&self, host: &Host) -> Result<(), Error> {
+        let (node_id, cluster_id) = (host.get_node_id(), host.get_cluster_id());
+        if cluster_id.zip(self.get_topology().cluster_id).is_some_and(|(log, file)| log != file) {
+            return Err(Error::Refused(format!(
+                "the log and the file `topology` of node {node_id} belong to different clusters"
+            )));
+        }
+        let has_groups = !host.list_stored_groups().is_empty();
+        self.log.get_or_init(|| LogIdentity { node_id, cluster_id, has_groups });
+        Ok(())
+    }
+
+    /// Returns the id of the node's cluster, if its topology or its log has one.
+    pub fn get_cluster_id(&self) -> Option<[u8; 16]> {
+        self.topology.borrow().cluster_id.or_else(|| self.log.get()?.cluster_id)
+    }
+
+    /// Returns whether the node has a topology or a log, and so belongs to some cluster.
+    pub(crate) fn has_cluster_data(&self) -> bool {
+        self.topology.borrow().version > 0 || self.log.get().is_some_and(|log| log.has_groups)
     }
 
     /// Returns the topology.
@@ -52,7 +88,8 @@ impl Directory {
     /// Returns the addresses of `node_id`.
     pub fn get_address(&self, node_id: NodeId) -> Option<NodeAddress> {
         let get_recorded = || Some(self.topology.borrow().nodes.get(&node_id)?.address.clone());
-        self.configured_nodes.get(&node_id).cloned().or_else(get_recorded)
+        let configured = self.configured_nodes.lock().get(&node_id).cloned();
+        configured.or_else(get_recorded)
     }
 
     /// Returns whether the tokens of `device` are refused.
@@ -64,16 +101,26 @@ impl Directory {
     pub fn list_nodes(&self) -> Vec<NodeId> {
         let topology = self.topology.borrow();
         match topology.version {
-            0 => self.configured_nodes.keys().copied().collect(),
+            0 => self.list_configured_nodes().into_iter().collect(),
             _ => topology.nodes.keys().copied().collect(),
         }
     }
 
-    /// Adopts `topology`, which must be committed, if it is newer.
+    pub(crate) fn list_configured_nodes(&self) -> BTreeSet<NodeId> {
+        self.configured_nodes.lock().keys().copied().collect()
+    }
+
+    /// Adopts `topology`, which must be committed, if it is newer and of the same cluster.
     pub(crate) fn update_topology(&self, topology: Arc<Topology>) {
         self.topology.send_if_modified(|current| {
-            let is_newer = topology.version > current.version;
+            let cluster_id = current.cluster_id.or_else(|| self.log.get()?.cluster_id);
+            let is_newer = topology.version > current.version
+                && cluster_id.zip(topology.cluster_id).is_none_or(|(own, other)| own == other);
             if is_newer {
+                self.configured_nodes.lock().retain(|id, _| {
+                    self.log.get().is_none_or(|log| log.node_id == *id)
+                        || !has_moved(*id, current, &topology)
+                });
                 *current = topology;
             }
             is_newer
@@ -87,6 +134,14 @@ impl Directory {
         let data = encode_value(&self.get_topology());
         tokio::task::spawn_blocking(move || replace_file(&path, &data)).await?
     }
+}
+
+/// Returns whether `node_id` has reported other addresses than it had reported before.
+fn has_moved(node_id: NodeId, previous: &Topology, next: &Topology) -> bool {
+    let nodes = previous.nodes.get(&node_id).zip(next.nodes.get(&node_id));
+    // Until an initial node's first heartbeat, its addresses are those in another node's file.
+    previous.bootstrap_ids.get(&node_id) != Some(&None)
+        && nodes.is_some_and(|(previous, next)| previous.address != next.address)
 }
 
 fn replace_file(path: &Path, data: &[u8]) -> io::Result<()> {

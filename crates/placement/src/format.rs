@@ -1,30 +1,40 @@
 //! The encoding of topologies and messages: `version (1) | CRC-32C (4) | postcard value`.
 
 use bytes::Bytes;
+use lazypage_core::version2::{Layout, with_layout};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Error;
+use crate::{Error, Topology};
 
-const FORMAT_VERSION: u8 = 2;
+pub(crate) const FORMAT_VERSION: u8 = 3;
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
     frame_payload(&postcard::to_stdvec(value).expect("the value has a postcard encoding"))
 }
 
+/// From version 3 on, the checksum covers the version.
+fn compute_checksum(version: u8, payload: &[u8]) -> [u8; 4] {
+    let seed = if version < 3 { 0 } else { crc32c::crc32c(&[version]) };
+    crc32c::crc32c_append(seed, payload).to_le_bytes()
+}
+
 fn frame_payload(payload: &[u8]) -> Bytes {
-    [&[FORMAT_VERSION][..], &crc32c::crc32c(payload).to_le_bytes(), payload].concat().into()
+    [&[FORMAT_VERSION][..], &compute_checksum(FORMAT_VERSION, payload), payload].concat().into()
 }
 
 pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error> {
     match data.split_first_chunk::<5>() {
         Some(([version, checksum @ ..], payload))
-            if crc32c::crc32c(payload).to_le_bytes() == *checksum =>
+            if compute_checksum(*version, payload) == *checksum =>
         {
             let value = match *version {
                 FORMAT_VERSION => postcard::from_bytes(payload),
                 // Only topologies were stored. Version 2 appends `cluster_id`, and 0 encodes `None`.
-                1 => postcard::from_bytes(&[payload, &[0]].concat()),
+                1 => with_layout(Layout::Version2, || {
+                    postcard::from_bytes(&[payload, &[0]].concat())
+                }),
+                2 => with_layout(Layout::Version2, || postcard::from_bytes(payload)),
                 _ => {
                     return Err(Error::Refused(format!(
                         "placement data has format version {version}; expected {FORMAT_VERSION}"
@@ -37,13 +47,25 @@ pub(crate) fn decode_value<T: DeserializeOwned>(data: &[u8]) -> Result<T, Error>
     }
 }
 
+/// Decodes a stored topology, and derives what an earlier release recorded elsewhere.
+pub(crate) fn decode_topology(data: &[u8]) -> Result<Topology, Error> {
+    let mut topology: Topology = decode_value(data)?;
+    if data[0] < FORMAT_VERSION {
+        topology.confirm_addresses();
+        for id in topology.recent_change_ids.iter_ids() {
+            topology.storage.start_ids.insert_id(*id, ());
+        }
+    }
+    Ok(topology)
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::Change;
     use crate::protocol::{Operation, Reply, Request};
-    use crate::{Change, Topology};
 
     #[test]
     fn topology_of_version_1_has_no_cluster_id() {

@@ -23,9 +23,12 @@ mod lost_node;
 mod machine;
 mod membership;
 mod move_pacer;
+mod peer_guard;
 mod planner;
 mod protocol;
 mod service;
+mod stopped_node;
+mod storage_state;
 mod topology;
 
 pub use config::PlacementConfig;
@@ -33,9 +36,12 @@ pub use directory::Directory;
 pub use load::NodeLoad;
 pub use load_balancer::LoadBalancer;
 pub use lost_node::LostNode;
+pub use peer_guard::PeerGuard;
 pub use planner::{Observation, plan_topology};
 pub use protocol::{ClusterStatus, NodeStatus, ReplicaReport};
-pub use service::{Placement, ShardHost, bootstrap_cluster};
+pub use service::{Placement, ShardHost};
+pub use stopped_node::{bootstrap_cluster, force_metadata_group};
+pub use storage_state::{RevocationState, StorageState, Update};
 pub use topology::{
     Assignment, Change, MAX_REVOKED_DEVICES, METADATA_GROUP_ID, Node, NodeAddress, NodeState,
     Topology,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lazypage_consensus::{BoxError, LogPosition, SnapshotFuture, StateMachine};
 use parking_lot::Mutex;
 
-use crate::format::{decode_value, encode_value};
+use crate::format::{FORMAT_VERSION, decode_topology, encode_value};
 use crate::{Directory, Topology};
 
 pub(crate) struct MetadataMachine {
@@ -38,9 +38,16 @@ impl StateMachine for MetadataMachine {
     type Response = bool;
     type LoadedSnapshot = Arc<Topology>;
 
-    fn apply(&self, command: Bytes, _: LogPosition) -> bool {
+    fn apply(&self, command: Bytes, position: LogPosition) -> bool {
         // Skipping a command would let this replica diverge. The panic stops it instead.
-        let topology = decode_value(&command).expect("this version can read the metadata log");
+        let mut topology =
+            Arc::new(decode_topology(&command).expect("this version can read the metadata log"));
+        // The first command of an era. Those of earlier releases must be replayed as they were.
+        if topology.get_era() < position.get_era() && command[0] == FORMAT_VERSION {
+            let newest =
+                std::cmp::max_by_key(self.topology.lock().clone(), topology, |it| it.version);
+            topology = newest.enter_era(position.get_era());
+        }
         self.adopt_topology(topology)
     }
 
@@ -49,7 +56,7 @@ impl StateMachine for MetadataMachine {
     }
 
     async fn load_snapshot(&self, snapshot: Bytes) -> Result<Arc<Topology>, BoxError> {
-        Ok(decode_value(&snapshot)?)
+        Ok(Arc::new(decode_topology(&snapshot)?))
     }
 
     fn install_snapshot(&self, topology: Arc<Topology>, _: LogPosition) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lazypage_consensus::{GroupId, GroupMetrics, GroupStatus, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Error, NodeAddress, NodeLoad, Topology};
+use crate::{Change, Error, NodeAddress, NodeLoad, Topology, Update};
 
 /// The state of one replica, as its node reported it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +51,13 @@ impl ClusterStatus {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Operation {
-    Heartbeat(NodeAddress, BTreeMap<GroupId, ReplicaReport>, NodeLoad),
+    Heartbeat {
+        address: NodeAddress,
+        /// That of the sender's disk, or 0.
+        bootstrap_id: u64,
+        replicas: BTreeMap<GroupId, ReplicaReport>,
+        load: NodeLoad,
+    },
     /// A change, after its id.
     Change(u64, Change),
     GetStatus,
@@ -61,6 +67,7 @@ pub(crate) enum Operation {
     ListReplicas,
     /// Like `ListReplicas`, after telling the replicas that the node is lost.
     DeclareNodeLost(NodeId),
+    Update(Update),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,6 +84,8 @@ pub(crate) enum Outcome {
     Failed(Error),
     ReplicaStatus(Option<GroupStatus>),
     Replicas(BTreeMap<GroupId, GroupStatus>),
+    /// Refuses a heartbeat, because a process with the same node id runs at this address.
+    DuplicateNode(String),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

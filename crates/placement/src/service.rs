@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use lazypage_consensus::{
     BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Network, NodeId,
 };
 use parking_lot::Mutex;
+use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,8 +20,8 @@ use crate::format::{decode_value, encode_value};
 use crate::load::{HIGH_UTILIZATION, LoadMeter, LoadSample};
 use crate::protocol::{Operation, Outcome, Reply, Request};
 use crate::{
-    Assignment, Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, NodeAddress,
-    PlacementConfig, ReplicaReport, Topology, lost_node,
+    Assignment, Change, ClusterStatus, Directory, Error, METADATA_GROUP_ID, PlacementConfig,
+    ReplicaReport, Update, lost_node,
 };
 
 /// How long an operator's request is retried while the metadata group has no leader.
@@ -44,33 +45,15 @@ pub trait ShardHost: Send + Sync + 'static {
     fn read_busy_time(&self) -> Duration;
 }
 
-/// Writes a new cluster's first state to this node. Call it once on each of `nodes`, with the same
-/// arguments, before [`Placement::start`]. A node that joins later, or lost its disk, skips it.
-pub async fn bootstrap_cluster(
-    host: &Host,
-    directory: &Directory,
-    nodes: &[NodeAddress],
-    shard_count: u32,
-) -> Result<(), Error> {
-    let topology = Topology::build_initial(nodes, shard_count)?;
-    if directory.get_topology().version > 0 || !host.list_stored_groups().is_empty() {
-        return Err(Error::Refused("this node already belongs to a cluster".into()));
-    }
-    let local_groups = topology.groups.iter().filter(|(_, it)| it.has_host(host.get_node_id()));
-    let writes = local_groups.map(|(id, it)| host.bootstrap_group(*id, it.replicas.clone()));
-    try_join_all(writes).await.map_err(Error::from_cause)?;
-    directory.update_topology(Arc::new(topology));
-    directory.save_topology().await.map_err(Error::from_cause)
-}
-
 struct Service {
     is_saturated: AtomicBool,
     agent: Agent,
-    address: NodeAddress,
     network: Arc<dyn Network>,
     /// The node that is thought to lead the metadata group, and the number of wrong guesses.
     controller_hint: Mutex<(Option<NodeId>, usize)>,
     tasks: Mutex<JoinSet<()>>,
+    /// Why the node must stop.
+    failure: SetOnce<Error>,
 }
 
 /// The placement service of one node. Clones share it, and it runs until [`Placement::stop`].
@@ -91,6 +74,8 @@ impl Placement {
         let address = (directory.get_address(node_id)).ok_or_else(|| {
             Error::Refused(format!("no address is configured for node {node_id}"))
         })?;
+        directory.attach_log(&host)?;
+        let bootstrap_id = directory.get_topology().bootstrap_ids.get(&node_id).copied().flatten();
         let agent = Agent {
             host,
             directory,
@@ -99,13 +84,15 @@ impl Placement {
             replicas: Mutex::default(),
             controller: Mutex::default(),
             confirmation_time: Mutex::default(),
+            address,
+            start_time: Instant::now(),
         };
-        agent.start_replicas(agent.host.list_stored_groups());
+        agent.start_replicas(Default::default());
         let (controller_hint, tasks) = Default::default();
         let service = Arc::new(Service {
             is_saturated: AtomicBool::new(false),
             agent,
-            address,
+            failure: SetOnce::new(),
             network,
             controller_hint,
             tasks,
@@ -113,7 +100,7 @@ impl Placement {
         let running = service.clone();
         service.tasks.lock().spawn(async move {
             futures::join!(
-                running.send_heartbeats(),
+                running.send_heartbeats(bootstrap_id.unwrap_or(0)),
                 running.reconcile_replicas(),
                 running.run_planner(),
                 running.save_topologies(),
@@ -130,6 +117,16 @@ impl Placement {
     /// Commits `change`, once for each `change_id`. Replicas then move in the background.
     pub async fn submit_change(&self, change_id: u64, change: Change) -> Result<(), Error> {
         self.0.call_with_retries(Operation::Change(change_id, change)).await.map(drop)
+    }
+
+    /// Commits `update`. Afterwards, this node's topology has it and every earlier change.
+    pub async fn submit_update(&self, update: Update) -> Result<(), Error> {
+        self.0.call_with_retries(Operation::Update(update)).await.map(drop)
+    }
+
+    /// Resolves when the node must stop, because another process has replaced it.
+    pub async fn wait_for_failure(&self) -> Error {
+        self.0.failure.wait().await.clone()
     }
 
     /// Returns the controller's view of the cluster. If there is no controller, the error says
@@ -233,7 +230,14 @@ impl Service {
         let assignment = topology.groups.get(&METADATA_GROUP_ID);
         let mut candidates = assignment.map(|it| it.list_hosts()).unwrap_or_default();
         candidates.extend(self.agent.directory.list_nodes());
-        candidates.push(self.address.id);
+        // All nodes of an outdated topology may have been replaced.
+        let configured_nodes = self.agent.directory.list_configured_nodes().into_iter();
+        candidates.extend(
+            configured_nodes.filter(|id| {
+                !topology.nodes.contains_key(id) && !topology.removed_nodes.contains(id)
+            }),
+        );
+        candidates.push(self.agent.address.id);
         let (hint, guess_count) = *self.controller_hint.lock();
         hint.unwrap_or(candidates[guess_count % candidates.len()])
     }
@@ -242,7 +246,7 @@ impl Service {
     async fn call_node(&self, target: NodeId, operation: Operation) -> Option<Outcome> {
         let topology_version = self.agent.directory.get_topology().version;
         let request = Request { topology_version, operation };
-        let Reply { topology, outcome } = if target == self.address.id {
+        let Reply { topology, outcome } = if target == self.agent.address.id {
             self.handle_request(request).await
         } else {
             decode_value(&self.network.send_request(target, encode_value(&request)).await.ok()?)
@@ -313,8 +317,8 @@ impl Service {
         }
     }
 
-    async fn send_heartbeats(&self) {
-        let mut load_meter = LoadMeter::default();
+    async fn send_heartbeats(&self, bootstrap_id: u64) {
+        let (mut load_meter, mut has_logged_duplicate) = (LoadMeter::default(), false);
         loop {
             let reports = self.agent.build_reports();
             let shards = reports.range(..METADATA_GROUP_ID);
@@ -326,8 +330,22 @@ impl Service {
                 command_counts: shards.map(|(id, it)| (*id, it.metrics.command_count)).collect(),
             });
             self.agent.host.set_busy(load.utilization >= HIGH_UTILIZATION);
-            let heartbeat = Operation::Heartbeat(self.address.clone(), reports, load);
+            let address = self.agent.address.clone();
+            let heartbeat = Operation::Heartbeat { address, bootstrap_id, replicas: reports, load };
             let delay = match self.call_controller(heartbeat).await {
+                Ok(Outcome::DuplicateNode(other)) => {
+                    let reason = format!("node {} already runs at {other}", self.agent.address.id);
+                    if !std::mem::replace(&mut has_logged_duplicate, true) {
+                        tracing::error!(reason, "the cluster refuses this node");
+                    }
+                    // The replicas of two processes would keep fencing each other.
+                    if !self.agent.replicas.lock().is_empty()
+                        && other != self.agent.address.peer_address
+                    {
+                        _ = self.failure.set(Error::Refused(reason));
+                    }
+                    self.agent.config.heartbeat_interval
+                }
                 Ok(_) => self.agent.config.heartbeat_interval,
                 Err(Error::Unavailable(_)) => RETRY_DELAY,
                 Err(Error::Refused(reason)) => {
@@ -342,8 +360,11 @@ impl Service {
     async fn reconcile_replicas(&self) {
         let mut topology = self.agent.directory.watch_topology();
         loop {
-            self.agent.reconcile_replicas().await;
-            let _ = timeout(self.agent.config.heartbeat_interval / 2, topology.changed()).await;
+            let interval = self.agent.config.heartbeat_interval / 2;
+            self.agent
+                .reconcile_replicas(|group_id| self.query_replicas(group_id, interval * 2))
+                .await;
+            let _ = timeout(interval, topology.changed()).await;
         }
     }
 

@@ -1,18 +1,22 @@
 //! The cluster's nodes, the intended location of each group, and operators' changes to them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lazypage_consensus::{GroupId, NodeId, rank_leaders};
 use lazypage_core::RecentIds;
+use lazypage_core::version2::added_field;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, planner};
+use crate::{Error, RevocationState, StorageState, planner};
 
 /// The Raft group that stores the topology. Shards are the groups from 0.
 pub const METADATA_GROUP_ID: GroupId = GroupId::MAX;
 /// The limit on revoked devices. Restore a device once its tokens have expired.
 pub const MAX_REVOKED_DEVICES: usize = 10_000;
 const MAX_RECENT_CHANGES: usize = 1024;
+/// The bits of a version above these count how often the metadata group was forced.
+const ERA_SHIFT: u32 = 40;
 const MAX_NODES: usize = 1024;
 const MAX_SHARDS: u32 = 4096;
 const MAX_TEXT_BYTES: usize = 300;
@@ -112,6 +116,19 @@ pub struct Topology {
     pub recent_change_ids: RecentIds<u64, MAX_RECENT_CHANGES>,
     /// A random id, which the controller sets in the first topology that it commits without one.
     pub cluster_id: Option<[u8; 16]>,
+    /// For each initial node, the random id of its bootstrap, once that is known. Empty in a cluster
+    /// of an earlier release.
+    #[serde(with = "added_field")]
+    pub bootstrap_ids: BTreeMap<NodeId, Option<u64>>,
+    /// The ids of the latest refused changes, each with the reason.
+    #[serde(with = "added_field")]
+    pub refused_changes: RecentIds<u64, MAX_RECENT_CHANGES, String>,
+    /// Identifies the object storage.
+    #[serde(with = "added_field")]
+    pub storage: StorageState,
+    /// Relates `revoked_devices` to the records in object storage.
+    #[serde(with = "added_field")]
+    pub revocations: RevocationState,
 }
 
 /// An operator's request. Repeating one has no further effect.
@@ -122,7 +139,7 @@ pub enum Change {
     AddNode(NodeAddress),
     /// Moves all replicas off a node.
     DrainNode(NodeId),
-    /// Ends the draining of a node.
+    /// Ends the draining of a node, and confirms its address.
     ActivateNode(NodeId),
     /// Drains a node, running or dead, and then forgets it.
     RemoveNode(NodeId),
@@ -155,7 +172,28 @@ impl Topology {
             topology.apply_change(Change::AddNode(address.clone()))?;
         }
         planner::assign_initial_replicas(&mut topology);
+        topology.bootstrap_ids = topology.nodes.keys().map(|node_id| (*node_id, None)).collect();
         Ok(topology)
+    }
+
+    /// Returns how often the metadata group has been forced.
+    pub fn get_era(&self) -> u64 {
+        self.version >> ERA_SHIFT
+    }
+
+    /// Returns the successor that is newer than every topology of an era before `era`.
+    pub(crate) fn enter_era(mut self: Arc<Self>, era: u64) -> Arc<Self> {
+        if self.version > 0 && self.get_era() < era {
+            let next = Arc::make_mut(&mut self);
+            next.version += (era - next.get_era()) << ERA_SHIFT;
+            next.revocations.is_imported = false;
+        }
+        self
+    }
+
+    /// Returns the number of shards, or `None` on a node that has not learnt a topology.
+    pub fn get_shard_count(&self) -> Option<u32> {
+        self.groups.range(..METADATA_GROUP_ID).next_back().map(|(shard_id, _)| shard_id + 1)
     }
 
     /// Lists the nodes that should hold replicas.
@@ -169,11 +207,16 @@ impl Topology {
         self.groups.values().all(|assignment| assignment.moving_since.is_none())
     }
 
-    /// Applies `change` unless `change_id` was applied before, so that a delayed duplicate cannot
-    /// undo a later change.
+    /// Applies or refuses `change`, and records which. A delayed duplicate gets the same result, and
+    /// has no effect.
     pub fn apply_change_once(&mut self, change_id: u64, change: Change) -> Result<(), Error> {
+        if let Some(reason) = self.refused_changes.get_value(&change_id) {
+            return Err(Error::Refused(reason.clone()));
+        }
         if !self.recent_change_ids.contains_id(&change_id) {
-            self.apply_change(change)?;
+            self.apply_change(change).inspect_err(|error| {
+                self.refused_changes.insert_id(change_id, error.to_string())
+            })?;
             self.recent_change_ids.insert_id(change_id, ());
         }
         Ok(())
@@ -184,7 +227,9 @@ impl Topology {
         match change {
             Change::AddNode(address) => self.add_node(address),
             Change::DrainNode(node_id) => self.set_node_state(node_id, NodeState::Draining),
-            Change::ActivateNode(node_id) => self.set_node_state(node_id, NodeState::Active),
+            Change::ActivateNode(node_id) => {
+                self.set_node_state(node_id, NodeState::Active).map(|()| self.confirm_addresses())
+            }
             Change::RemoveNode(node_id) if self.removed_nodes.contains(&node_id) => Ok(()),
             Change::RemoveNode(node_id) => self.set_node_state(node_id, NodeState::Removing),
             Change::RevokeDevice(device) => {
@@ -194,10 +239,12 @@ impl Topology {
                     format!("{MAX_REVOKED_DEVICES} devices are revoked; restore some first")
                 })?;
                 devices.insert(device);
+                self.revocations.sequence = self.revocations.sequence.saturating_add(1);
                 Ok(())
             }
             Change::RestoreDevice(device) => {
                 self.revoked_devices.remove(&device);
+                self.revocations.record_restore(device);
                 Ok(())
             }
         }

@@ -3,7 +3,7 @@
 //! Invariant: if the newest checkpoint has a volume as deleted, without an undelete in progress,
 //! the volume has no later commit. A rebuild therefore keeps its id and its leases.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use lazypage_core::{Result, TransactionId, VolumeId, wire::DeletedVolume};
 use tokio::time::timeout;
@@ -12,11 +12,26 @@ use crate::{
     Shard,
     command::{Operation, VolumeOperation},
     shard::convert_to_millis,
-    state::{Deletion, Volume},
+    state::{Deletion, ShardHeader, Volume},
 };
 
 /// A deletion waits this long for its checkpoint. It needs none to take effect.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Sorts `volumes` of the shard with `header` in the order of their deletion, which the wall clock
+/// does not give. Volumes that are not deleted come first.
+pub(crate) fn sort_by_deletion(header: &ShardHeader, volumes: &mut [Arc<Volume>]) {
+    // Release 0.2.0 adopted a deletion with the clock of the lost cluster.
+    let adopted_volumes = header.rebuild_report.iter().flat_map(|it| &it.deleted_volumes);
+    let adopted_ids = BTreeSet::from_iter(adopted_volumes.map(|volume| volume.id));
+    let rebuild_time_ms = header.rebuild_report.as_ref().and_then(|it| it.checkpoint_time_ms);
+    volumes.sort_by_key(|volume| {
+        let time = volume.deletion.as_ref()?.time;
+        let is_adopted = adopted_ids.contains(&volume.head.snapshot.volume_id)
+            && Some(time.wall_ms) <= rebuild_time_ms;
+        Some((!is_adopted, time.clock_ms, time.wall_ms))
+    });
+}
 
 impl Shard {
     /// Hides a volume and frees its name, once for each `transaction_id`. It is purged after
@@ -68,16 +83,16 @@ impl Shard {
         let clock_ms = self.read_clock(self.get_serving_term()?);
         let wall_ms = (self.config.wall_clock.0)();
         let state = self.lock_state();
-        let mut volumes: Vec<_> = (state.iter_volumes())
-            .filter_map(|volume| Some((volume, volume.deletion.as_ref()?)))
-            .collect();
-        volumes.sort_by_key(|(_, deletion)| (deletion.time.wall_ms, deletion.time.clock_ms));
+        let mut volumes =
+            Vec::from_iter(state.iter_volumes().filter(|it| it.deletion.is_some()).cloned());
+        sort_by_deletion(&state.header, &mut volumes);
+        let volumes = volumes.iter().filter_map(|volume| Some((volume, volume.deletion.as_ref()?)));
         let describe_volume = |(volume, deletion): (&Arc<Volume>, &Deletion)| DeletedVolume {
             info: volume.get_info(),
             deleted_by: deletion.device.clone(),
             deleted_at_ms: deletion.time.wall_ms,
             purge_at_ms: wall_ms.saturating_add(deletion.deadline_ms.saturating_sub(clock_ms)),
         };
-        Ok(volumes.into_iter().map(describe_volume).collect())
+        Ok(volumes.map(describe_volume).collect())
     }
 }

@@ -1,14 +1,25 @@
 //! A shard's right to write and delete objects: its generation, and the fence after a takeover.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use lazypage_core::{Result, bail, error};
 
-use crate::{Shard, command::Operation, naming::NameReservation, state::Generation};
+use crate::{
+    Shard, background::list_layer_objects, checkpoint::list_checkpoints, command::Operation,
+    naming::NameReservation, state::Generation,
+};
 
 impl Shard {
     /// Returns the shard's generation. If it has none, it logs that of the cluster, which must own
     /// the object storage.
     pub(crate) async fn ensure_generation(&self, term: u64) -> Result<Generation> {
-        if let Some(generation) = self.lock_state().header.generation {
+        let generation = self.lock_state().header.generation;
+        if let Some(generation) = generation {
+            if let Some(ownership) = &self.config.ownership {
+                // Objects without an owner were written by this cluster under release 0.1.0.
+                ownership.verify_claim(true).await?;
+            }
+            self.verify_forced_state().await?;
             return Ok(generation);
         }
         let generation = match &self.config.ownership {
@@ -21,29 +32,55 @@ impl Shard {
         generation.ok_or_else(|| error!(Internal, "shard {} has no generation", self.id))
     }
 
+    /// Halts a forced shard if the sweep of a checkpoint that its log lacks has deleted some of its
+    /// objects. Its own checkpoint and sweep would destroy that newer, complete state.
+    async fn verify_forced_state(&self) -> Result<()> {
+        let machine = self.group.get_state_machine();
+        if !machine.is_unverified.load(Relaxed) {
+            return Ok(());
+        }
+        let newest_id = list_checkpoints(&*self.object_store, self.id).await?.into_iter().max();
+        if newest_id > *machine.loaded_checkpoint.lock() {
+            let volumes = Vec::from_iter(self.lock_state().iter_volumes().cloned());
+            let objects = list_layer_objects(&*self.object_store, self.id).await?;
+            let mut extents = volumes.iter().flat_map(|volume| volume.iter_extents());
+            if let Some(extent) = extents.find(|extent| !objects.contains_key(&extent.object)) {
+                return Err(machine.halt_with_error(error!(
+                    Unavailable,
+                    "the forced replica of shard {} is too old: its object {} has been deleted; \
+                     rebuild the cluster from object storage",
+                    self.id,
+                    extent.object
+                )));
+            }
+        }
+        machine.is_unverified.store(false, Relaxed);
+        Ok(())
+    }
+
     /// On the leader, returns names for new objects.
     pub(crate) async fn reserve_names(&self) -> Result<NameReservation> {
         let term = self.get_serving_term()?;
         Ok(self.names.reserve_names(self.ensure_generation(term).await?.current, term))
     }
 
-    /// Fails once this node knows that a later cluster, or a copy of this one, has taken over the object storage.
+    /// Fails if the state has halted, or once this node knows that its
+    /// object storage or its `shard_count` is not the shard's.
     pub(crate) fn check_fence(&self) -> Result<()> {
-        let ownership = self.config.ownership.as_ref();
-        ownership.map_or(Ok(()), |it| it.check_copy_fence())?;
-        if let Some(foreign_generation) = ownership.and_then(|it| it.get_foreign_generation())
-            && self
-                .lock_state()
-                .header
-                .generation
-                .is_some_and(|own| own.current < foreign_generation)
-        {
-            bail!(
-                Unavailable,
-                "another cluster has taken over this cluster's object storage; stop this one"
-            );
+        self.group.get_state_machine().check_running()?;
+        let Some(ownership) = &self.config.ownership else { return Ok(()) };
+        ownership.check_fence()?;
+        let Some(generation) = self.lock_state().header.generation else { return Ok(()) };
+        let (expected, actual) = (generation.shard_count, self.config.shard_count);
+        if expected != actual {
+            bail!(Unavailable, "shard_count is {actual}, but the cluster has {expected} shards");
         }
-        Ok(())
+        ownership.check_generation(generation.current)
+    }
+
+    /// Returns whether the shard was forced, and its leader has yet to verify its objects.
+    pub fn is_unverified(&self) -> bool {
+        self.group.get_state_machine().is_unverified.load(Relaxed)
     }
 
     /// Fails unless the cluster owns the object storage at some time after the call.
@@ -57,7 +94,7 @@ impl Shard {
     /// Returns once this process may store checkpoints. The shard must have a generation.
     pub(crate) async fn confirm_storage_writer(&self) -> Result<()> {
         match &self.config.ownership {
-            Some(ownership) => ownership.confirm_writer().await,
+            Some(ownership) => ownership.confirm_start().await,
             None => Ok(()),
         }
     }

@@ -53,7 +53,7 @@ pub use lazypage_layers::RawPage;
 pub use machine::ShardMachine;
 pub use ownership::{ClusterId, ClusterMetadata, Ownership};
 pub use records::MAX_RECORDED_ROWS_BYTES;
-pub use revocations::StoredRevocations;
+pub use revocations::{RevocationListing, StoredRevocations};
 pub use shard::{Pending, Shard};
 pub use staging::StagedPages;
 pub use state::{

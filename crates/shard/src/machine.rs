@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::{
-    VolumeHead,
+    Ownership, VolumeHead,
     background::HotPages,
     checkpoint::{Checkpoint, CheckpointId},
     command::{Command, Operation},
@@ -42,12 +42,18 @@ pub(crate) struct CheckpointSummary {
 pub struct ShardMachine {
     shard_id: u32,
     object_store: Arc<dyn ObjectStore>,
+    ownership: Option<Ownership>,
     pub(crate) state: RwLock<ShardState>,
     /// Locked after `state`, so that a watch misses no change and sees none out of order.
     head_senders: Mutex<HashMap<VolumeId, watch::Sender<VolumeHead>>>,
-    /// Set by a command that this build cannot decode. No later command is applied.
+    /// Set by a command that this build cannot decode, or by a forced state whose objects are gone.
+    /// No later command is applied.
     halt_error: OnceLock<Error>,
     checkpoint_sequence: AtomicU64,
+    /// The checkpoint that this replica read last.
+    pub(crate) loaded_checkpoint: Mutex<Option<CheckpointId>>,
+    /// Set from a forced recovery until some leader has verified the objects of the state.
+    pub(crate) is_unverified: AtomicBool,
     /// The leader's latest report.
     pub(crate) hot_pages: watch::Sender<HotPages>,
     /// The checkpoint that this replica stored last. It may not be committed.
@@ -55,14 +61,21 @@ pub struct ShardMachine {
 }
 
 impl ShardMachine {
-    pub(crate) fn new(shard_id: u32, object_store: Arc<dyn ObjectStore>) -> Self {
+    pub(crate) fn new(
+        shard_id: u32,
+        object_store: Arc<dyn ObjectStore>,
+        ownership: Option<Ownership>,
+    ) -> Self {
         Self {
             shard_id,
             object_store,
+            ownership,
             state: RwLock::default(),
             head_senders: Mutex::default(),
             halt_error: OnceLock::new(),
             checkpoint_sequence: AtomicU64::new(0),
+            loaded_checkpoint: Mutex::default(),
+            is_unverified: AtomicBool::new(false),
             hot_pages: watch::Sender::default(),
             stored_checkpoint: Arc::default(),
         }
@@ -71,6 +84,12 @@ impl ShardMachine {
     /// Fails if the state no longer follows the log.
     pub(crate) fn check_running(&self) -> Result<()> {
         self.halt_error.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Stops the state for the life of the process, and returns the first reason for that.
+    pub(crate) fn halt_with_error(&self, error: Error) -> Error {
+        tracing::error!(%error);
+        self.halt_error.get_or_init(|| error).clone()
     }
 
     pub(crate) fn watch_head(&self, volume_id: VolumeId) -> Result<watch::Receiver<VolumeHead>> {
@@ -104,13 +123,16 @@ impl StateMachine for ShardMachine {
         self.check_running()?;
         let command = Command::decode(&command).map_err(|cause| {
             let (shard_id, index) = (self.shard_id, position.index);
-            let error =
-                error!(Unavailable, "shard {shard_id} halted at log index {index}: {cause}");
-            tracing::error!(%error);
-            self.halt_error.get_or_init(|| error).clone()
+            self.halt_with_error(error!(
+                Unavailable,
+                "shard {shard_id} halted at log index {index}: {cause}"
+            ))
         })?;
-        if let Operation::ReportHotPages(pages) = &command.operation {
-            self.hot_pages.send_replace(pages.clone());
+        match &command.operation {
+            Operation::ReportHotPages(pages) => _ = self.hot_pages.send_replace(pages.clone()),
+            Operation::ReissueVolumeIds { .. } => self.is_unverified.store(true, Ordering::Relaxed),
+            Operation::AdvanceWatermark(_) => self.is_unverified.store(false, Ordering::Relaxed),
+            _ => {}
         }
         let mut state = self.state.write();
         let response = state.apply_command(command);
@@ -145,6 +167,10 @@ impl StateMachine for ShardMachine {
 
     async fn load_snapshot(&self, snapshot: Bytes) -> Result<Checkpoint, BoxError> {
         let id = CheckpointId::decode_pointer(&snapshot)?;
+        if let Some(ownership) = &self.ownership {
+            ownership.verify_checkpoint_source().await?;
+        }
+        *self.loaded_checkpoint.lock() = Some(id);
         Ok(Checkpoint::read_object(&*self.object_store, id).await?)
     }
 
@@ -154,6 +180,7 @@ impl StateMachine for ShardMachine {
         let tables = state.iter_volumes().filter_map(|volume| volume.page_table.get());
         tables.for_each(|table| table.close());
         *state = restored;
+        self.is_unverified.store(false, Ordering::Relaxed);
         let mut watched: Vec<_> = self.head_senders.lock().keys().copied().collect();
         watched.sort_unstable();
         self.publish_heads(&state, &watched);

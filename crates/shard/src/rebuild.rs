@@ -4,20 +4,21 @@
 //! new, and its sweeps leave earlier generations alone until a rebuild has adopted all their
 //! volumes. A rebuild copies no page.
 
+mod sources;
+
 use std::{collections::HashMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::{Error, ErrorKind, Result, bail, wire::RebuildOptions};
 use lazypage_layers::{LayerError, ObjectId};
+use sources::{LostVolume, Sources, assign_adopted_id};
 
 use crate::{
     RebuildFailure, RebuildReport, RebuiltVolume, Shard,
     background::{convert_tail, list_layer_objects},
-    checkpoint::{Checkpoint, list_checkpoints},
     command::Operation,
-    naming::{NameReservation, extract_generation},
-    ownership::check_shard_count,
-    state::{Generation, Volume},
+    naming::NameReservation,
+    state::Volume,
 };
 
 /// Volumes that are verified and adopted at a time.
@@ -25,11 +26,9 @@ const VOLUMES_IN_FLIGHT: usize = 16;
 /// A dry run starts again this often if it finds damage, since a running owner replaces objects.
 const DRY_RUN_ATTEMPT_COUNT: usize = 3;
 
-/// What the adoption of each volume of one checkpoint needs.
+/// What the adoption of each volume needs.
 struct Rebuild {
     options: RebuildOptions,
-    source: Generation,
-    lost_clock_ms: u64,
     object_lengths: HashMap<ObjectId, u64>,
     /// This cluster's generation and names. A dry run has none.
     target: Option<(u32, NameReservation)>,
@@ -58,11 +57,7 @@ impl Shard {
         self.refresh_storage_owner().await?;
         self.check_fence()
             .map_err(|error| Error::new(ErrorKind::InvalidArgument, error.message))?;
-        match self.find_lost_checkpoint().await {
-            // The rebuild reports it, and recovers the other shards.
-            Err(error) if error.kind == ErrorKind::Corrupt => Ok(()),
-            result => result.map(drop),
-        }
+        self.find_sources().await.map(drop)
     }
 
     /// On the leader of a cluster that has taken over the object storage, verifies and adopts the
@@ -94,30 +89,26 @@ impl Shard {
             let names = self.reserve_names().await?;
             target = Some((self.ensure_generation(names.term).await?.current, names));
         }
-        let (source, checkpoint) = match self.find_lost_checkpoint().await {
-            Ok(Some(found)) => found,
-            Ok(None) => return self.repeat_report(options).await,
-            Err(error) if error.kind == ErrorKind::Corrupt => {
-                let reason = format!("shard {}: {}", self.id, error.message);
-                let failures = vec![RebuildFailure { volume: None, reason, is_adopted: false }];
-                return Ok(RebuildReport { failures, ..Default::default() });
-            }
-            Err(error) => return Err(error),
-        };
+        let Sources { volumes, time, oldest_generation, damage, .. } = self.find_sources().await?;
+        let failures = Vec::from_iter(damage.map(|error| {
+            let reason = format!("shard {}: {}", self.id, error.message);
+            RebuildFailure { volume: None, reason, is_adopted: false }
+        }));
+        let checkpoint_time_ms = time.map(|time| time.wall_ms);
+        let initial = RebuildReport { checkpoint_time_ms, failures, ..Default::default() };
+        if volumes.is_empty() {
+            return Ok(self.repeat_report(options).await?.append_report(initial));
+        }
         let object_lengths = list_layer_objects(&*self.object_store, self.id).await?;
-        let lost_time = checkpoint.header.time;
-        let rebuild =
-            Rebuild { options, source, lost_clock_ms: lost_time.clock_ms, object_lengths, target };
-        let initial =
-            RebuildReport { checkpoint_time_ms: Some(lost_time.wall_ms), ..Default::default() };
-        let report = stream::iter(checkpoint.volumes)
-            .map(|volume| self.rebuild_volume(&rebuild, Arc::unwrap_or_clone(volume)))
+        let rebuild = Rebuild { options, object_lengths, target };
+        let report = stream::iter(volumes)
+            .map(|lost| self.rebuild_volume(&rebuild, lost))
             .buffered(VOLUMES_IN_FLIGHT)
             .try_fold(initial, |report, part| async { Ok(report.append_report(part)) })
             .await?;
         if let Some((_, names)) = &rebuild.target {
             if report.failures.iter().all(|failure| failure.is_adopted) {
-                let (oldest_generation, report) = (source.oldest_owned, report.clone().into());
+                let report = report.clone().into();
                 let operation = Operation::AdoptGenerations { oldest_generation, report };
                 self.propose_in_term(names.term, operation).await?;
             }
@@ -136,7 +127,12 @@ impl Shard {
     }
 
     /// Returns the report of one volume.
-    async fn rebuild_volume(&self, rebuild: &Rebuild, mut volume: Volume) -> Result<RebuildReport> {
+    async fn rebuild_volume(
+        &self,
+        rebuild: &Rebuild,
+        mut lost: LostVolume,
+    ) -> Result<RebuildReport> {
+        let volume = &mut lost.volume;
         let mut report = RebuildReport::default();
         if volume.head.is_importing {
             return Ok(RebuildReport { dropped_upload_count: 1, ..report });
@@ -145,11 +141,8 @@ impl Shard {
             (volume.head.snapshot.volume_id, volume.retention.get_leases().len());
         report.dropped_upload_count = volume.uploads.len() as u64;
         volume.drop_uploads();
-        if let Some((generation, _)) = &rebuild.target
-            && !volume.has_final_head()
-        {
-            // The new id is derived, so a repeated rebuild adopts nothing twice.
-            volume.reissue_id(&generation.to_le_bytes());
+        if let Some((generation, _)) = &rebuild.target {
+            assign_adopted_id(volume, *generation);
         }
         report.dropped_lease_count = (lease_count - volume.retention.get_leases().len()) as u64;
         let (name, head) = (volume.name.to_string(), volume.head.snapshot);
@@ -160,10 +153,10 @@ impl Shard {
         };
         let (mut failure, mut is_adopted) = (None, true);
         if !self.lock_state().has_had_volume(head.volume_id) {
-            failure = split_lasting_error(self.verify_volume(rebuild, &volume).await)?.err();
+            failure = split_lasting_error(self.verify_volume(rebuild, volume).await)?.err();
             is_adopted = failure.is_none() || rebuild.options.allow_damaged;
             if is_adopted
-                && let Err(error) = split_lasting_error(self.adopt_volume(rebuild, volume).await)?
+                && let Err(error) = split_lasting_error(self.adopt_volume(rebuild, lost).await)?
             {
                 (failure, is_adopted) = (Some(error), false);
             }
@@ -198,43 +191,16 @@ impl Shard {
         Ok(())
     }
 
-    async fn adopt_volume(&self, rebuild: &Rebuild, mut volume: Volume) -> Result<()> {
+    async fn adopt_volume(&self, rebuild: &Rebuild, lost: LostVolume) -> Result<()> {
+        let LostVolume { mut volume, generation: source_generation, clock_ms } = lost;
         let Some((_, names)) = &rebuild.target else { return Ok(()) };
-        volume.move_to_new_clock(rebuild.lost_clock_ms, self.read_clock(names.term));
+        volume.move_to_new_clock(clock_ms, self.read_clock(names.term));
         match self.flush_detached_tail(&mut volume, names).await {
             Err(error) if error.kind == ErrorKind::Corrupt && rebuild.options.allow_damaged => {}
             result => result?,
         }
-        let source_generation = rebuild.source.current;
         let operation = Operation::AdoptVolume { source_generation, volume: volume.into() };
         self.propose_in_term(names.term, operation).await.map(drop)
-    }
-
-    /// Returns the last checkpoint of the newest earlier generation that still has volumes.
-    /// `Corrupt` means that the shard's checkpoint is damaged or missing.
-    async fn find_lost_checkpoint(&self) -> Result<Option<(Generation, Checkpoint)>> {
-        let mut ids = list_checkpoints(&*self.object_store, self.id).await?;
-        ids.sort();
-        let own = self.lock_state().header.generation;
-        let mut generation_limit = own.map_or(u32::MAX, |own| own.oldest_owned);
-        while let Some(&id) = ids.iter().rfind(|id| extract_generation(id.epoch) < generation_limit)
-        {
-            let checkpoint = Checkpoint::read_object(&*self.object_store, id).await?;
-            let Some(source) = checkpoint.header.generation else {
-                bail!(Corrupt, "checkpoint {} has no generation", id.to_path());
-            };
-            // A cluster that was started on this storage and abandoned hides no earlier one.
-            generation_limit = source.oldest_owned;
-            if !checkpoint.volumes.is_empty() {
-                check_shard_count(source.shard_count, self.config.shard_count)?;
-                return Ok(Some((source, checkpoint)));
-            }
-        }
-        let objects = list_layer_objects(&*self.object_store, self.id).await?;
-        if objects.keys().any(|object| extract_generation(object.term) < generation_limit) {
-            bail!(Corrupt, "object storage has layers but no checkpoint that names their volumes");
-        }
-        Ok(None)
     }
 
     /// Moves the tail of a volume that is in no state into layers, so that its command is small.

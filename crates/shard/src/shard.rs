@@ -82,7 +82,8 @@ impl Shard {
         layer_store: LayerStore,
         config: ShardConfig,
     ) -> Result<Self> {
-        let machine = Arc::new(ShardMachine::new(shard_id, object_store.clone()));
+        let machine =
+            Arc::new(ShardMachine::new(shard_id, object_store.clone(), config.ownership.clone()));
         let group = host
             .start_group(shard_id, machine, options)
             .map_err(|cause| error!(Internal, "cannot start shard {shard_id}: {cause}"))?;

@@ -104,6 +104,7 @@ impl Node {
                 random_range(60..=180)
             }),
             segment_bytes: random_range(2_000..50_000),
+            marker_store: Some(world.marker_store.clone()),
             ..Default::default()
         };
         let disk = world.disks[&node_id].open_handle();

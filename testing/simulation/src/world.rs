@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazypage_consensus::testing::{DiskImage, MemoryDisk, MemoryNetwork};
+use lazypage_consensus::testing::{DiskImage, MemoryDisk, MemoryMarkerStore, MemoryNetwork};
 use lazypage_consensus::{GroupId, MIN_VOTER_COUNT, Membership, NodeId, RecoveryBlocker};
 use lazypage_core::{Result, bail};
 use lazypage_layers::CompactionPolicy;
@@ -32,6 +32,7 @@ pub struct World {
     pub device_conditions: Mutex<NetworkConditions>,
     pub lease_log: Mutex<LeaseLog>,
     pub network: MemoryNetwork,
+    pub marker_store: Arc<MemoryMarkerStore>,
     pub disks: BTreeMap<NodeId, MemoryDisk>,
     pub storage: FaultyStore,
     pub founding_nodes: Vec<NodeAddress>,
@@ -93,6 +94,7 @@ impl World {
             directory,
             device_conditions: Mutex::default(),
             lease_log: Mutex::default(),
+            marker_store: Arc::default(),
             network: MemoryNetwork::new(random()),
             disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
             storage: FaultyStore::new(random()),

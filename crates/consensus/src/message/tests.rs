@@ -19,7 +19,15 @@ fn build_batch(sender: NodeId, term: u64, commands: Vec<Vec<u8>>) -> Vec<u8> {
         Reply::Conflict { id, hint: Some(log_id) }.into(),
         Reply::Report { nonce: 4, report: Box::default() }.into(),
     ];
-    encode_batch(sender, &bodies.map(|body| Message { group_id: 2, body }))
+    encode_batch(
+        sender,
+        &bodies.map(|body| Message {
+            group_id: 2,
+            incarnation: term,
+            peer_incarnations: [(sender, term)].into(),
+            body,
+        }),
+    )
 }
 
 #[test]

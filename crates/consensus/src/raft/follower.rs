@@ -10,6 +10,9 @@ use crate::message::{Append, Reply, RequestId};
 use crate::wal::{GroupLog, Record};
 use crate::{Error, NodeId};
 
+/// A disk that is merely slow keeps no learner from being promoted.
+const MIN_REPORTED_STALL_TICKS: u32 = 30;
+
 impl Raft {
     /// Follows `sender` and returns true, unless `term` has ended.
     fn follow_leader(
@@ -123,6 +126,9 @@ impl Raft {
             let id = RequestId { term: self.vote.term, serial: self.accepted.serial };
             let synced_end = self.accepted.synced_end;
             context.send_message(leader, Reply::Appended { id, synced_end });
+            if let tick_count @ MIN_REPORTED_STALL_TICKS.. = context.count_stalled_ticks() {
+                context.send_message(leader, Reply::DiskStalled(tick_count));
+            }
         }
     }
 }

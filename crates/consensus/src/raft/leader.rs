@@ -55,11 +55,24 @@ impl Raft {
 
     pub fn iter_followers(&self) -> impl Iterator<Item = FollowerStatus> {
         let followers = self.leader.iter().flat_map(|leader| &leader.followers);
-        followers.map(|(&node_id, &Progress { matched_end, silent_ticks, .. })| FollowerStatus {
+        followers.map(|(&node_id, progress)| FollowerStatus {
             node_id,
-            matched_end,
-            silent_ticks,
+            matched_end: progress.matched_end,
+            silent_ticks: progress.silent_ticks.max(progress.stalled_ticks),
         })
+    }
+
+    pub(super) fn handle_follower_stall(&mut self, sender: NodeId, tick_count: u32) {
+        if let Some(progress) = self.leader.as_mut().and_then(|it| it.followers.get_mut(&sender)) {
+            progress.stalled_ticks = tick_count;
+        }
+    }
+
+    /// Returns whether `request` may tell `target` of a membership, or is among the term's first.
+    pub fn may_change_membership(&self, target: NodeId, request: &Request) -> bool {
+        let Request::Append(append) = request else { return true };
+        append.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)))
+            || self.iter_followers().any(|it| it.node_id == target && it.matched_end == 0)
     }
 
     /// Appends an entry to the log of this replica, which must lead.
@@ -211,7 +224,8 @@ impl Raft {
             transfer.remaining_ticks == 0
         });
         leader.stalled_ticks += u32::from(self.accepted.synced_end < self.accepted.end);
-        let is_disk_stalled = leader.stalled_ticks >= STALL_TIMEOUT_TICKS;
+        let is_disk_stalled =
+            leader.stalled_ticks.max(context.count_stalled_ticks()) >= STALL_TIMEOUT_TICKS;
         let has_quorum = self.has_quorum(|progress| progress.silent_ticks < QUORUM_TIMEOUT_TICKS);
         if is_disk_stalled || !has_quorum {
             tracing::info!(

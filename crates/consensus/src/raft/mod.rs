@@ -52,6 +52,7 @@ impl Raft {
             Reply::Appended { id, synced_end } => {
                 self.handle_acknowledgement(context, sender, id, synced_end);
             }
+            Reply::DiskStalled(tick_count) => self.handle_follower_stall(sender, tick_count),
             Reply::Conflict { id, hint } => self.handle_conflict(context, sender, id, hint),
             Reply::VoteGranted(request) => self.handle_granted_vote(context, sender, request)?,
             Reply::Refused(vote) if vote.term > self.vote.term => self.set_vote(context, vote)?,

@@ -28,6 +28,8 @@ pub(super) struct Progress {
     min_serial: u64,
     pub answered_serial: u64,
     pub silent_ticks: u32,
+    /// For how long the follower's disk had stalled at its last reply.
+    pub stalled_ticks: u32,
     pub is_heartbeat_due: bool,
     sent_committed_end: u64,
 }
@@ -62,7 +64,7 @@ impl Progress {
     }
 
     pub fn handle_acknowledgement(&mut self, synced_end: u64) {
-        self.is_probing = false;
+        (self.is_probing, self.stalled_ticks) = (false, 0);
         self.matched_end = self.matched_end.max(synced_end);
         self.acknowledged_end = self.acknowledged_end.max(synced_end);
         self.next_index = self.next_index.max(synced_end);

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::progress::Progress;
 use crate::context::Context;
 use crate::entry::{Entry, EntryPayload, Snapshot, StoredMembership, Vote};
-use crate::era::get_era;
+use crate::era::check_same_era;
 use crate::message::VoteRequest;
 use crate::wal::{GroupLog, Record};
 use crate::{Error, NodeId};
@@ -139,6 +139,11 @@ impl Raft {
         }
     }
 
+    /// Records that the prefix up to `end` was applied before the replica's latest recovery.
+    pub fn raise_committed_end(&mut self, end: u64) {
+        self.committed_end = self.committed_end.max(end);
+    }
+
     pub fn get_term(&self) -> u64 {
         self.vote.term
     }
@@ -179,12 +184,7 @@ impl Raft {
         if vote == self.vote {
             return Ok(());
         }
-        // Applied commands cannot be undone, so only the recovery of a new start enters a new era.
-        if get_era(Some(vote)) > get_era(Some(self.vote)) {
-            let group_id = context.group_id;
-            let reason = format!("group {group_id} was forced on another node; restart this node");
-            return Err(Error::Refused(reason));
-        }
+        check_same_era(context.group_id, Some(self.vote), Some(vote))?;
         if vote.term > self.vote.term {
             self.accepted = AcceptedPrefix::default();
         } else {

@@ -16,6 +16,7 @@
 //! entries with the report. No bound is ever lowered: see `journal/raft-recovery.md`.
 
 mod bound_monitor;
+mod marker_check;
 mod queries;
 mod reports;
 

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::time::Instant;
 
+use super::marker_check::MarkerCheck;
 use super::reports::Reports;
 use crate::context::Context;
 use crate::entry::LogId;
+use crate::markers::Markers;
 use crate::message::{Reply, Request};
 use crate::report::Report;
 use crate::{NodeId, RecoveryBlocker};
@@ -45,6 +47,8 @@ pub(crate) struct Recovery {
     retry_times: BTreeMap<NodeId, Instant>,
     answered_nodes: BTreeSet<NodeId>,
     blocked_time: Instant,
+    marker_check: Option<MarkerCheck>,
+    is_awaiting_marker: bool,
 }
 
 impl Recovery {
@@ -58,6 +62,8 @@ impl Recovery {
             retry_times: BTreeMap::new(),
             answered_nodes: BTreeSet::new(),
             blocked_time: context.now + context.heartbeat_interval * BLOCKER_DELAY_INTERVALS,
+            marker_check: None,
+            is_awaiting_marker: false,
         }
     }
 
@@ -69,6 +75,7 @@ impl Recovery {
     ) -> Option<RecoveryBlocker> {
         let is_delayed = context.now >= self.blocked_time;
         let mut peers = self.reports.list_peers(seed_nodes);
+        peers.extend(self.iter_possible_voters().filter(|node_id| *node_id != context.node_id));
         for &node_id in &peers {
             let retry_time = self.retry_times.entry(node_id).or_insert(context.now);
             if *retry_time <= context.now {
@@ -81,7 +88,19 @@ impl Recovery {
             }
         }
         peers.retain(|node_id| !self.reports.is_vouching(node_id));
-        is_delayed.then_some(RecoveryBlocker::MissingVoters(peers))
+        is_delayed.then_some(match self.is_awaiting_marker {
+            true => RecoveryBlocker::UnavailableMarker,
+            false => RecoveryBlocker::MissingVoters(peers),
+        })
+    }
+
+    /// Iterates over the nodes that may be voters of a membership which only a marker reveals.
+    fn iter_possible_voters(&self) -> impl Iterator<Item = NodeId> {
+        let membership = self.reports.get_newest_membership();
+        self.marker_check.iter().zip(membership).flat_map(|(check, membership)| {
+            let named_nodes = check.get_named_nodes().into_iter().flatten();
+            membership.configuration.nodes.iter().chain(named_nodes).copied()
+        })
     }
 
     /// Asks `node_id` again soon, because it has answered or the query was lost.
@@ -101,11 +120,41 @@ impl Recovery {
 
     /// Writes the result and returns true, if the reports suffice. The write need not be durable
     /// yet: every later vote, acknowledgement and report waits for it.
-    pub fn try_complete(&self, context: &Context, lost_node: Option<NodeId>) -> bool {
-        let is_complete = self.reports.is_complete(lost_node);
-        if is_complete {
-            context.write_records(context.read_log(|log| self.reports.build_records(log)));
+    pub fn try_complete(
+        &mut self,
+        context: &Context,
+        markers: &Markers,
+        seed_nodes: &BTreeSet<NodeId>,
+        lost_node: Option<NodeId>,
+    ) -> bool {
+        self.is_awaiting_marker = false;
+        let Some(membership) = self.reports.get_newest_membership() else { return false };
+        MarkerCheck::follow_membership(&mut self.marker_check, context, markers, membership);
+        if !self.reports.is_complete(lost_node) {
+            return false;
         }
-        is_complete
+        if let Some(check) = &self.marker_check {
+            let has_answered = |node_id| {
+                node_id == context.node_id
+                    || Some(node_id) == lost_node
+                    || self.answered_nodes.contains(&node_id)
+            };
+            let have_members_answered = self.iter_possible_voters().all(has_answered);
+            // A sole voter may have added any node. One of two can be replaced only by a member.
+            let is_sole_voter = membership.configuration.list_voters().len() == 1;
+            if is_sole_voter || !have_members_answered {
+                let is_required = is_sole_voter || !self.reports.is_vouching(&context.node_id);
+                self.is_awaiting_marker = check.is_pending(context.now, is_required);
+                let have_all_answered =
+                    have_members_answered && seed_nodes.iter().copied().all(has_answered);
+                if self.is_awaiting_marker
+                    || (check.get_named_nodes().is_some() && !have_all_answered)
+                {
+                    return false;
+                }
+            }
+        }
+        context.write_records(context.read_log(|log| self.reports.build_records(log)));
+        true
     }
 }

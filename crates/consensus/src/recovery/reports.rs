@@ -27,20 +27,22 @@ impl Reports {
         self.by_node.values().filter_map(|report| report.bound.as_ref())
     }
 
-    fn get_newest_membership(&self) -> Option<&StoredMembership> {
+    pub fn get_newest_membership(&self) -> Option<&StoredMembership> {
         self.iter_bounds().map(|bound| &bound.membership).max_by_key(|stored| stored.log_id)
     }
 
     /// Returns the voters whose answers a voter needs. A voter that the newest membership drops can
     /// still be elected under the previous one, as long as a majority may lack the newest.
-    fn list_required_voters(&self) -> BTreeSet<NodeId> {
+    /// This node counts among them unless `trusts_own_log`.
+    fn list_required_voters(&self, trusts_own_log: bool) -> BTreeSet<NodeId> {
         let Some(newest) = self.get_newest_membership() else { return BTreeSet::new() };
         let has_newest = |report: &Report| {
             report.bound.as_ref().is_some_and(|it| it.membership.log_id == newest.log_id)
         };
         let mut voters: BTreeSet<_> = newest.configuration.list_voters();
         let lacking = voters.iter().filter(|voter| {
-            **voter == self.node_id || !self.by_node.get(voter).is_some_and(has_newest)
+            (**voter == self.node_id && !trusts_own_log)
+                || !self.by_node.get(voter).is_some_and(has_newest)
         });
         if voters.len() > 1 && 2 * lacking.count() > voters.len() {
             let reports = self.by_node.values().filter(|report| has_newest(report));
@@ -70,7 +72,7 @@ impl Reports {
     /// Returns the nodes to ask. Those that have answered are asked again, because the membership
     /// may change to one without the voter that this recovery waits for.
     pub fn list_peers(&self, seed_nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let nodes = self.list_required_voters().into_iter().chain(seed_nodes.iter().copied());
+        let nodes = self.list_required_voters(false).into_iter().chain(seed_nodes.iter().copied());
         nodes.filter(|node_id| *node_id != self.node_id).collect()
     }
 
@@ -84,7 +86,7 @@ impl Reports {
     fn is_complete_without(&self, lost_node: NodeId) -> bool {
         let Some(membership) = self.get_newest_membership() else { return false };
         let has_answered = |voter: &NodeId| *voter == lost_node || self.by_node.contains_key(voter);
-        self.list_required_voters().iter().all(has_answered)
+        self.list_required_voters(self.is_vouching(&self.node_id)).iter().all(has_answered)
             && membership.configuration.voter_sets.iter().all(|voters| {
                 2 * voters.iter().filter(|voter| self.is_vouching(voter)).count() >= voters.len()
             })
@@ -105,7 +107,7 @@ impl Reports {
             true => *voter == self.node_id || self.is_vouching(voter),
             false => self.by_node.contains_key(voter),
         };
-        self.list_required_voters().iter().all(has_answered)
+        self.list_required_voters(false).iter().all(has_answered)
             && voters.iter().any(|voter| self.is_vouching(voter))
     }
 

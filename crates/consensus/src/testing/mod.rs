@@ -4,6 +4,7 @@
 //! fast and independent of the machine's load. Helpers panic on misuse.
 
 mod disk;
+mod markers;
 mod network;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use disk::{DiskImage, MemoryDisk};
+pub use markers::MemoryMarkerStore;
 pub use network::{LinkConditions, MemoryNetwork};
 
 use crate::{Group, GroupId, GroupOptions, Host, HostConfig, NodeId, StateMachine};
@@ -25,7 +27,9 @@ pub struct TestCluster {
 impl TestCluster {
     /// Opens `node_count` hosts.
     pub async fn start(node_count: u64) -> Self {
-        Self::start_with_config(node_count, HostConfig::default(), 0).await
+        let marker_store = Some(Arc::<MemoryMarkerStore>::default() as _);
+        Self::start_with_config(node_count, HostConfig { marker_store, ..Default::default() }, 0)
+            .await
     }
 
     /// Opens `node_count` hosts whose network and disk faults are drawn from `seed`.

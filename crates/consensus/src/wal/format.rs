@@ -12,7 +12,8 @@ use super::group_log::Record;
 use crate::{GroupId, NodeId};
 
 const MAGIC: [u8; 4] = *b"LZWL";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 only adds kinds of items and records.
+const FORMAT_VERSION: u32 = 2;
 const CHECKSUM_OFFSET: usize = 16;
 pub(super) const FRAME_HEADER_BYTES: usize = 20;
 
@@ -24,6 +25,7 @@ pub(super) enum Item {
         first_segment: u64,
     },
     Record(GroupId, Record),
+    ClusterId([u8; 16]),
 }
 
 /// The content of a segment, up to its first invalid frame.
@@ -78,7 +80,7 @@ pub(super) fn decode_segment(data: &[u8], segment: u64) -> io::Result<DecodedSeg
     let mut items = Vec::new();
     let mut offset = 0;
     while let Some((version, mut payload)) = parse_frame(data, segment, offset) {
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(io::Error::other(format!(
                 "segment {segment} has format version {version}; expected {FORMAT_VERSION}"
             )));

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 use crate::entry::{Entry, EntryPayload, LogId, Payload, Snapshot, StoredMembership, Vote};
+use crate::incarnation::Incarnations;
 
 /// What a replica may once have acknowledged and does not hold now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,11 +42,14 @@ pub(crate) enum Record {
     TruncateFrom(u64),
     Purge(LogId),
     Snapshot(Box<Snapshot>),
+    /// Replaces the incarnations of the nodes that it names.
+    Incarnations(Incarnations),
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct GroupLog {
     pub state: HardState,
+    pub incarnations: Incarnations,
     /// Consecutive entries, each with the segment that holds it.
     entries: VecDeque<(u64, Entry)>,
     entry_bytes: usize,
@@ -63,6 +67,7 @@ impl GroupLog {
             Record::TruncateFrom(index) => self.truncate_from(index),
             Record::Purge(log_id) => self.state.purged = self.state.purged.max(Some(log_id)),
             Record::Snapshot(snapshot) => snapshot.merge_into(&mut self.state.snapshot),
+            Record::Incarnations(incarnations) => self.incarnations.extend(incarnations),
         }
         let purged_index = self.state.purged.map(|log_id| log_id.index);
         while let Some((_, entry)) =
@@ -146,7 +151,7 @@ impl GroupLog {
     }
 
     /// Iterates over the memberships in the log and then the snapshot's, newest first.
-    fn iter_memberships(&self) -> impl Iterator<Item = StoredMembership> {
+    pub fn iter_memberships(&self) -> impl Iterator<Item = StoredMembership> {
         let logged = self.entries.iter().rev().filter_map(|(_, entry)| match &entry.payload {
             EntryPayload::Membership(configuration) => Some(StoredMembership {
                 log_id: Some(entry.log_id),

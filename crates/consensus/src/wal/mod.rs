@@ -18,6 +18,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -56,6 +57,7 @@ struct Frame {
 
 struct State {
     node_id: NodeId,
+    cluster_id: Option<[u8; 16]>,
     segment_bytes: u64,
     groups: BTreeMap<GroupId, GroupLog>,
     first_segment: u64,
@@ -83,6 +85,7 @@ impl State {
                 sequence: self.written_sequence,
                 obsolete_segments: Vec::new(),
             });
+            self.offset += FRAME_HEADER_BYTES as u64;
         }
         self.queue.back_mut().expect("the queue holds a frame")
     }
@@ -125,12 +128,16 @@ impl State {
             .min()
             .unwrap_or(self.segment);
         let mut items = vec![Item::Header { node_id: self.node_id, first_segment }];
+        items.extend(self.cluster_id.map(Item::ClusterId));
         for (&group_id, log) in &self.groups {
             if copied_groups.contains(&group_id) {
                 let entries = log.get_entries(0..u64::MAX, usize::MAX);
                 items.push(Item::Record(group_id, Record::Append(entries)));
             }
             items.push(Item::Record(group_id, Record::State(Box::new(log.state.clone()))));
+            if !log.incarnations.is_empty() {
+                items.push(Item::Record(group_id, Record::Incarnations(log.incarnations.clone())));
+            }
         }
         items.into_iter().for_each(|item| self.write_item(item));
         let obsolete_segments = (self.first_segment..first_segment).collect();
@@ -159,6 +166,7 @@ impl Wal {
         let group_ids: Vec<_> = replay.groups.keys().copied().collect();
         let mut state = State {
             node_id,
+            cluster_id: replay.cluster_id,
             segment_bytes: segment_bytes.max(1),
             groups: replay.groups,
             first_segment: last_segment + 1,
@@ -216,6 +224,31 @@ impl Wal {
         state.get_open_frame().sequence = state.written_sequence;
         drop(state);
         self.frame_queued.notify_one();
+    }
+
+    pub fn get_cluster_id(&self) -> Option<[u8; 16]> {
+        self.state.lock().cluster_id
+    }
+
+    /// Writes `cluster_id`, unless the log has one.
+    pub fn record_cluster_id(&self, cluster_id: [u8; 16]) {
+        let mut state = self.state.lock();
+        if state.cluster_id.is_none() {
+            state.cluster_id = Some(cluster_id);
+            state.write_item(Item::ClusterId(cluster_id));
+            drop(state);
+            self.request_sync();
+        }
+    }
+
+    /// Writes a frame, even an empty one.
+    pub fn request_sync(&self) {
+        self.write_records(0, []);
+    }
+
+    /// Returns the duration of the write in progress.
+    pub fn get_stall_duration(&self) -> Duration {
+        self.state.lock().write_start_time.map(|time| time.elapsed()).unwrap_or_default()
     }
 
     /// Sets whether the next fsync waits for further records.

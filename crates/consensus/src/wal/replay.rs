@@ -16,6 +16,7 @@ pub(super) struct Replay {
     pub groups: BTreeMap<GroupId, GroupLog>,
     /// The segments on the disk, in ascending order.
     pub segments: Vec<u64>,
+    pub cluster_id: Option<[u8; 16]>,
     pub is_corrupt: bool,
 }
 
@@ -53,8 +54,12 @@ pub(super) async fn replay_disk(disk: &dyn Disk, node_id: NodeId) -> io::Result<
             SegmentEnd::Corrupt => false,
         };
         for item in decoded.items {
-            if let Item::Record(group_id, record) = item {
-                replay.groups.entry(group_id).or_default().apply_record(record, segment);
+            match item {
+                Item::Record(group_id, record) => {
+                    replay.groups.entry(group_id).or_default().apply_record(record, segment);
+                }
+                Item::ClusterId(cluster_id) => replay.cluster_id = Some(cluster_id),
+                Item::Header { .. } => {}
             }
         }
         if !is_intact {

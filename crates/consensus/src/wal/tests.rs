@@ -164,12 +164,12 @@ async fn unknown_version_and_other_node_are_refused() {
     assert!(error.to_string().contains("belongs to node 1"), "{error}");
 
     let mut frame = disk.get_image()[&1].clone();
-    frame[4] = 2;
+    frame[4] = 3;
     let checksum = format::compute_checksum(&frame, 1, 0);
     frame[16..20].copy_from_slice(&checksum.to_le_bytes());
     disk.set_image([(1, frame)].into());
     let error = Wal::open(1, disk.open_handle(), SEGMENT_BYTES).await.err().unwrap();
-    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert!(error.to_string().contains("format version 3"), "{error}");
 }
 
 #[test]

@@ -9,14 +9,15 @@ use lazypage_core::{
 };
 use lazypage_placement::{Change, ShardHost};
 use lazypage_shard::Shard;
+use lazypage_store::ObjectStorageConfig;
 use lazypage_transport::server::FrameSink;
 use serde_json::{Value, json};
 
 mod ownership;
+mod revocations;
 
-use ownership::{
-    list_revoked_devices, run_ownership_monitor, store_revocation_state, take_over_storage,
-};
+use ownership::{get_ownership, run_ownership_monitor};
+use revocations::{follow_revocations, list_revoked_devices, store_revocation_state};
 
 use super::Context;
 use crate::{node::Node, request::AuthorizedRequest, routing::route_request};
@@ -40,11 +41,13 @@ pub async fn run_cluster_operation(
 ) -> Result<()> {
     match operation {
         ClusterOperation::ChangeTopology { transaction_id, json } => {
-            node.topology.change_topology(*transaction_id, json).await?;
-            if let Ok(Change::RestoreDevice(device)) = serde_json::from_str(json) {
-                store_revocation_state(node, &device).await?;
-            }
-            return Ok(());
+            let change = node.topology.change_topology(*transaction_id, json);
+            let Ok(Change::RestoreDevice(device)) = serde_json::from_str(json) else {
+                return change.await;
+            };
+            revocations::raise_sequence(node).await?;
+            change.await?;
+            return store_revocation_state(node, &device).await;
         }
         ClusterOperation::RevokeDevice { transaction_id, device } => {
             node.topology.revoke_device(*transaction_id, device).await?
@@ -72,7 +75,10 @@ pub async fn run_cluster_operation(
         }
     }
     match operation {
-        ClusterOperation::TakeOverStorage { force } => take_over_storage(node, *force).await,
+        ClusterOperation::TakeOverStorage { force } => {
+            get_ownership(node).take_over_storage(*force).await?;
+            revocations::import_revocations(node).await.map(drop)
+        }
         ClusterOperation::RevokeDevice { device, .. } => store_revocation_state(node, device).await,
         _ => Ok(()),
     }
@@ -80,9 +86,14 @@ pub async fn run_cluster_operation(
 
 /// Probes object storage, follows its owner, throttles compaction and refills the cache, until
 /// it is dropped.
-pub async fn run_storage_monitor(node: &Node) {
+pub async fn run_storage_monitor(node: &Node, storage: &ObjectStorageConfig) {
     let cache_persistence = node.layer_store.run_cache_persistence();
-    tokio::join!(run_ownership_monitor(node), throttle_compaction(node), cache_persistence);
+    tokio::join!(
+        run_ownership_monitor(node, storage),
+        follow_revocations(node),
+        throttle_compaction(node),
+        cache_persistence
+    );
 }
 
 async fn throttle_compaction(node: &Node) {
@@ -107,6 +118,12 @@ pub fn check_readiness(node: &Node) -> Result<(), String> {
     }
     if !node.topology.placement.is_ready() {
         return Err("a replica has not caught up with its group".to_owned());
+    }
+    if shards.iter().any(|shard| shard.is_unverified() && shard.get_status().is_serving) {
+        return Err("the objects of a forced shard have not been verified".to_owned());
+    }
+    if !node.topology.knows_revocations() {
+        return Err("the revoked devices have not been read from object storage".to_owned());
     }
     Ok(())
 }
@@ -140,7 +157,7 @@ pub async fn run_shard_part(context: &Context<'_>, operation: &ClusterOperation)
         ClusterOperation::TakeOverStorage { .. } => shard.check_takeover().await,
         ClusterOperation::Rebuild(options) => {
             // No volume is adopted before its leader knows the revoked devices.
-            ownership::get_ownership(node).get_revocations().load_devices().await?;
+            revocations::refresh_topology(node).await?;
             send_json(sink, json!(shard.rebuild_from_object_storage(*options).await?)).await
         }
         ClusterOperation::Status => send_json(sink, describe_shard(context)).await,

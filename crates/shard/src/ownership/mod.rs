@@ -1,7 +1,8 @@
 //! Gives the objects under one storage prefix a single owning cluster.
 //!
 //! The owner is the cluster in the highest-numbered record `owners/NUMBER`. Records are created
-//! conditionally and never deleted, so creating the next one is a compare-and-swap.
+//! conditionally and never deleted, so creating the next one is a compare-and-swap. The owner
+//! then confirms its record with a claim (`claims`).
 //!
 //! Invariant: a cluster deletes no object that its successor adopts, whatever the timing. A sweep
 //! stores its checkpoint, then reads the owner, then deletes. A successor creates its record, then
@@ -10,23 +11,27 @@
 //!
 //! A running owner answers each *challenge* object, so that a takeover of it needs `force`.
 
+mod claims;
+mod metadata;
 mod starts;
 
 use std::{
     collections::BTreeSet,
     fmt,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{Error, Result, UploadPriority, bail, error};
 use lazypage_layers::{ObjectId, create_object};
+pub use metadata::ClusterMetadata;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-pub use starts::ClusterMetadata;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     sync::SetOnce,
     time::{sleep, timeout},
@@ -50,6 +55,9 @@ const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(6);
 /// A poll that takes longer counts as failed.
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The first generation is below this, which leaves room for as many rebuilds.
+const FIRST_GENERATION_LIMIT: u128 = 1 << 22;
 
 /// The random id that a cluster keeps for life.
 pub type ClusterId = [u8; 16];
@@ -83,6 +91,13 @@ fn create_foreign_error() -> Error {
     )
 }
 
+fn create_superseded_error() -> Error {
+    error!(
+        Unavailable,
+        "another cluster has taken over this cluster's object storage; stop this one"
+    )
+}
+
 /// A node's view of who owns its object storage, and of whether that storage answers. Clones share
 /// it.
 #[derive(Clone)]
@@ -101,8 +116,15 @@ struct Shared {
     revocations: StoredRevocations,
     /// The highest-numbered record that this node has read.
     owner: Mutex<Option<OwnerRecord>>,
-    /// Lets the shards of a node share one claim.
-    claim_lock: tokio::sync::Mutex<()>,
+    /// Lets the shards of a node share one claim, and holds the one that this process has created.
+    claim_lock: tokio::sync::Mutex<Option<Path>>,
+    /// Whether this process may have voted for its own claim, which must then never be deleted.
+    has_proposed_claim: AtomicBool,
+    has_found_claim: AtomicBool,
+    /// The cluster's claim, if a read has not found it.
+    missing_claim: OnceLock<String>,
+    /// Whether another cluster was the owner after this one had chosen its claim.
+    is_superseded: AtomicBool,
     probe: Mutex<FaultTracker>,
 }
 
@@ -126,6 +148,10 @@ impl Ownership {
             start_lock: Default::default(),
             owner: Mutex::default(),
             claim_lock: Default::default(),
+            has_proposed_claim: AtomicBool::new(false),
+            has_found_claim: AtomicBool::new(false),
+            missing_claim: OnceLock::new(),
+            is_superseded: AtomicBool::new(false),
             probe: Mutex::default(),
         }))
     }
@@ -145,7 +171,9 @@ impl Ownership {
         let confirm_start = async {
             while self.confirm_start().await.is_err() && self.check_copy_fence().is_ok() {
                 let has_read_owner = self.0.first_owner.get().is_some();
-                sleep(if has_read_owner { POLL_INTERVAL } else { STARTUP_POLL_INTERVAL }).await;
+                let is_urgent = !has_read_owner
+                    || metadata.get_claim().is_none() && self.0.owner.lock().is_some();
+                sleep(if is_urgent { STARTUP_POLL_INTERVAL } else { POLL_INTERVAL }).await;
             }
         };
         tokio::join!(follow_owner, confirm_start, self.run_probe_loop());
@@ -173,41 +201,52 @@ impl Ownership {
         self.0.probe.lock().get_lasting_fault()
     }
 
-    /// Returns the generation of the owner, if it was another cluster at the last poll.
-    pub(crate) fn get_foreign_generation(&self) -> Option<u32> {
-        let (owner, cluster_id) = ((*self.0.owner.lock())?, *self.0.cluster_id.get()?);
-        (owner.cluster_id != cluster_id).then_some(owner.generation)
+    /// Fails once this node knows that it must not serve from its object storage: that is not its
+    /// cluster's, or a later cluster or a copy of this one has taken it over.
+    pub fn check_fence(&self) -> Result<()> {
+        self.check_copy_fence()?;
+        if let Some(claim) = self.0.missing_claim.get()
+            && !self.0.has_found_claim.load(Relaxed)
+        {
+            return Err(claims::create_other_storage_error(claim));
+        }
+        if self.0.is_superseded.load(Relaxed) { Err(create_superseded_error()) } else { Ok(()) }
+    }
+
+    /// Fails if another cluster with `generation` or a later one was the owner at the last poll. This
+    /// fences a cluster of an earlier release, which has no claim.
+    pub(crate) fn check_generation(&self, generation: u32) -> Result<()> {
+        match self.0.owner.lock().zip(self.0.cluster_id.get()) {
+            Some((owner, id)) if owner.cluster_id != *id && owner.generation >= generation => {
+                Err(create_superseded_error())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the generation of this cluster, which owns the storage or did so at the last poll.
     /// It claims storage that has neither an owner nor an object.
     pub(crate) async fn acquire_generation(&self) -> Result<u32> {
-        let _claim_guard = self.0.claim_lock.lock().await;
+        self.verify_claim(false).await?;
         let known_owner = *self.0.owner.lock();
         match known_owner {
-            Some(owner) => self.check_owner(owner).await,
-            None => self.read_or_claim_owner(false).await,
+            Some(owner) if self.check_owner(owner).await.is_ok() => Ok(owner.generation),
+            _ => Ok(self.read_or_claim_owner(false).await?.generation),
         }
     }
 
-    /// Fails unless this cluster owns the storage at some time after the call. Only a shard that
-    /// has a generation may call it: storage without an owner was then written by this cluster
-    /// under release 0.1.0, and is claimed.
+    /// Fails unless this cluster owns the storage at some time after the call.
     pub(crate) async fn confirm_owner(&self) -> Result<()> {
-        self.confirm_writer().await?;
+        self.confirm_start().await?;
         let (owner, paths) = self.read_owner().await?;
-        let owner = owner.ok_or_else(create_foreign_error)?;
-        self.check_owner(owner).await?;
-        self.review_starts(owner, &paths).await
+        let owner = self.check_owner(owner.ok_or_else(create_foreign_error)?).await?;
+        self.review_starts(owner, &paths).await?;
+        self.0.metadata.wait().await.check_location().await
     }
 
-    /// Returns once this process may store checkpoints. After the first success it makes no
-    /// request. The condition of [`Self::confirm_owner`] applies.
-    pub(crate) async fn confirm_writer(&self) -> Result<()> {
-        if self.0.owner.lock().is_none() {
-            self.read_or_claim_owner(true).await?;
-        }
-        self.confirm_start().await
+    /// Fails unless this node's object storage is that of its cluster.
+    pub async fn verify_storage(&self) -> Result<()> {
+        self.verify_claim(false).await
     }
 
     /// Returns the revocations in object storage for a change. Fails unless the storage is this
@@ -225,16 +264,19 @@ impl Ownership {
 
     /// Reads the owner now, and returns it with the paths under `owners/`.
     async fn read_owner(&self) -> Result<(Option<OwnerRecord>, BTreeSet<Path>)> {
+        let claim = self.0.metadata.wait().await.get_claim();
         let paths = self.list_paths("owners").await?;
-        let Some(number) = paths.iter().filter_map(parse_record_number).max() else {
+        // A cluster of release 0.1.0 has no id until its metadata group serves.
+        let cluster_id =
+            if paths.is_empty() { ClusterId::default() } else { *self.0.cluster_id.wait().await };
+        let Some(path) = claims::select_owner_path(&paths, cluster_id, claim.as_deref()) else {
             self.0.first_owner.get_or_init(|| None);
             return Ok((None, paths));
         };
-        let object = self.0.store.get(&get_record_path(number)).await;
-        let bytes = object.map_err(convert_storage_error)?.bytes().await;
-        let bytes = bytes.map_err(convert_storage_error)?;
-        let owner: OwnerRecord =
-            decode_value(FORMAT_NAME, split_version(FORMAT_NAME, RECORD_VERSION, &bytes)?.1)?;
+        let owner: OwnerRecord = self.read_record(&path).await?;
+        if claim.is_some() && owner.cluster_id != cluster_id {
+            self.0.is_superseded.store(true, Relaxed);
+        }
         self.0.first_owner.get_or_init(|| Some(owner));
         let mut known_owner = self.0.owner.lock();
         if known_owner.is_none_or(|known| known.number <= owner.number) {
@@ -248,12 +290,12 @@ impl Ownership {
         self.read_owner().await.map(drop)
     }
 
-    async fn check_owner(&self, owner: OwnerRecord) -> Result<u32> {
+    async fn check_owner(&self, owner: OwnerRecord) -> Result<OwnerRecord> {
         let is_own = owner.cluster_id == *self.0.cluster_id.wait().await;
-        is_own.then_some(owner.generation).ok_or_else(create_foreign_error)
+        is_own.then_some(owner).ok_or_else(create_foreign_error)
     }
 
-    async fn read_or_claim_owner(&self, may_adopt_objects: bool) -> Result<u32> {
+    async fn read_or_claim_owner(&self, may_adopt_objects: bool) -> Result<OwnerRecord> {
         if let Some(owner) = self.read_owner().await?.0 {
             return self.check_owner(owner).await;
         }
@@ -284,13 +326,20 @@ impl Ownership {
     /// Makes this cluster the owner, which fences the previous one. Without `force`, it first
     /// waits a few seconds, and fails if the previous owner turns out to be running.
     pub async fn take_over_storage(&self, force: bool) -> Result<()> {
-        let previous = self.read_owner().await?.0;
+        let (previous, paths) = self.read_owner().await?;
+        self.check_fence()?;
         match previous {
-            Some(owner) if self.check_owner(owner).await.is_ok() => return Ok(()),
+            Some(owner) if self.check_owner(owner).await.is_ok() => {
+                return self.verify_claim(false).await;
+            }
             Some(owner) => check_shard_count(owner.shard_count, self.0.shard_count)?,
             None => {}
         }
-        if !force && self.detect_running_owner().await? {
+        // If the owner has changed, a concurrent call may have taken over, and answered the challenge.
+        if !force
+            && self.detect_running_owner(previous, &paths).await?
+            && self.read_owner().await?.0 == previous
+        {
             bail!(
                 InvalidArgument,
                 "the cluster that owns the object storage is running; stop it, or pass --force to \
@@ -300,12 +349,17 @@ impl Ownership {
         self.create_next_record(previous).await?;
         self.check_owner(self.read_owner().await?.0.ok_or_else(create_foreign_error)?).await?;
         tracing::warn!(force, "this cluster has taken over the object storage");
-        Ok(())
+        self.verify_claim(false).await
     }
 
     /// A cluster of release 0.1.0 answers no challenge, so a new checkpoint counts as an answer.
+    /// Nor does an owner that cannot reach the storage, so its addresses are tried too.
     #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
-    async fn detect_running_owner(&self) -> Result<bool> {
+    async fn detect_running_owner(
+        &self,
+        owner: Option<OwnerRecord>,
+        paths: &BTreeSet<Path>,
+    ) -> Result<bool> {
         let checkpoints = self.list_paths("checkpoints").await?;
         let challenge = Path::from(format!("owners/challenges/{:032x}", rand::random::<u128>()));
         let answer = get_answer_path(&challenge);
@@ -317,7 +371,9 @@ impl Ownership {
             // A marker that remains has no effect.
             _ = self.0.store.delete(&path).await;
         }
-        Ok(is_running)
+        let Some(owner) = owner.filter(|_| !is_running) else { return Ok(is_running) };
+        let addresses = self.read_owner_addresses(owner, paths).await?;
+        Ok(self.0.metadata.wait().await.detect_foreign_server(addresses).await)
     }
 
     /// Succeeds also if another claim wins, so the caller reads the owner afterwards.
@@ -336,24 +392,39 @@ impl Ownership {
         }
         let checkpoints = self.list_paths("checkpoints").await?;
         let epochs = checkpoints.iter().filter_map(CheckpointId::parse_path).map(|id| id.epoch);
+        let cluster_id = *self.0.cluster_id.wait().await;
+        // With a random start, unrelated clusters do not take each other's objects for their own.
+        let first_generation = (u128::from_be_bytes(cluster_id) % FIRST_GENERATION_LIMIT) as u32;
+        let generation = generation.max(epochs.map(extract_generation).max());
         let record = OwnerRecord {
             number: previous.map_or(0, |owner| owner.number + 1),
-            cluster_id: *self.0.cluster_id.wait().await,
-            generation: generation.max(epochs.map(extract_generation).max()).map_or(0, |it| it + 1),
+            cluster_id,
+            generation: generation.map_or(first_generation, |it| it + 1),
             shard_count,
         };
-        let (path, content) =
-            (get_record_path(record.number), append_value(vec![RECORD_VERSION], &record));
-        match create_object(&*self.0.store, &path, content.into(), UploadPriority::Normal).await {
+        match self.create_record(&get_record_path(record.number), &record).await {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
             result => result.map_err(convert_storage_error),
         }
     }
 
+    async fn create_record(
+        &self,
+        path: &Path,
+        value: &(impl Serialize + Sync),
+    ) -> object_store::Result<()> {
+        let content = append_value(vec![RECORD_VERSION], value).into();
+        create_object(&*self.0.store, path, content, UploadPriority::Normal).await
+    }
+
+    async fn read_record<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
+        let read = async { self.0.store.get(path).await?.bytes().await };
+        let bytes = read.await.map_err(convert_storage_error)?;
+        decode_value(FORMAT_NAME, split_version(FORMAT_NAME, RECORD_VERSION, &bytes)?.1)
+    }
+
     async fn create_marker(&self, path: &Path) -> Result<()> {
-        let content = Bytes::from_static(&[RECORD_VERSION]);
-        let result = create_object(&*self.0.store, path, content, UploadPriority::Normal).await;
-        result.map_err(convert_storage_error)
+        self.create_record(path, &()).await.map_err(convert_storage_error)
     }
 
     async fn has_objects(&self) -> Result<bool> {

@@ -4,13 +4,13 @@
 //! absent from a node's current metadata therefore belongs to another copy. A process stores no
 //! checkpoint, and so deletes no object, until it has created its `accepted` marker:
 //!
-//! 1. It notes the existing `accepted` markers, its predecessors, and creates `requested`.
+//! 1. It commits the ids of the existing `accepted` markers, its predecessors, and creates `requested`.
 //! 2. Each accepted process answers with `approved` if it knows the start id, and else `refused`.
 //! 3. It creates `accepted` after an approval, or after [`CHALLENGE_TIMEOUT`] without an answer.
 //!    After a refusal it is fenced.
 //!
-//! Invariant: a process is fenced once it lists an `accepted` marker that is neither a predecessor
-//! nor in its metadata, and each sweep lists the markers. So at most one copy deletes objects,
+//! Invariant: a process is fenced once it lists an `accepted` marker whose id is not in its
+//! metadata, and each sweep lists the markers. So at most one copy deletes objects,
 //! whatever the timing. The answers only ensure that this is the copy that was running first.
 
 use std::{
@@ -18,28 +18,17 @@ use std::{
     time::Duration,
 };
 
-use async_trait::async_trait;
-use lazypage_core::{Error, Result, bail, error};
+use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use object_store::{ObjectStoreExt, path::Path};
 use tokio::time::{Instant, sleep};
 
-use super::{CHALLENGE_TIMEOUT, ClusterId, OwnerRecord, Ownership};
+use super::{CHALLENGE_TIMEOUT, OwnerRecord, Ownership};
+use crate::checkpoint::convert_storage_error;
 
 const MARKER_PREFIX: &str = "owners/starts/";
 const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Requests and answers are deleted once they have been listed for this long.
 const MARKER_LIFETIME: Duration = Duration::from_secs(60);
-
-/// The replicated metadata of the node's cluster.
-#[async_trait]
-pub trait ClusterMetadata: Send + Sync {
-    /// Waits until the cluster has an id, and returns it.
-    async fn get_cluster_id(&self) -> ClusterId;
-    /// Commits `id`. Afterwards, [`Self::contains_id`] reflects every earlier commit.
-    async fn commit_id(&self, id: u64) -> Result<()>;
-    /// Returns whether this node knows that `id` was committed recently.
-    fn contains_id(&self, id: u64) -> bool;
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
@@ -93,8 +82,8 @@ fn parse_markers(paths: &BTreeSet<Path>) -> BTreeSet<Marker> {
 pub(super) struct StartState {
     is_accepted: bool,
     is_fenced: bool,
-    /// The predecessors, and the start ids that were found in the metadata.
-    harmless_ids: BTreeSet<u64>,
+    /// The id of the next request. Attempts share it until one has stored its request.
+    start_id: Option<u64>,
     /// When each request and answer was first listed.
     listing_times: BTreeMap<Marker, Instant>,
 }
@@ -134,24 +123,28 @@ impl Ownership {
         if self.is_accepted() {
             return Ok(());
         }
+        self.verify_claim(false).await?;
         let (owner, paths) = self.read_owner().await?;
-        let owner = owner.ok_or_else(super::create_foreign_error)?;
-        let generation = self.check_owner(owner).await?;
+        let owner = self.check_owner(owner.ok_or_else(super::create_foreign_error)?).await?;
         let mut predecessors = parse_markers(&paths);
         predecessors.retain(|marker| marker.stage == Stage::Accepted);
-        let request = Marker { generation, start_id: rand::random(), stage: Stage::Requested };
-        self.0.metadata.wait().await.commit_id(request.start_id).await?;
+        let start_id = *self.0.start.lock().start_id.get_or_insert_with(rand::random);
+        let request = Marker { generation: owner.generation, start_id, stage: Stage::Requested };
+        // A deleted marker may return with a store, so the predecessors are remembered too.
+        let start_ids = predecessors.iter().map(|marker| marker.start_id).chain([start_id]);
+        let metadata = self.0.metadata.wait().await;
+        metadata.commit_start_ids(start_ids.collect()).await?;
         // No copy can have used an owner record that is younger than this process.
         if self.0.first_owner.get() == Some(&Some(owner)) {
             self.request_approval(request).await?;
         }
-        self.create_marker(&request.with_stage(Stage::Accepted).to_path()).await?;
-        {
-            let mut start = self.0.start.lock();
-            start.harmless_ids.extend(predecessors.iter().map(|marker| marker.start_id));
-            start.harmless_ids.insert(request.start_id);
-            start.is_accepted = true;
+        let path = request.with_stage(Stage::Accepted).to_path();
+        match self.create_record(&path, &metadata.list_addresses()).await {
+            // An earlier attempt may have stored it with other addresses.
+            Ok(()) | Err(object_store::Error::AlreadyExists { .. }) => {}
+            Err(cause) => return Err(convert_storage_error(cause)),
         }
+        self.0.start.lock().is_accepted = true;
         // The new marker fences every process that those markers fenced.
         self.delete_markers(predecessors).await;
         Ok(())
@@ -160,6 +153,7 @@ impl Ownership {
     /// Succeeds if a running process approves `request`, or if none answers.
     async fn request_approval(&self, request: Marker) -> Result<()> {
         self.create_marker(&request.to_path()).await?;
+        self.0.start.lock().start_id = None;
         let deadline = Instant::now() + CHALLENGE_TIMEOUT;
         loop {
             sleep(ANSWER_POLL_INTERVAL).await;
@@ -190,11 +184,9 @@ impl Ownership {
         };
         let current = markers.iter().filter(|marker| marker.generation == owner.generation);
         for marker in current.clone().filter(|marker| marker.stage == Stage::Accepted) {
-            let is_harmless = self.0.start.lock().harmless_ids.contains(&marker.start_id);
-            if !is_harmless && !self.is_own_start(marker.start_id).await? {
+            if !self.is_own_start(marker.start_id).await? {
                 return Err(self.fence_process());
             }
-            self.0.start.lock().harmless_ids.insert(marker.start_id);
         }
         for request in current.filter(|it| it.stage == Stage::Requested && is_unanswered(it)) {
             let is_own = self.is_own_start(request.start_id).await?;
@@ -205,13 +197,31 @@ impl Ownership {
         Ok(())
     }
 
-    #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
+    /// Returns the peer addresses in the `accepted` markers of `owner` among `paths`.
+    pub(super) async fn read_owner_addresses(
+        &self,
+        owner: OwnerRecord,
+        paths: &BTreeSet<Path>,
+    ) -> Result<BTreeSet<String>> {
+        let mut addresses = BTreeSet::new();
+        for marker in parse_markers(paths) {
+            if (marker.generation, marker.stage) == (owner.generation, Stage::Accepted) {
+                match self.read_record::<BTreeSet<String>>(&marker.to_path()).await {
+                    // The markers of release 0.2.0 are empty.
+                    Err(error) if error.kind == ErrorKind::Corrupt => {}
+                    result => addresses.extend(result?),
+                }
+            }
+        }
+        Ok(addresses)
+    }
+
     async fn is_own_start(&self, start_id: u64) -> Result<bool> {
         let metadata = self.0.metadata.wait().await;
-        if !metadata.contains_id(start_id) {
-            metadata.commit_id(rand::random()).await?;
+        if !metadata.contains_start_id(start_id) {
+            metadata.commit_start_ids(Vec::new()).await?;
         }
-        Ok(metadata.contains_id(start_id))
+        Ok(metadata.contains_start_id(start_id))
     }
 
     /// The result has a request before its answer, so that a refusal outlives its request.

@@ -76,6 +76,23 @@ pub(crate) struct ShardHeader {
     tombstones: Tombstones,
     released_leases: released::ReleasedLeases,
     admin_results: AdminResults,
+    /// The volumes that an unfinished rebuild has adopted, also those that no longer exist.
+    #[serde(with = "lazypage_core::version2::added_field")]
+    adopted_ids: BTreeSet<VolumeId>,
+}
+
+impl ShardHeader {
+    /// Iterates over the volumes that this cluster has adopted from an earlier one.
+    pub fn iter_adopted_ids(&self) -> impl Iterator<Item = VolumeId> {
+        let reported =
+            self.rebuild_report.iter().flat_map(|it| it.volumes.iter().chain(&it.deleted_volumes));
+        self.adopted_ids.iter().copied().chain(reported.map(|volume| volume.id))
+    }
+
+    /// Iterates over the volumes that were recently purged.
+    pub fn iter_purged_ids(&self) -> impl Iterator<Item = VolumeId> {
+        self.tombstones.iter_ids().copied()
+    }
 }
 
 /// Counts of applied commands, by which background work detects changes. They are not replicated.
@@ -177,9 +194,11 @@ impl ShardState {
         self.volumes.get(&id).ok_or_else(|| create_not_found_error(id))
     }
 
-    /// Returns whether the shard has a volume with `id`, or has recently purged one.
+    /// Returns whether the shard has a volume with `id`, has recently purged one, or has adopted one.
     pub fn has_had_volume(&self, id: VolumeId) -> bool {
-        self.volumes.contains_key(&id) || self.header.tombstones.contains_id(&id)
+        self.volumes.contains_key(&id)
+            || self.header.tombstones.contains_id(&id)
+            || self.header.adopted_ids.contains(&id)
     }
 
     /// Returns the result of the management operation `id`, if it was applied.
@@ -284,6 +303,7 @@ impl ShardState {
             Operation::ReissueVolumeIds { nonce } => self.reissue_volume_ids(&nonce),
             Operation::AdoptGenerations { oldest_generation, report } => {
                 self.header.rebuild_report = Some(report);
+                self.header.adopted_ids.clear();
                 if let Some(generation) = &mut self.header.generation {
                     generation.oldest_owned = generation.oldest_owned.min(oldest_generation);
                 }
@@ -496,6 +516,7 @@ impl ShardState {
         if volume.is_named() {
             self.check_name_is_free(&volume.name)?;
         }
+        self.header.adopted_ids.insert(id);
         self.insert_volume(volume);
         self.change_counts.storage += 1;
         Ok(())

@@ -189,6 +189,7 @@ impl From<RebuildReport> for crate::RebuildReport {
 impl From<ShardHeader> for super::ShardHeader {
     fn from(header: ShardHeader) -> Self {
         Self {
+            adopted_ids: Default::default(),
             time: header.time,
             generation: header.generation,
             watermark: header.watermark,

@@ -42,6 +42,7 @@ async fn exactly_one_of_two_simultaneous_clusters_gets_the_storage() {
 #[tokio::test(start_paused = true)]
 async fn a_drill_on_the_storage_of_a_running_cluster_changes_nothing() {
     let (mut owner, mut model, newcomer) = start_owner_and_newcomer().await;
+    let claims = owner.store.list_objects("owners/claims").await;
     assert_error(newcomer.rebuild_shard(Default::default()).await, InvalidArgument);
     let dry_run = RebuildOptions { is_dry_run: true, ..Default::default() };
     assert_eq!(newcomer.rebuild_shard(dry_run).await.unwrap().volumes[0].lsn, 1);
@@ -53,7 +54,8 @@ async fn a_drill_on_the_storage_of_a_running_cluster_changes_nothing() {
     model.commit_pages(&shard, 50, [0]).await;
     model.verify_snapshot(&shard, 2).await.unwrap();
     let count_objects = async |prefix| owner.store.list_objects(prefix).await.len();
-    assert_eq!(count_objects("owners").await - count_objects("owners/starts").await, 1);
+    let marker_count = count_objects("owners/starts").await + claims.len();
+    assert_eq!(count_objects("owners").await - marker_count, 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -44,7 +44,7 @@ pub enum PeerError {
     /// The connection could not be established, or the request exceeded a local limit.
     #[error("request not sent: {0}")]
     NotSent(String),
-    /// The server has no handler for the service.
+    /// The server has no handler for the service, or does not accept the sender.
     #[error("request refused by the peer: {0}")]
     Refused(String),
     /// The connection failed while the call was in progress.

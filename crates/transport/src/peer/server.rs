@@ -207,6 +207,11 @@ impl Responder {
         Ok(())
     }
 
+    /// Gives the caller [`PeerError::Refused`]. The request must have had no effect.
+    pub fn refuse_call(mut self, reason: String) {
+        self.complete_call(FrameKind::Refusal, reason.into());
+    }
+
     /// Completes a streamed reply.
     pub fn finish_stream(mut self) {
         self.complete_call(FrameKind::End, Bytes::new());

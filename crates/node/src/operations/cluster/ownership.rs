@@ -1,40 +1,44 @@
-//! Connects the cluster's metadata to what object storage records: its owner and the revocations.
-//!
-//! A device is refused if the topology or object storage has its revocation. A change is committed
-//! to the topology first, and is acknowledged once object storage has it too.
+//! Connects the cluster's metadata to the ownership of its object storage.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use lazypage_core::{Result, error};
-use lazypage_placement::{Change, Directory, Placement};
+use futures::future::join_all;
+use lazypage_core::{Result, bail};
+use lazypage_placement::{Directory, NodeAddress, Placement, Update};
 use lazypage_shard::{ClusterId, ClusterMetadata, Ownership};
-use tokio::time::{sleep, timeout};
+use lazypage_store::ObjectStorageConfig;
+use tokio::{
+    net::{TcpStream, lookup_host},
+    time::{sleep, timeout},
+};
 
-use crate::node::Node;
+use crate::{node::Node, topology::convert_placement_error};
 
-/// How long a committed change may take to reach this node's copy of the topology.
-const TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(5);
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The timeout for resolving an address of a previous owner, and for connecting to it.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Metadata {
     node_id: u64,
     directory: Arc<Directory>,
     placement: Placement,
+    store_addresses: BTreeSet<String>,
 }
 
 impl Metadata {
-    fn new(node: &Node) -> Self {
-        let (directory, placement) =
-            (node.topology.directory.clone(), node.topology.placement.clone());
-        Self { node_id: node.id, directory, placement }
+    fn get_address(&self) -> NodeAddress {
+        self.directory.get_address(self.node_id).expect("a node has an address")
     }
 
-    /// Brings this node's topology up to date, and makes every node list the revocations again.
-    async fn commit_empty_change(&self) -> Result<()> {
-        self.commit_id(rand::random()).await
+    async fn submit_update(&self, update: Update) -> Result<()> {
+        self.placement.submit_update(update).await.map_err(convert_placement_error)
     }
+}
+
+async fn resolve_addresses(addresses: BTreeSet<String>) -> BTreeSet<SocketAddr> {
+    let lookups = addresses.into_iter().map(|address| timeout(PROBE_TIMEOUT, lookup_host(address)));
+    join_all(lookups).await.into_iter().filter_map(|result| result.ok()?.ok()).flatten().collect()
 }
 
 #[async_trait]
@@ -45,19 +49,64 @@ impl ClusterMetadata for Metadata {
         topology.ok().and_then(|it| it.cluster_id).expect("`self` holds the directory")
     }
 
-    async fn commit_id(&self, id: u64) -> Result<()> {
-        // No device has the empty name, so this change only records `id`.
-        let result = self.placement.submit_change(id, Change::RestoreDevice(String::new())).await;
-        result.map_err(|cause| error!(Unavailable, "node {}: {cause}", self.node_id))?;
-        let mut topology = self.directory.watch_topology();
-        let update = topology.wait_for(|it| it.recent_change_ids.contains_id(&id));
-        timeout(TOPOLOGY_TIMEOUT, update).await.map(drop).map_err(|_| {
-            error!(Unavailable, "node {} has not received the latest topology", self.node_id)
-        })
+    fn get_claim(&self) -> Option<String> {
+        self.directory.get_topology().storage.claim.clone()
     }
 
-    fn contains_id(&self, id: u64) -> bool {
-        self.directory.get_topology().recent_change_ids.contains_id(&id)
+    fn list_proposed_claims(&self) -> BTreeSet<String> {
+        self.directory.get_topology().storage.claim_votes.values().cloned().collect()
+    }
+
+    async fn vote_for_claim(&self, claim: String) -> Result<()> {
+        self.submit_update(Update::VoteForClaim(self.node_id, claim)).await
+    }
+
+    async fn commit_start_ids(&self, start_ids: Vec<u64>) -> Result<()> {
+        if !start_ids.is_empty() && !self.store_addresses.is_empty() {
+            let (peer_address, store_addresses) =
+                (self.get_address().peer_address, self.store_addresses.clone());
+            self.submit_update(Update::ReportStores { peer_address, store_addresses }).await?;
+        }
+        self.submit_update(Update::AddStartIds(start_ids)).await
+    }
+
+    fn contains_start_id(&self, start_id: u64) -> bool {
+        self.directory.get_topology().storage.start_ids.contains_id(&start_id)
+    }
+
+    async fn check_location(&self) -> Result<()> {
+        let address = self.get_address();
+        let is_confirmed = || {
+            self.directory
+                .get_topology()
+                .storage
+                .confirmed_addresses
+                .contains(&address.peer_address)
+        };
+        if !is_confirmed() {
+            self.submit_update(Update::Refresh).await?;
+        }
+        if !is_confirmed() {
+            bail!(
+                Unavailable,
+                "no node runs at its previous address, so this cluster may be a copy, and deletes \
+                 no object; if the original will never run again, run `lazypage cluster activate {}`",
+                address.name
+            );
+        }
+        Ok(())
+    }
+
+    fn list_addresses(&self) -> BTreeSet<String> {
+        self.directory.get_topology().list_peer_addresses()
+    }
+
+    async fn detect_foreign_server(&self, addresses: BTreeSet<String>) -> bool {
+        let own_addresses = self.list_addresses();
+        let addresses = resolve_addresses(&addresses - &own_addresses).await;
+        let addresses = &addresses - &resolve_addresses(own_addresses).await;
+        let probes = addresses.into_iter().map(|it| timeout(PROBE_TIMEOUT, TcpStream::connect(it)));
+        join_all(probes).await.iter().any(|result| matches!(result, Ok(Ok(_))))
     }
 }
 
@@ -65,73 +114,22 @@ pub fn get_ownership(node: &Node) -> &Ownership {
     node.topology.local.config.ownership.as_ref().expect("a node's shards have an ownership")
 }
 
-/// Follows the owner of object storage and its revocations, until it is dropped.
-pub async fn run_ownership_monitor(node: &Node) {
-    tokio::join!(
-        get_ownership(node).run_monitor(Arc::new(Metadata::new(node))),
-        follow_revocations(node),
-        retry_until_success(|| store_missing_revocations(node)),
-    );
-}
-
-async fn retry_until_success<T, Step: Future<Output = Result<T>>>(start_step: impl Fn() -> Step) {
-    let mut interval = MIN_RETRY_INTERVAL;
-    while start_step().await.is_err() {
-        sleep(interval).await;
-        interval = MAX_RETRY_INTERVAL.min(interval * 2);
-    }
-}
-
-/// Lists the stored revocations at the start, and after each change by an operator.
-async fn follow_revocations(node: &Node) {
-    let mut topology = node.topology.directory.watch_topology();
-    loop {
-        let change_ids = topology.borrow().recent_change_ids.clone();
-        retry_until_success(|| get_ownership(node).get_revocations().load_devices()).await;
-        _ = topology.wait_for(|it| it.recent_change_ids != change_ids).await.map(drop);
-    }
-}
-
-/// Stores the revocations of release 0.1.0, and those whose command was interrupted.
-async fn store_missing_revocations(node: &Node) -> Result<()> {
-    if node.topology.directory.get_topology().revoked_devices.is_empty() {
-        return Ok(());
-    }
-    let revocations = get_ownership(node).acquire_revocations().await?;
-    let stored_devices = revocations.load_devices().await?;
-    Metadata::new(node).commit_empty_change().await?;
-    let topology = node.topology.directory.get_topology();
-    for device in topology.revoked_devices.difference(&stored_devices) {
-        if node.topology.directory.is_device_revoked(device) {
-            revocations.add_device(device).await?;
+/// Follows the owner of object storage until it is dropped. A fenced node leads no group.
+pub async fn run_ownership_monitor(node: &Node, storage: &ObjectStorageConfig) {
+    let store_addresses = match storage {
+        ObjectStorageConfig::Store { stores } => {
+            stores.iter().map(|it| it.address.clone()).collect()
         }
-    }
-    Ok(())
-}
-
-/// Makes object storage agree with the topology about `device`. It reads the topology and not the
-/// request, so that a delayed duplicate cannot undo a later change.
-pub async fn store_revocation_state(node: &Node, device: &str) -> Result<()> {
-    let (metadata, revocations) =
-        (Metadata::new(node), get_ownership(node).acquire_revocations().await?);
-    metadata.commit_empty_change().await?;
-    if node.topology.directory.is_device_revoked(device) {
-        return revocations.add_device(device).await;
-    }
-    revocations.remove_device(device).await?;
-    metadata.commit_empty_change().await
-}
-
-/// Returns the devices that the current topology or object storage names, in order.
-pub async fn list_revoked_devices(node: &Node) -> Result<Vec<String>> {
-    Metadata::new(node).commit_empty_change().await?;
-    let mut devices = get_ownership(node).get_revocations().load_devices().await?;
-    devices.extend(node.topology.directory.get_topology().revoked_devices.iter().cloned());
-    Ok(devices.into_iter().collect())
-}
-
-/// Makes this cluster the owner of its object storage, and has every node list the revocations.
-pub async fn take_over_storage(node: &Node, force: bool) -> Result<()> {
-    get_ownership(node).take_over_storage(force).await?;
-    Metadata::new(node).commit_empty_change().await
+        ObjectStorageConfig::S3(_) => BTreeSet::new(),
+    };
+    let (directory, placement) = (node.topology.directory.clone(), node.topology.placement.clone());
+    let (metadata, ownership) =
+        (Metadata { node_id: node.id, directory, placement, store_addresses }, get_ownership(node));
+    let follow_fence = async {
+        loop {
+            node.topology.local.host.set_declining_leadership(ownership.check_fence().is_err());
+            sleep(FENCE_POLL_INTERVAL).await;
+        }
+    };
+    tokio::join!(ownership.run_monitor(Arc::new(metadata)), follow_fence);
 }

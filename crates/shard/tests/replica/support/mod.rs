@@ -41,13 +41,18 @@ pub fn assert_error<T>(result: Result<T>, expected: ErrorKind) {
 /// Stands in for the metadata group.
 pub struct TestMetadata {
     cluster_id: ClusterId,
+    claim: std::sync::OnceLock<String>,
     ids: parking_lot::Mutex<BTreeSet<u64>>,
 }
 
 impl TestMetadata {
     /// Returns the metadata of a copy of the cluster's disks.
     pub fn create_copy(&self) -> Arc<Self> {
-        Arc::new(Self { cluster_id: self.cluster_id, ids: self.ids.lock().clone().into() })
+        Arc::new(Self {
+            cluster_id: self.cluster_id,
+            claim: self.claim.clone(),
+            ids: self.ids.lock().clone().into(),
+        })
     }
 }
 
@@ -57,13 +62,38 @@ impl ClusterMetadata for TestMetadata {
         self.cluster_id
     }
 
-    async fn commit_id(&self, id: u64) -> Result<()> {
-        self.ids.lock().insert(id);
+    fn get_claim(&self) -> Option<String> {
+        self.claim.get().cloned()
+    }
+
+    fn list_proposed_claims(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
+
+    async fn vote_for_claim(&self, claim: String) -> Result<()> {
+        self.claim.get_or_init(|| claim);
         Ok(())
     }
 
-    fn contains_id(&self, id: u64) -> bool {
-        self.ids.lock().contains(&id)
+    async fn commit_start_ids(&self, start_ids: Vec<u64>) -> Result<()> {
+        self.ids.lock().extend(start_ids);
+        Ok(())
+    }
+
+    fn contains_start_id(&self, start_id: u64) -> bool {
+        self.ids.lock().contains(&start_id)
+    }
+
+    async fn check_location(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn list_addresses(&self) -> BTreeSet<String> {
+        BTreeSet::new()
+    }
+
+    async fn detect_foreign_server(&self, _: BTreeSet<String>) -> bool {
+        false
     }
 }
 
@@ -86,8 +116,11 @@ impl TestShard {
     pub async fn start_on_store(config: ShardConfig, store: FaultyStore, seed: u64) -> Self {
         let cluster = TestCluster::start_with_config(3, HostConfig::default(), seed).await;
         let (replicas, ownerships) = Default::default();
-        let metadata =
-            Arc::new(TestMetadata { cluster_id: rand::random(), ids: Default::default() });
+        let metadata = Arc::new(TestMetadata {
+            cluster_id: rand::random(),
+            claim: Default::default(),
+            ids: Default::default(),
+        });
         let mut shard = Self { cluster, store, config, replicas, ownerships, metadata };
         let node_ids = shard.cluster.list_node_ids();
         for &node_id in &node_ids {

@@ -1,0 +1,122 @@
+//! Markers outside the nodes' disks, which say that a membership may have been replaced.
+//!
+//! A recovery asks the voters of the newest membership that it knows. That reveals a later
+//! membership only if two of those voters have stored it. Two changes lack this property: a sole
+//! voter adds others, and an operator replaces one of two voters. Each first stores a marker that
+//! names the nodes to ask, and a recovery under such a membership looks for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::entry::LogId;
+use crate::{BoxError, GroupId, NodeId};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Names the membership of a marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MarkerId {
+    /// The group.
+    pub group_id: GroupId,
+    /// The term of the membership's entry. For a sole voter, the first term of its era.
+    pub term: u64,
+    /// The index of the membership's entry. For a sole voter, 0.
+    pub index: u64,
+}
+
+/// Durable storage for markers, which the loss or rollback of one node's disk does not change.
+#[async_trait]
+pub trait MarkerStore: Debug + Send + Sync + 'static {
+    /// Stores a marker that names `node_ids`. It succeeds without effect if the marker exists.
+    async fn store_marker(&self, id: MarkerId, node_ids: BTreeSet<NodeId>) -> Result<(), BoxError>;
+
+    /// Returns the nodes that a marker names, or `None` if it certainly does not exist.
+    async fn load_marker(&self, id: MarkerId) -> Result<Option<BTreeSet<NodeId>>, BoxError>;
+
+    /// Returns whether the groups may have grown under a release that stored no markers. Each
+    /// leader then stores that of its era.
+    fn may_lack_markers(&self) -> bool;
+}
+
+/// A request that is repeated until it succeeds or is dropped.
+pub(crate) struct MarkerRequest<T> {
+    result: Arc<OnceLock<T>>,
+    _task: Option<AbortOnDropHandle<()>>,
+}
+
+impl<T> MarkerRequest<T> {
+    pub fn get_result(&self) -> Option<&T> {
+        self.result.get()
+    }
+}
+
+/// The markers of one group. Requests run on the application's runtime, and each tick polls them.
+pub(crate) struct Markers {
+    group_id: GroupId,
+    store: Option<Arc<dyn MarkerStore>>,
+    runtime: Handle,
+    writes: BTreeMap<LogId, MarkerRequest<()>>,
+}
+
+impl Markers {
+    pub fn new(group_id: GroupId, store: Option<Arc<dyn MarkerStore>>, runtime: Handle) -> Self {
+        Self { group_id, store, runtime, writes: BTreeMap::new() }
+    }
+
+    pub fn may_lack_markers(&self) -> bool {
+        self.store.as_ref().is_some_and(|store| store.may_lack_markers())
+    }
+
+    pub fn start_load(&self, log_id: LogId) -> MarkerRequest<Option<BTreeSet<NodeId>>> {
+        self.start_request(log_id, |store, id| async move { store.load_marker(id).await })
+    }
+
+    /// Returns whether the marker `log_id` is stored. The first call starts to store it.
+    pub fn ensure_stored(&mut self, log_id: LogId, node_ids: &BTreeSet<NodeId>) -> bool {
+        if !self.writes.contains_key(&log_id) {
+            let node_ids = node_ids.clone();
+            let request = self.start_request(log_id, move |store, id| {
+                let node_ids = node_ids.clone();
+                async move { store.store_marker(id, node_ids).await }
+            });
+            self.writes.insert(log_id, request);
+        }
+        self.writes[&log_id].get_result().is_some()
+    }
+
+    /// Without a store, the result is the default value.
+    fn start_request<T, Attempt>(
+        &self,
+        LogId { term, index }: LogId,
+        start_attempt: impl Fn(Arc<dyn MarkerStore>, MarkerId) -> Attempt + Send + 'static,
+    ) -> MarkerRequest<T>
+    where
+        T: Default + Send + Sync + 'static,
+        Attempt: Future<Output = Result<T, BoxError>> + Send,
+    {
+        let Some(store) = self.store.clone() else {
+            return MarkerRequest { result: Arc::new(T::default().into()), _task: None };
+        };
+        let (id, result) = (MarkerId { group_id: self.group_id, term, index }, Arc::default());
+        let output = Arc::<OnceLock<T>>::clone(&result);
+        let task = self.runtime.spawn(async move {
+            for attempt_index in 0u64.. {
+                match start_attempt(store.clone(), id).await {
+                    Ok(value) => return drop(output.set(value)),
+                    Err(error) if attempt_index == 0 => {
+                        tracing::info!(?id, %error, "cannot access a membership marker; retrying");
+                    }
+                    Err(_) => {}
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        });
+        MarkerRequest { result, _task: Some(AbortOnDropHandle::new(task)) }
+    }
+}

@@ -1,0 +1,62 @@
+//! Decides whether a membership with few voters may have been replaced without their knowledge.
+
+use std::collections::BTreeSet;
+
+use tokio::time::Instant;
+
+use crate::NodeId;
+use crate::context::Context;
+use crate::entry::{LogId, StoredMembership};
+use crate::era::get_era_start;
+use crate::markers::{MarkerRequest, Markers};
+
+/// The number of heartbeat intervals for which one of two voters with intact logs waits for the
+/// marker. Only two outdated disks could hide a later membership from both.
+const OPTIONAL_LOAD_INTERVALS: u32 = 5;
+
+/// The search for the marker of one membership.
+pub(super) struct MarkerCheck {
+    log_id: LogId,
+    load: MarkerRequest<Option<BTreeSet<NodeId>>>,
+    optional_deadline: Instant,
+}
+
+/// Returns the id of the marker that the voter `node_id` must look for under `membership`.
+fn select_marker_id(membership: &StoredMembership, node_id: NodeId) -> Option<LogId> {
+    let (log_id, configuration) = (membership.log_id?, &membership.configuration);
+    if configuration.list_voters() == [node_id].into() {
+        return Some(get_era_start(log_id.term));
+    }
+    configuration.needs_voter(node_id).then_some(log_id)
+}
+
+impl MarkerCheck {
+    /// Makes `check` the search that `membership` needs, if any.
+    pub fn follow_membership(
+        check: &mut Option<Self>,
+        context: &Context,
+        markers: &Markers,
+        membership: &StoredMembership,
+    ) {
+        let log_id = select_marker_id(membership, context.node_id);
+        if check.as_ref().map(|it| it.log_id) != log_id {
+            let optional_deadline =
+                context.now + context.heartbeat_interval * OPTIONAL_LOAD_INTERVALS;
+            *check = log_id.map(|log_id| Self {
+                log_id,
+                load: markers.start_load(log_id),
+                optional_deadline,
+            });
+        }
+    }
+
+    /// Returns the nodes that the marker names, once it is found.
+    pub fn get_named_nodes(&self) -> Option<&BTreeSet<NodeId>> {
+        self.load.get_result()?.as_ref()
+    }
+
+    /// Returns whether the recovery must still wait for the result.
+    pub fn is_pending(&self, now: Instant, is_required: bool) -> bool {
+        self.load.get_result().is_none() && (is_required || now < self.optional_deadline)
+    }
+}

@@ -1,0 +1,75 @@
+//! Keeps the consensus layer's membership markers in object storage.
+//!
+//! A marker is the object `memberships/CLUSTER-GROUP-TERM-INDEX`: a version byte, then node ids in
+//! postcard. It is never deleted.
+
+use std::{collections::BTreeSet, fmt, sync::Arc};
+
+use async_trait::async_trait;
+use lazypage_consensus::{BoxError, MarkerId, MarkerStore, NodeId};
+use lazypage_core::UploadPriority;
+use lazypage_layers::create_object;
+use lazypage_placement::Directory;
+use lazypage_shard::Ownership;
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+
+const MARKER_VERSION: u8 = 1;
+
+pub struct MembershipMarkers {
+    pub store: Arc<dyn ObjectStore>,
+    pub directory: Arc<Directory>,
+    pub ownership: Ownership,
+}
+
+impl fmt::Debug for MembershipMarkers {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("MembershipMarkers").finish_non_exhaustive()
+    }
+}
+
+impl MembershipMarkers {
+    /// Fails if the cluster has chosen its storage, and this node has another.
+    async fn resolve_path(
+        &self,
+        MarkerId { group_id, term, index }: MarkerId,
+    ) -> Result<Path, BoxError> {
+        if self.directory.get_topology().storage.claim.is_some() {
+            self.ownership.verify_storage().await?;
+        }
+        // An older disk of a cluster of an earlier release may lack the cluster's id.
+        let cluster_id = self.directory.get_cluster_id().filter(|_| !self.may_lack_markers());
+        let cluster_id = cluster_id.map_or(0, u128::from_be_bytes);
+        Ok(format!("memberships/{cluster_id:032x}-{group_id:08x}-{term:016x}-{index:016x}").into())
+    }
+}
+
+#[async_trait]
+impl MarkerStore for MembershipMarkers {
+    async fn store_marker(&self, id: MarkerId, node_ids: BTreeSet<NodeId>) -> Result<(), BoxError> {
+        let (path, content) =
+            (self.resolve_path(id).await?, postcard::to_stdvec(&(MARKER_VERSION, node_ids))?);
+        match create_object(&*self.store, &path, content.into(), UploadPriority::Normal).await {
+            Ok(()) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn load_marker(&self, id: MarkerId) -> Result<Option<BTreeSet<NodeId>>, BoxError> {
+        let path = self.resolve_path(id).await?;
+        let content = match async { self.store.get(&path).await?.bytes().await }.await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            result => result?,
+        };
+        match postcard::from_bytes(&content)? {
+            (MARKER_VERSION, node_ids) => Ok(Some(node_ids)),
+            (version, _) => {
+                Err(format!("{path} has version {version}; expected {MARKER_VERSION}").into())
+            }
+        }
+    }
+
+    fn may_lack_markers(&self) -> bool {
+        let topology = self.directory.get_topology();
+        topology.version > 0 && topology.bootstrap_ids.is_empty()
+    }
+}

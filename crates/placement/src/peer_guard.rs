@@ -1,0 +1,184 @@
+//! Keeps a node from exchanging messages with a node of another cluster, or with the wrong node.
+//!
+//! Clusters may share their keys and addresses, as after a rebuild. So each request ends with what
+//! its sender knows of both nodes, in postcard, and one byte with that length. The receiver refuses
+//! it unless everything that both know is equal. A node with an empty disk knows nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lazypage_consensus::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Directory;
+
+const OTHER_CLUSTER_REASON: &str = "belong to different clusters; stop the other cluster, or add the node \
+    to it by starting it on an empty directory without --bootstrap";
+
+#[derive(Serialize, Deserialize)]
+struct Trailer {
+    sender_id: NodeId,
+    target_id: NodeId,
+    shard_count: u32,
+    cluster_id: Option<[u8; 16]>,
+    /// The remaining fields identify the cluster to a node that has not learnt its id. This one is
+    /// a checksum of the initial nodes' ids. A cluster of an earlier release has no initial nodes.
+    initial_nodes_checksum: Option<u32>,
+    sender_bootstrap_id: Option<u64>,
+    target_bootstrap_id: Option<u64>,
+}
+
+fn is_contradiction<T: PartialEq>(first: Option<T>, second: Option<T>) -> bool {
+    first.zip(second).is_some_and(|(first, second)| first != second)
+}
+
+impl Trailer {
+    fn names_other_cluster(&self, other: &Self) -> bool {
+        if let Some((own_id, other_id)) = self.cluster_id.zip(other.cluster_id) {
+            return own_id != other_id;
+        }
+        is_contradiction(self.initial_nodes_checksum, other.initial_nodes_checksum)
+            || is_contradiction(self.sender_bootstrap_id, other.sender_bootstrap_id)
+            || is_contradiction(self.target_bootstrap_id, other.target_bootstrap_id)
+    }
+}
+
+/// Adds a node's identity to its requests, and checks that of the requests it receives.
+#[derive(Clone)]
+pub struct PeerGuard {
+    /// The local node.
+    pub node_id: NodeId,
+    /// The number of shards in the node's configuration.
+    pub shard_count: u32,
+    /// The node's topology.
+    pub directory: Arc<Directory>,
+}
+
+impl PeerGuard {
+    fn build_trailer(&self, sender_id: NodeId, target_id: NodeId) -> Trailer {
+        let bootstrap_ids = &self.directory.get_topology().bootstrap_ids;
+        let append_id = |checksum, id: &NodeId| crc32c::crc32c_append(checksum, &id.to_le_bytes());
+        Trailer {
+            sender_id,
+            target_id,
+            shard_count: self.shard_count,
+            cluster_id: self.directory.get_cluster_id(),
+            initial_nodes_checksum: (self.directory.has_cluster_data())
+                .then(|| bootstrap_ids.keys().fold(0, append_id)),
+            sender_bootstrap_id: bootstrap_ids.get(&sender_id).copied().flatten(),
+            target_bootstrap_id: bootstrap_ids.get(&target_id).copied().flatten(),
+        }
+    }
+
+    /// Returns whether `refusal` shows that another cluster runs at the address of an initial node
+    /// of this node's new cluster, or that this node was bootstrapped into an existing one.
+    pub fn is_failed_bootstrap(&self, refusal: &str) -> bool {
+        refusal.ends_with(OTHER_CLUSTER_REASON)
+            && self.directory.get_cluster_id().is_none()
+            && !self.directory.get_topology().bootstrap_ids.is_empty()
+    }
+
+    /// Returns the message that carries `request` to `target_id`.
+    pub fn seal_request(&self, target_id: NodeId, request: Bytes) -> Bytes {
+        let (trailer, request_length) =
+            (self.build_trailer(self.node_id, target_id), request.len());
+        let mut message = postcard::to_extend(&trailer, Vec::from(request))
+            .expect("the trailer has a postcard encoding");
+        message.push((message.len() - request_length) as u8);
+        message.into()
+    }
+
+    /// Returns the sender and the request of `message`, or the reason to refuse it.
+    pub fn open_request(&self, message: &Bytes) -> Result<(NodeId, Bytes), String> {
+        let parts = message.split_last().and_then(|(length, rest)| {
+            let (request, trailer) = rest.split_at(rest.len().checked_sub((*length).into())?);
+            Some((request, postcard::from_bytes::<Trailer>(trailer).ok()?))
+        });
+        let (request, trailer) = parts.ok_or("the request does not identify its sender")?;
+        let (Trailer { sender_id, target_id, shard_count, .. }, node_id) = (&trailer, self.node_id);
+        if *target_id != node_id {
+            return Err(format!("node {node_id} runs at the address of node {target_id}"));
+        }
+        if trailer.names_other_cluster(&self.build_trailer(*sender_id, node_id)) {
+            return Err(format!("nodes {sender_id} and {node_id} {OTHER_CLUSTER_REASON}"));
+        }
+        if *shard_count != self.shard_count {
+            return Err(format!(
+                "shard_count is {shard_count} on node {sender_id}, and {} on node {node_id}",
+                self.shard_count
+            ));
+        }
+        Ok((*sender_id, message.slice_ref(request)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Topology;
+
+    /// Without `bootstrap_ids`, the node has an empty disk.
+    fn create_guard(
+        node_id: NodeId,
+        cluster_id: Option<u8>,
+        bootstrap_ids: Option<&[Option<u64>]>,
+    ) -> PeerGuard {
+        let directory = Directory::open(None, &[]);
+        if let Some(ids) = bootstrap_ids {
+            let (cluster_id, bootstrap_ids) =
+                (cluster_id.map(|id| [id; 16]), (1..).zip(ids.to_vec()).collect());
+            directory.update_topology(
+                Topology { version: 1, cluster_id, bootstrap_ids, ..Default::default() }.into(),
+            );
+        }
+        PeerGuard { node_id, shard_count: 4, directory }
+    }
+
+    fn is_accepted(sender: &PeerGuard, receiver: &PeerGuard) -> bool {
+        let result =
+            receiver.open_request(&sender.seal_request(receiver.node_id, "request".into()));
+        result.map(|opened| assert_eq!(opened, (sender.node_id, "request".into()))).is_ok()
+    }
+
+    #[test]
+    fn only_nodes_of_one_cluster_accept_each_other() {
+        let member = create_guard(1, Some(7), Some(&[Some(10), Some(20), None]));
+        for (name, peer, expected) in [
+            ("member", create_guard(2, Some(7), Some(&[None, None, None])), true),
+            ("empty disk", create_guard(2, None, None), true),
+            ("disk of its bootstrap", create_guard(2, None, Some(&[None, Some(20), None])), true),
+            ("late initial node", create_guard(3, None, Some(&[None, None, Some(30)])), true),
+            ("second bootstrap", create_guard(2, None, Some(&[None, Some(21), None])), false),
+            (
+                "other initial nodes",
+                create_guard(4, None, Some(&[None, None, None, Some(40)])),
+                false,
+            ),
+            (
+                "other cluster id",
+                create_guard(2, Some(8), Some(&[Some(10), Some(20), None])),
+                false,
+            ),
+            ("release 0.1.0", create_guard(2, None, Some(&[])), false),
+            (
+                "other shard count",
+                PeerGuard { shard_count: 5, ..create_guard(2, None, None) },
+                false,
+            ),
+        ] {
+            assert_eq!(
+                [is_accepted(&member, &peer), is_accepted(&peer, &member)],
+                [expected; 2],
+                "{name}"
+            );
+        }
+    }
+
+    #[test]
+    fn misdirected_and_malformed_requests_are_refused() {
+        let misdirected = create_guard(1, None, None).seal_request(3, Bytes::new());
+        for message in [misdirected, Bytes::new(), vec![9].into(), vec![1, 1].into()] {
+            assert!(create_guard(2, None, None).open_request(&message).is_err());
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What the topology records about the cluster's object storage, and the nodes' updates of it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use lazypage_consensus::NodeId;
+use lazypage_core::RecentIds;
+use serde::{Deserialize, Serialize};
+
+use crate::{METADATA_GROUP_ID, Topology};
+
+const MAX_START_IDS: usize = 16_384;
+const MAX_RECENT_RESTORES: usize = 256;
+
+/// Identifies the cluster's object storage, and the processes that may use it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageState {
+    /// The name of an object that only this cluster's storage has. It never changes.
+    pub claim: Option<String>,
+    /// Until there is a claim: the object that each node has found in its storage.
+    pub claim_votes: BTreeMap<NodeId, String>,
+    /// The start ids of this cluster's processes, and of those that they have succeeded.
+    pub start_ids: RecentIds<u64, MAX_START_IDS>,
+    /// The peer addresses at which a node may delete objects. A node at one of them confirms all
+    /// current ones, so a copy of the disks that runs elsewhere deletes nothing.
+    pub confirmed_addresses: BTreeSet<String>,
+    /// The addresses of `lazypage store` with which a node last started at a confirmed address.
+    pub store_addresses: BTreeSet<String>,
+}
+
+/// Orders the topology's revocations and their records in object storage.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevocationState {
+    /// Whether the records were imported since the bootstrap, the upgrade or the last force.
+    pub is_imported: bool,
+    /// Grows with each change of the revoked devices. A record holds a device's state at one value.
+    pub sequence: u64,
+    /// The latest restored devices, each with its sequence. A listing may precede their records.
+    recent_restores: VecDeque<(String, u64)>,
+}
+
+impl RevocationState {
+    /// Returns whether `device` was restored after its record with `sequence`.
+    pub fn is_restored_after(&self, device: &str, sequence: u64) -> bool {
+        self.recent_restores.iter().any(|(name, restored)| name == device && *restored > sequence)
+    }
+
+    pub(crate) fn record_restore(&mut self, device: String) {
+        self.sequence = self.sequence.saturating_add(1);
+        self.recent_restores.push_front((device, self.sequence));
+        self.recent_restores.truncate(MAX_RECENT_RESTORES);
+    }
+}
+
+/// A node's own change of the topology. A repeated or delayed one is harmless, so it has no id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Update {
+    /// Changes nothing, and so only brings the node's topology up to date.
+    Refresh,
+    /// The node's storage has this object. A majority of the metadata group's nodes decides.
+    VoteForClaim(NodeId, String),
+    /// Adds to [`StorageState::start_ids`].
+    AddStartIds(Vec<u64>),
+    /// A node has started with these stores. If all are new, the objects were moved or copied
+    /// together with the nodes, so its address is confirmed.
+    ReportStores {
+        /// That of the node.
+        peer_address: String,
+        /// Those in its configuration.
+        store_addresses: BTreeSet<String>,
+    },
+    /// Raises [`RevocationState::sequence`] to at least this value.
+    RaiseRevocationSequence(u64),
+    /// Revokes each device, unless it was restored after the sequence of its record.
+    ImportRevocations {
+        /// The devices whose newest record is a revocation.
+        devices: BTreeMap<String, u64>,
+        /// The highest sequence of all records.
+        max_sequence: u64,
+    },
+}
+
+impl Topology {
+    pub(crate) fn apply_update(&mut self, update: Update) {
+        let Self { storage, revocations, revoked_devices, groups, .. } = self;
+        match update {
+            Update::VoteForClaim(node_id, claim) if storage.claim.is_none() => {
+                storage.claim_votes.insert(node_id, claim.clone());
+                let Some(voters) = groups.get(&METADATA_GROUP_ID).map(|it| &it.replicas) else {
+                    return;
+                };
+                let supporters =
+                    voters.iter().filter(|id| storage.claim_votes.get(id) == Some(&claim));
+                if 2 * supporters.count() > voters.len() {
+                    (storage.claim, storage.claim_votes) = (Some(claim), BTreeMap::new());
+                }
+            }
+            Update::Refresh | Update::VoteForClaim(..) => {}
+            Update::AddStartIds(ids) => {
+                ids.into_iter().for_each(|id| storage.start_ids.insert_id(id, ()))
+            }
+            Update::ReportStores { peer_address, store_addresses } => {
+                if storage.confirmed_addresses.contains(&peer_address)
+                    || storage.store_addresses.is_disjoint(&store_addresses)
+                {
+                    storage.confirmed_addresses.insert(peer_address);
+                    storage.store_addresses = store_addresses;
+                }
+            }
+            Update::RaiseRevocationSequence(sequence) => {
+                revocations.sequence = revocations.sequence.max(sequence);
+            }
+            Update::ImportRevocations { mut devices, max_sequence } => {
+                devices.retain(|device, sequence| {
+                    !revoked_devices.contains(device)
+                        && !revocations.is_restored_after(device, *sequence)
+                });
+                revocations.sequence =
+                    revocations.sequence.max(max_sequence).saturating_add(devices.len() as u64);
+                revocations.is_imported = true;
+                revoked_devices.extend(devices.into_keys());
+            }
+        }
+    }
+
+    pub(crate) fn confirm_addresses(&mut self) {
+        self.storage.confirmed_addresses = self.list_peer_addresses();
+    }
+
+    /// Lists the recorded peer addresses of all nodes.
+    pub fn list_peer_addresses(&self) -> BTreeSet<String> {
+        self.nodes.values().map(|node| node.address.peer_address.clone()).collect()
+    }
+}

@@ -1,0 +1,32 @@
+//! What the ownership of object storage needs from the rest of the cluster.
+
+use std::collections::BTreeSet;
+
+use async_trait::async_trait;
+use lazypage_core::Result;
+
+use super::ClusterId;
+
+/// The replicated metadata of the node's cluster. After a commit, the node's copy has every earlier
+/// commit too.
+#[async_trait]
+pub trait ClusterMetadata: Send + Sync {
+    /// Waits until the cluster has an id, and returns it.
+    async fn get_cluster_id(&self) -> ClusterId;
+    /// Returns the path of the claim that identifies the cluster's storage, once it is chosen.
+    fn get_claim(&self) -> Option<String>;
+    /// Lists the claims for which some node has voted.
+    fn list_proposed_claims(&self) -> BTreeSet<String>;
+    /// Commits that this node's storage has `claim`. The votes of a majority choose it.
+    async fn vote_for_claim(&self, claim: String) -> Result<()>;
+    /// Commits `start_ids`, which may be empty.
+    async fn commit_start_ids(&self, start_ids: Vec<u64>) -> Result<()>;
+    /// Returns whether this node knows that `start_id` was committed.
+    fn contains_start_id(&self, start_id: u64) -> bool;
+    /// Fails if all nodes have new addresses, as a copy of the cluster has, until an operator confirms them.
+    async fn check_location(&self) -> Result<()>;
+    /// Lists the peer addresses of the cluster's nodes.
+    fn list_addresses(&self) -> BTreeSet<String>;
+    /// Returns whether a server that is not a node of this cluster listens on one of `addresses`.
+    async fn detect_foreign_server(&self, addresses: BTreeSet<String>) -> bool;
+}

@@ -1,0 +1,132 @@
+//! Finds the volumes that a rebuild must adopt.
+//!
+//! They are in the last checkpoint of each earlier generation that no later one has adopted whole:
+//! a cluster may have been lost during its own rebuild.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use lazypage_core::{Error, ErrorKind, Result, VolumeId, bail};
+
+use crate::{
+    Shard,
+    background::list_layer_objects,
+    checkpoint::{Checkpoint, list_checkpoints},
+    command::Timestamp,
+    deletion::sort_by_deletion,
+    naming::extract_generation,
+    ownership::check_shard_count,
+    state::{Deletion, Volume},
+};
+
+/// A volume of a lost cluster.
+pub(super) struct LostVolume {
+    pub volume: Volume,
+    pub generation: u32,
+    /// The shard clock of its checkpoint.
+    pub clock_ms: u64,
+}
+
+/// What object storage holds of one shard's earlier generations.
+#[derive(Default)]
+pub(super) struct Sources {
+    /// Those of the newest generation come first, and so keep their names.
+    pub volumes: Vec<LostVolume>,
+    /// The time of the newest checkpoint that has a volume.
+    pub time: Option<Timestamp>,
+    /// The checkpoints account for all objects from this generation on.
+    pub oldest_generation: u32,
+    /// Why the volumes of the generations before that one are unknown.
+    pub damage: Option<Error>,
+    /// For each generation that was read, the volumes that it has or had.
+    known_ids: Vec<(u32, BTreeSet<VolumeId>)>,
+}
+
+/// Gives `volume` the id that it has after its adoption by `generation`. The id is derived, so a
+/// repeated rebuild adopts nothing twice.
+pub(super) fn assign_adopted_id(volume: &mut Volume, generation: u32) {
+    if !volume.has_final_head() {
+        volume.reissue_id(&generation.to_le_bytes());
+    }
+}
+
+impl Sources {
+    fn has_successor(&self, volume: &Volume) -> bool {
+        self.known_ids.iter().any(|(generation, ids)| {
+            let mut successor = volume.clone();
+            assign_adopted_id(&mut successor, *generation);
+            ids.contains(&successor.head.snapshot.volume_id)
+        })
+    }
+
+    fn add_checkpoint(&mut self, generation: u32, Checkpoint { header, mut volumes }: Checkpoint) {
+        let ids = volumes.iter().map(|volume| volume.head.snapshot.volume_id);
+        let ids = ids.chain(header.iter_adopted_ids()).chain(header.iter_purged_ids()).collect();
+        volumes.retain(|volume| !self.has_successor(volume));
+        self.known_ids.push((generation, ids));
+        sort_by_deletion(&header, &mut volumes);
+        for volume in volumes.into_iter().map(Arc::unwrap_or_clone) {
+            self.time.get_or_insert(header.time);
+            self.volumes.push(LostVolume { volume, generation, clock_ms: header.time.clock_ms });
+        }
+    }
+
+    /// Replaces the clock of each deletion with the lowest value that keeps their order. They then
+    /// precede the deletions on the new cluster's clock.
+    fn rank_deletions(&mut self) {
+        let generations =
+            self.volumes.chunk_by_mut(|first, second| first.generation == second.generation);
+        let deletions = generations.rev().flatten().filter_map(|it| it.volume.deletion.as_mut());
+        let mut previous = Timestamp::default();
+        for Deletion { time, .. } in deletions {
+            time.clock_ms = previous.clock_ms + u64::from(time.wall_ms <= previous.wall_ms);
+            previous = *time;
+        }
+    }
+}
+
+impl Shard {
+    pub(super) async fn find_sources(&self) -> Result<Sources> {
+        let mut sources = Sources::default();
+        match self.read_checkpoints(&mut sources).await {
+            Err(error) if error.kind == ErrorKind::Corrupt => sources.damage = Some(error),
+            result => result?,
+        }
+        sources.rank_deletions();
+        Ok(sources)
+    }
+
+    /// `Corrupt` means that a checkpoint is damaged or missing.
+    async fn read_checkpoints(&self, sources: &mut Sources) -> Result<()> {
+        let mut ids = list_checkpoints(&*self.object_store, self.id).await?;
+        ids.sort();
+        let objects = list_layer_objects(&*self.object_store, self.id).await?;
+        let epochs = ids.iter().map(|id| id.epoch).chain(objects.keys().map(|object| object.term));
+        let generations = BTreeSet::from_iter(epochs.map(extract_generation));
+        let own = self.lock_state().header.generation;
+        if own.is_some_and(|own| generations.last() > Some(&own.current)) {
+            bail!(
+                InvalidArgument,
+                "another cluster's objects were added to the object storage after this cluster's \
+                 bootstrap; bootstrap the nodes again, and then repeat the rebuild"
+            );
+        }
+        sources.oldest_generation = own.map_or(u32::MAX, |own| own.oldest_owned);
+        while let Some(&id) =
+            ids.iter().rfind(|id| extract_generation(id.epoch) < sources.oldest_generation)
+        {
+            let checkpoint = Checkpoint::read_object(&*self.object_store, id).await?;
+            let Some(generation) = checkpoint.header.generation else {
+                bail!(Corrupt, "checkpoint {} has no generation", id.to_path());
+            };
+            if !checkpoint.volumes.is_empty() {
+                check_shard_count(generation.shard_count, self.config.shard_count)?;
+            }
+            sources.oldest_generation = generation.oldest_owned.min(extract_generation(id.epoch));
+            sources.add_checkpoint(generation.current, checkpoint);
+        }
+        if generations.first().is_some_and(|oldest| *oldest < sources.oldest_generation) {
+            bail!(Corrupt, "object storage has layers but no checkpoint that names their volumes");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,17 @@
+# K49: a repeated rebuild exits 0 with a volume missing
+
+Status: fixed
+
+**Found by** a model tester of the operator's tools. The first rebuild had failed for one volume, and all steps were
+repeated.
+
+**Cause.** A rebuild stopped at the first checkpoint with volumes, although that cluster had not adopted its predecessor
+whole.
+
+**Fix.** A rebuild reads the last checkpoint of every generation that no later one has adopted whole
+(`rebuild/sources.rs`), and skips each volume that a later generation has or had. A shard remembers what an unfinished
+rebuild has adopted.
+
+**Cost.** A field in the checkpoint header.
+
+**Tests.** `operations/restarted_rebuild_omits_volumes_and_exits_0`.
