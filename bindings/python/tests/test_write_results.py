@@ -57,3 +57,19 @@ def test_the_release_of_an_outermost_savepoint_commits_as_in_sqlite3(
     connection.close()
     expected_rows = [] if has_explicit_autocommit else [(1,)]
     assert read_committed_rows(volume, "SELECT * FROM note") == expected_rows
+
+
+def test_an_insert_without_a_rowid_leaves_the_last_rowid_unknown(
+    create_volume: CreateVolume,
+) -> None:
+    volume = create_volume(f"{JOBS_SQL}; CREATE TABLE tag (name PRIMARY KEY) WITHOUT ROWID")
+    connection = lazypage.connect(volume, "a", isolation_level=None)
+    connection.executescript("SELECT * FROM tag; INSERT INTO job (status) VALUES ('earlier')")
+    connection.replica.set_offline(True)
+    connection.mode = "script"
+    insert = "INSERT INTO job (status) SELECT status FROM job WHERE id = 900"
+    connection.executescript(f"BEGIN; {insert}; COMMIT")
+    connection.mode = "checked"
+    connection.execute("INSERT INTO tag VALUES ('urgent')")
+    with pytest.raises(lazypage.NotSupportedError):
+        connection.execute("INSERT INTO tag VALUES (last_insert_rowid())")

@@ -83,6 +83,8 @@ pub struct Connection {
     /// The last `PRAGMA auto_vacuum`, which each VACUUM repeats.
     auto_vacuum_pragma: Option<Statement>,
     assigned_numbers: Vec<AssignedNumber>,
+    /// The replica's data version at the last `PRAGMA data_version`, and that pragma's result.
+    reported_data_version: (Option<u128>, i64),
 }
 
 #[derive(Default)]
@@ -92,6 +94,12 @@ struct Transaction {
     is_synced: bool,
     has_changed_rows: bool,
     reads: ReadSet,
+    /// The replica's data version before the first of `reads`.
+    first_data_version: Option<u128>,
+    /// The replica's data version before the view of `phase` was opened.
+    view_data_version: Option<u128>,
+    /// The previous phase, until the first write has run.
+    suspended_reading: Option<Box<ReadTransaction>>,
     /// A `PRAGMA defer_foreign_keys` that precedes the first write.
     deferral_pragma: Option<Statement>,
     phase: Phase,
@@ -128,6 +136,7 @@ impl Connection {
             unknown_counters: Default::default(),
             auto_vacuum_pragma: None,
             assigned_numbers: Vec::new(),
+            reported_data_version: (None, 0),
         }
     }
 
@@ -148,11 +157,11 @@ impl Connection {
     ) -> Result<T> {
         let mut settings = self.replica.get_settings().clone();
         let output = update(&mut settings)?;
-        self.finish_reading()?;
         if let Phase::Writing(transaction) = &mut self.transaction.phase {
             transaction.set_settings(settings.clone())?;
         }
         self.replica = self.replica.with_settings(settings);
+        self.restart_reading()?;
         Ok(output)
     }
 
@@ -195,16 +204,18 @@ impl Connection {
             Phase::Buffering(script) => {
                 let options = self.build_write_options(&transaction.reads)?;
                 self.unknown_counters.handle_script(&script);
-                self.replica.execute_script(&script, &options)?
+                let result = self.replica.execute_script(&script, &options);
+                if self.unknown_counters.is_rowid_unknown {
+                    self.set_last_insert_rowid(0);
+                }
+                result?
             }
             Phase::Failed => {
                 bail!(InvalidArgument, "the transaction has failed; nothing was committed")
             }
         };
         if result.rows.last_insert_rowid != 0 {
-            let last_insert_rowid = result.rows.last_insert_rowid;
-            let counters = self.replica.get_settings().get_counters();
-            self.set_counters(Counters { last_insert_rowid, ..counters });
+            self.set_last_insert_rowid(result.rows.last_insert_rowid);
             self.unknown_counters.is_rowid_unknown = false;
         }
         Ok(Some(result))
@@ -305,6 +316,11 @@ impl Connection {
     /// Returns whether `name` is the savepoint that began the transaction.
     fn is_committing_savepoint(&self, name: &str) -> bool {
         self.transaction.opening == Some(Opening::Savepoint) && self.find_savepoint(name) == Ok(0)
+    }
+
+    fn set_last_insert_rowid(&mut self, last_insert_rowid: i64) {
+        let counters = self.replica.get_settings().get_counters();
+        self.set_counters(Counters { last_insert_rowid, ..counters });
     }
 
     fn set_counters(&mut self, counters: Counters) {

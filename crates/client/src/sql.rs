@@ -3,6 +3,7 @@
 mod attempt;
 mod numbers;
 mod pins;
+mod portability;
 mod pragma;
 mod read;
 mod refused_write;

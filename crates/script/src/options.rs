@@ -129,6 +129,9 @@ pub struct RunOptions {
     pub create_read_token: bool,
     /// Accepts an UPDATE or DELETE of no row, for a `checked` write without expectations.
     pub skip_row_guards: bool,
+    /// Does not verify `based_on`, whose queries have run on the same pages.
+    #[serde(skip)]
+    pub skip_read_token_check: bool,
     /// Limits the tables that statements name. Their triggers and cascades are not limited.
     pub table_permissions: Option<TablePermissions>,
     /// Reserves rowids as the script needs them. Set it only before the write is queued.

@@ -19,6 +19,9 @@ impl Connection {
         has_argument: bool,
         statement: Statement,
     ) -> Result<StatementResult> {
+        if name == "data_version" {
+            return self.read_data_version().map(Into::into);
+        }
         if name == DEFER_FOREIGN_KEYS && !self.has_written() {
             let earlier = self.transaction.deferral_pragma.iter().cloned();
             let script =
@@ -59,10 +62,27 @@ impl Connection {
                 "PRAGMA {name} cannot follow a write that runs at the commit; set it before that write"
             );
         }
-        self.finish_reading()?;
         self.forward_statement(statement)?;
         self.replica = self.replica.with_settings(settings);
+        self.restart_reading()?;
         Ok(rows.into())
+    }
+
+    /// SQLite's own value belongs to whichever pooled connection would run the pragma.
+    fn read_data_version(&mut self) -> Result<Rows> {
+        self.sync_once(None)?;
+        let version = match self.transaction.phase {
+            Phase::Reading(_) | Phase::Writing(_) => self.transaction.view_data_version,
+            _ => Some(self.replica.get_data_version()),
+        };
+        let (last_version, last_number) = self.reported_data_version;
+        let number = last_number + i64::from(version != last_version);
+        self.reported_data_version = (version, number);
+        if self.is_autocommit() {
+            self.rollback();
+        }
+        let (columns, rows) = (vec!["data_version".into()], vec![vec![number.into()]]);
+        Ok(Rows { columns, rows, ..Rows::default() })
     }
 
     pub(super) fn run_read(&mut self, statement: Statement) -> Result<Rows> {
@@ -76,7 +96,13 @@ impl Connection {
         }
         let script = build_script([statement]);
         self.sync_once(Some(&script))?;
+        if !self.is_autocommit() {
+            self.transaction
+                .first_data_version
+                .get_or_insert_with(|| self.replica.get_data_version());
+        }
         if self.transaction.opening.is_some() && matches!(self.transaction.phase, Phase::Idle) {
+            self.transaction.view_data_version = Some(self.replica.get_data_version());
             let reading = self.replica.begin_read(ReadOptions::default())?;
             self.transaction.phase = Phase::Reading(Box::new(reading));
         }
@@ -109,16 +135,19 @@ impl Connection {
             return self.run_single_write(kind, statement);
         }
         let returns_rows = has_returning_clause(&statement.sql);
-        self.finish_reading()?;
         let result = if self.has_written() {
             self.forward_statement(statement)
         } else {
+            let was_reading = matches!(self.transaction.phase, Phase::Reading(_));
+            let data_version = self.transaction.view_data_version;
             let result = self
                 .start_writing(Some(&statement))
                 .and_then(|()| self.forward_statement(statement.clone()));
             // The failure of the first write loses no other statement.
-            if matches!(self.transaction.phase, Phase::Failed) {
-                self.transaction.phase = Phase::Idle;
+            let reading = self.transaction.suspended_reading.take();
+            if matches!(self.transaction.phase, Phase::Failed) && reading.is_some() == was_reading {
+                self.transaction.phase = reading.map_or(Phase::Idle, Phase::Reading);
+                self.transaction.view_data_version = data_version;
             }
             match result {
                 // A whole transaction can be queued without its pages.
@@ -132,8 +161,11 @@ impl Connection {
         let changes_rows = *kind != StatementKind::OtherWrite;
         self.transaction.has_changed_rows |= changes_rows;
         result.is_insert = *kind == StatementKind::Insert;
-        self.unknown_counters = unknown_counters;
+        let previous = std::mem::replace(&mut self.unknown_counters, unknown_counters);
         if let Phase::Writing(writing) = &mut self.transaction.phase {
+            // An INSERT of no row, or into a WITHOUT ROWID table, leaves the counter as it is.
+            self.unknown_counters.is_rowid_unknown =
+                previous.is_rowid_unknown && writing.get_last_insert_rowid() == 0;
             result.changed_row_count = changes_rows.then(|| writing.get_changed_row_count());
             result.last_insert_rowid = result.is_insert.then(|| writing.get_last_insert_rowid());
         }
@@ -152,13 +184,20 @@ impl Connection {
         let first_write =
             first_write.filter(|_| self.options.syncs_before_transaction && !self.is_buffered());
         self.sync_once(first_write.map(|statement| build_script([statement.clone()])).as_ref())?;
-        self.finish_reading()?;
+        self.restart_reading()?;
         let options = self.build_write_options(&self.transaction.reads)?;
-        self.transaction.phase = if self.is_buffered() {
+        let data_version = self.replica.get_data_version();
+        let phase = if self.is_buffered() {
             Phase::Buffering(Box::default())
         } else {
-            Phase::Writing(Box::new(self.replica.begin_write(&options)?))
+            let has_only_own_reads = self.options.write_options.based_on.is_none();
+            let read_version = self.transaction.first_data_version.filter(|_| has_only_own_reads);
+            Phase::Writing(Box::new(self.replica.begin_write_after_reads(&options, read_version)?))
         };
+        self.transaction.view_data_version = Some(data_version);
+        if let Phase::Reading(reading) = std::mem::replace(&mut self.transaction.phase, phase) {
+            self.transaction.suspended_reading = Some(reading);
+        }
         let savepoints = self.transaction.savepoints.iter();
         let savepoints =
             savepoints.map(|name| format!("SAVEPOINT \"{}\"", name.replace('"', "\"\"")));
@@ -190,13 +229,15 @@ impl Connection {
         Ok(Rows::default())
     }
 
-    /// Releases the view of an explicit transaction's reads, and keeps their token.
-    pub(super) fn finish_reading(&mut self) -> Result<()> {
+    /// Takes the token of an explicit transaction's reads. Later ones see the same view, with the
+    /// connection's current settings.
+    pub(super) fn restart_reading(&mut self) -> Result<()> {
         self.transaction.phase = match std::mem::replace(&mut self.transaction.phase, Phase::Failed)
         {
             Phase::Reading(reading) => {
-                self.transaction.reads.add_reads(reading.finish()?);
-                Phase::Idle
+                let (token, reading) = reading.restart_on_same_view(&self.replica)?;
+                self.transaction.reads.add_reads(token);
+                Phase::Reading(Box::new(reading))
             }
             phase => phase,
         };

@@ -97,8 +97,8 @@ impl Replica {
         }
         self.settings.check_writable()?;
         if attempt.mode != WriteMode::Strict {
-            self.settings.check_portable(&script.statements)?;
-            self.settings.check_portable_reads(attempt.options.based_on.as_ref())?;
+            self.check_portable(&script.statements, attempt.is_online)?;
+            self.check_portable_reads(attempt.options.based_on.as_ref(), attempt.is_online)?;
         }
         let digest = script.compute_digest();
         if let Some(pending) = engine.find_repeated_write(attempt.reference.id, digest)? {

@@ -12,7 +12,7 @@ impl Replica {
     /// Keeps everything that `script` touches available offline, from now on if the replica is
     /// online and otherwise from the next sync. A pinned write is run and rolled back.
     pub fn pin_query(&self, name: &str, script: &Script) -> Result<()> {
-        self.settings.check_portable(&script.statements)?;
+        self.check_portable(&script.statements, false)?;
         let script = normalize_script(&self.pin_script_environment(script));
         match self.dry_run_script(&script) {
             Err(error) if !matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {

@@ -196,8 +196,12 @@ impl Session {
         self.get_connection().get_partial_state().omission
     }
 
-    /// Fails if the view is partial and one of `statements` examines its pages.
+    /// Fails if the view is partial and one of `statements` examines its pages. Also fails for
+    /// `data_version`, which SQLite keeps for each pooled connection.
     pub fn check_page_inspections(&mut self, statements: &[Statement]) -> Result<()> {
+        if statements.iter().any(|statement| reads_data_version(&statement.sql)) {
+            bail!(SqlError, "data_version is available only as a PRAGMA of a connection");
+        }
         let mut tokens = statements.iter().flat_map(|statement| tokenize(&statement.sql));
         if self.get_view().progress.is_partial
             && tokens.any(|token| PAGE_INSPECTIONS.iter().any(|name| token.is_keyword(name)))
@@ -248,6 +252,13 @@ impl Drop for Session {
         drop(idle);
         drop(evicted);
     }
+}
+
+fn reads_data_version(sql: &str) -> bool {
+    let is_pragma = tokenize(sql).next().is_some_and(|token| token.is_keyword("PRAGMA"));
+    let name = if is_pragma { "data_version" } else { "pragma_data_version" };
+    tokenize(sql)
+        .any(|token| token.text.trim_matches(['"', '`', '[', ']']).eq_ignore_ascii_case(name))
 }
 
 /// Returns the SQL, parameters and pragmas of `script`, which are all that a prefetch needs.

@@ -7,7 +7,7 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use lazypage_core::{
     Access, Result, bail,
-    script::{Counters, ReadToken, Rows, Script, Setting, Settings, Statement, Value},
+    script::{Counters, Rows, Script, Setting, Settings, Value},
 };
 use lazypage_replica::WriteMode;
 use lazypage_script::{Collation, UserDefinitions, UserFunction};
@@ -159,36 +159,6 @@ impl ConnectionSettings {
             bail!(SqlError, "attempt to write a readonly database");
         }
         Ok(())
-    }
-
-    /// Fails if one of `statements`, which the server is to run, uses a function or collation of
-    /// the application.
-    pub(super) fn check_portable(&self, statements: &[Statement]) -> Result<()> {
-        if let Some(name) = statements.iter().find_map(|each| self.find_definition(each)) {
-            bail!(
-                SqlError,
-                "{name} is defined by the application, so the server cannot run it; use it only \
-                 in reads and in strict mode"
-            );
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::check_portable`], for the queries that a write is based on.
-    pub(super) fn check_portable_reads(&self, token: Option<&ReadToken>) -> Result<()> {
-        let mut queries = token.into_iter().flat_map(|token| &token.queries);
-        if let Some(name) = queries.find_map(|query| self.find_definition(&query.statement)) {
-            bail!(
-                SqlError,
-                "the write is based on a read that uses {name}, which the application defines, so \
-                 the server cannot check it; end the transaction after that read, or use strict mode"
-            );
-        }
-        Ok(())
-    }
-
-    fn find_definition<'a>(&self, statement: &'a Statement) -> Option<&'a str> {
-        self.definitions.as_ref()?.find_use(&statement.sql)
     }
 }
 

@@ -98,7 +98,10 @@ pub struct WriteTransaction {
 impl Replica {
     /// Begins a read transaction.
     pub fn begin_read(&self, options: ReadOptions) -> Result<ReadTransaction> {
-        let session = self.open_read_session(options)?;
+        self.begin_read_in(self.open_read_session(options)?)
+    }
+
+    fn begin_read_in(&self, session: Session) -> Result<ReadTransaction> {
         let script = self.pin_script_environment(&Script::default());
         let open = OpenTransaction::begin(session, script, create_read_options())?;
         Ok(ReadTransaction(open, self.settings.clone()))
@@ -106,13 +109,23 @@ impl Replica {
 
     /// Begins a write transaction in `strict` or `checked` mode.
     pub fn begin_write(&self, options: &WriteOptions) -> Result<WriteTransaction> {
+        self.begin_write_after_reads(options, None)
+    }
+
+    /// `read_version` is the data version before the reads of `based_on`. If it is current, a strict
+    /// write does not repeat them, since a function of the application could return something else.
+    pub(crate) fn begin_write_after_reads(
+        &self,
+        options: &WriteOptions,
+        read_version: Option<u128>,
+    ) -> Result<WriteTransaction> {
         if options.mode == Some(WriteMode::Script) || options.retry || options.reserve {
             bail!(InvalidArgument, "`script` mode, `retry` and `reserve` need `execute_script`");
         }
         let _writer = self.engine.acquire_writer()?;
         let attempt = Attempt::new(self, options, true);
         if attempt.mode != WriteMode::Strict {
-            self.settings.check_portable_reads(options.based_on.as_ref())?;
+            self.check_portable_reads(options.based_on.as_ref(), attempt.is_online)?;
         }
         self.prepare_snapshot(None, &attempt)?;
         let session = self.open_write_session(
@@ -121,7 +134,9 @@ impl Replica {
             attempt.is_online,
         )?;
         let script = self.prepare_script(&Script::default(), &attempt);
-        let run_options = attempt.get_run_options(self, &script);
+        let mut run_options = attempt.get_run_options(self, &script);
+        run_options.skip_read_token_check = attempt.mode == WriteMode::Strict
+            && read_version.is_some_and(|it| it == self.get_data_version());
         Ok(WriteTransaction {
             open: OpenTransaction::begin(session, script, run_options)?,
             replica: self.clone(),
@@ -161,6 +176,13 @@ impl ReadTransaction {
         self.0.session.get_view_info()
     }
 
+    /// Like [`Self::finish`], and begins a transaction with the same view and the settings of `replica`.
+    pub(crate) fn restart_on_same_view(mut self, replica: &Replica) -> Result<(ReadToken, Self)> {
+        let reader = self.0.session.get_reader();
+        let (view, may_fetch) = (reader.view.clone(), reader.may_fetch);
+        Ok((self.finish()?, replica.begin_read_in(replica.open_session(view, may_fetch)?)?))
+    }
+
     /// Ends the transaction, adds it to the working set, and returns the token of all its queries.
     pub fn finish(mut self) -> Result<ReadToken> {
         let execution = self.0.session.get_connection().commit_transaction()?;
@@ -197,7 +219,7 @@ impl WriteTransaction {
             settings.check_writable()?;
         }
         if self.options.mode != Some(WriteMode::Strict) {
-            settings.check_portable(std::slice::from_ref(statement))?;
+            self.replica.check_portable(std::slice::from_ref(statement), self.is_online)?;
         }
         let result = self.open.run_statement(statement, named);
         let output = result.inspect_err(|error| _ = self.replica.handle_taken_rowid(error))?;

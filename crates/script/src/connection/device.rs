@@ -42,6 +42,28 @@ impl<S: PageSource + 'static> Connection<S> {
         origins
     }
 
+    /// Returns a built-in function or collation that one of `statements` uses and that `definitions`
+    /// replace. A statement that cannot be compiled is skipped.
+    pub fn find_replaced_builtin<'a>(
+        &mut self,
+        statements: impl Iterator<Item = &'a str>,
+        definitions: &UserDefinitions,
+    ) -> Result<Option<String>> {
+        if self.begin_transaction(&Script::default(), &RunOptions::default()).is_err() {
+            return Ok(None);
+        }
+        let name = self.run_in_environment(|connection| {
+            // A pragma can take effect while it is compiled.
+            let statements = statements.filter(|sql| find_verb(sql) != Verb::Pragma);
+            let prepared =
+                statements.filter_map(|sql| connection.session.prepare_statement(sql).ok());
+            let mut names = prepared.flat_map(|it| it.compiled.list_used_names());
+            Ok(names.find(|(name, is_collation)| definitions.contains_name(name, *is_collation)))
+        });
+        self.rollback_transaction();
+        Ok(name?.map(|(name, _)| name))
+    }
+
     /// Returns the settings and results of partial writes.
     pub fn get_partial_state(&mut self) -> &mut PartialState {
         &mut self.get_database().partial

@@ -91,6 +91,14 @@ impl UserDefinitions {
         Ok(())
     }
 
+    /// Returns whether it has the collation or function `name`.
+    pub fn contains_name(&self, name: &str, is_collation: bool) -> bool {
+        normalize_name(name).is_ok_and(|key| match is_collation {
+            true => self.collations.contains_key(&key),
+            false => self.functions.range((key.clone(), -1)..=(key, i32::MAX)).next().is_some(),
+        })
+    }
+
     /// Returns the first of these functions or collations that the text of `sql` uses.
     pub fn find_use<'a>(&self, sql: &'a str) -> Option<&'a str> {
         const OPERATORS: [&str; 4] = ["LIKE", "GLOB", "REGEXP", "MATCH"];
@@ -107,16 +115,7 @@ impl UserDefinitions {
                     && !is_any(previous, &TABLE_PREFIXES));
             previous = token;
             let name = token.text.trim_matches(['"', '\'', '`', '[', ']']);
-            let Some(key) = (is_collation || is_call).then(|| normalize_name(name).ok()).flatten()
-            else {
-                continue;
-            };
-            let is_used = if is_collation {
-                self.collations.contains_key(&key)
-            } else {
-                self.functions.range((key.clone(), -1)..=(key, i32::MAX)).next().is_some()
-            };
-            if is_used {
+            if (is_collation || is_call) && self.contains_name(name, is_collation) {
                 return Some(name);
             }
         }

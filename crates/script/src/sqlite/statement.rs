@@ -6,7 +6,7 @@
 //! to compile, so each run has the plan of a new statement.
 
 use std::cell::RefCell;
-use std::ffi::{c_int, c_uint};
+use std::ffi::{c_char, c_int, c_uint, c_void};
 
 use lazypage_core::script::Value;
 use lazypage_core::script::tokens::tokenize;
@@ -22,6 +22,11 @@ const MAX_VARIANT_BYTES: usize = 32 << 10;
 
 unsafe extern "C" {
     fn lazypage_sqlite3_get_small_integer_mask(statement: *mut ffi::sqlite3_stmt) -> c_uint;
+    fn lazypage_sqlite3_visit_names(
+        statement: *mut ffi::sqlite3_stmt,
+        visit: unsafe extern "C" fn(*mut c_void, *const c_char, c_int),
+        context: *mut c_void,
+    );
 }
 
 /// One compiled statement. SQLite keeps its connection allocated until it is dropped.
@@ -92,6 +97,23 @@ impl CompiledStatement {
             Some((table, read_c_string(ffi::column_origin_name(self.raw, index))?.into()))
         };
         (0..self.columns.len() as c_int).map(find_origin).collect()
+    }
+
+    /// Returns the name of each function and collation in its plan, with whether it is a collation.
+    pub fn list_used_names(&self) -> Vec<(String, bool)> {
+        unsafe extern "C" fn add_name(
+            names: *mut c_void,
+            name: *const c_char,
+            is_collation: c_int,
+        ) {
+            // SAFETY: `names` is the vector below, and `name` is null or NUL-terminated.
+            let (names, name) = unsafe { (&mut *names.cast::<Vec<_>>(), read_c_string(name)) };
+            names.push((name.unwrap_or_default().into_owned(), is_collation != 0));
+        }
+        let mut names = Vec::<(String, bool)>::new();
+        // SAFETY: the statement is null or valid.
+        unsafe { lazypage_sqlite3_visit_names(self.raw, add_name, (&raw mut names).cast()) };
+        names
     }
 
     pub fn get_memory_bytes(&self) -> usize {
