@@ -139,7 +139,11 @@ impl View {
 
     pub fn get_page_count(&self) -> u32 {
         let page_count = self.replayed.as_ref().map(ReplayedPages::get_page_count);
-        page_count.unwrap_or(self.overlay.get_page_count()) + u32::from(self.has_unknown_page)
+        let page_count = page_count.unwrap_or(self.overlay.get_page_count());
+        match self.has_unknown_page {
+            true => unknown_page::choose_page_number(page_count, self.snapshot.page_size),
+            false => page_count,
+        }
     }
 
     /// Returns an overlay without changes on this view.

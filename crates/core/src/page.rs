@@ -17,8 +17,20 @@ const COMPRESSION_LEVEL: i32 = 1;
 const MAX_RANGE_DELTA_DIVISOR: usize = 8;
 
 thread_local! {
-    pub(crate) static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
-    pub(crate) static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
+/// Calls `compress` with this thread's context, or with a new one while the thread exits.
+pub(crate) fn with_compressor<T>(mut compress: impl FnMut(&mut CCtx<'static>) -> T) -> T {
+    (COMPRESSOR.try_with(|context| compress(&mut context.borrow_mut())))
+        .unwrap_or_else(|_| compress(&mut CCtx::create()))
+}
+
+/// Like [`with_compressor`].
+pub(crate) fn with_decompressor<T>(mut decompress: impl FnMut(&mut DCtx<'static>) -> T) -> T {
+    (DECOMPRESSOR.try_with(|context| decompress(&mut context.borrow_mut())))
+        .unwrap_or_else(|_| decompress(&mut DCtx::create()))
 }
 
 /// A power of two from 512 to 65,536.
@@ -72,19 +84,17 @@ pub fn compute_checksum(page: &[u8]) -> u64 {
 /// Compresses `input` against `prefix`, which may be empty.
 fn compress_with_prefix(input: &[u8], prefix: &[u8]) -> Option<Vec<u8>> {
     let mut output = Vec::with_capacity(compress_bound(input.len()));
-    COMPRESSOR
-        .with_borrow_mut(|context| {
-            context.compress_using_dict(&mut output, input, prefix, COMPRESSION_LEVEL)
-        })
-        .ok()?;
+    with_compressor(|context| {
+        context.compress_using_dict(&mut output, input, prefix, COMPRESSION_LEVEL)
+    })
+    .ok()?;
     output.shrink_to_fit();
     Some(output)
 }
 
 /// Decompresses `input` against `prefix`, and requires it to fill `page` exactly.
 fn decompress_with_prefix(input: &[u8], prefix: &[u8], page: &mut [u8]) -> Result<()> {
-    let length = DECOMPRESSOR
-        .with_borrow_mut(|context| context.decompress_using_dict(page, input, prefix))
+    let length = with_decompressor(|context| context.decompress_using_dict(page, input, prefix))
         .map_err(|code| error!(Corrupt, "cannot decompress a page: {}", get_error_name(code)))?;
     if length != page.len() {
         bail!(Corrupt, "a page decompressed to {length} bytes, expected {}", page.len());

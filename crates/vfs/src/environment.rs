@@ -1,6 +1,7 @@
 //! Per-thread settings for the VFS calls that name no connection: the clock and temporary files.
 
 use std::cell::RefCell;
+use std::mem::ManuallyDrop;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -38,11 +39,16 @@ impl Default for Environment {
 
 thread_local! {
     static CURRENT: RefCell<Environment> = RefCell::default();
+    /// Serves the calls from exit handlers that run after `CURRENT` has been destroyed.
+    static EXITING: ManuallyDrop<RefCell<Environment>> = ManuallyDrop::default();
 }
 
 /// Calls `access` with this thread's environment. `access` must not call into SQLite.
 pub fn with_environment<T>(access: impl FnOnce(&mut Environment) -> T) -> T {
-    CURRENT.with_borrow_mut(access)
+    match CURRENT.try_with(|_| ()) {
+        Ok(()) => CURRENT.with_borrow_mut(access),
+        Err(_) => EXITING.with(|environment| access(&mut environment.borrow_mut())),
+    }
 }
 
 /// Counts `byte_count` against [`Environment::remaining_temporary_bytes`].

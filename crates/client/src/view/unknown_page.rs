@@ -3,7 +3,7 @@
 //! That SQLite would report a pointer to an unknown page as corruption. The view therefore gets one
 //! more page, which cannot be read, and each such pointer is redirected to it.
 
-use lazypage_core::{Error, Result, error};
+use lazypage_core::{Error, PageSize, Result, error};
 
 /// The lowest of the page numbers that `partial.patch` reserves.
 const FIRST_RESERVED_PAGE: u32 = 0xFFFF_FFFE;
@@ -12,6 +12,13 @@ const INTERIOR_PAGE_TYPES: [u8; 2] = [2, 5];
 /// Below this, no overflow page starts with such a byte.
 pub(super) const MAX_PAGE_COUNT: u32 = 2 << 24;
 const PAGE_COUNT_OFFSET: usize = 28;
+
+/// Returns the number of the page that follows `page_count` pages. SQLite reports a pointer to its
+/// lock-byte page as corruption.
+pub(super) fn choose_page_number(page_count: u32, page_size: PageSize) -> u32 {
+    const LOCK_BYTE_OFFSET: usize = 1 << 30;
+    page_count + 1 + u32::from(page_count as usize == LOCK_BYTE_OFFSET / page_size.as_usize())
+}
 
 pub(super) fn describe_unknown_page() -> Error {
     error!(NotResident, "a queued write has changed a page that is not on the device")

@@ -19,7 +19,7 @@ use crate::{
     decoded_size::limit_decoded_size,
     error,
     limits::{MAX_MESSAGE_BYTES, check_limit},
-    page::{COMPRESSOR, DECOMPRESSOR},
+    page::{with_compressor, with_decompressor},
 };
 
 const TAG_PLAIN: u8 = 0;
@@ -46,7 +46,7 @@ fn serialize_body(message: &impl Serialize) -> Result<Vec<u8>> {
 fn compress_body(body: &[u8], dictionary: &[u8], level: i32) -> Option<Vec<u8>> {
     // The capacity makes compression stop early.
     let mut compressed = Vec::with_capacity(body.len());
-    let result = COMPRESSOR.with_borrow_mut(|context| {
+    let result = with_compressor(|context| {
         context.compress_using_dict(&mut compressed, body, dictionary, level)
     });
     result.is_ok_and(|length| length < body.len()).then_some(compressed)
@@ -105,8 +105,7 @@ fn decompress_body(frame: &[u8], dictionary: &[u8]) -> Result<Vec<u8>> {
     };
     check_limit("the decompressed message size in bytes", length, MAX_MESSAGE_BYTES as u64)?;
     let mut body = Vec::with_capacity(length as usize);
-    DECOMPRESSOR
-        .with_borrow_mut(|context| context.decompress_using_dict(&mut body, frame, dictionary))
+    with_decompressor(|context| context.decompress_using_dict(&mut body, frame, dictionary))
         .map_err(|code| {
             let cause = zstd_safe::get_error_name(code);
             error!(InvalidArgument, "cannot decompress a message: {cause}")

@@ -115,6 +115,18 @@ impl NativeTransport {
     }
 }
 
+/// A `writev` on a closed socket raises SIGPIPE, which ends a host program that does not ignore it.
+fn block_sigpipe() {
+    #[cfg(unix)]
+    // SAFETY: `signals` is initialized before it is read, and only this thread's mask changes.
+    unsafe {
+        let mut signals = std::mem::MaybeUninit::uninit();
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::sigaddset(signals.as_mut_ptr(), libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), std::ptr::null_mut());
+    }
+}
+
 fn get_shared_runtime() -> Result<Handle> {
     static RUNTIME: OnceLock<io::Result<Runtime>> = OnceLock::new();
     let runtime = RUNTIME.get_or_init(|| {
@@ -122,6 +134,7 @@ fn get_shared_runtime() -> Result<Handle> {
         tokio::runtime::Builder::new_multi_thread()
             .worker_threads(core_count.min(MAX_SHARED_WORKER_THREADS))
             .thread_name("lazypage-network")
+            .on_thread_start(block_sigpipe)
             .enable_all()
             .build()
     });
