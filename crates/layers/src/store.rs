@@ -69,6 +69,11 @@ impl LayerStore {
         PageTable::new(self.pages.clone(), volume_id, head_lsn, floor_lsn)
     }
 
+    /// Returns an object of `shard` whose put has neither succeeded nor failed in a normal time.
+    pub fn find_overdue_put(&self, shard: u32) -> Option<crate::ObjectId> {
+        self.blocks.pending_puts.find_overdue_put(shard)
+    }
+
     /// Returns the request counters and the cache's memory use.
     pub fn get_statistics(&self) -> StorageStatistics {
         let mut statistics = self.blocks.get_statistics();

@@ -8,6 +8,7 @@ pub(crate) mod decoded;
 mod disk;
 mod options;
 pub(crate) mod pages;
+mod pending_puts;
 mod resident;
 pub(crate) mod tables;
 
@@ -97,6 +98,7 @@ pub type LocalReader = Arc<dyn Fn(&str, Range<u64>) -> Option<Bytes> + Send + Sy
 
 pub(crate) struct BlockCache {
     pub local_reader: OnceLock<LocalReader>,
+    pub pending_puts: pending_puts::PendingPuts,
     local_read_count: AtomicU64,
     store: Arc<dyn ObjectStore>,
     options: CacheOptions,
@@ -128,6 +130,7 @@ impl BlockCache {
             - options.get_older_page_bytes();
         Ok(Self {
             local_reader: OnceLock::new(),
+            pending_puts: Default::default(),
             local_read_count: AtomicU64::new(0),
             store,
             memory: options::build_cache(
@@ -258,6 +261,7 @@ impl BlockCache {
         priority: UploadPriority,
     ) -> Result<()> {
         let path = object.to_path();
+        let _put_guard = self.pending_puts.register_put(object, data.len());
         let request = create_object(&*self.store, &path, data.clone(), priority);
         match tokio::time::timeout(self.options.request_timeout, request).await {
             Ok(Ok(())) => {}

@@ -167,13 +167,19 @@ fn estimate_superseded_garbage(
         page_bytes += older.statistics.current_bytes;
         page_count += u64::from(older.statistics.changed_page_count);
     }
+    page_bytes as f64 / page_count.max(1) as f64
+        * count_superseded_pages(layer, page_count, retention)
+}
+
+/// Estimates how many of `page_count` older pages `layer` supersedes, and no snapshot needs.
+fn count_superseded_pages(layer: &Layer, page_count: u64, retention: &Retention) -> f64 {
     let overwritten_count = u64::from(layer.statistics.overwritten_page_count).min(page_count);
     let predecessors = layer.first_lsn.saturating_sub(1)..layer.last_lsn;
     let expired_share = compute_lost_share(
         retention.count_retained(predecessors.clone()),
         predecessors.end - predecessors.start,
     );
-    page_bytes as f64 / page_count.max(1) as f64 * overwritten_count as f64 * expired_share
+    overwritten_count as f64 * expired_share
 }
 
 /// Estimates the bytes that a merge of `layers` would drop. It is 0 only if there are none.
@@ -204,6 +210,11 @@ fn select_garbage_merge(
         .map(|index| estimate_superseded_garbage(&layers[index], &layers[..index], retention))
         .collect();
     if policy.force {
+        // The superseded pages may be the ones that do not compress.
+        let compute_max_bytes = |layer: &Layer| {
+            count_superseded_pages(layer, u64::MAX, retention) * layer.page_size.as_usize() as f64
+        };
+        let superseded: Vec<_> = layers.iter().map(compute_max_bytes).collect();
         let start = count_spared_layers(layers, &inner, &superseded);
         let is_compact = layers.len() - start <= 1
             && !layers[start..].iter().any(has_expired)

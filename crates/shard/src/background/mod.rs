@@ -133,6 +133,13 @@ impl Shard {
         let read_fault = self.config.ownership.as_ref().and_then(|it| it.get_read_fault());
         let mut faults =
             Vec::from_iter(read_fault.map(|error| describe_fault("read", error, true)));
+        if let Some(object) = self.layer_store.find_overdue_put(self.id) {
+            let error = lazypage_core::error!(
+                Unavailable,
+                "the put of {object} is being retried or has stalled"
+            );
+            faults.push(describe_fault("put", error, true));
+        }
         for (&step, tracker) in self.background.faults.lock().iter() {
             // A damaged volume, a rebuild that is due or a late sweep leaves the node usable.
             faults.extend(tracker.get_lasting_fault().map(|error| {
