@@ -6,7 +6,7 @@ use lazypage_core::{Result, error};
 use tokio::time::{Instant, sleep};
 
 use super::schedule::{ChangeTracker, StaggeredPeriods};
-use crate::{Shard, command::Operation, machine::CheckpointSummary};
+use crate::{Shard, command::Operation, machine::CheckpointSummary, shard::convert_to_millis};
 
 /// A checkpoint that the log's size calls for is at most this fraction of that size.
 const LOG_TO_CHECKPOINT_RATIO: u64 = 4;
@@ -23,6 +23,8 @@ impl Shard {
             }
         };
         while self.finish_step("start", self.confirm_storage_writer().await).await.is_none() {}
+        let interval_ms = convert_to_millis(config.checkpoint_interval);
+        let first_deadline_ms = self.lock_state().checkpoint_clock_ms.saturating_add(interval_ms);
         let mut tracker = ChangeTracker::default();
         let periods = StaggeredPeriods::new(self.id, Instant::now(), config.checkpoint_interval);
         let (mut previous_time, mut previous_bytes) = (Instant::now(), 0);
@@ -44,7 +46,9 @@ impl Shard {
             // The idle delay is longer than the flush's, so that the checkpoint follows the flush.
             let is_timed = now - previous_time >= min_interval
                 && tracker.is_due(max_delay, config.idle_delay * 3 / 2, now);
-            if is_timed || self.group.get_metrics().log_bytes >= log_limit {
+            // The first interval began under an earlier leader.
+            let is_overdue = previous_bytes == 0 && self.read_clock(term) >= first_deadline_ms;
+            if is_timed || is_overdue || self.group.get_metrics().log_bytes >= log_limit {
                 let result = self.write_checkpoint().await;
                 if let Some(checkpoint) = self.finish_step("checkpoint", result).await {
                     (previous_time, previous_bytes) = (Instant::now(), checkpoint.byte_count);

@@ -117,6 +117,8 @@ pub(crate) struct ShardState {
     /// Its order differs between replicas, so only `Indexes::volume_ids` is iterated.
     volumes: HashMap<VolumeId, Arc<Volume>>,
     pub change_counts: ChangeCounts,
+    /// The shard clock when any leader last began a checkpoint.
+    pub checkpoint_clock_ms: u64,
     /// The volumes whose head changed or that were deleted, until the caller takes them.
     pub changed_heads: Vec<VolumeId>,
     indexes: Indexes,
@@ -178,7 +180,8 @@ fn create_not_found_error(id: VolumeId) -> Error {
 impl ShardState {
     /// Rebuilds the state that a checkpoint holds.
     pub fn restore(header: ShardHeader, volumes: Vec<Arc<Volume>>) -> Self {
-        let mut state = Self { header, ..Self::default() };
+        let mut state =
+            Self { checkpoint_clock_ms: header.time.clock_ms, header, ..Self::default() };
         volumes.into_iter().for_each(|volume| state.insert_volume(volume));
         state
     }
@@ -295,6 +298,7 @@ impl ShardState {
                 })?;
             }
             Operation::AdvanceWatermark(watermark) => {
+                self.checkpoint_clock_ms = clock_ms;
                 self.header.watermark = self.header.watermark.max(Some(watermark));
             }
             Operation::AdoptVolume { source_generation, volume } => {
