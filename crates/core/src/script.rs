@@ -7,6 +7,7 @@
 mod conflict;
 mod expectation;
 mod read_token;
+mod row_change;
 mod rowid_history;
 mod rowids;
 mod settings;
@@ -19,6 +20,7 @@ pub use expectation::{
     ColumnTag, Expectation, ParentExpectation, Parents, ResultExpectation, TableExpectation,
 };
 pub use read_token::{ReadToken, TokenQuery};
+pub use row_change::{AssignedRowid, ChangeDetails, ChangeSource, RowChange, RowChangeKind, StatementOrigin, StatementRecord, abbreviate_bytes};
 pub use rowid_history::{ReuseCheck, ReusedRowids, RowidChanges, RowidHistory};
 pub use rowids::{
     ROWID_SLOT_COUNT, RowidAllocator, RowidReservation, RowidSequence, RowidSource,
@@ -27,7 +29,7 @@ pub use rowids::{
 use serde::{Deserialize, Serialize};
 pub use settings::{Counters, Setting, Settings, TimeZone, is_tuning_pragma, parse_pragma_boolean};
 pub use value::{Rows, Value};
-pub use write_set::{RowChange, RowChangeKind, WriteSet};
+pub use write_set::WriteSet;
 
 use crate::{Digest, Error};
 
@@ -52,6 +54,9 @@ pub struct Statement {
     /// How many of the script's rowids belong to this statement, in each table. Set by recording.
     /// Without it, the statement takes as many as it needs.
     pub rowid_count: Option<u32>,
+    /// Set by the resolution of a conflict.
+    #[serde(with = "crate::version2::added_field")]
+    pub origin: Option<Box<StatementOrigin>>,
 }
 
 impl Statement {

@@ -38,6 +38,8 @@ pub struct RowEvent<'a> {
     pub new: Option<RowImage<'a>>,
     /// Whether the statement itself makes the change, and not a trigger or cascade.
     pub is_direct: bool,
+    /// Whether a trigger or cascade makes it that the statement itself has fired.
+    pub is_from_outermost_trigger: bool,
     /// The columns of `table` that the statement or its triggers assign. The tracker sets it.
     pub assigned_columns: Option<&'a BTreeSet<String>>,
 }
@@ -121,7 +123,7 @@ impl ChangeTracker {
             refuses_placeholders: options.mode == RunMode::RecordChecked && !rowids.is_native(),
             rowids,
             rowid_changes: RowidChanges::create_empty(),
-            recorder: options.mode.is_recording().then(WriteSetRecorder::default),
+            recorder: options.mode.is_recording().then(|| WriteSetRecorder::new(&script.parameters)),
             permissions: options.table_permissions.clone(),
             reused_rowids: match (options.mode, script.reuse_check) {
                 (RunMode::Verify, ReuseCheck::Always) => ReusedRowids::default(),
@@ -151,7 +153,7 @@ impl ChangeTracker {
         let Some(table) = table else { return };
         self.rowids.record_assignment(table, rowid);
         if let Some(recorder) = self.recorder.as_mut().filter(|_| table.key_column_count == 0) {
-            recorder.add_native_rowid();
+            recorder.add_native_rowid(root_page, rowid);
         }
     }
 
@@ -211,7 +213,7 @@ impl ChangeTracker {
             old.into_iter().chain(&mut event.new).for_each(|it| it.values[index] = ValueRef::Null);
         }
         if let Some(recorder) = &mut self.recorder {
-            recorder.add_change(&event, candidate.is_some());
+            recorder.add_change(&event, candidate.and_then(|_| self.rowids.get_latest_rowid(table)));
         }
         if let Some(statement) = self.statement.as_mut().filter(|it| it.comparison.is_some())
             && (self.recorder.is_some()
@@ -254,6 +256,7 @@ impl ChangeTracker {
             old: None,
             new,
             is_direct,
+            is_from_outermost_trigger: false,
             assigned_columns: None,
         })
     }

@@ -7,8 +7,9 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
+use lazypage_core::script::write_set::compute_rowid_key;
 use lazypage_core::script::{
-    ColumnTag, Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource, Rows, Script,
+    AssignedRowid, Statement, ColumnTag, Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource, Rows, Script,
     Value, convert_to_placeholder, is_placeholder,
 };
 use lazypage_core::{Error, Result};
@@ -52,6 +53,10 @@ pub struct RowidAssigner {
     /// [`Statement::rowid_count`](lazypage_core::script::Statement::rowid_count).
     recorded_count: Option<u32>,
     cursors: Vec<TableCursor>,
+    /// By table and row index: the ids that the running statement's origin lists, if it does.
+    explicit_rowids: Option<HashMap<(String, u64), i64>>,
+    /// The ids that the origin of any statement lists. The surplus lane skips them.
+    inherited_rowids: HashSet<i64>,
 }
 
 impl RowidAssigner {
@@ -66,8 +71,10 @@ impl RowidAssigner {
             let Some(RowidSequence { reservation, .. }) = &sequence else { return false };
             reservation.blocks.is_empty() || reservation.slot == allocator.get_slot()
         });
+        let origins = script.statements.iter().flat_map(|statement| &statement.origin);
         Self {
             sequence,
+            inherited_rowids: origins.flat_map(|it| &it.rowids).map(|it| it.1.rowid).collect(),
             allocator,
             lists_final_tables,
             is_commit: options.mode == RunMode::Verify,
@@ -86,8 +93,13 @@ impl RowidAssigner {
     }
 
     /// Starts a statement. An earlier one that was not ended leaves its ids to it.
-    pub fn begin_statement(&mut self, recorded_count: Option<u32>) {
-        self.recorded_count = recorded_count;
+    pub fn begin_statement(&mut self, statement: &Statement) {
+        self.recorded_count = statement.rowid_count;
+        let origin = statement.origin.as_ref().filter(|origin| origin.has_explicit_rowids);
+        self.explicit_rowids = origin.map(|origin| {
+            let rowids = origin.rowids.iter();
+            rowids.map(|(table, it)| ((table.clone(), it.row_index.into()), it.rowid)).collect()
+        });
         self.cursors.clear();
     }
 
@@ -150,8 +162,18 @@ impl RowidAssigner {
         }
         let convert_rowid =
             |rowid| if is_sequential { convert_to_placeholder(rowid) } else { rowid };
-        let mut reserved_rowid = None;
-        if self.recorded_count.is_none_or(|count| row_index < count.into()) {
+        let (mut reserved_rowid, mut is_reserved) = (None, true);
+        if let Some(rowids) = &self.explicit_rowids {
+            reserved_rowid = rowids.get(&(table.name.clone(), row_index)).copied();
+            is_reserved = reserved_rowid.is_some_and(|rowid| sequence.is_reserved_rowid(rowid));
+            let is_assignable = |rowid| match is_sequential {
+                true => is_placeholder(rowid),
+                false => compute_rowid_key(rowid).is_some(),
+            };
+            if !reserved_rowid.is_none_or(is_assignable) {
+                return Err(create_conflict(ConflictKind::RowsChanged, table, None));
+            }
+        } else if self.recorded_count.is_none_or(|count| row_index < count.into()) {
             if let Some(allocator) = &self.allocator
                 && sequence.get_reserved_rowid(position).is_none()
             {
@@ -176,12 +198,15 @@ impl RowidAssigner {
             None => {
                 let get_rowid = |position| sequence.get_surplus_rowid(position).map(convert_rowid);
                 let next_position = self.surplus_positions.entry(root_page).or_default();
-                let position = find_free_position(*next_position, |it| is_taken(get_rowid(it)?))?;
+                let position = find_free_position(*next_position, |position| {
+                    let rowid = get_rowid(position)?;
+                    Ok(self.inherited_rowids.contains(&rowid) || is_taken(rowid)?)
+                })?;
                 *next_position = position + 1;
                 get_rowid(position)?
             }
         };
-        cursor.latest = Some((rowid, reserved_rowid.is_some()));
+        cursor.latest = Some((rowid, is_reserved && reserved_rowid.is_some()));
         self.record_assignment(table, rowid);
         Ok(Some(rowid))
     }
@@ -214,6 +239,13 @@ impl RowidAssigner {
             .latest
             .filter(|(candidate, _)| *candidate == rowid)
             .map(|(_, is_reserved)| is_reserved)
+    }
+
+    /// Returns the id that the running statement has received last in `table`.
+    pub fn get_latest_rowid(&self, table: &Table) -> Option<AssignedRowid> {
+        let cursor = self.cursors.iter().find(|cursor| cursor.root_page == table.root_page)?;
+        let row_index = (cursor.row_count - 1).try_into().unwrap_or(u32::MAX);
+        cursor.latest.map(|(rowid, _)| AssignedRowid { row_index, rowid })
     }
 
     /// Returns the ordinal of `rowid`, if this transaction gave it to a row of a sequential `table`.

@@ -213,7 +213,7 @@ impl Transaction {
         self.has_pending_work = false;
         let mut tracker = session.handle.callbacks.tracker.borrow_mut();
         tracker.rowids.sequential_names = None;
-        tracker.recorder.iter_mut().for_each(|recorder| recorder.end_transaction(is_commit));
+        tracker.recorder.iter_mut().for_each(|it| it.row_changes.end_transaction(is_commit));
     }
 
     /// Counts a statement that belongs to the script, and records it in the recording modes.

@@ -84,7 +84,7 @@ pub fn record_spatial_changes(session: &mut Session, rows: Vec<SpatialRow>) -> R
                 })
             });
             let event =
-                RowEvent { table: &table, old, new, is_direct: false, assigned_columns: None };
+                RowEvent { table: &table, old, new, is_direct: false, is_from_outermost_trigger: false, assigned_columns: None };
             session.handle.callbacks.tracker.borrow_mut().record_change(event)?;
         }
     }

@@ -1,12 +1,16 @@
 //! Records a script's [`WriteSet`] from its changes.
 
+mod row_changes;
+
 use std::collections::HashMap;
 
 use lazypage_core::script::write_set::{
     VOLUME_KEY, add_rowid_keys, compute_bytes_key, compute_number_key, compute_rowid_key,
     find_rowid_keys, sort_keys,
 };
-use lazypage_core::script::{RowChange, RowChangeKind, Value, WriteSet};
+use lazypage_core::script::{AssignedRowid, Value, WriteSet};
+use row_changes::RowChangeRecorder;
+pub use row_changes::Target;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::authorizer::Accesses;
@@ -17,10 +21,6 @@ use crate::sqlite::ValueRef;
 
 /// Beyond this many changes of a table, the whole table counts as written.
 const MAX_KEYED_CHANGE_COUNT: usize = 4096;
-const MAX_ROW_CHANGE_COUNT: usize = 1000;
-const MAX_ROW_CHANGE_BYTES: usize = 4 << 20;
-/// The outbox would hold the photo of a larger row twice.
-const MAX_KEYED_INSERT_BYTES: usize = 16 << 10;
 
 /// Every statement uses the keys of its tables. DDL and large writes write them.
 fn compute_table_key(name: &str) -> u64 {
@@ -68,30 +68,22 @@ pub struct WriteSetRecorder {
     change_counts: HashMap<u64, usize>,
     /// Of each table that a statement reads or writes.
     table_keys: Vec<u64>,
-    row_changes: Vec<RowChange>,
-    row_change_bytes: usize,
-    statement_start_bytes: usize,
+    pub row_changes: RowChangeRecorder,
     lacks_row_changes: bool,
-    statement_index: u32,
-    /// Whether the running statement has exceeded a limit of `row_changes`.
-    is_statement_unlisted: bool,
-    /// The length of `row_changes` at the last COMMIT, and at the start of the running statement.
-    committed_count: usize,
-    statement_start_count: usize,
-    /// The lowercase name of each open savepoint, with that length.
-    savepoints: Vec<(String, usize)>,
+    /// By root page: the last rowid that SQLite's own rule has chosen, until its row is inserted.
+    native_rowids: HashMap<u32, i64>,
 }
 
 impl WriteSetRecorder {
-    pub fn begin_statement(
-        &mut self,
-        index: usize,
-        sql: &str,
-        arguments: &[&Value],
-        accesses: &Accesses,
-    ) {
-        (self.statement_index, self.statement_start_count) = (index as u32, self.row_changes.len());
-        (self.statement_start_bytes, self.is_statement_unlisted) = (self.row_change_bytes, false);
+    /// `parameters` are those of the whole script.
+    pub fn new(parameters: &[(String, Value)]) -> Self {
+        let mut recorder = Self::default();
+        recorder.row_changes.add_parameters(parameters.iter().map(|(_, value)| value));
+        recorder
+    }
+
+    pub fn begin_statement(&mut self, sql: &str, arguments: &[&Value], accesses: &Accesses) {
+        self.native_rowids.clear();
         add_rowid_keys(&mut self.used_keys, sql, arguments.iter().copied());
         let names = accesses.read_tables.iter().chain(&accesses.written_tables);
         self.table_keys.extend(names.chain(&accesses.contexts).map(|name| compute_table_key(name)));
@@ -112,39 +104,13 @@ impl WriteSetRecorder {
 
     /// Notes that SQLite's own rule has chosen a row's key. If the write is refused, another row will
     /// get that key. No value shows whether a later write refers to it, so all depend on this one.
-    pub fn add_native_rowid(&mut self) {
+    pub fn add_native_rowid(&mut self, root_page: u32, rowid: i64) {
         self.written_keys.push(VOLUME_KEY);
+        self.native_rowids.insert(root_page, rowid);
     }
 
-    pub fn roll_back_statement(&mut self) {
-        self.row_changes.truncate(self.statement_start_count);
-        self.row_change_bytes = self.statement_start_bytes;
-    }
-
-    pub fn end_transaction(&mut self, is_commit: bool) {
-        if !is_commit {
-            self.row_changes.truncate(self.committed_count);
-        }
-        self.committed_count = self.row_changes.len();
-        self.savepoints.clear();
-    }
-
-    /// `operation` is `BEGIN`, `RELEASE` or `ROLLBACK`, as the authorizer reports it.
-    pub fn handle_savepoint(&mut self, operation: &str, name: &str) {
-        let name = name.to_ascii_lowercase();
-        match (operation, self.savepoints.iter().rposition(|(other, _)| *other == name)) {
-            ("BEGIN", _) => self.savepoints.push((name, self.row_changes.len())),
-            ("RELEASE", Some(index)) => self.savepoints.truncate(index),
-            (_, Some(index)) => {
-                self.row_changes.truncate(self.savepoints[index].1);
-                self.savepoints.truncate(index + 1);
-            }
-            _ => {}
-        }
-    }
-
-    /// `is_allocated` tells whether the rowid of an insert is from the script's allocator.
-    pub fn add_change(&mut self, event: &RowEvent<'_>, is_allocated: bool) {
+    /// `allocated_rowid` is the new rowid, if it is from the script's allocator.
+    pub fn add_change(&mut self, event: &RowEvent<'_>, allocated_rowid: Option<AssignedRowid>) {
         let table_key = compute_table_key(&event.table.owner);
         let count = self.change_counts.entry(table_key).or_default();
         *count += 1;
@@ -155,11 +121,14 @@ impl WriteSetRecorder {
         }
         if *count < MAX_KEYED_CHANGE_COUNT {
             self.add_row_keys(event, table_key);
-            self.add_value_keys(event, table_key, is_allocated);
+            self.add_value_keys(event, table_key, allocated_rowid.is_some());
         }
-        if event.is_direct && event.table.is_ordinary() && !self.is_statement_unlisted {
-            self.add_row_change(event, is_allocated);
-        }
+        let inserted = event.new.as_ref().filter(|_| event.old.is_none());
+        let native_rowid = inserted.and_then(|new| {
+            let rowid = self.native_rowids.remove(&event.table.root_page)?;
+            (rowid == new.rowid).then_some(AssignedRowid { row_index: 0, rowid })
+        });
+        self.row_changes.add_change(event, allocated_rowid.or(native_rowid));
     }
 
     fn add_row_keys(&mut self, event: &RowEvent<'_>, table_key: u64) {
@@ -220,66 +189,6 @@ impl WriteSetRecorder {
         }
     }
 
-    fn add_row_change(&mut self, event: &RowEvent<'_>, is_allocated: bool) {
-        let RowEvent { table, old, new, .. } = event;
-        let (kind, image) = match (old, new) {
-            (Some(old), Some(_)) => (RowChangeKind::Update, old),
-            (Some(old), None) => (RowChangeKind::Delete, old),
-            (None, Some(new)) => (RowChangeKind::Insert, new),
-            (None, None) => return,
-        };
-        // Another device can insert the same primary key, but not the same allocated rowid.
-        let may_collide = || {
-            let byte_count: usize = image.values.iter().map(|value| value.get_byte_count()).sum();
-            table.is_identified_by_key(&image.values) && byte_count <= MAX_KEYED_INSERT_BYTES
-        };
-        let lists_insert = kind == RowChangeKind::Insert && (!is_allocated || may_collide());
-        let is_listed = |index: &usize| match kind {
-            RowChangeKind::Update => event.is_assigned(*index),
-            RowChangeKind::Insert => lists_insert,
-            RowChangeKind::Delete => true,
-        };
-        let mut cells: Vec<_> = (0..table.columns.len())
-            .filter(is_listed)
-            .map(|index| {
-                let values =
-                    [old, new].map(|it| it.as_ref().map_or(ValueRef::Null, |it| it.values[index]));
-                (table.columns[index].name.as_str(), values)
-            })
-            .collect();
-        if let (Some(old), Some(new)) = (old, new)
-            && table.has_rowid
-            && old.rowid != new.rowid
-        {
-            cells.push((table.get_rowid_name(), [old.rowid, new.rowid].map(ValueRef::Integer)));
-        }
-        let values = cells.iter().flat_map(|(_, values)| values);
-        self.row_change_bytes += values.map(|value| value.get_byte_count()).sum::<usize>();
-        if self.row_changes.len() >= MAX_ROW_CHANGE_COUNT
-            || self.row_change_bytes > MAX_ROW_CHANGE_BYTES
-        {
-            self.roll_back_statement();
-            self.is_statement_unlisted = true;
-            return self.mark_incomplete();
-        }
-        let key = match table.is_identified_by_key(&image.values) {
-            true => (table.iterate_key(&image.values))
-                .map(|(column, value)| (column.name.clone(), value.to_value()))
-                .collect(),
-            false => vec![(table.get_rowid_name().to_owned(), Value::Integer(image.rowid))],
-        };
-        let convert_cell = |(name, [old, new]): (&str, [ValueRef<'_>; 2])| {
-            (name.to_owned(), old.to_value(), new.to_value())
-        };
-        self.row_changes.push(RowChange {
-            statement_index: self.statement_index,
-            table: table.name.clone(),
-            key,
-            kind,
-            columns: cells.into_iter().map(convert_cell).collect(),
-        });
-    }
-
     /// `reserved_keys` are those of the script's own rowids.
     pub fn into_write_set(mut self, reserved_keys: Vec<u64>, has_placeholder: bool) -> WriteSet {
         // The keys of a large write are incomplete, so it uses every row of its tables.
@@ -288,12 +197,15 @@ impl WriteSetRecorder {
         }
         self.used_keys.extend(self.table_keys.into_iter().chain([VOLUME_KEY]));
         self.written_keys.extend(reserved_keys);
+        let (row_changes, details) = self.row_changes.into_lists();
+        let is_complete = details.statements.iter().all(|it| it.has_primary_changes);
         WriteSet {
             written_keys: sort_keys(self.written_keys),
             used_keys: sort_keys(self.used_keys),
-            row_changes: self.row_changes,
-            has_all_row_changes: !self.lacks_row_changes,
+            row_changes,
+            has_all_row_changes: is_complete && !self.lacks_row_changes,
             has_placeholder,
+            details,
         }
     }
 }

@@ -139,6 +139,15 @@ impl RowidSequence {
         None
     }
 
+    /// Returns whether `rowid` is one of the reserved ids.
+    pub fn is_reserved_rowid(&self, rowid: i64) -> bool {
+        let (block, offset) = (rowid as u64 >> BLOCK_SHIFT, rowid as u64 % (1 << OFFSET_BITS));
+        let (first_offset, count) = self.reservation.get_lane();
+        self.reservation.blocks.iter().any(|range| range.contains(&block))
+            && (first_offset..first_offset + count).contains(&offset)
+            && self.compose_rowid(block, offset) == Some(rowid)
+    }
+
     /// Returns the id at `position` of the surplus lane. These are above all reserved ids.
     pub fn get_surplus_rowid(&self, position: u64) -> Result<i64> {
         let (first_offset, count) = SURPLUS_LANE;

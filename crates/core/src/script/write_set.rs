@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::rowids::find_block_and_slot;
 use super::tokens::tokenize;
-use super::{RowidSequence, Script, Value, is_placeholder};
+use super::{ChangeDetails, RowChange, RowidSequence, Script, Value, is_placeholder};
 use crate::{Result, bail};
 
 /// The key that every write uses.
@@ -37,37 +37,21 @@ pub struct WriteSet {
     pub has_all_row_changes: bool,
     /// Whether a row of a sequential table has received a placeholder, also through a trigger.
     pub has_placeholder: bool,
+    #[serde(with = "crate::version2::added_field")]
+    pub details: ChangeDetails,
 }
 
 impl WriteSet {
+    /// Iterates over `row_changes`, and then over the changes of triggers, cascades, views and
+    /// virtual tables.
+    pub fn iterate_changes(&self) -> impl Iterator<Item = &RowChange> {
+        self.row_changes.iter().chain(&self.details.indirect_changes)
+    }
+
     /// Returns whether this write uses a key that `earlier` wrote.
     pub fn depends_on(&self, earlier: &Self) -> bool {
         self.used_keys.iter().any(|key| earlier.written_keys.binary_search(key).is_ok())
     }
-}
-
-/// What happened to a row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RowChangeKind {
-    Insert,
-    Update,
-    Delete,
-}
-
-/// One change of one row.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RowChange {
-    pub statement_index: u32,
-    pub table: String,
-    /// The primary key, or else the rowid. For an update, as it was before.
-    #[serde(with = "crate::decoded_size::counted_list")]
-    pub key: Vec<(String, Value)>,
-    pub kind: RowChangeKind,
-    /// The name, old value and new value of each assigned column of an update, or of each column
-    /// otherwise. An absent row's values are NULL. Empty for an insert with an allocated rowid, unless
-    /// the row is small and has a primary key.
-    #[serde(with = "crate::decoded_size::counted_list")]
-    pub columns: Vec<(String, Value, Value)>,
 }
 
 /// Returns the key of `integer`, if it can be an allocated rowid. A block's ids share their key.

@@ -169,13 +169,14 @@ unsafe extern "C" fn track_change(
     let old = read_image(operation != constants::SQLITE_INSERT, old_rowid, ffi::preupdate_old);
     let new = read_image(operation != constants::SQLITE_DELETE, new_rowid, ffi::preupdate_new);
     // SAFETY: called inside the hook.
-    let is_direct = unsafe { ffi::preupdate_depth(db) } == 0;
+    let depth = unsafe { ffi::preupdate_depth(db) };
     let result = match (old, new) {
         (Ok(old), Ok(new)) => tracker.record_change(RowEvent {
             table: &table,
             old,
             new,
-            is_direct,
+            is_direct: depth == 0,
+            is_from_outermost_trigger: depth == 1,
             assigned_columns: None,
         }),
         // A partial write clears the VFS's error when it drops the row's overflow pages.

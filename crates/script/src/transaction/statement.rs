@@ -111,6 +111,7 @@ impl Transaction {
         {
             session.load_sequential_names()?;
         }
+        let seed_index = statement.origin.as_ref().map_or(self.statement_count as i64, |it| it.seed_index);
         Ok(Step {
             statement,
             prepared,
@@ -119,7 +120,7 @@ impl Transaction {
             computes_digests,
             keeps_samples: expected.is_none_or(|it| it.is_partial) || self.explains_conflicts,
             schema,
-            seed: ValueRef::Integer(self.statement_count as i64).compute_hash(self.seed),
+            seed: ValueRef::Integer(seed_index).compute_hash(self.seed),
         })
     }
 

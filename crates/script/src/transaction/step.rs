@@ -20,6 +20,7 @@ use crate::session::{PreparedStatement, Session};
 use crate::sqlite::{Failure, ValueRef};
 use crate::verification::Location;
 use crate::virtual_tables::{digest_index_versions, probe_spatial_rows, record_spatial_changes};
+use crate::write_set::Target;
 
 /// One statement that is about to run.
 pub struct Step<'a> {
@@ -118,6 +119,9 @@ pub fn run_step<'a>(
         false => None,
     };
     callbacks.random_state.set(step.seed);
+    if let Some(counters) = step.statement.origin.as_ref().and_then(|origin| origin.counters) {
+        session.handle.set_counters(counters);
+    }
     begin_tracking(session, step, arguments);
     let result = run_tracked_statement(session, step, arguments, sink);
     let mut tracker = callbacks.tracker.borrow_mut();
@@ -125,10 +129,10 @@ pub fn run_step<'a>(
     if let Some(recorder) = &mut tracker.recorder {
         match (&result, &step.prepared.accesses.savepoint) {
             (Err(_) | Ok(Effects { sql_failure: Some(_), changed_row_count: 0, .. }), _) => {
-                recorder.roll_back_statement()
+                recorder.row_changes.roll_back_statement()
             }
-            (_, Some((operation, name))) => recorder.handle_savepoint(operation, name),
-            _ => {}
+            (_, Some((operation, name))) => recorder.row_changes.handle_savepoint(operation, name),
+            _ => recorder.row_changes.end_statement(),
         }
     }
     let mut effects = result?;
@@ -144,15 +148,23 @@ pub fn run_step<'a>(
 fn begin_tracking(session: &Session, step: &Step<'_>, arguments: &[&Value]) {
     let (mut tracker, accesses) =
         (session.handle.callbacks.tracker.borrow_mut(), &step.prepared.accesses);
-    tracker.rowids.begin_statement(step.statement.rowid_count);
+    let statement = step.statement;
+    tracker.rowids.begin_statement(statement);
     if let Some(recorder) = &mut tracker.recorder {
-        recorder.begin_statement(step.location.index, &step.statement.sql, arguments, accesses);
-        if let Some(((_, target), schema)) = accesses.target.as_ref().zip(step.schema.as_ref())
+        recorder.begin_statement(&statement.sql, arguments, accesses);
+        let mut target = Target::OrdinaryTable;
+        if let Some(((_, name), schema)) = accesses.target.as_ref().zip(step.schema.as_ref())
             && step.prepared.is_write
-            && !schema.tables_by_storage.get(target).is_some_and(|table| table.is_ordinary())
+            && !schema.tables_by_storage.get(name).is_some_and(|table| table.is_ordinary())
         {
             recorder.mark_incomplete();
+            let is_view = schema.views.contains(name);
+            target = if is_view { Target::View } else { Target::VirtualTable(name.clone()) };
         }
+        let named_values = statement.named_parameters.iter().map(|(_, value)| value);
+        recorder.row_changes.add_parameters(statement.parameters.iter().chain(named_values));
+        let counters = accesses.reads_counters().then(|| session.handle.get_counters());
+        recorder.row_changes.begin_statement(step.location.index, target, counters);
     }
     let keeps_large_samples = tracker.keeps_large_samples;
     tracker.statement = step.schema.clone().filter(|_| step.prepared.is_write).map(|schema| {
