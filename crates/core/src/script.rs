@@ -20,7 +20,10 @@ pub use expectation::{
     ColumnTag, Expectation, ParentExpectation, Parents, ResultExpectation, TableExpectation,
 };
 pub use read_token::{ReadToken, TokenQuery};
-pub use row_change::{AssignedRowid, ChangeDetails, ChangeSource, RowChange, RowChangeKind, StatementOrigin, StatementRecord, abbreviate_bytes};
+pub use row_change::{
+    AssignedRowid, ChangeDetails, ChangeSource, RowChange, RowChangeKind, StatementOrigin,
+    StatementRecord, abbreviate_bytes,
+};
 pub use rowid_history::{ReuseCheck, ReusedRowids, RowidChanges, RowidHistory};
 pub use rowids::{
     ROWID_SLOT_COUNT, RowidAllocator, RowidReservation, RowidSequence, RowidSource,

@@ -4,19 +4,26 @@
 //! and compares each new recording with the old one. A listing shows the differences. A resolution
 //! queues the new recordings, so the server checks exactly what was shown.
 //!
-//! Invariant: a resolution changes no value of another device that its listing has not shown.
+//! Invariant: a resolution changes no value of another device that its listing has not shown. The
+//! module `verification` enforces it.
 
 mod choice;
 mod database;
 mod deviations;
 mod edits;
 mod listing;
+mod pinning;
 mod reads;
 mod rebase;
+mod recording;
 mod resolution;
+mod reuse;
 mod rewrite;
+mod rowids;
+mod run;
 mod side_effects;
-mod stored_values;
+mod transitions;
+mod verification;
 
 use std::{fmt, str::FromStr};
 
@@ -99,10 +106,6 @@ impl RowConflict {
         }
     }
 
-    fn has_key(&self, table: &str, key: &[(String, Value)]) -> bool {
-        self.table == table && self.key == key
-    }
-
     fn find_column(&self, name: &str) -> Option<&ColumnConflict> {
         self.columns.iter().find(|column| column.name == name)
     }
@@ -123,6 +126,15 @@ impl RowConflict {
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("serializing to a vector cannot fail")
+}
+
+fn encode_row_key(table: &str, key: &[(String, Value)]) -> Vec<u8> {
+    encode_value(&(table, key))
+}
+
+/// Queued writes store these hashes, so the function must never change.
+fn compute_cell_hash(table: &str, key: &[(String, Value)], column: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&encode_value(&(table, key, column)))
 }
 
 /// Identifies a conflict with the values that it showed. `to_string` and `parse` convert to and

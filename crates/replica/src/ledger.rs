@@ -4,6 +4,8 @@
 //! queued write or a new snapshot, is durable first. One that the server can repeat, such as an
 //! outcome, is applied even if it cannot be stored.
 
+mod batch;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
@@ -47,7 +49,7 @@ pub(crate) struct Content {
     pub token_successors: Successors,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Change {
     Bound(VolumeIdentity),
     ResetDue,
@@ -173,6 +175,8 @@ fn decode_content(stored: StoredContent) -> Result<(Content, bool)> {
 pub(crate) struct Ledger {
     content: Content,
     journal: Journal,
+    /// The applied changes that `commit_atomically` will store together.
+    batch: Option<Vec<Change>>,
 }
 
 impl std::ops::Deref for Ledger {
@@ -197,11 +201,11 @@ impl Ledger {
         // A killed process may have left records that a power loss could still take back. If this
         // fails, the next change writes a checkpoint.
         let _ = journal.sync();
-        Ok((Self { content, journal }, is_converted))
+        Ok((Self { content, journal, batch: None }, is_converted))
     }
 
     fn prepare_journal(&mut self) -> Result<()> {
-        if self.journal.needs_checkpoint() {
+        if self.journal.needs_checkpoint() && self.batch.is_none() {
             self.journal.write_checkpoint(&self.content)?;
         }
         Ok(())
@@ -209,6 +213,10 @@ impl Ledger {
 
     /// Applies `changes` atomically once they are durable, or not at all.
     pub fn commit_changes(&mut self, changes: Vec<Change>) -> Result<()> {
+        if self.batch.is_some() {
+            changes.into_iter().for_each(|change| self.append_change(change));
+            return Ok(());
+        }
         self.prepare_journal()?;
         self.journal.append_durably(&changes)?;
         changes.into_iter().for_each(|change| self.content.apply_change(change));
@@ -219,7 +227,10 @@ impl Ledger {
 
     /// Applies `change`, which becomes durable with the next commit.
     pub fn append_change(&mut self, change: Change) {
-        let _ = self.prepare_journal().and_then(|()| self.journal.append(&vec![&change]));
+        match &mut self.batch {
+            Some(batch) => batch.push(change.clone()),
+            None => drop(self.prepare_journal().and_then(|()| self.journal.append(&vec![&change]))),
+        }
         self.content.apply_change(change);
     }
 

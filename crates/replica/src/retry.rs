@@ -92,7 +92,8 @@ impl ReplicaState {
             (retry.mode, retry.pages) = (WriteMode::Checked, None);
         } else if entry.lacks_expectations() {
             // Recording now would take the expectations from a snapshot that nobody has seen.
-            bail!(InvalidArgument, "write {id} has no expectations: force it or discard it");
+            let remedy = if entry.is_rewritten { "resolve, force" } else { "force it" };
+            bail!(InvalidArgument, "write {id} has no expectations: {remedy} or discard it");
         }
         Ok(retry)
     }
@@ -155,9 +156,14 @@ impl ReplicaState {
             bail!(InvalidArgument, "write {id} has not been refused");
         }
         let blocked_ids = if is_forced { Vec::new() } else { self.list_blocked_ids(id) };
-        let retry_id = self.requeue_entry(id, is_forced)?;
-        blocked_ids.into_iter().try_for_each(|id| self.release_entry(id))?;
-        Ok(retry_id)
+        self.commit_atomically(|state| {
+            if is_forced {
+                state.withdraw_resolved_dependents(id)?;
+            }
+            let retry_id = state.requeue_entry(id, is_forced)?;
+            blocked_ids.into_iter().try_for_each(|id| state.release_entry(id))?;
+            Ok(retry_id)
+        })
     }
 
     /// Fails if the failed entry `id` can only be forced or discarded.

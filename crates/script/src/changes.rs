@@ -123,7 +123,10 @@ impl ChangeTracker {
             refuses_placeholders: options.mode == RunMode::RecordChecked && !rowids.is_native(),
             rowids,
             rowid_changes: RowidChanges::create_empty(),
-            recorder: options.mode.is_recording().then(|| WriteSetRecorder::new(&script.parameters)),
+            recorder: options
+                .mode
+                .is_recording()
+                .then(|| WriteSetRecorder::new(&script.parameters)),
             permissions: options.table_permissions.clone(),
             reused_rowids: match (options.mode, script.reuse_check) {
                 (RunMode::Verify, ReuseCheck::Always) => ReusedRowids::default(),
@@ -213,7 +216,8 @@ impl ChangeTracker {
             old.into_iter().chain(&mut event.new).for_each(|it| it.values[index] = ValueRef::Null);
         }
         if let Some(recorder) = &mut self.recorder {
-            recorder.add_change(&event, candidate.and_then(|_| self.rowids.get_latest_rowid(table)));
+            recorder
+                .add_change(&event, candidate.and_then(|_| self.rowids.get_latest_rowid(table)));
         }
         if let Some(statement) = self.statement.as_mut().filter(|it| it.comparison.is_some())
             && (self.recorder.is_some()

@@ -392,7 +392,13 @@ impl<S: PageSource + 'static> Connection<S> {
                 self.invalidate_caches();
             }
         })?;
-        Transaction::begin(&mut self.session, script, options, sandbox, explains_conflicts)
+        let stored_cookie = self.get_database().get_stored_schema_cookie();
+        let transaction =
+            Transaction::begin(&mut self.session, script, options, sandbox, explains_conflicts)?;
+        if let Some(recorder) = &mut self.session.handle.callbacks.tracker.borrow_mut().recorder {
+            recorder.row_changes.schema_cookie = stored_cookie;
+        }
+        Ok(transaction)
     }
 
     fn finish_transaction(&mut self, transaction: Transaction) -> Result<Execution> {

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use lazypage_core::script::write_set::compute_rowid_key;
 use lazypage_core::script::{
-    AssignedRowid, Statement, ColumnTag, Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource, Rows, Script,
-    Value, convert_to_placeholder, is_placeholder,
+    AssignedRowid, ColumnTag, Conflict, ConflictKind, RowidAllocator, RowidSequence, RowidSource,
+    Rows, Script, Statement, Value, convert_to_placeholder, is_placeholder,
 };
 use lazypage_core::{Error, Result};
 

@@ -83,8 +83,14 @@ pub fn record_spatial_changes(session: &mut Session, rows: Vec<SpatialRow>) -> R
                     values: values.as_ref()?.iter().map(ValueRef::from).collect(),
                 })
             });
-            let event =
-                RowEvent { table: &table, old, new, is_direct: false, is_from_outermost_trigger: false, assigned_columns: None };
+            let event = RowEvent {
+                table: &table,
+                old,
+                new,
+                is_direct: false,
+                is_from_outermost_trigger: false,
+                assigned_columns: None,
+            };
             session.handle.callbacks.tracker.borrow_mut().record_change(event)?;
         }
     }

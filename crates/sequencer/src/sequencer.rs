@@ -79,7 +79,9 @@ impl<J, W: Waiter> Sequencer<J, W> {
 
     /// Returns the rowids that the commits after `base_lsn`, pending ones included, may have reused.
     pub fn find_reused_rowids(&self, base_lsn: Lsn) -> ReusedRowids {
-        self.rowid_history.find_reused_since(base_lsn)
+        let mut reused_rowids = self.rowid_history.find_reused_since(base_lsn);
+        reused_rowids.head_lsn = Some(self.get_head().snapshot.id.lsn);
+        reused_rowids
     }
 
     /// Returns the number of applied writes, or why the sequencer has failed and must be replaced.

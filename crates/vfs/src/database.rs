@@ -110,6 +110,11 @@ impl<S: PageSource + ?Sized> Database<S> {
         Ok(if is_empty { 0 } else { self.header_view.get_presented_cookie(&self.first_page) })
     }
 
+    /// Returns the stored cookie of the snapshot of [`Self::load_schema_cookie`], unless it is empty.
+    pub fn get_stored_schema_cookie(&self) -> Option<u32> {
+        (!self.first_page.is_empty()).then(|| HeaderView::get_stored_cookie(&self.first_page))
+    }
+
     pub(crate) fn get_page_size(&self) -> usize {
         self.page_size.as_usize()
     }

@@ -97,6 +97,11 @@ impl HeaderView {
         self.schema_identity = None;
     }
 
+    /// Returns the schema cookie of the stored page 0.
+    pub fn get_stored_cookie(stored: &[u8]) -> u32 {
+        read_field(stored, SCHEMA_COOKIE)
+    }
+
     /// Returns a number that changes whenever SQLite must reload the schema.
     pub fn get_presented_cookie(&self, stored: &[u8]) -> u32 {
         read_field(stored, SCHEMA_COOKIE).wrapping_add(self.cookie_offset)

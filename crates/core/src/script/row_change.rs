@@ -95,6 +95,16 @@ pub struct ChangeDetails {
     /// The changes whose source is not [`ChangeSource::Statement`], in order.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub indirect_changes: Vec<RowChange>,
+    /// The stored schema cookie at the start. VACUUM and each schema change increase it.
+    pub schema_cookie: Option<u32>,
+    /// In a resolved write: a hash of each cell whose old value an earlier write of the same
+    /// resolution has computed. The application has not seen those values.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub unshown_cells: Vec<u64>,
+    /// In a resolved write: a hash of each updated row whose other columns were not known to have the
+    /// values that the device first saw. Its new recording does not prove that it is the same row.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub unproven_rows: Vec<u64>,
 }
 
 /// What a statement of a resolved write keeps from the device's run, although the statements

@@ -139,7 +139,7 @@ impl RowidHistory {
             let reuses = history.reuses.iter().filter(move |(lsn, _)| *lsn > base_lsn);
             reuses.map(|(_, bounds)| (*table, *bounds))
         });
-        ReusedRowids { is_complete: base_lsn >= self.floor_lsn, reuses: tables.collect() }
+        ReusedRowids { is_complete: base_lsn >= self.floor_lsn, reuses: tables.collect(), head_lsn: None }
     }
 }
 
@@ -151,12 +151,20 @@ pub struct ReusedRowids {
     /// Grouped by table.
     #[serde(with = "crate::decoded_size::counted_list")]
     reuses: Vec<(TableHash, Bounds)>,
+    /// The last commit that it covers. Release 0.2.0 did not state it, and neither does a device.
+    #[serde(with = "crate::version2::added_field")]
+    pub head_lsn: Option<Lsn>,
 }
 
 impl ReusedRowids {
     /// Returns the empty set.
     pub fn create_empty() -> Self {
-        Self { is_complete: true, reuses: Vec::new() }
+        Self { is_complete: true, ..Self::default() }
+    }
+
+    /// Returns whether [`Self::contains`] is true only for the listed rowids.
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
     }
 
     /// Returns whether `rowid` of `table` may have been reused.

@@ -1,48 +1,126 @@
 //! What the application has chosen for each row that a conflict has listed.
 
-use lazypage_core::script::{Statement, tokens::tokenize};
+use std::collections::BTreeMap;
 
-use super::{Resolution, RowCause, RowConflict, listing::Listing, rewrite::Rewriting};
+use lazypage_core::script::Value;
+
+use super::{
+    Resolution, RowCause, RowConflict, compute_cell_hash, encode_row_key,
+    listing::{FailedWrite, Listing},
+    recording::Recording,
+    transitions::{Transition, merge_listed_changes},
+};
 
 /// The conflict that is being resolved.
-#[derive(Clone, Copy)]
 pub(super) struct Choice<'a> {
     pub listing: &'a Listing,
     pub resolution: &'a Resolution,
+    /// The indexes of the listed rows, by [`encode_row_key`].
+    indexes: BTreeMap<Vec<u8>, Vec<usize>>,
 }
 
-impl Choice<'_> {
-    /// Returns the listed row that has `cause` and the key of `row`, with its resolution.
-    pub fn find_row(
-        &self,
-        row: &RowConflict,
-        cause: RowCause,
-    ) -> Option<(&RowConflict, &Resolution)> {
-        let mut rows = self.listing.conflict.rows.iter().enumerate();
-        let (index, listed) =
-            rows.find(|(_, it)| it.cause == cause && it.has_key(&row.table, &row.key))?;
-        Some((listed, self.resolution.select_for_row(index)))
+impl<'a> Choice<'a> {
+    pub fn new(listing: &'a Listing, resolution: &'a Resolution) -> Self {
+        let mut indexes = BTreeMap::<_, Vec<_>>::new();
+        for (index, row) in listing.conflict.rows.iter().enumerate() {
+            indexes.entry(encode_row_key(&row.table, &row.key)).or_default().push(index);
+        }
+        Self { listing, resolution, indexes }
     }
 
-    /// Returns whether the side effect `row` of `statement` overwrites a value that is to stay. The
-    /// trigger of a kept change may still update a value that no statement assigns, such as a counter.
-    pub fn protects_row(
-        &self,
-        row: &RowConflict,
-        statement: &Statement,
-        rewriting: &Rewriting,
-    ) -> bool {
-        // An UPDATE of a view, or of a virtual table, has only side effects.
-        let is_indirect_update = rewriting.changes.is_empty()
-            && tokenize(&statement.sql).any(|token| token.is_keyword("UPDATE"));
-        let causes = [RowCause::Assigned]
-            .into_iter()
-            .chain(is_indirect_update.then_some(RowCause::SideEffect));
-        let mut listed_rows = causes.filter_map(|cause| self.find_row(row, cause));
-        listed_rows.any(|(listed, resolution)| {
-            let mut changed = row.columns.iter().filter(|column| column.mine != column.theirs);
-            *resolution == Resolution::KeepTheirs
-                && changed.any(|it| listed.find_column(&it.name).is_some())
+    /// Returns whether it gives up the refused writes, because no row has a value to choose.
+    pub fn is_discard(&self) -> bool {
+        self.resolution.is_discard(&self.listing.conflict.rows)
+    }
+
+    pub fn discards_write(&self, write: &FailedWrite) -> bool {
+        let is_refused = write.error.is_some()
+            && !(write.is_only_stale() && self.listing.run_ids.contains(&write.id));
+        (is_refused || self.listing.differing_ids.contains(&write.id)) && self.is_discard()
+    }
+
+    /// Returns whether it keeps or supplies a value that [`Resolution::KeepMine`] would change.
+    pub fn overrides_any_value(&self) -> bool {
+        self.listing.conflict.rows.iter().enumerate().any(|(index, row)| {
+            row.cause <= RowCause::SideEffect
+                && !row.is_deleted_by_them
+                && *self.resolution.select_for_row(index) != Resolution::KeepMine
         })
+    }
+
+    /// Returns whether the run `recording` may have changed such a value.
+    pub fn may_be_overridden_by(&self, recording: &Recording) -> bool {
+        let is_overriding = |row: &Transition| {
+            let mut cells = row.iterate_overwritten_cells();
+            cells.any(|(name, _)| self.find_chosen_value(&row.table, &row.key, name).is_some())
+                || self.is_violated_by(row)
+        };
+        match recording.has_all_changes() {
+            true => merge_listed_changes(recording.iterate_changes()).values().any(is_overriding),
+            false => self.overrides_any_value(),
+        }
+    }
+
+    /// Iterates over the listed rows that have `key`, each with its resolution.
+    pub fn iterate_rows(
+        &self,
+        table: &str,
+        key: &[(String, Value)],
+    ) -> impl Iterator<Item = (&'a RowConflict, &'a Resolution)> + use<'a, '_> {
+        let indexes = self.indexes.get(&encode_row_key(table, key)).into_iter().flatten();
+        indexes.map(|&it| (&self.listing.conflict.rows[it], self.resolution.select_for_row(it)))
+    }
+
+    /// Returns the row with `key` that is listed as [`RowCause::Assigned`], with its resolution.
+    pub fn find_assigned_row(
+        &self,
+        table: &str,
+        key: &[(String, Value)],
+    ) -> Option<(&'a RowConflict, &'a Resolution)> {
+        self.iterate_rows(table, key).find(|(row, _)| row.cause == RowCause::Assigned)
+    }
+
+    /// Returns whether it keeps theirs for a listed row that has `key`.
+    pub fn keeps_theirs(&self, table: &str, key: &[(String, Value)]) -> bool {
+        self.iterate_rows(table, key).any(|(_, it)| *it == Resolution::KeepTheirs)
+    }
+
+    /// Returns the value that it keeps or supplies in place of an assigned one.
+    pub fn find_chosen_value(
+        &self,
+        table: &str,
+        key: &[(String, Value)],
+        name: &str,
+    ) -> Option<&'a Value> {
+        let (row, resolution) = self.find_assigned_row(table, key)?;
+        resolution.choose_value(row, row.find_column(name)?)
+    }
+
+    /// Returns whether it keeps another device's value of the column `name`.
+    pub fn protects_cell(&self, table: &str, key: &[(String, Value)], name: &str) -> bool {
+        self.iterate_rows(table, key).any(|(row, resolution)| {
+            let is_destroyed =
+                || self.listing.destroyed_cells.contains(&compute_cell_hash(table, key, name));
+            *resolution == Resolution::KeepTheirs
+                && !row.is_deleted_by_them
+                && row.find_column(name).is_some()
+                && (row.cause == RowCause::Assigned
+                    || (row.cause == RowCause::SideEffect && is_destroyed()))
+        })
+    }
+
+    /// Returns whether `transition` changes or deletes what is to stay. An index follows the rows
+    /// that it is derived from.
+    pub fn is_violated_by(&self, transition: &Transition) -> bool {
+        let Transition { table, key, is_index, .. } = transition;
+        let is_kept_row = |(row, it): (&RowConflict, &Resolution)| {
+            *it == Resolution::KeepTheirs
+                && row.is_deleted_by_me
+                && row.cause <= RowCause::SideEffect
+        };
+        let mut cells = transition.iterate_overwritten_cells();
+        !is_index
+            && (cells.any(|(name, _)| self.protects_cell(table, key, name))
+                || (transition.is_delete() && self.iterate_rows(table, key).any(is_kept_row)))
     }
 }

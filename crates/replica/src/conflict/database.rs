@@ -57,11 +57,13 @@ pub(super) fn is_script_failure(error: &Error) -> bool {
 pub(super) struct Scratch<'a> {
     pub database: &'a mut dyn ScratchDatabase,
     key_columns: BTreeMap<String, Vec<String>>,
+    /// By table: the name and then the collation of each column of its primary key's index.
+    key_collations: BTreeMap<String, Vec<String>>,
 }
 
 impl<'a> Scratch<'a> {
     pub fn new(database: &'a mut dyn ScratchDatabase) -> Self {
-        Self { database, key_columns: BTreeMap::new() }
+        Self { database, key_columns: BTreeMap::new(), key_collations: BTreeMap::new() }
     }
 
     pub fn query_rows(
@@ -80,24 +82,53 @@ impl<'a> Scratch<'a> {
         if let Some(names) = self.key_columns.get(table) {
             return Ok(names.clone());
         }
-        let sql = "SELECT name FROM pragma_table_info(?) WHERE pk ORDER BY cid".to_owned();
-        let values =
-            self.query_rows(sql, vec![table.into()], Layer::Rebased)?.into_iter().flatten();
         let names =
-            values.filter_map(|it| if let Value::Text(name) = it { Some(name) } else { None });
-        Ok(self.key_columns.entry(table.to_owned()).or_insert(names.collect()).clone())
+            self.query_names("SELECT name FROM pragma_table_info(?) WHERE pk ORDER BY cid", table)?;
+        Ok(self.key_columns.entry(table.to_owned()).or_insert(names).clone())
+    }
+
+    /// Returns the condition that the columns of `key` have the next parameters. A key is unique only
+    /// under the collations of its index, which may not be those of its columns.
+    pub fn format_key_condition(&mut self, table: &str, key: &[(String, Value)]) -> Result<String> {
+        const SQL: &str = "SELECT info.name, coll FROM pragma_index_list(?) AS list, \
+                           pragma_index_xinfo(list.name) AS info WHERE origin = 'pk' AND key";
+        if !self.key_collations.contains_key(table) {
+            let collations = self.query_names(SQL, table)?;
+            self.key_collations.insert(table.to_owned(), collations);
+        }
+        let format_term = |(name, _): &(String, Value)| {
+            let pair = self.key_collations[table].chunks_exact(2).find(|pair| pair[0] == *name);
+            let collation = pair.map(|pair| format!(" COLLATE {}", quote_identifier(&pair[1])));
+            format!("{} = ?{}", quote_identifier(name), collation.unwrap_or_default())
+        };
+        Ok(key.iter().map(format_term).collect::<Vec<_>>().join(" AND "))
+    }
+
+    /// Applies the last recorded write, which may change the schema.
+    pub fn apply_last_write(&mut self) -> Result<()> {
+        (self.key_columns, self.key_collations) = Default::default();
+        self.database.apply_last_write()
+    }
+
+    /// Returns the columns of `table` that belong to a foreign key.
+    pub fn list_referencing_columns(&mut self, table: &str) -> Result<Vec<String>> {
+        self.query_names("SELECT `from` FROM pragma_foreign_key_list(?)", table)
+    }
+
+    pub fn has_table(&mut self, table: &str) -> Result<bool> {
+        Ok(!self.query_names("SELECT name FROM pragma_table_info(?)", table)?.is_empty())
+    }
+
+    fn query_names(&mut self, sql: &str, table: &str) -> Result<Vec<String>> {
+        let rows = self.query_rows(sql.to_owned(), vec![table.into()], Layer::Rebased)?;
+        let get_name = |value| if let Value::Text(name) = value { Some(name) } else { None };
+        Ok(rows.into_iter().flatten().filter_map(get_name).collect())
     }
 }
 
 pub(super) fn quote_identifier(name: &str) -> String {
     // Unlike a double-quoted name, this one is an error if the column has been dropped.
     format!("`{}`", name.replace('`', "``"))
-}
-
-/// Returns the condition that the columns of `key` have the next parameters.
-pub(super) fn format_key_condition(key: &[(String, Value)]) -> String {
-    let terms = key.iter().map(|(name, _)| format!("{} = ?", quote_identifier(name)));
-    terms.collect::<Vec<_>>().join(" AND ")
 }
 
 /// Returns the key of `row`, whose columns are `names`, if it has all of `key_columns`.

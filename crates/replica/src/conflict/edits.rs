@@ -1,28 +1,44 @@
 //! Compares the values that one write assigns with those that its rows have now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     ErrorKind, Result,
-    script::{ReusedRowids, RowChange, RowChangeKind, Script, Value, tokens::tokenize},
+    script::{ChangeSource, ReuseCheck, RowChange, RowChangeKind, Rows, Value},
 };
 
 use super::{
     Layer, RowCause, RowConflict,
-    database::{Scratch, format_key_condition, quote_identifier},
-    encode_value,
+    database::{Scratch, quote_identifier},
+    encode_row_key, compute_cell_hash, reuse::Reuses,
+    recording::{Recording, iterate_row_tables}, encode_value,
 };
 use crate::dependencies::find_native_rowid;
 
-/// One row that a write changes, with every cell that it assigns.
+/// One row that the statements of a write change themselves, with every cell that they assign.
+#[derive(Clone)]
 pub(super) struct EditedRow {
     pub is_inserted: bool,
     /// Whether the row exists now.
     pub exists: bool,
+    /// Whether its key is a rowid that VACUUM or a rebuild of its table may have given to another row.
+    pub may_be_renumbered: bool,
+    /// Whether its key may be a rowid, and its values do not show that it is the row that the device saw.
+    pub is_unproven: bool,
+    /// Its key is the one before the write.
     pub row: RowConflict,
+    /// Its key after the write, if that is another.
+    pub new_key: Option<Vec<(String, Value)>>,
+    /// Of all its changes, including those of triggers.
+    pub ordinals: Vec<u32>,
 }
 
 impl EditedRow {
+    /// Returns its entry in `unproven_rows` of a write set.
+    pub fn compute_hash(&self) -> u64 {
+        compute_cell_hash(&self.row.table, &self.row.key, "")
+    }
+
     /// Returns the row with its conflicting columns and those for which `is_listed`, if it has any.
     pub fn select_conflict(&self, is_listed: impl Fn(&str) -> bool) -> Option<RowConflict> {
         let mut row = self.row.clone();
@@ -38,43 +54,73 @@ impl EditedRow {
     }
 }
 
-/// Removes from each update the unchanged columns that its statement does not name. A recording
-/// also lists those that a trigger assigns.
-pub(super) fn remove_unassigned_columns(script: &mut Script) {
-    let changes = script.write_set.row_changes.iter_mut();
-    for change in changes.filter(|change| change.kind == RowChangeKind::Update) {
-        let statement = script.statements.get(change.statement_index as usize);
-        let sql = statement.map_or("", |statement| &statement.sql);
-        let is_named = |name: &str| {
-            let mut words = tokenize(sql).map(|it| it.text.trim_matches(['"', '`', '[', ']']));
-            words.any(|word| word.eq_ignore_ascii_case(name))
-        };
-        change.columns.retain(|(name, old, new)| old != new || is_named(name));
+/// Returns the key that `change` gives its row, if that is another.
+pub(super) fn find_new_key(change: &RowChange) -> Option<Vec<(String, Value)>> {
+    let mut key = (change.kind == RowChangeKind::Update).then(|| change.key.clone())?;
+    for (name, value) in &mut key {
+        let cell = change.columns.iter().find(|cell| cell.0 == *name);
+        cell.inspect(|(_, _, new)| value.clone_from(new));
     }
+    (key != change.key).then_some(key)
 }
 
-/// Merges `changes` by row: the first old value of each cell, and its last new one.
+/// Merges `changes` by row, across changes of its key: the first old value of each cell, and its
+/// last new one. A trigger or view can have made that first change.
 pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) -> Vec<EditedRow> {
-    let (mut rows, mut indexes) = (Vec::new(), BTreeMap::new());
+    // Each row has its directly assigned columns, once a statement has changed it.
+    let mut rows = Vec::<(EditedRow, Option<BTreeSet<&String>>, bool)>::new();
+    let mut indexes = BTreeMap::new();
     for change in changes {
-        let index =
-            *indexes.entry(encode_value(&(&change.table, &change.key))).or_insert(rows.len());
+        let (identity, is_direct) =
+            (encode_row_key(&change.table, &change.key), change.source == ChangeSource::Statement);
+        let index = *indexes.entry(identity.clone()).or_insert(rows.len());
         if index == rows.len() {
             let row = RowConflict::new(&change.table, change.key.clone(), RowCause::Assigned);
             let is_inserted = change.kind == RowChangeKind::Insert;
-            rows.push(EditedRow { is_inserted, exists: false, row });
+            let edited = EditedRow {
+                is_inserted,
+                exists: false,
+                may_be_renumbered: false, is_unproven: false,
+                row,
+                new_key: None,
+                ordinals: Vec::new(),
+            };
+            // No row of another device can be a version of this one.
+            let is_private = is_inserted && (!is_direct || has_assigned_key(change));
+            rows.push((edited, None, is_private));
         }
-        let EditedRow { is_inserted, row, .. } = &mut rows[index];
-        row.is_deleted_by_me = change.kind == RowChangeKind::Delete;
+        let (EditedRow { is_inserted, row, new_key, ordinals, .. }, names, _) = &mut rows[index];
+        ordinals.push(change.ordinal);
+        if is_direct {
+            row.is_deleted_by_me = change.kind == RowChangeKind::Delete;
+            names.get_or_insert_default().extend(change.columns.iter().map(|cell| &cell.0));
+        }
         for (name, old, new) in &change.columns {
             match row.columns.iter_mut().find(|column| column.name == *name) {
-                Some(column) => column.mine = new.clone(),
+                Some(column) if is_direct => column.mine = new.clone(),
+                Some(_) => {}
                 None if *is_inserted => row.add_column(name, [&Value::Null, new, &Value::Null]),
                 None => row.add_column(name, [old, new, &Value::Null]),
             }
         }
+        if let Some(key) = find_new_key(change) {
+            indexes.remove(&identity);
+            indexes.insert(encode_row_key(&change.table, &key), index);
+            *new_key = Some(key);
+        }
     }
-    rows
+    let select_row = |(mut edited, names, is_private): (EditedRow, Option<BTreeSet<_>>, bool)| {
+        let names = names.filter(|_| !is_private)?;
+        edited.row.columns.retain(|column| names.contains(&column.name));
+        Some(edited)
+    };
+    rows.into_iter().filter_map(select_row).collect()
+}
+
+/// Returns whether the key of the inserted row is a rowid that the database has chosen.
+pub(super) fn has_assigned_key(change: &RowChange) -> bool {
+    let is_column = |name: &String| change.columns.iter().any(|cell| cell.0 == *name);
+    change.assigned_rowid.is_some() && !change.key.iter().any(|(name, _)| is_column(name))
 }
 
 /// Returns the values of the columns of `row`, if it exists.
@@ -85,27 +131,70 @@ pub(super) fn read_row(
 ) -> Result<Option<Vec<Value>>> {
     let columns = row.columns.iter().map(|column| quote_identifier(&column.name));
     let columns = columns.chain(["1".to_owned()]).collect::<Vec<_>>().join(", ");
-    let (table, condition) = (quote_identifier(&row.table), format_key_condition(&row.key));
+    let (table, condition) = (quote_identifier(&row.table), scratch.format_key_condition(&row.table, &row.key)?);
     let sql = format!("SELECT {columns} FROM {table} WHERE {condition}");
     Ok(scratch.query_rows(sql, row.key.iter().map(|it| it.1.clone()).collect(), layer)?.pop())
 }
 
-/// Returns the rows that `script` changes, with their current values. A row whose rowid is listed in
-/// `reused_rowids` counts as deleted.
+/// A sample and one of its rows, by the encoding of the table and the rowid.
+type Images<'a> = BTreeMap<Vec<u8>, (&'a Rows, &'a Vec<Value>)>;
+
+fn collect_first_images(recording: &Recording) -> Images<'_> {
+    let mut images = Images::new();
+    for table in iterate_row_tables(&recording.script.statements) {
+        let Some(sample) = table.sample.as_deref() else { continue };
+        for row in sample.rows.iter().filter(|row| row.len() > 1) {
+            images.entry(encode_value(&(&table.table, &row[1]))).or_insert((sample, row));
+        }
+    }
+    images
+}
+
+/// Returns whether the columns of `edited` that the write does not assign are known to have the
+/// values that the device saw, or `None` if there are no such columns.
+fn compare_unassigned_values(
+    scratch: &mut Scratch,
+    images: &Images,
+    edited: &RowConflict,
+) -> Result<Option<bool>> {
+    let Some((sample, image)) = images.get(&encode_value(&(&edited.table, &edited.key[0].1))) else {
+        return Ok((!edited.is_deleted_by_me).then_some(false));
+    };
+    let mut row = RowConflict::new(&edited.table, edited.key.clone(), RowCause::Read);
+    let cells = sample.columns.iter().zip(*image).skip(2);
+    for (name, value) in
+        cells.filter(|(name, it)| edited.find_column(name).is_none() && !it.may_be_abbreviated())
+    {
+        row.add_column(name, [value; 3]);
+    }
+    let values = match read_row(scratch, &row, Layer::Rebased) {
+        Err(error) if matches!(error.kind, ErrorKind::SqlError | ErrorKind::NotResident) => None,
+        values => values?,
+    };
+    let is_equal =
+        values.is_some_and(|it| row.columns.iter().zip(it).all(|(column, it)| column.base == it));
+    Ok((!row.columns.is_empty()).then_some(is_equal))
+}
+
+/// Returns the rows that `recording` changes, with their current values. A row whose rowid is listed
+/// in `reuses` counts as deleted, unless its other values show that it is the same: the server
+/// knows only a range in which some rowids were reused.
 pub(super) fn read_edited_rows(
     scratch: &mut Scratch,
-    script: &Script,
-    reused_rowids: Option<&ReusedRowids>,
+    recording: &Recording,
+    reuses: &Reuses,
 ) -> Result<Vec<EditedRow>> {
-    let changes = &script.write_set.row_changes;
     // The row that has taken the rowid of a `strict` insert is not another version of its row.
-    let native_inserts: Vec<_> =
-        changes.iter().filter(|change| find_native_rowid(script, change).is_some()).collect();
-    let is_final = |change: &&RowChange| {
-        native_inserts.iter().all(|it| (&it.table, &it.key) != (&change.table, &change.key))
-    };
-    let mut edited_rows = Vec::new();
-    for mut edited in merge_changes(changes.iter().filter(is_final)) {
+    let encode_key = |change: &RowChange| encode_row_key(&change.table, &change.key);
+    let native_inserts = (recording.iterate_changes())
+        .filter(|change| find_native_rowid(&recording.script, change).is_some());
+    let native_keys: BTreeSet<_> = native_inserts.map(encode_key).collect();
+    let changes = recording.iterate_changes().filter(|it| !native_keys.contains(&encode_key(it)));
+    let (images, mut edited_rows) = (collect_first_images(recording), Vec::new());
+    let (script, details) = (&recording.script, &recording.script.write_set.details);
+    let is_old_resolution = script.reuse_check == ReuseCheck::RefuseListed && details.statements.is_empty();
+    for mut edited in merge_changes(changes) {
+        let was_unproven = is_old_resolution || details.unproven_rows.binary_search(&edited.compute_hash()).is_ok();
         let row = &mut edited.row;
         let values = match read_row(scratch, row, Layer::Rebased) {
             Ok(values) => values,
@@ -115,12 +204,26 @@ pub(super) fn read_edited_rows(
             Err(error) if error.kind == ErrorKind::NotResident && edited.is_inserted => continue,
             Err(error) => return Err(error),
         };
-        let is_replaced = match (reused_rowids, &row.key[..]) {
-            (Some(reused), [(_, Value::Integer(rowid))]) => reused.is_listed(&row.table, *rowid),
-            _ => false,
+        let rowid = match row.key[..] {
+            [(_, Value::Integer(rowid))] if !edited.is_inserted => Some(rowid),
+            _ => None,
         };
-        if let Some(values) = values.filter(|_| edited.is_inserted || !is_replaced) {
-            row.columns.iter_mut().zip(values).for_each(|(column, value)| column.theirs = value);
+        let is_same_row = match values.as_ref().filter(|_| rowid.is_some() && !was_unproven) {
+            Some(values) => compare_unassigned_values(scratch, &images, row)?.unwrap_or_else(|| {
+                row.columns.iter().zip(values).all(|(column, value)| column.base == *value)
+            }),
+            None => false,
+        };
+        edited.is_unproven = rowid.is_some() && !is_same_row;
+        edited.may_be_renumbered = edited.is_unproven && scratch.list_key_columns(&row.table)?.is_empty();
+        let may_be_replaced = rowid.is_some_and(|rowid| reuses.is_listed(&row.table, rowid));
+        if let Some(values) = values.filter(|_| !may_be_replaced || is_same_row) {
+            for (column, value) in row.columns.iter_mut().zip(values) {
+                if column.base.may_be_abbreviated() && column.base == value.to_abbreviated() {
+                    column.base = value.clone();
+                }
+                column.theirs = value;
+            }
             edited.exists = true;
         }
         edited_rows.push(edited);

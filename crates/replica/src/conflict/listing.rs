@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, Result, TransactionId, bail,
-    script::{ConflictKind, RowChange},
+    Digest, Error, ErrorKind, Lsn, Result, TransactionId, bail,
+    script::{ConflictKind, ReuseCheck, RowChange, RowChangeKind},
 };
 
 use super::{
     ConflictToken, RowCause, RowConflict, ScratchDatabase, WriteConflict,
-    database::Scratch,
-    edits::{merge_changes, remove_unassigned_columns},
+    database::{Scratch, quote_identifier},
     encode_value,
     rebase::{Rebase, RebasedWrite},
-    stored_values::read_own_values,
+    recording::Recording,
+    rowids::LaterReferences,
+    verification::query_rebased_row,
 };
 use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, entry::is_rowid_collision};
 
@@ -29,11 +30,23 @@ pub(super) struct FailedWrite {
     pub is_rebasable: bool,
     /// See [`OutboxEntry::is_rewritten`].
     pub is_rewritten: bool,
-    /// Whether it, or a dependent, may name a rowid that SQLite's own rule chose in it.
-    pub keeps_native_rowids: bool,
+    /// Whether it has pages without a recording, which no later snapshot accepts.
+    pub is_raw: bool,
+    /// The server checks it for the rowids that were reused after this LSN. `None` means that it was
+    /// recorded on another volume.
+    pub reuse_base: Option<Lsn>,
+    /// A snapshot from this one on shows why it was refused. `None` means that this is not known.
+    pub refusal_lsn: Option<Lsn>,
+    /// The rowids that the database chose in it, and that a later statement or write may name.
+    pub named_rowids: BTreeSet<i64>,
 }
 
 impl FailedWrite {
+    /// A `script` write that was not refused itself runs on whatever values it finds.
+    pub fn is_unchecked(&self) -> bool {
+        self.mode == WriteMode::Script && self.error.is_none()
+    }
+
     /// A stale base alone does not say that anything conflicts.
     pub fn is_only_stale(&self) -> bool {
         self.is_rebasable
@@ -52,6 +65,8 @@ pub(super) struct Listing {
     pub run_ids: BTreeSet<TransactionId>,
     /// The writes that have a row in the conflict.
     pub differing_ids: BTreeSet<TransactionId>,
+    /// See [`RebasedWrite::destroyed_cells`].
+    pub destroyed_cells: BTreeSet<u64>,
 }
 
 impl ReplicaState {
@@ -86,20 +101,42 @@ impl ReplicaState {
         entries.extend(refused_ids.iter().filter_map(|&id| self.find_entry(id)));
         entries.sort_unstable_by_key(|entry| entry.sequence);
         entries.dedup_by_key(|entry| entry.sequence);
+        let mut all_entries = self.collect_dependents(refused_ids, |_| true);
+        all_entries.extend(&entries);
+        all_entries.sort_unstable_by_key(|entry| entry.sequence);
+        all_entries.dedup_by_key(|entry| entry.sequence);
+        let (mut references, mut summaries) = (LaterReferences::default(), BTreeMap::new());
+        for entry in all_entries.into_iter().rev() {
+            let script = self.load_script_skeleton(entry)?.unwrap_or_default();
+            summaries.insert(entry.sequence, (references.add_script(&script), script.reuse_check));
+        }
         let describe = |entry: &OutboxEntry| {
             let (id, error) = (entry.get_id(), self.find_conflict_error(entry));
-            let script = self.load_script_skeleton(entry)?;
+            let is_unchecked = entry.mode == WriteMode::Script && error.is_none();
+            let (named_rowids, reuse_check) = summaries.remove(&entry.sequence).unwrap_or_default();
+            let created_lsn = entry.reference.created_lsn;
+            let reuse_base = created_lsn.and_then(|created_lsn| match reuse_check {
+                ReuseCheck::Always => None,
+                ReuseCheck::RefuseListedSince(lsn) => Some(lsn),
+                _ => Some(created_lsn),
+            });
+            let refusal_lsn = match (error.filter(|_| created_lsn.is_some()), &entry.pages) {
+                (Some(Error { conflict: Some(cause), .. }), _) => cause.reused_rowids.head_lsn,
+                (Some(Error { kind: ErrorKind::StaleSnapshot, .. }), Some(pages)) => Some(pages.base.lsn.min(created_lsn.unwrap_or(0)) + 1),
+                _ => Some(0),
+            };
             Ok(FailedWrite {
                 id,
                 mode: entry.mode,
                 error: error.cloned(),
                 required_ids: self.iterate_requirements(entry).map(OutboxEntry::get_id).collect(),
-                is_rebasable: (entry.is_recorded || entry.is_rewritten)
-                    && script.is_some()
+                is_rebasable: (entry.is_recorded || entry.is_rewritten || is_unchecked)
+                    && entry.has_script()
                     && entry.void_rowid.is_none()
                     && !error.is_some_and(is_rowid_collision),
                 is_rewritten: entry.is_rewritten,
-                keeps_native_rowids: self.is_native_rowid_named(id, &script.unwrap_or_default())?,
+                is_raw: entry.pages.is_some() && !entry.is_recorded,
+                reuse_base, refusal_lsn, named_rowids,
             })
         };
         entries.into_iter().map(describe).collect::<Result<_>>().map(FailedWrites)
@@ -191,18 +228,31 @@ impl MergedRows {
 
 /// Describes the rows that the refused statement of `write` changed on the device.
 fn describe_failed_rows(scratch: &mut Scratch, write: &FailedWrite) -> Result<Vec<RowConflict>> {
-    let mut script = scratch.database.load_script(write.id)?;
-    remove_unassigned_columns(&mut script);
+    let recording = Recording::new(scratch.database.load_script(write.id)?);
     let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
     let cause = cause.filter(|cause| cause.kind != ConflictKind::ReadTokenChanged);
     let is_refused =
         |it: &&RowChange| cause.is_none_or(|cause| cause.statement_index == it.statement_index);
-    let describe = |mut row: RowConflict| {
-        row.columns.iter_mut().for_each(|column| column.theirs = column.base.clone());
-        RowConflict { cause: RowCause::Failed, ..row }
-    };
-    let edits = merge_changes(script.write_set.row_changes.iter().filter(is_refused));
-    Ok(edits.into_iter().map(|edit| describe(edit.row)).collect())
+    let mut rows = MergedRows::default();
+    for change in recording.iterate_changes().filter(|it| it.source.is_primary()).filter(is_refused)
+    {
+        let mut row = RowConflict::new(&change.table, change.key.clone(), RowCause::Failed);
+        row.is_deleted_by_me = change.kind == RowChangeKind::Delete;
+        change.columns.iter().for_each(|(name, old, new)| row.add_column(name, [old, new, old]));
+        rows.add_row(row);
+    }
+    Ok(rows.into_rows())
+}
+
+/// Sets `mine` in the assigned cells of `rows`, after a rebase that has kept mine. A trigger, or an
+/// UPDATE of a view, can change a cell after its last assignment.
+fn read_own_values(scratch: &mut Scratch, rows: &mut [RowConflict]) -> Result<()> {
+    for row in rows.iter_mut().filter(|row| !row.is_deleted_by_me && !row.is_deleted_by_them) {
+        let names = Vec::from_iter(row.columns.iter().map(|column| quote_identifier(&column.name)));
+        let values = query_rebased_row(scratch, row, &names, Vec::new())?.unwrap_or_default();
+        row.columns.iter_mut().zip(values).for_each(|(column, value)| column.mine = value);
+    }
+    Ok(())
 }
 
 /// Describes the conflict of `writes`, from their rebase without any other write.
@@ -213,7 +263,9 @@ fn describe_conflict(
 ) -> Result<Listing> {
     let (mut merged, mut digests) = (MergedRows::default(), Vec::new());
     let (mut run_ids, mut differing_ids) = (BTreeSet::new(), BTreeSet::new());
+    let mut destroyed_cells = BTreeSet::new();
     for (write, rebased) in writes.iter().zip(rebased_writes) {
+        destroyed_cells.extend(rebased.destroyed_cells);
         run_ids.extend(rebased.has_run.then_some(write.id));
         differing_ids.extend((!rebased.rows.is_empty()).then_some(write.id));
         rebased.rows.into_iter().for_each(|row| merged.add_row(row));
@@ -240,7 +292,7 @@ fn describe_conflict(
         rows,
         blocked_ids: ids[1..].to_vec(),
     };
-    Ok(Listing { conflict, run_ids, differing_ids })
+    Ok(Listing { conflict, run_ids, differing_ids, destroyed_cells })
 }
 
 /// Rebases `writes` as one conflict, and describes it.
@@ -254,6 +306,15 @@ impl FailedWrites {
     /// Returns the ids of the writes.
     pub fn list_ids(&self) -> Vec<TransactionId> {
         self.0.iter().map(|write| write.id).collect()
+    }
+
+    /// Returns whether the snapshot `lsn` has the commits that caused the refusals, if that is known.
+    pub fn is_explained_by(&self, lsn: Lsn) -> Option<bool> {
+        let mut lsns = self.0.iter().map(|write| write.refusal_lsn);
+        match lsns.clone().max().flatten() > Some(lsn) {
+            true => Some(false),
+            false => lsns.all(|it| it.is_some()).then_some(true),
+        }
     }
 
     /// Returns the conflicts, in order. Two writes are in one conflict if one requires the other,

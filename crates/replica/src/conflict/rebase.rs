@@ -1,31 +1,37 @@
 //! Runs failed writes again in order, and compares each new recording with the old one.
 
-use std::collections::BTreeSet;
+mod comparison;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, error,
-    script::{
-        ConflictKind, Expectation, ResultExpectation, RowChange, RowChangeKind, Script, Statement,
-        TokenQuery,
-    },
+    script::{RowChangeKind, Script, Value, write_set::sort_keys},
 };
 
 use super::{
     Layer, Resolution, RowCause, RowConflict,
     choice::Choice,
     database::{Scratch, is_script_failure},
-    deviations::{are_changes_equal, describe_deviations, is_replacing},
-    edits::{EditedRow, read_edited_rows, read_row, remove_unassigned_columns},
+    edits::{EditedRow, read_edited_rows, read_row},
+    encode_row_key,
     listing::FailedWrite,
-    reads::compare_results,
-    rewrite::{Plan, Rewriting, RewrittenScript, is_query},
-    side_effects::compare_changes,
+    recording::Recording,
+    reuse::Reuses,
+    rewrite::Plan,
+    run::Planner,
+    transitions::merge_listed_changes,
+    verification::{CellHistory, verify_chosen_values, verify_retry, verify_row_identities},
 };
 use crate::WriteMode;
 
+const SQLITE_CONSTRAINT: i32 = 19;
+
 /// What replaces one write.
+#[derive(Default)]
 pub(super) enum Replacement {
     /// The same write, with its expectations.
+    #[default]
     Retry,
     /// A recorded script.
     Script(Box<Script>, WriteMode),
@@ -35,6 +41,7 @@ pub(super) enum Replacement {
 }
 
 /// The result of the rebase of one write.
+#[derive(Default)]
 pub(super) struct RebasedWrite {
     pub replacement: Replacement,
     pub rows: Vec<RowConflict>,
@@ -44,53 +51,35 @@ pub(super) struct RebasedWrite {
     pub pending_reads: Vec<RowConflict>,
     /// The new digests that differ from the recorded ones. They also cover what `rows` abbreviates.
     pub digests: Vec<u64>,
+    /// See [`Differences::destroyed_cells`](super::side_effects::Differences::destroyed_cells).
+    pub destroyed_cells: Vec<u64>,
     /// Whether it has run. Otherwise `rows` has only its assigned values.
     pub has_run: bool,
 }
 
+impl RebasedWrite {
+    /// Returns the value for `unproven_rows` of its replacement's write set.
+    fn list_unproven_rows(&self) -> Vec<u64> {
+        sort_keys(self.edited_rows.iter().filter(|it| it.is_unproven).map(EditedRow::compute_hash).collect())
+    }
+}
+
 pub(super) struct Rebase<'a, 'b> {
     scratch: &'a mut Scratch<'b>,
-    /// Without one, it keeps mine.
-    choice: Option<Choice<'a>>,
+    /// Without one, it keeps mine and verifies nothing.
+    choice: Option<&'a Choice<'a>>,
     /// Whether it finds [`RebasedWrite::pending_reads`].
     pub finds_pending_reads: bool,
     has_applied_write: bool,
     unapplied_ids: BTreeSet<TransactionId>,
-}
-
-fn build_query_script(statement: &Statement, environment: &Script) -> Script {
-    Script {
-        statements: vec![Statement { expect: None, ..statement.clone() }],
-        parameters: environment.parameters.clone(),
-        time_zone: environment.time_zone.clone(),
-        time_ms: environment.time_ms,
-        settings: environment.settings,
-        ..Script::default()
-    }
-}
-
-fn build_token_script(query: &TokenQuery) -> Script {
-    let TokenQuery { statement, time_ms, settings, time_zone, .. } = query.clone();
-    build_query_script(&statement, &Script { time_ms, settings, time_zone, ..Script::default() })
-}
-
-fn get_result(statement: &Statement) -> Option<&ResultExpectation> {
-    statement.expect.as_ref()?.result.as_ref()
-}
-
-fn select_changes(script: &Script, rewriting: &Rewriting) -> Vec<RowChange> {
-    let changes = script.write_set.row_changes.iter();
-    changes
-        .filter(|it| rewriting.indexes.contains(&(it.statement_index as usize)))
-        .cloned()
-        .collect()
-}
-
-fn is_in_current_layer(scratch: &mut Scratch, row: &RowConflict) -> Result<bool> {
-    match read_row(scratch, row, Layer::Current) {
-        Err(error) if error.kind == ErrorKind::SqlError => Ok(false),
-        values => Ok(values?.is_some()),
-    }
+    reuses: Reuses<'a>,
+    /// Whether rowids that are no primary key may have changed since the current write's recording.
+    may_be_renumbered: bool,
+    history: CellHistory,
+    /// The old and the new key of each row whose key a write has changed.
+    renamed_keys: BTreeSet<Vec<u8>>,
+    /// By row: the columns that discarded writes assigned, or `None` for an insert or delete.
+    discarded_cells: BTreeMap<Vec<u8>, Option<BTreeSet<String>>>,
 }
 
 /// Returns whether `error` leaves open what a write would do, because pages are missing.
@@ -99,25 +88,154 @@ fn is_page_miss(error: &Error) -> bool {
 }
 
 impl<'a, 'b> Rebase<'a, 'b> {
-    pub fn start(scratch: &'a mut Scratch<'b>, choice: Option<Choice<'a>>) -> Result<Self> {
+    pub fn start(scratch: &'a mut Scratch<'b>, choice: Option<&'a Choice<'a>>) -> Result<Self> {
         scratch.database.discard_writes()?;
-        let (has_applied_write, unapplied_ids) = Default::default();
-        Ok(Self { scratch, choice, finds_pending_reads: false, has_applied_write, unapplied_ids })
+        let (unapplied_ids, reuses, history, renamed_keys, discarded_cells) =
+            Default::default();
+        Ok(Self {
+            scratch,
+            choice,
+            finds_pending_reads: false,
+            has_applied_write: false,
+            may_be_renumbered: true,
+            unapplied_ids,
+            reuses,
+            history,
+            renamed_keys,
+            discarded_cells,
+        })
+    }
+
+    /// Returns the verified replacement of each of `writes` under `choice`.
+    pub fn resolve_writes(
+        scratch: &'a mut Scratch<'b>,
+        choice: &'a Choice<'a>,
+        writes: &'a [FailedWrite],
+    ) -> Result<Vec<Replacement>> {
+        let mut rebase = Self::start(scratch, Some(choice))?;
+        let replacements = writes.iter().map(|write| Ok(rebase.rebase_write(write)?.replacement));
+        let replacements = replacements.collect::<Result<_>>()?;
+        if rebase.unapplied_ids.is_empty() {
+            verify_chosen_values(rebase.scratch, choice, &rebase.renamed_keys)?;
+        }
+        Ok(replacements)
     }
 
     /// Runs `write` after the earlier ones of this rebase.
-    pub fn rebase_write(&mut self, write: &FailedWrite) -> Result<RebasedWrite> {
-        let (rows, edited_rows, pending_reads, digests) = Default::default();
-        let replacement = Replacement::Retry;
-        let mut rebased =
-            RebasedWrite { replacement, rows, edited_rows, pending_reads, digests, has_run: false };
+    pub fn rebase_write(&mut self, write: &'a FailedWrite) -> Result<RebasedWrite> {
+        let mut rebased = RebasedWrite::default();
+        self.reuses.add_write(write);
+        let original = Recording::new(self.scratch.database.load_script(write.id)?);
+        if self.choice.is_some_and(|choice| choice.discards_write(write)) {
+            self.add_discarded_write(&original);
+            return Ok(RebasedWrite { replacement: Replacement::Nothing, ..rebased });
+        }
         if write.is_rebasable
             && write.required_ids.iter().all(|id| !self.unapplied_ids.contains(id))
         {
-            self.rebase_script(write, &mut rebased)?;
+            match self.prepare_recording(write, &original) {
+                Ok(Preparation::Unchanged) => self.rebase_script(write, &original, &mut rebased)?,
+                Ok(Preparation::Recorded(current)) => {
+                    self.rebase_script(write, &current, &mut rebased)?
+                }
+                Ok(Preparation::Applied) => rebased.has_run = true,
+                // The server refuses it in the same way.
+                Err(error) if is_script_failure(&error) => {
+                    self.unapplied_ids.insert(write.id);
+                    return Ok(rebased);
+                }
+                Err(error) if is_page_miss(&error) => {}
+                Err(error) => return Err(error),
+            }
         }
-        self.unapplied_ids.extend((!rebased.has_run).then_some(write.id));
+        if let Some(choice) =
+            self.choice.filter(|_| self.may_be_renumbered && !write.is_unchecked())
+            && !matches!(
+                rebased.replacement,
+                Replacement::Retry | Replacement::Script(_, WriteMode::Script)
+            )
+        {
+            verify_row_identities(choice, write.id, &rebased.edited_rows)?;
+        }
+        if !rebased.has_run {
+            self.unapplied_ids.insert(write.id);
+            if let (Some(choice), Replacement::Retry) = (self.choice, &rebased.replacement) {
+                verify_retry(choice, write.id, &original, write.mode == WriteMode::Script)?;
+            }
+        }
         Ok(rebased)
+    }
+
+    fn add_discarded_write(&mut self, recording: &Recording) {
+        self.history.add_recorded(&merge_listed_changes(recording.iterate_changes()));
+        for change in recording.iterate_changes().filter(|change| change.source.is_primary()) {
+            let key = encode_row_key(&change.table, &change.key);
+            let names = self.discarded_cells.entry(key).or_insert_with(|| Some(BTreeSet::new()));
+            names.take_if(|_| change.kind != RowChangeKind::Update);
+            names
+                .iter_mut()
+                .for_each(|it| it.extend(change.columns.iter().map(|cell| cell.0.clone())));
+        }
+    }
+
+    fn apply_last_write(&mut self) -> Result<()> {
+        self.has_applied_write = true;
+        self.scratch.apply_last_write()
+    }
+
+    /// Decides which recording of `write` the rebase starts from.
+    fn prepare_recording(
+        &mut self,
+        write: &FailedWrite,
+        original: &Recording,
+    ) -> Result<Preparation> {
+        let script = &original.script;
+        if write.is_unchecked() {
+            // Its changes on the device do not bind it, so the choice edits those that it makes now.
+            let mut record = |mode| {
+                let unguarded = Script { based_on: None, ..script.clone() };
+                let recorded = self.scratch.database.record_write(unguarded, mode)?;
+                Ok::<_, Error>(Recording::new(Script {
+                    based_on: script.based_on.clone(),
+                    ..recorded
+                }))
+            };
+            let current = record(WriteMode::Script)?;
+            let is_edited = is_discarded_value_changed(&self.discarded_cells, &current)
+                || self.choice.is_some_and(|choice| choice.may_be_overridden_by(&current));
+            let current = if is_edited { record(WriteMode::Checked) } else { Ok(current) };
+            // Its failure in `checked` mode does not show that the server would refuse it.
+            let current = current.map_err(|error| match is_script_failure(&error) {
+                true => error!(NotResident, "{}", error.message),
+                false => error,
+            });
+            return Ok(Preparation::Recorded(Box::new(current?)));
+        }
+        // A write that a discard only releases keeps its expectations.
+        if self.choice.is_some_and(|choice| choice.is_discard())
+            && !write.is_rewritten
+            && script.write_set.details.unshown_cells.is_empty()
+            && !is_discarded_value_changed(&self.discarded_cells, original)
+        {
+            self.scratch.database.record_write(script.clone(), write.mode)?;
+            self.apply_last_write()?;
+            let transitions = merge_listed_changes(original.iterate_changes());
+            self.history.add_recorded(&transitions);
+            self.history.add_written(&transitions);
+            return Ok(Preparation::Applied);
+        }
+        Ok(Preparation::Unchanged)
+    }
+
+    /// Returns the values of `row` before any write of this rebase, if it exists there.
+    fn read_current_row(
+        &mut self,
+        row: &RowConflict,
+    ) -> Result<Option<Vec<Value>>> {
+        match read_row(self.scratch, row, Layer::Current) {
+            Err(error) if error.kind == ErrorKind::SqlError => Ok(None),
+            values => values,
+        }
     }
 
     /// Returns the plan for the rows of `rebased`, or `None` if one was not listed or an earlier
@@ -127,23 +245,28 @@ impl<'a, 'b> Rebase<'a, 'b> {
         write: &FailedWrite,
         rebased: &mut RebasedWrite,
     ) -> Result<Option<Plan>> {
-        let mut plan = Plan { keeps_native_rowids: write.keeps_native_rowids, ..Plan::default() };
-        // A `script` write that was not refused itself runs on whatever values it finds.
-        let is_checked = write.mode != WriteMode::Script || write.error.is_some();
-        let mut can_run = true;
+        let (mut plan, mut can_run) = (Plan::default(), true);
+        plan.named_rowids.clone_from(&write.named_rowids);
         for edited in &rebased.edited_rows {
-            let listed =
-                self.choice.as_ref().and_then(|it| it.find_row(&edited.row, RowCause::Assigned));
-            let is_listed = |name: &str| listed.is_some_and(|it| it.0.find_column(name).is_some());
-            let resolution = listed.map_or(&Resolution::KeepMine, |it| it.1);
-            let is_overridden = |name: &str| *resolution != Resolution::KeepMine && is_listed(name);
-            let Some(row) = edited.select_conflict(is_overridden).filter(|_| is_checked) else {
-                continue;
+            let RowConflict { table, key, .. } = &edited.row;
+            let identity = encode_row_key(table, key);
+            let listed = self.choice.and_then(|choice| choice.find_assigned_row(table, key));
+            let discarded = self.discarded_cells.get(&identity).cloned();
+            let is_listed = |name: &str| {
+                listed.is_some_and(|it| it.0.find_column(name).is_some())
+                    || discarded
+                        .as_ref()
+                        .is_some_and(|it| it.as_ref().is_none_or(|it| it.contains(name)))
             };
+            let default =
+                if discarded.is_some() { &Resolution::KeepTheirs } else { &Resolution::KeepMine };
+            let resolution = listed.map_or(default, |it| it.1);
+            let is_overridden = |name: &str| *resolution != Resolution::KeepMine && is_listed(name);
+            let Some(row) = edited.select_conflict(is_overridden) else { continue };
             if self.has_applied_write
                 && row.is_deleted_by_them
                 && read_row(self.scratch, &row, Layer::Rebased)?.is_none()
-                && is_in_current_layer(self.scratch, &row)?
+                && self.read_current_row(&row)?.is_some()
             {
                 // An earlier write of this rebase has deleted it, and lists it.
                 can_run = false;
@@ -151,47 +274,69 @@ impl<'a, 'b> Rebase<'a, 'b> {
             }
             // The listing has the other device's values, and not those of an earlier write's rebase.
             let mut listed_row = row.clone();
-            if self.has_applied_write && !row.is_deleted_by_them {
-                let values = match read_row(self.scratch, &row, Layer::Current) {
-                    Err(error) if error.kind == ErrorKind::SqlError => None,
-                    values => values?,
-                };
-                let Some(values) = values else { continue };
+            if self.has_applied_write
+                && !row.is_deleted_by_them
+                && !self.renamed_keys.contains(&identity)
+            {
+                let Some(values) = self.read_current_row(&row)? else { continue };
                 listed_row.columns.iter_mut().zip(values).for_each(|(it, value)| it.theirs = value);
             }
-            let is_shown = listed
-                .is_some_and(|it| it.0.is_deleted_by_them == row.is_deleted_by_them)
+            let is_shown = (discarded.is_some()
+                || listed.is_some_and(|it| it.0.is_deleted_by_them == row.is_deleted_by_them))
                 && (row.is_deleted_by_them || row.columns.iter().all(|it| is_listed(&it.name)));
-            if self.choice.is_some() && !is_shown && *resolution != Resolution::KeepTheirs {
+            if self.choice.is_some()
+                && !is_shown
+                && listed.is_none_or(|it| *it.1 != Resolution::KeepTheirs)
+            {
                 return Ok(None);
             }
             rebased.rows.push(listed_row);
-            plan.rows.push((row, resolution.clone()));
+            plan.add_row(edited, &row, resolution);
         }
         Ok(can_run.then_some(plan))
     }
 
-    fn rebase_script(&mut self, write: &FailedWrite, rebased: &mut RebasedWrite) -> Result<()> {
-        let mut original = self.scratch.database.load_script(write.id)?;
-        remove_unassigned_columns(&mut original);
-        let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
-        rebased.edited_rows =
-            read_edited_rows(self.scratch, &original, cause.map(|it| &it.reused_rowids))?;
-        let Some(plan) = self.plan_rewriting(write, rebased)? else { return Ok(()) };
-        let (assigned_count, is_rewritten) = (plan.rows.len(), write.is_rewritten);
-        let error = match self.run_write(write, original.clone(), plan.clone(), rebased) {
-            Ok(()) => {
-                let has_run_before =
-                    self.choice.is_none_or(|it| it.listing.run_ids.contains(&write.id));
-                if has_run_before || rebased.rows.len() == assigned_count {
-                    if !matches!(rebased.replacement, Replacement::Nothing) {
-                        self.scratch.database.apply_last_write()?;
-                        self.has_applied_write = true;
-                    }
-                    rebased.has_run = true;
-                    return Ok(());
+    fn rebase_script(
+        &mut self,
+        write: &FailedWrite,
+        original: &Recording,
+        rebased: &mut RebasedWrite,
+    ) -> Result<()> {
+        let reuses = if write.is_unchecked() { &Reuses::default() } else { &self.reuses };
+        rebased.edited_rows = read_edited_rows(self.scratch, original, reuses)?;
+        let Some(mut plan) = self.plan_rewriting(write, rebased)? else { return Ok(()) };
+        let changes = original.iterate_changes().filter(|change| change.source.is_primary());
+        let conditions = changes.map(|it| Ok((it.ordinal, self.scratch.format_key_condition(&it.table, &it.key)?)));
+        plan.key_conditions = conditions.collect::<Result<BTreeMap<_, _>>>()?.into();
+        let assigned_count = rebased.rows.len();
+        self.may_be_renumbered = !self.reuses.is_complete() && self.choice.is_some() && {
+            let current =
+                self.scratch.database.record_write(Script::default(), WriteMode::Checked)?;
+            current.write_set.details.schema_cookie
+                != original.script.write_set.details.schema_cookie
+        };
+        let mut planner = Planner::new(original, self.choice, plan);
+        let result = self.run_write(write, original, &mut planner, rebased).and_then(|history| {
+            let was_listed = self.choice.is_none_or(|it| it.listing.run_ids.contains(&write.id));
+            match was_listed || rebased.rows.iter().all(|row| row.cause != RowCause::Read) {
+                true => Ok(history),
+                false => {
+                    Err(error!(Conflict, "the resolved write reads rows that were not listed"))
                 }
-                error!(Conflict, "the resolved write reads or changes rows that were not listed")
+            }
+        });
+        let error = match result.map_err(|error| planner.restore_first_failure(error)) {
+            Ok(history) => {
+                if !matches!(rebased.replacement, Replacement::Nothing) {
+                    self.apply_last_write()?;
+                }
+                self.history.append_history(history);
+                for EditedRow { row, new_key, .. } in &rebased.edited_rows {
+                    let keys = new_key.iter().flat_map(|new_key| [&row.key, new_key]);
+                    self.renamed_keys.extend(keys.map(|key| encode_row_key(&row.table, key)));
+                }
+                rebased.has_run = true;
+                return Ok(());
             }
             Err(error)
                 if is_page_miss(&error) && (self.choice.is_none() || assigned_count == 0) =>
@@ -205,248 +350,47 @@ impl<'a, 'b> Rebase<'a, 'b> {
             Err(error) => return Err(error),
         };
         rebased.rows.truncate(assigned_count);
-        rebased.digests.clear();
-        rebased.replacement = match assigned_count > 0 || is_rewritten {
-            true => Replacement::Failure(Box::new(plan.rewrite_script(&original)?.script), error),
-            false => Replacement::Retry,
-        };
-        Ok(())
-    }
-
-    /// Adds to `rebased` the rows of `query` that the earlier writes of this rebase have changed.
-    fn find_pending_reads(&mut self, query: &Script, rebased: &mut RebasedWrite) -> Result<()> {
-        if !self.finds_pending_reads || !self.has_applied_write {
+        (rebased.digests, rebased.destroyed_cells, rebased.replacement) = Default::default();
+        let has_expectations =
+            !write.is_rewritten && original.script.write_set.details.unshown_cells.is_empty();
+        if self.choice.is_none() || (assigned_count == 0 && has_expectations) {
             return Ok(());
         }
-        let results = [Layer::Current, Layer::Rebased]
-            .map(|layer| self.scratch.database.run_query(query.clone(), layer).ok()?.1);
-        rebased.pending_reads.extend(compare_results(
-            self.scratch,
-            query,
-            results.each_ref().map(Option::as_ref),
-        )?);
-        Ok(())
-    }
-
-    /// Records the queries of the read token of `script` again.
-    fn rebase_read_token(&mut self, script: &mut Script, rebased: &mut RebasedWrite) -> Result<()> {
-        for query in script.based_on.iter_mut().flat_map(|token| &mut token.queries) {
-            let query_script = build_token_script(query);
-            self.find_pending_reads(&query_script, rebased)?;
-            let (_, result) =
-                self.scratch.database.run_query(query_script.clone(), Layer::Rebased)?;
-            let results = [get_result(&query.statement), result.as_ref()];
-            let rows = compare_results(self.scratch, &query_script, results)?;
-            if !rows.is_empty() {
-                rebased.rows.extend(rows);
-                rebased.digests.extend(result.as_ref().map(|result| result.digest));
-                query.statement.expect = Some(Expectation { result, ..Expectation::default() });
-            }
-        }
-        Ok(())
-    }
-
-    /// Records `original` with `plan`, and sets the replacement of `rebased`.
-    fn run_write(
-        &mut self,
-        write: &FailedWrite,
-        mut original: Script,
-        mut plan: Plan,
-        rebased: &mut RebasedWrite,
-    ) -> Result<()> {
-        self.rebase_read_token(&mut original, rebased)?;
-        for statement in original.statements.iter().filter(|statement| is_query(statement)) {
-            self.find_pending_reads(&build_query_script(statement, &original), rebased)?;
-        }
-        if write.mode == WriteMode::Script && plan.rows.is_empty() {
-            let script = self.scratch.database.record_write(original, WriteMode::Script)?;
-            if !rebased.rows.is_empty() {
-                rebased.replacement = Replacement::Script(Box::new(script), WriteMode::Script);
-            }
-            return Ok(());
-        }
-        // Each further run pins or drops at least one more statement.
-        loop {
-            let rewritten = plan.clone().rewrite_script(&original)?;
-            if !rewritten.has_write {
-                rebased.replacement = Replacement::Nothing;
-                return Ok(());
-            }
-            let mut recorded =
-                self.scratch.database.record_write(rewritten.script.clone(), WriteMode::Checked)?;
-            let mut compared = recorded.clone();
-            remove_unassigned_columns(&mut compared);
-            let pinned_count = plan.pinned_indexes.len();
-            for (index, rewriting) in rewritten.statements.iter().enumerate() {
-                let changes = select_changes(&compared, rewriting);
-                if rewriting.is_pinnable
-                    && !rewriting.is_pinned
-                    && !are_changes_equal(&rewriting.changes, &changes)
-                    && !is_replacing(&rewriting.changes, &changes)
-                {
-                    rebased.rows.extend(describe_deviations(&rewriting.changes, &changes));
-                    plan.pinned_indexes.insert(index);
-                }
-            }
-            if plan.pinned_indexes.len() > pinned_count
-                || self.protect_listed_rows(&original, &rewritten, &recorded, &mut plan)?
-            {
-                continue;
-            }
-            for (index, rewriting) in rewritten.statements.iter().enumerate() {
-                self.compare_statement(
-                    write,
-                    &original,
-                    (index, rewriting),
-                    &mut recorded,
-                    rebased,
-                )?;
-            }
-            let is_changed = !rebased.rows.is_empty() || !plan.pinned_indexes.is_empty();
-            if is_changed || write.is_rewritten {
-                rebased.replacement = Replacement::Script(Box::new(recorded), WriteMode::Checked);
-            }
-            return Ok(());
-        }
-    }
-
-    /// Changes `plan` so that no side effect deletes a row that is to stay. Returns whether it has.
-    fn protect_listed_rows(
-        &mut self,
-        original: &Script,
-        rewritten: &RewrittenScript,
-        recorded: &Script,
-        plan: &mut Plan,
-    ) -> Result<bool> {
-        let Some(choice) = self.choice else { return Ok(false) };
-        let mut is_changed = false;
-        for (index, rewriting) in rewritten.statements.iter().enumerate() {
-            let old: Vec<_> =
-                original.statements[index].expect.iter().flat_map(|it| &it.tables).collect();
-            for new_index in rewriting.indexes.clone() {
-                let new: Vec<_> = recorded.statements[new_index]
-                    .expect
-                    .iter()
-                    .flat_map(|it| &it.tables)
-                    .collect();
-                let differences =
-                    compare_changes(self.scratch, [&old, &new], rewriting.get_pinned_changes())?;
-                let is_assigned = |row: &&RowConflict| {
-                    rewriting.changes.iter().any(|it| row.has_key(&it.table, &it.key))
-                };
-                let deleted_rows = differences
-                    .overwritten
-                    .iter()
-                    .filter(|it| it.is_deleted_by_me && !is_assigned(it));
-                for row in deleted_rows {
-                    let Some((_, resolution)) = choice
-                        .find_row(row, RowCause::SideEffect)
-                        .or_else(|| choice.find_row(row, RowCause::Assigned))
-                    else {
-                        return Err(error!(
-                            Conflict,
-                            "the resolved write deletes a row of {} that was not listed", row.table
-                        ));
-                    };
-                    if *resolution != Resolution::KeepTheirs {
-                        continue;
-                    }
-                    let mut new_changes = rewritten.script.write_set.row_changes.iter();
-                    let own = new_changes.find(|it| it.statement_index as usize == new_index);
-                    let is_own_delete = |it: &&RowChange| {
-                        it.kind == RowChangeKind::Delete
-                            && own.is_some_and(|own| (&own.table, &own.key) == (&it.table, &it.key))
-                    };
-                    match rewriting.changes.iter().find(is_own_delete) {
-                        Some(_) if rewriting.is_pinnable && !rewriting.is_pinned => {
-                            _ = plan.pinned_indexes.insert(index)
-                        }
-                        Some(change) if rewriting.is_pinned => {
-                            plan.dropped_changes.push(change.clone())
-                        }
-                        _ => {
-                            return Err(error!(
-                                InvalidArgument,
-                                "statement {index} deletes a row of {}: keep mine, or discard the write",
-                                row.table
-                            ));
-                        }
-                    }
-                    is_changed = true;
-                }
-            }
-        }
-        Ok(is_changed)
-    }
-
-    /// Adds the differences of one statement to `rebased`. Without any, it keeps its old expectation.
-    fn compare_statement(
-        &mut self,
-        write: &FailedWrite,
-        original: &Script,
-        (index, rewriting): (usize, &Rewriting),
-        recorded: &mut Script,
-        rebased: &mut RebasedWrite,
-    ) -> Result<()> {
-        let (old, new) =
-            (&original.statements[index], &mut recorded.statements[rewriting.indexes.clone()]);
-        let mut rows = match rewriting.is_pinned || old.expect.is_none() {
-            true => Vec::new(),
-            false => {
-                let query = build_query_script(old, original);
-                compare_results(self.scratch, &query, [get_result(old), get_result(&new[0])])?
-            }
-        };
-        let old_tables: Vec<_> = old.expect.iter().flat_map(|it| &it.tables).collect();
-        let new_tables: Vec<_> =
-            new.iter().flat_map(|it| &it.expect).flat_map(|it| &it.tables).collect();
-        let differences = compare_changes(
-            self.scratch,
-            [&old_tables, &new_tables],
-            rewriting.get_pinned_changes(),
-        )?;
-        if let Some(table) = differences.unlisted_table.filter(|_| self.choice.is_some()) {
-            return Err(error!(
+        // No change of the data would let the rewritten SQL run, so the original has to stay.
+        if error.kind != ErrorKind::Conflict
+            && error.sqlite_code.is_none_or(|it| it & 0xFF != SQLITE_CONSTRAINT)
+        {
+            let (id, cause) = (write.id, &error.message);
+            let refusal = error!(
                 InvalidArgument,
-                "statement {index} of write {} changes more rows of {table} than a conflict lists: force or discard it",
-                write.id
-            ));
+                "the resolved write {id} cannot run ({cause}): force or discard it"
+            );
+            return Err(if is_page_miss(&error) { error } else { refusal.with_transaction_id(id) });
         }
-        if let Some(choice) = self.choice
-            && let Some(row) =
-                differences.overwritten.iter().find(|row| choice.protects_row(row, old, rewriting))
-        {
-            return Err(error!(InvalidArgument, "statement {index} of write {} overwrites a kept value of {} through a trigger or view: keep mine, or discard the write", write.id, row.table).with_transaction_id(write.id));
-        }
-        let has_other_digests =
-            !(old_tables.iter().map(|it| (&it.table, it.digest)).collect::<BTreeSet<_>>())
-                .into_iter()
-                .eq(new_tables.iter().map(|it| (&it.table, it.digest)).collect::<BTreeSet<_>>());
-        // The server also compares unassigned columns if it cannot rule out a reused rowid.
-        let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
-        let is_refused = cause.is_some_and(|it| {
-            it.kind == ConflictKind::RowsChanged && it.statement_index as usize == index
-        });
-        let is_different = has_other_digests || is_refused || rewriting.is_pinned;
-        if is_different {
-            let is_explained = rewriting.is_conflicting || !differences.overwritten.is_empty();
-            rows.extend(differences.overwritten);
-            rows.extend(differences.harmless.into_iter().filter(|_| !is_explained));
-            rebased.digests.extend(new_tables.iter().map(|table| table.digest));
-        }
-        rebased
-            .digests
-            .extend(get_result(&new[0]).filter(|_| !rows.is_empty()).map(|it| it.digest));
-        if let Some((old, new)) =
-            old.expect.as_ref().zip(new[0].expect.as_mut()).filter(|_| !rewriting.is_pinned)
-        {
-            // No listing shows a parent row.
-            new.parents.clone_from(&old.parents);
-            if !is_different {
-                new.tables.clone_from(&old.tables);
-            }
-        }
-        rebased.rows.extend(rows);
+        let mut script = planner.plan.rewrite_script(original).script;
+        script.write_set.details.unproven_rows = rebased.list_unproven_rows();
+        rebased.replacement = Replacement::Failure(Box::new(script), error);
         Ok(())
     }
+}
+
+/// The result of [`Rebase::prepare_recording`].
+enum Preparation {
+    /// The rebase starts from the stored recording.
+    Unchanged,
+    Recorded(Box<Recording>),
+    /// The write has run as it is, and needs no rebase.
+    Applied,
+}
+
+/// Returns whether `recording` has a later edit of one of `discarded_cells`.
+fn is_discarded_value_changed(
+    discarded_cells: &BTreeMap<Vec<u8>, Option<BTreeSet<String>>>,
+    recording: &Recording,
+) -> bool {
+    recording.iterate_changes().filter(|change| change.source.is_primary()).any(|change| {
+        discarded_cells.get(&encode_row_key(&change.table, &change.key)).is_some_and(|names| {
+            names.as_ref().is_none_or(|it| change.columns.iter().any(|cell| it.contains(&cell.0)))
+        })
+    })
 }

@@ -3,20 +3,18 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Digest, Result, TransactionId, bail,
-    script::{ReuseCheck, RowChange, RowChangeKind, Script, Value},
+    Digest, ErrorKind, Result, TransactionId, bail,
+    script::{ReuseCheck, Script, Value},
 };
 
 use super::{
-    ConflictToken, FailedWrites, RowCause, RowConflict, ScratchDatabase,
+    ColumnConflict, ConflictToken, FailedWrites, RowCause, RowConflict, ScratchDatabase,
     choice::Choice,
     database::{Scratch, is_script_failure},
-    edits::remove_unassigned_columns,
-    listing::{Listing, list_conflict},
+    listing::list_conflict,
     rebase::{Rebase, Replacement},
-    stored_values::verify_chosen_values,
 };
-use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode};
+use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, ledger::Change};
 
 /// Which values a conflict ends with. The other changes of the same writes are kept.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,6 +35,19 @@ impl Resolution {
         match self {
             Self::PerRow(resolutions) => &resolutions[index],
             resolution => resolution,
+        }
+    }
+
+    /// Returns the value that it keeps or supplies in the assigned `column` of `row`.
+    pub(super) fn choose_value<'a>(
+        &'a self,
+        row: &RowConflict,
+        column: &'a ColumnConflict,
+    ) -> Option<&'a Value> {
+        match self {
+            Self::KeepTheirs if !row.is_deleted_by_them => Some(&column.theirs),
+            Self::Values(values) => values.iter().find(|it| it.0 == column.name).map(|it| &it.1),
+            _ => None,
         }
     }
 
@@ -67,6 +78,18 @@ impl Resolution {
                         "expected one resolution for each of {row_count} rows, found {count} or a nested list"
                     );
                 }
+                // Without an assigned row, keeping theirs for a read means to give up the writes.
+                let mut choices = resolutions.iter().zip(rows);
+                if assigned_rows.count() == 0
+                    && !self.is_discard(rows)
+                    && choices
+                        .any(|(it, row)| *it == Self::KeepTheirs && row.cause >= RowCause::Read)
+                {
+                    bail!(
+                        InvalidArgument,
+                        "keeping theirs for a row that is only read discards the writes: keep mine for it, or theirs for all rows"
+                    );
+                }
                 return resolutions
                     .iter()
                     .zip(rows.chunks(1))
@@ -88,9 +111,11 @@ impl Resolution {
     }
 
     /// Returns whether it gives up the refused writes, because `rows` has no value to choose.
-    fn is_discard(&self, rows: &[RowConflict]) -> bool {
+    pub(super) fn is_discard(&self, rows: &[RowConflict]) -> bool {
         let keeps_theirs = match self {
-            Self::PerRow(resolutions) => resolutions.contains(&Self::KeepTheirs),
+            Self::PerRow(resolutions) => {
+                !rows.is_empty() && resolutions.iter().all(|it| *it == Self::KeepTheirs)
+            }
             resolution => *resolution == Self::KeepTheirs,
         };
         keeps_theirs && rows.iter().all(|row| row.cause != RowCause::Assigned)
@@ -104,46 +129,16 @@ pub struct ResolvedWrites {
     keeps_mine: bool,
 }
 
-/// Returns whether `left` and `right` change the same value.
-fn is_overlapping(left: &RowChange, right: &RowChange) -> bool {
-    let is_shared = |name: &String| right.columns.iter().any(|column| column.0 == *name);
-    (&left.table, &left.key) == (&right.table, &right.key)
-        && ([left.kind, right.kind] != [RowChangeKind::Update; 2]
-            || left.columns.iter().any(|column| is_shared(&column.0)))
-}
-
 impl FailedWrites {
-    /// Discards the writes that conflict and the later edits of their values, and retries the others.
-    fn plan_discard(&self, scratch: &mut Scratch, listing: &Listing) -> Result<Vec<Replacement>> {
-        let (mut replacements, mut discarded_changes) = (Vec::new(), Vec::new());
-        for write in &self.0 {
-            let mut script = scratch.database.load_script(write.id)?;
-            remove_unassigned_columns(&mut script);
-            let changes = script.write_set.row_changes;
-            let is_later_edit =
-                |it| discarded_changes.iter().any(|earlier| is_overlapping(earlier, it));
-            let is_refused = write.error.is_some()
-                && !(write.is_only_stale() && listing.run_ids.contains(&write.id));
-            if is_refused
-                || listing.differing_ids.contains(&write.id)
-                || changes.iter().any(is_later_edit)
-            {
-                discarded_changes.extend(changes);
-                replacements.push(Replacement::Nothing);
-            } else {
-                replacements.push(Replacement::Retry);
-            }
-        }
-        Ok(replacements)
-    }
-
     /// Applies `resolution` to the writes of the conflict `token`, on `database`. It fails with
-    /// `Conflict` unless their rows are still those that the token was listed with.
+    /// `Conflict` unless their rows are still those that the token was listed with. With
+    /// `may_precede_refusals`, the snapshot of `database` may lack the commits that caused them.
     pub fn resolve_conflict(
         self,
         database: &mut dyn ScratchDatabase,
         token: &ConflictToken,
         resolution: &Resolution,
+        may_precede_refusals: bool,
     ) -> Result<ResolvedWrites> {
         let scratch = &mut Scratch::new(database);
         let listing = &list_conflict(scratch, &self.0)?;
@@ -152,21 +147,19 @@ impl FailedWrites {
             bail!(Conflict, "the rows of write {id} have changed: list the conflicts again");
         }
         resolution.check_rows(&listing.conflict.rows)?;
-        let replacements = match resolution.is_discard(&listing.conflict.rows) {
-            true => self.plan_discard(scratch, listing)?,
-            false => {
-                let mut rebase = Rebase::start(scratch, Some(Choice { listing, resolution }))?;
-                let rebased = self.0.iter().map(|write| rebase.rebase_write(write));
-                let rebased = rebased.collect::<Result<Vec<_>>>()?;
-                // A `script` write that was not refused itself runs on whatever values it finds.
-                let has_free_script =
-                    self.0.iter().any(|it| it.mode == WriteMode::Script && it.error.is_none());
-                if !has_free_script && rebased.iter().all(|write| write.has_run) {
-                    verify_chosen_values(scratch, &listing.conflict.rows, resolution)?;
-                }
-                rebased.into_iter().map(|write| write.replacement).collect()
-            }
-        };
+        let (choice, first) = (Choice::new(listing, resolution), &self.0[0]);
+        let is_stale = listing.conflict.error.kind == ErrorKind::StaleSnapshot;
+        if first.is_raw && is_stale && !choice.is_discard() {
+            bail!(
+                InvalidArgument,
+                "write {} is raw pages on a stale snapshot: discard it, and run its transaction again",
+                first.id
+            );
+        }
+        if may_precede_refusals && choice.is_discard() && listing.run_ids.contains(&first.id) && listing.differing_ids.is_empty() {
+            bail!(NotResident, "the replica may lack the commit that write {} conflicts with: sync first", first.id);
+        }
+        let replacements = Rebase::resolve_writes(scratch, &choice, &self.0)?;
         Ok(ResolvedWrites {
             writes: self,
             replacements,
@@ -204,8 +197,12 @@ impl FailedWrites {
 }
 
 impl ReplicaState {
-    /// Queues the writes of `resolved` again, last.
+    /// Queues the writes of `resolved` again, last. After a failure or a crash, none is replaced.
     pub fn apply_resolution(&mut self, resolved: ResolvedWrites) -> Result<()> {
+        self.commit_atomically(|state| state.replace_writes(resolved))
+    }
+
+    fn replace_writes(&mut self, resolved: ResolvedWrites) -> Result<()> {
         let ResolvedWrites { writes, replacements, keeps_mine } = resolved;
         let ids = writes.list_ids();
         let is_failed = |entry: &OutboxEntry| entry.get_error().is_some() || entry.is_blocked();
@@ -240,6 +237,27 @@ impl ReplicaState {
         Ok(())
     }
 
+    /// Precedes the discard or force of `id`. A dependent from the same resolution expects values that
+    /// `id` would have stored, and that nobody has seen. Another device can store the same ones, so
+    /// that dependent must be listed and resolved again, and not retried.
+    pub(crate) fn withdraw_resolved_dependents(&mut self, id: TransactionId) -> Result<()> {
+        let mut withdrawn_ids = Vec::new();
+        let dependents = self.collect_dependents(&[id], |entry| entry.get_commit().is_none());
+        for entry in dependents.into_iter().filter(|entry| entry.is_retry && entry.is_recorded) {
+            let script = self.load_script_skeleton(entry)?.unwrap_or_default();
+            withdrawn_ids.extend((!script.write_set.details.unshown_cells.is_empty()).then(|| entry.get_id()));
+        }
+        if !withdrawn_ids.is_empty() {
+            // A queued entry without a recording would be recorded again.
+            self.cancel_dependents(id);
+        }
+        for id in withdrawn_ids {
+            let entry = OutboxEntry { is_recorded: false, is_rewritten: true, ..self.get_entry(id)?.clone() };
+            self.ledger.append_change(Change::EntryStored(Box::new(entry)));
+        }
+        Ok(())
+    }
+
     /// Stores `script` in place of the failed entry `id`, with another digest.
     fn replace_script(
         &mut self,
@@ -258,7 +276,7 @@ impl ReplicaState {
         // A write from another volume keeps its stricter check.
         if previous.reference.created_lsn.is_none() || script.reuse_check == ReuseCheck::Always {
             script.reuse_check = ReuseCheck::Always;
-        } else if mode == WriteMode::Checked {
+        } else if mode == WriteMode::Checked && script.reuse_check == ReuseCheck::SinceBase {
             script.reuse_check = ReuseCheck::RefuseListed;
         }
         entry.set_script(Arc::new(script));

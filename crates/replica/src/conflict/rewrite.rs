@@ -1,241 +1,364 @@
 //! Rewrites the statements of one write for a resolution.
 //!
 //! A statement that would change other rows or values than on the device is *pinned*: one statement
-//! for each row that it changed there replaces it. The result has no expectations, since the caller
-//! records it.
+//! for each of its primary changes replaces it.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    rc::Rc,
+};
 
-use lazypage_core::{
-    Result, bail,
-    script::{RowChange, RowChangeKind, RowidSource, Script, Statement, tokens::tokenize},
+use lazypage_core::script::{
+    AssignedRowid, ChangeSource, RowChange, RowChangeKind, RowidSource, Script, Statement,
+    StatementOrigin, StatementRecord, tokens::tokenize,
 };
 
 use super::{
     Resolution, RowConflict,
-    database::{format_key_condition, quote_identifier},
+    edits::{EditedRow, find_new_key, has_assigned_key},
+    encode_value,
+    pinning::{Syntax, build_bind_statement},
+    recording::{Recording, StatementChanges},
 };
-use crate::dependencies::find_native_rowid;
 
-/// How to rewrite one write.
+/// How a statement takes part in the resolved write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Form {
+    /// Its SQL runs again, and must make the same primary changes.
+    #[default]
+    Original,
+    Pinned,
+    /// Its SQL runs again, and updates the rows that have taken the unique keys of its inserts.
+    Upsert,
+    Dropped,
+}
+
+/// The ids of one statement's new rows, each with the name of its table.
+pub(super) type Rowids = Vec<(String, AssignedRowid)>;
+
+/// A row that conflicts with the assignments of a write.
+#[derive(Clone)]
+struct PlannedRow {
+    /// Its `exists` and `theirs` follow the changes that have been resolved so far.
+    edited: EditedRow,
+    conflicting_names: BTreeSet<String>,
+    resolution: Resolution,
+}
+
+/// How to rewrite one write. It identifies statements by index, and changes by ordinal.
 #[derive(Clone, Default)]
 pub(super) struct Plan {
-    /// The rows that conflict with its assignments.
-    pub rows: Vec<(RowConflict, Resolution)>,
-    /// The statements that are pinned although they change none of `rows`.
-    pub pinned_indexes: BTreeSet<usize>,
-    /// The deletes that are left out, because they cascade to a row that is to stay.
-    pub dropped_changes: Vec<RowChange>,
-    /// Whether SQLite's own rule must give its inserts the same rowids as on the device.
-    pub keeps_native_rowids: bool,
+    rows: Vec<PlannedRow>,
+    /// The index in `rows` of each of their changes.
+    row_indexes: BTreeMap<u32, usize>,
+    pub forms: BTreeMap<usize, Form>,
+    /// What is left out, because it destroys a row or value that is to stay.
+    pub dropped_changes: BTreeSet<u32>,
+    pub dropped_cells: BTreeSet<(u32, String)>,
+    /// By statement, and by [`Rewriting::ordinals`]: the ids that differ from the default.
+    pub rowids: BTreeMap<(usize, Option<u32>), Rowids>,
+    /// The assigned rowids that a later statement or write may name.
+    pub named_rowids: BTreeSet<i64>,
+    /// For each primary change, the condition that selects its row.
+    pub key_conditions: Rc<BTreeMap<u32, String>>,
 }
 
 /// What has become of one statement.
 pub(super) struct Rewriting {
-    /// The changes that it made itself on the device.
-    pub changes: Vec<RowChange>,
+    pub form: Form,
+    /// Its primary changes on the device, as the resolution has edited them.
+    pub expected_changes: Vec<RowChange>,
     /// The statements that replace it.
     pub indexes: Range<usize>,
-    pub is_pinned: bool,
-    pub is_pinnable: bool,
-    /// Whether it changes one of [`Plan::rows`].
+    /// For each of those, the change that it makes literally.
+    pub ordinals: Vec<Option<u32>>,
+    /// Whether it changes a conflicting value.
     pub is_conflicting: bool,
 }
 
-impl Rewriting {
-    /// Returns the changes whose values its statements store literally.
-    pub fn get_pinned_changes(&self) -> &[RowChange] {
-        if self.is_pinned { &self.changes } else { &[] }
-    }
-}
-
 pub(super) struct RewrittenScript {
+    /// Its statements have the device's expectations and changes, as far as these still apply.
     pub script: Script,
     /// One for each original statement.
     pub statements: Vec<Rewriting>,
     pub has_write: bool,
 }
 
+/// One statement of a rewritten script.
+struct Part {
+    statement: Statement,
+    ordinal: Option<u32>,
+    changes: Vec<RowChange>,
+}
+
+impl From<Statement> for Part {
+    fn from(statement: Statement) -> Self {
+        Self { statement, ordinal: None, changes: Vec::new() }
+    }
+}
+
 /// Returns whether the recorded `statement` is a SELECT.
 pub(super) fn is_query(statement: &Statement) -> bool {
-    let writes = ["INSERT", "UPDATE", "DELETE", "RETURNING"];
-    let mut tokens = tokenize(&statement.sql).peekable();
-    tokens
-        .peek()
-        .is_some_and(|first| ["SELECT", "WITH", "VALUES"].iter().any(|it| first.is_keyword(it)))
-        && statement.expect.as_ref().is_none_or(|it| it.tables.is_empty())
-        && !tokens.any(|token| writes.iter().any(|it| token.is_keyword(it)))
+    let first = tokenize(&statement.sql).next();
+    first.is_some_and(|first| ["SELECT", "WITH", "VALUES"].iter().any(|it| first.is_keyword(it)))
+        && Syntax::parse_sql(&statement.sql).is_none()
 }
 
-/// Returns the statement that makes `change`.
-fn build_statement(change: &RowChange) -> Statement {
-    let table = quote_identifier(&change.table);
-    let names = || change.columns.iter().map(|(name, _, _)| name.as_str());
-    let key_values = change.key.iter().map(|(_, value)| value.clone());
-    let new_values = change.columns.iter().map(|(_, _, new)| new.clone());
-    let condition = format_key_condition(&change.key);
-    let (sql, parameters) = match change.kind {
-        RowChangeKind::Update => {
-            let assignments: Vec<_> = names().map(|it| quote_identifier(it) + " = ?").collect();
-            let sql = format!("UPDATE {table} SET {} WHERE {condition}", assignments.join(", "));
-            (sql, new_values.chain(key_values).collect())
-        }
-        RowChangeKind::Delete => {
-            (format!("DELETE FROM {table} WHERE {condition}"), key_values.collect())
-        }
-        RowChangeKind::Insert => {
-            let rowid = change.key.iter().filter(|(name, _)| names().all(|other| other != name));
-            let names = names().chain(rowid.clone().map(|(name, _)| name.as_str()));
-            let names: Vec<_> = names.map(quote_identifier).collect();
-            let (columns, markers) = (names.join(", "), vec!["?"; names.len()].join(", "));
-            let sql = format!("INSERT OR ABORT INTO {table} ({columns}) VALUES ({markers})");
-            (sql, new_values.chain(rowid.map(|(_, value)| value.clone())).collect())
-        }
+/// Returns the assigned rowids of `changes`, for one statement that makes them in this order.
+fn list_assigned_rowids(changes: &[RowChange]) -> Rowids {
+    let mut counts = BTreeMap::new();
+    let assigned = changes.iter().filter_map(|it| Some((&it.table, it.assigned_rowid?.rowid)));
+    let number_row = |(table, rowid)| {
+        let row_index = *counts.entry(table).and_modify(|count| *count += 1).or_insert(0);
+        (String::clone(table), AssignedRowid { row_index, rowid })
     };
-    Statement { parameters, ..Statement::new(sql) }
+    assigned.map(number_row).collect()
 }
 
-/// Appends `statement`, which makes `changes`, to `script`.
-fn append_statement(script: &mut Script, statement: Statement, changes: Vec<RowChange>) {
-    let statement_index = script.statements.len() as u32;
-    let changes = changes.into_iter().map(|change| RowChange { statement_index, ..change });
-    script.write_set.row_changes.extend(changes);
-    script.statements.push(statement);
+fn append_part(script: &mut Script, part: Part, record: StatementRecord) {
+    let (statement_index, write_set) = (script.statements.len() as u32, &mut *script.write_set);
+    for change in part.changes {
+        let ordinal =
+            (write_set.row_changes.len() + write_set.details.indirect_changes.len()) as u32;
+        let changes = match change.source {
+            ChangeSource::Statement => &mut write_set.row_changes,
+            _ => &mut write_set.details.indirect_changes,
+        };
+        changes.push(RowChange { statement_index, ordinal, ..change });
+    }
+    write_set.details.statements.push(record);
+    script.statements.push(part.statement);
 }
 
 impl Plan {
-    /// Returns the part of `change` that the resolution keeps, from the current values. `theirs`
-    /// follows the changes that have been resolved so far.
-    fn resolve_change(&mut self, mut change: RowChange) -> Option<RowChange> {
-        if self.dropped_changes.contains(&change) {
-            return None;
-        }
-        let mut rows = self.rows.iter_mut();
-        let Some((row, resolution)) = rows.find(|it| it.0.has_key(&change.table, &change.key))
-        else {
-            return Some(change);
+    /// Adds the row `edited`, of which `conflict` has the conflicting columns.
+    pub fn add_row(&mut self, edited: &EditedRow, conflict: &RowConflict, resolution: &Resolution) {
+        self.row_indexes.extend(edited.ordinals.iter().map(|it| (*it, self.rows.len())));
+        let conflicting_names = conflict.columns.iter().map(|it| it.name.clone()).collect();
+        let (edited, resolution) = (edited.clone(), resolution.clone());
+        self.rows.push(PlannedRow { edited, conflicting_names, resolution });
+    }
+
+    pub fn has_rows(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
+    /// Returns the part of the primary `change` that the resolution keeps, from the current values.
+    fn resolve_change(&mut self, change: &RowChange) -> Option<RowChange> {
+        let mut change =
+            (!self.dropped_changes.contains(&change.ordinal)).then(|| change.clone())?;
+        let ordinal = change.ordinal;
+        change.columns.retain(|cell| !self.dropped_cells.contains(&(ordinal, cell.0.clone())));
+        let index =
+            self.row_indexes.get(&ordinal).filter(|_| change.source == ChangeSource::Statement);
+        let Some(planned) = index.map(|index| &mut self.rows[*index]) else {
+            return Some(change)
+                .filter(|it| it.kind != RowChangeKind::Update || !it.columns.is_empty());
         };
+        let PlannedRow { edited: EditedRow { row, exists, .. }, conflicting_names, resolution } =
+            planned;
         let keeps_theirs = *resolution == Resolution::KeepTheirs;
-        if row.is_deleted_by_them {
-            row.is_deleted_by_them = change.kind != RowChangeKind::Insert || keeps_theirs;
-            return (!row.is_deleted_by_them).then_some(change);
+        if let (Resolution::Values(values), false) =
+            (resolution, change.kind == RowChangeKind::Delete)
+        {
+            for (name, _, new) in
+                change.columns.iter_mut().filter(|it| conflicting_names.contains(&it.0))
+            {
+                values.iter().find(|it| it.0 == *name).inspect(|it| new.clone_from(&it.1));
+            }
         }
-        if change.kind == RowChangeKind::Insert {
-            change.kind = RowChangeKind::Update;
-            change.columns.retain(|(name, _, _)| row.find_column(name).is_some());
+        if !*exists {
+            *exists = change.kind == RowChangeKind::Insert && !keeps_theirs;
+            return exists.then_some(change);
+        }
+        let is_insert = change.kind == RowChangeKind::Insert;
+        if is_insert {
+            (change.kind, change.assigned_rowid) = (RowChangeKind::Update, None);
+        } else if change.kind == RowChangeKind::Delete {
+            if keeps_theirs {
+                return None;
+            }
+            *exists = false;
         }
         change.columns.retain_mut(|(name, old, new)| {
             let Some(column) = row.columns.iter_mut().find(|it| it.name == *name) else {
                 return true;
             };
-            if let Resolution::Values(values) = resolution
-                && let Some((_, value)) = values.iter().find(|(other, _)| other == name)
-            {
-                *new = value.clone();
-            }
-            if !keeps_theirs {
+            let is_kept = match conflicting_names.contains(name) {
+                true => !keeps_theirs,
+                false => !is_insert || *new != column.theirs,
+            };
+            if is_kept {
                 *old = std::mem::replace(&mut column.theirs, new.clone());
             }
-            !keeps_theirs
+            is_kept
         });
-        if change.kind == RowChangeKind::Delete {
-            row.is_deleted_by_them = !keeps_theirs;
-            return (!keeps_theirs).then_some(change);
-        }
-        (!change.columns.is_empty()).then_some(change)
+        (change.kind == RowChangeKind::Delete || !change.columns.is_empty()).then_some(change)
     }
 
-    /// Returns the resolution of the row of `change`, if that changes a conflicting value.
-    fn find_resolution(&self, change: &RowChange) -> Option<&Resolution> {
-        let (row, resolution) =
-            self.rows.iter().find(|it| it.0.has_key(&change.table, &change.key))?;
-        let is_conflicting = row.is_deleted_by_them
-            || change.kind != RowChangeKind::Update
-            || change.columns.iter().any(|(name, _, _)| row.find_column(name).is_some());
-        is_conflicting.then_some(resolution)
+    fn is_conflicting(&self, change: &RowChange) -> bool {
+        let row = self.row_indexes.get(&change.ordinal).map(|index| &self.rows[*index]);
+        row.filter(|_| change.source == ChangeSource::Statement).is_some_and(|row| {
+            !row.edited.exists
+                || change.kind != RowChangeKind::Update
+                || change.columns.iter().any(|(name, _, _)| row.conflicting_names.contains(name))
+        })
     }
 
-    /// Returns whether a statement that cannot be pinned is left out. Otherwise it runs again.
-    fn is_dropped(&self, index: usize, changes: &[RowChange]) -> Result<bool> {
-        let resolutions = || changes.iter().map(|change| self.find_resolution(change));
-        if resolutions().flatten().all(|resolution| *resolution == Resolution::KeepMine) {
-            return Ok(false);
-        }
-        // REPLACE inserts a row without values in place of the one that it deletes.
-        let mut listed = resolutions().zip(changes).filter(|(_, it)| !it.columns.is_empty());
-        if !listed.all(|(resolution, _)| resolution == Some(&Resolution::KeepTheirs)) {
-            bail!(
-                InvalidArgument,
-                "statement {index} replaces rows: keep mine, or discard the write"
-            );
-        }
-        Ok(true)
-    }
-
-    /// Appends one statement for each of `changes` that the resolution keeps, and returns whether
-    /// there is any. The statements that follow keep their rowids.
-    fn append_pinned_statements(
+    /// Returns one statement for each primary change of `recorded` that the resolution keeps. A
+    /// secondary change is attributed to the primary one before it.
+    fn pin_statement(
         &mut self,
-        script: &mut Script,
-        mut rowid_count: Option<u32>,
-        changes: &[RowChange],
-    ) -> bool {
-        let start = script.statements.len();
-        for change in changes.iter().filter_map(|change| self.resolve_change(change.clone())) {
-            let statement = Statement { rowid_count, ..build_statement(&change) };
-            append_statement(script, statement, vec![change]);
-            rowid_count = rowid_count.map(|_| 0);
+        recorded: &StatementChanges,
+        syntax: Syntax,
+        is_native: bool,
+    ) -> Vec<Part> {
+        let mut groups = Vec::<(&RowChange, Vec<RowChange>)>::new();
+        let mut leading_changes = Vec::new();
+        for change in &recorded.changes {
+            match (change.source.is_primary(), groups.last_mut()) {
+                (true, _) => groups.push((change, std::mem::take(&mut leading_changes))),
+                (false, Some((_, secondary))) => secondary.push(change.clone()),
+                (false, None) => leading_changes.push(change.clone()),
+            }
         }
-        let has_change = script.statements.len() > start;
-        if !has_change {
-            script.statements.push(Statement { rowid_count, ..Statement::new("SELECT 1") });
+        let (mut parts, mut changes, mut deletes) = (Vec::new(), Vec::new(), Vec::new());
+        for (primary, secondary) in groups {
+            let (is_conflicting, resolved) =
+                (self.is_conflicting(primary), self.resolve_change(primary));
+            let supplies_rowid = is_native
+                && has_assigned_key(primary)
+                && primary.assigned_rowid.is_some_and(|it| self.named_rowids.contains(&it.rowid));
+            let statement = resolved.as_ref().map(|it| syntax.build_statement(it, &self.key_conditions[&primary.ordinal], supplies_rowid));
+            if let Some(resolved) = resolved {
+                changes.extend([resolved].into_iter().chain(secondary));
+            }
+            // The next change replaces the row again, unless another device has changed its key.
+            if syntax.is_replaced_row(primary) {
+                let delete = statement.filter(|_| is_conflicting);
+                deletes.extend(delete.map(|it| (&primary.key, Statement { optional: true, ..it })));
+                continue;
+            }
+            let (changes, deletes) = (std::mem::take(&mut changes), std::mem::take(&mut deletes));
+            if let Some(statement) = statement {
+                parts.push(Part { statement, ordinal: Some(primary.ordinal), changes });
+                let deletes = deletes.into_iter().filter(|(key, _)| {
+                    **key != find_new_key(primary).unwrap_or_else(|| primary.key.clone())
+                });
+                parts.extend(deletes.map(|(_, statement)| statement.into()));
+            }
         }
-        has_change
+        parts
+    }
+
+    /// Returns the form of statement `index` of `original`, and the statements that replace it.
+    fn rewrite_statement(
+        &mut self,
+        original: &Recording,
+        index: usize,
+        is_conflicting: bool,
+    ) -> (Form, Vec<Part>) {
+        let (statement, recorded) =
+            (&original.script.statements[index], &original.statements[index]);
+        let default =
+            if is_conflicting && recorded.is_pinnable { Form::Pinned } else { Form::Original };
+        let mut form = self.forms.get(&index).copied().unwrap_or(default);
+        let mut parts = match (form, recorded.syntax) {
+            (Form::Dropped, _) => Vec::new(),
+            (Form::Pinned, Some(syntax)) => {
+                self.pin_statement(recorded, syntax, original.script.rowids == RowidSource::Native)
+            }
+            _ => {
+                let resolve = |it: &RowChange| match it.source.is_primary() {
+                    true => self.resolve_change(it),
+                    false => Some(it.clone()),
+                };
+                let changes: Vec<_> = recorded.changes.iter().filter_map(resolve).collect();
+                let is_empty = !changes.iter().any(|change| change.source.is_primary());
+                if !(is_conflicting && is_empty && statement.bind.is_empty()) {
+                    return (form, vec![Part { changes, ..statement.clone().into() }]);
+                }
+                form = Form::Dropped;
+                Vec::new()
+            }
+        };
+        parts.extend(build_bind_statement(statement, &original.script).map(Part::from));
+        // The statements that follow keep their rowids.
+        parts.extend(parts.is_empty().then(|| Statement::new("SELECT 1").into()));
+        for (part_index, part) in parts.iter_mut().enumerate() {
+            part.statement.rowid_count =
+                statement.rowid_count.map(|it| if part_index == 0 { it } else { 0 });
+        }
+        (form, parts)
+    }
+
+    /// Gives `parts`, which replace statement `index` and start at `start`, its seed, counters and
+    /// rowids.
+    fn set_origins(&self, original: &Recording, index: usize, start: usize, parts: &mut [Part]) {
+        let (script, record) = (&original.script, original.statements[index].record);
+        let inherited = script.statements[index].origin.as_deref();
+        let seed_index = inherited.map_or(index as i64, |origin| origin.seed_index);
+        let has_final_rowids = script.rowids != RowidSource::Native;
+        for (part_index, Part { statement, ordinal, changes }) in parts.iter_mut().enumerate() {
+            let mut origin =
+                statement.origin.take().map_or_else(StatementOrigin::default, |it| *it);
+            origin.seed_index = match part_index {
+                0 => seed_index,
+                _ => xxhash_rust::xxh3::xxh3_64(&encode_value(&(seed_index, part_index))) as i64,
+            };
+            origin.counters =
+                record.counters.filter(|_| has_final_rowids && !script.write_set.has_placeholder);
+            let default_rowids = || {
+                let rowids = ordinal.map(|_| list_assigned_rowids(changes))?;
+                (record.has_secondary_changes || !rowids.is_empty()).then_some(rowids)
+            };
+            let rowids = self.rowids.get(&(index, *ordinal)).cloned().or_else(default_rowids);
+            if let Some(rowids) = rowids.filter(|_| has_final_rowids) {
+                (origin.has_explicit_rowids, origin.rowids) = (true, rowids);
+            }
+            let implicit =
+                StatementOrigin { seed_index: (start + part_index) as i64, ..Default::default() };
+            statement.origin = (origin != implicit).then(|| Box::new(origin));
+        }
     }
 
     /// Returns `original` with this plan applied.
-    pub fn rewrite_script(mut self, original: &Script) -> Result<RewrittenScript> {
-        let mut script = original.clone();
-        let statements = std::mem::take(&mut script.statements);
-        let mut all_changes =
-            std::mem::take(&mut script.write_set.row_changes).into_iter().peekable();
-        let (mut rewritings, mut has_write) = (Vec::new(), false);
-        for (index, mut statement) in statements.into_iter().enumerate() {
-            let take_change = || all_changes.next_if(|it| it.statement_index as usize == index);
-            let changes: Vec<RowChange> = std::iter::from_fn(take_change).collect();
-            let is_conflicting = changes.iter().any(|it| self.find_resolution(it).is_some());
-            let has_native_rowid =
-                changes.iter().any(|it| find_native_rowid(&script, it).is_some());
-            let is_unlisted = changes.is_empty()
-                && statement.expect.as_ref().is_none_or(|it| !it.tables.is_empty());
-            // An insert with an allocated rowid has no values.
-            let is_pinnable = !is_unlisted
-                && !has_native_rowid
-                && changes
-                    .iter()
-                    .all(|it| it.kind == RowChangeKind::Delete || !it.columns.is_empty());
-            let is_pinned = match is_pinnable {
-                true => is_conflicting || self.pinned_indexes.contains(&index),
-                false => self.is_dropped(index, &changes)?,
-            };
-            let start = script.statements.len();
-            if is_pinned {
-                let kept = if is_pinnable { &changes[..] } else { &[] };
-                has_write |=
-                    self.append_pinned_statements(&mut script, statement.rowid_count, kept);
-            } else {
-                has_write |= !is_query(&statement);
-                let keeps_rowids = match has_native_rowid {
-                    true => self.keeps_native_rowids,
-                    false => is_unlisted && script.rowids == RowidSource::Native,
-                };
-                // Only an expectation lets a script continue after a statement that fails.
-                statement.expect.take_if(|it| it.error_code.is_none() && !keeps_rowids);
-                append_statement(&mut script, statement, changes.clone());
+    pub fn rewrite_script(mut self, original: &Recording) -> RewrittenScript {
+        let mut script = original.script.clone();
+        (script.statements, script.write_set.row_changes) = Default::default();
+        let details = &mut script.write_set.details;
+        (details.statements, details.indirect_changes) = Default::default();
+        let (mut statements, mut has_write) = (Vec::<Rewriting>::new(), false);
+        let mut is_rewritten = false;
+        for (index, recorded) in original.statements.iter().enumerate() {
+            let is_conflicting = recorded.changes.iter().any(|it| self.is_conflicting(it));
+            let (form, mut parts) = self.rewrite_statement(original, index, is_conflicting);
+            let changes = parts.iter().flat_map(|part| &part.changes);
+            for change in changes.clone().filter(|it| it.source != ChangeSource::Statement) {
+                if let Some(row_index) = self.row_indexes.get(&change.ordinal)
+                    && change.kind != RowChangeKind::Update
+                {
+                    self.rows[*row_index].edited.exists = change.kind == RowChangeKind::Insert;
+                }
             }
-            let indexes = start..script.statements.len();
-            rewritings.push(Rewriting { changes, indexes, is_pinned, is_pinnable, is_conflicting });
+            let start = script.statements.len();
+            statements.push(Rewriting {
+                form,
+                expected_changes: changes.filter(|it| it.source.is_primary()).cloned().collect(),
+                indexes: start..start + parts.len(),
+                ordinals: parts.iter().map(|part| part.ordinal).collect(),
+                is_conflicting,
+            });
+            is_rewritten |= matches!(form, Form::Pinned | Form::Dropped);
+            if is_rewritten || self.rowids.contains_key(&(index, None)) {
+                self.set_origins(original, index, start, &mut parts);
+            }
+            for part in parts {
+                has_write |= !is_query(&part.statement);
+                append_part(&mut script, part, recorded.record);
+            }
         }
-        Ok(RewrittenScript { script, statements: rewritings, has_write })
+        RewrittenScript { script, statements, has_write }
     }
 }

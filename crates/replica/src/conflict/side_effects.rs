@@ -1,97 +1,70 @@
 //! Describes by row and column how the changes of a statement differ between two recordings.
 //!
-//! It compares their sample rows, which also cover triggers, cascades, REPLACE and virtual tables.
+//! It covers triggers, cascades, REPLACE, virtual tables, and the rows that a schema change drops.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use lazypage_core::{
     Result,
-    script::{RowChange, TableExpectation, Value},
+    script::{RowChangeKind, RowidSource, Statement, TableExpectation, Value},
 };
 
 use super::{
-    RowCause, RowConflict,
+    RowCause, RowConflict, compute_cell_hash,
     database::{Scratch, extract_key},
-    encode_value,
+    encode_row_key,
+    recording::{CATALOG_NAME, iterate_ddl_tables, iterate_row_tables, iterate_tables},
+    rewrite::Form,
+    run::StatementRun,
+    transitions::{
+        Transition, Transitions, find_value, merge_listed_changes, merge_sampled_changes,
+    },
 };
-
-/// The values of a row, by column name.
-type Image = Vec<(String, Value)>;
-
-/// One row before its first change and after its last. `None` means that it does not exist.
-struct Transition {
-    key: Vec<(String, Value)>,
-    before: Option<Image>,
-    after: Option<Image>,
-}
-
-fn find_value<'a>(image: &'a Option<Image>, name: &str) -> Option<&'a Value> {
-    image.as_ref()?.iter().find(|(other, _)| other == name).map(|(_, value)| value)
-}
-
-impl Transition {
-    fn is_changed(&self, name: &str) -> bool {
-        find_value(&self.before, name) != find_value(&self.after, name)
-    }
-}
 
 /// The differences of one statement.
 #[derive(Default)]
 pub(super) struct Differences {
     /// The existing rows that it now changes, or changes from other values.
     pub overwritten: Vec<RowConflict>,
+    /// The hashes of the cells in those rows in which another device's value is lost. That is not so
+    /// in a counter, to which a trigger adds the same amount as on the device.
+    pub destroyed_cells: Vec<u64>,
     /// Those that harm no value of another device. They explain a statement that has no others.
     pub harmless: Vec<RowConflict>,
     /// A table in which it changes more rows than can be listed.
     pub unlisted_table: Option<String>,
+    /// Whether it changes other rows than on the device, or inserts other values.
+    pub has_other_rows: bool,
+    /// Its changes on the device, and now.
+    pub transitions: [Transitions; 2],
 }
 
-/// Merges the sample rows of `tables` by row. Also returns whether they cover every change.
-fn collect_transitions(
-    tables: &[&TableExpectation],
-    key_columns: &[String],
-) -> (BTreeMap<Vec<u8>, Transition>, bool) {
-    let (mut transitions, mut is_complete) = (BTreeMap::new(), true);
-    for sample in tables.iter().map(|table| table.sample.as_deref()) {
-        is_complete &= sample.is_some_and(|sample| !sample.is_truncated);
-        // The samples of DDL have other columns.
-        let Some(sample) = sample.filter(|it| it.columns.first().is_some_and(|it| it == "(image)"))
-        else {
-            continue;
-        };
-        let mut updated_key = None;
-        for row in &sample.rows {
-            let [Value::Text(label), rowid, values @ ..] = &row[..] else { continue };
-            let key = extract_key(key_columns, &sample.columns[1..], &row[1..]);
-            let key = key.unwrap_or_else(|| vec![("rowid".to_owned(), rowid.clone())]);
-            let key = updated_key.take().unwrap_or(key);
-            let image = Some(sample.columns[2..].iter().cloned().zip(values.to_vec()).collect());
-            let is_old = label == "before update" || label.starts_with("deleted");
-            updated_key = (label == "before update").then(|| key.clone());
-            let transition = transitions.entry(encode_value(&key)).or_insert_with(|| Transition {
-                key,
-                before: image.clone().filter(|_| is_old),
-                after: None,
-            });
-            // A sample can end between the two images of an update.
-            transition.after = image.filter(|_| !label.starts_with("deleted"));
-        }
-    }
-    (transitions, is_complete)
+fn is_same_increment(values: [Option<&Value>; 4]) -> bool {
+    let numbers = values.map(|value| match value? {
+        Value::Integer(integer) => Some(*integer as f64),
+        Value::Real(real) => Some(*real),
+        _ => None,
+    });
+    let [Some(base), Some(old_mine), Some(theirs), Some(mine)] = numbers else { return false };
+    let magnitude = base.abs() + old_mine.abs() + theirs.abs() + mine.abs();
+    mine != old_mine && ((mine - theirs) - (old_mine - base)).abs() <= magnitude * f64::EPSILON
+}
+
+/// What [`Differences::add_row`] needs to know about the statement.
+struct RowContext<'a> {
+    /// The keys of the rows that its replacements change literally.
+    pinned_keys: BTreeSet<Vec<u8>>,
+    /// An UPDATE of a view or a virtual table has only side effects, and none of them is a counter.
+    may_have_counters: bool,
+    unshown_cells: &'a BTreeSet<u64>,
 }
 
 impl Differences {
-    /// Compares the changes of one row. With `is_assigned`, the statement itself changed it.
-    fn add_row(
-        &mut self,
-        table: &str,
-        old: Option<&Transition>,
-        new: &Transition,
-        is_assigned: bool,
-    ) {
-        let mut row = RowConflict::new(table, new.key.clone(), RowCause::SideEffect);
-        let mut read_row = RowConflict::new(table, new.key.clone(), RowCause::Read);
-        row.is_deleted_by_me = new.before.is_some() && new.after.is_none();
+    /// Compares the changes of one row.
+    fn add_row(&mut self, context: &RowContext, old: Option<&Transition>, new: &Transition) {
+        let mut row = RowConflict::new(&new.table, new.key.clone(), RowCause::SideEffect);
+        let mut read_row = RowConflict::new(&new.table, new.key.clone(), RowCause::Read);
+        row.is_deleted_by_me = new.is_delete();
         row.is_inserted_by_them = new.before.is_some() && old.is_none_or(|it| it.before.is_none());
         for (name, _) in new.before.as_ref().or(new.after.as_ref()).into_iter().flatten() {
             let [base, old_mine] = [old.map(|it| &it.before), old.map(|it| &it.after)]
@@ -99,67 +72,213 @@ impl Differences {
             let [theirs, mine] = [&new.before, &new.after].map(|image| find_value(image, name));
             let is_changed = new.is_changed(name)
                 || old.is_some_and(|it| it.before.is_some() && it.is_changed(name));
-            let [base_value, mine_value, theirs_value] =
-                [base, mine, theirs].map(|value| value.unwrap_or(&Value::Null));
-            if is_changed && (base, old_mine) != (theirs, mine) {
+            let [base_value, old_mine_value, mine_value, theirs_value] =
+                [base, old_mine, mine, theirs].map(|value| value.unwrap_or(&Value::Null));
+            let hash = compute_cell_hash(&new.table, &new.key, name);
+            let is_unshown = context.unshown_cells.contains(&hash);
+            // An added column that is NULL is no difference.
+            let is_different = (base_value, old_mine_value) != (theirs_value, mine_value)
+                || old.is_none_or(|it| it.before.is_some() != new.before.is_some());
+            if is_changed && (is_different || is_unshown) {
                 row.add_column(name, [base_value, mine_value, theirs_value]);
+                let is_counter =
+                    context.may_have_counters && is_same_increment([base, old_mine, theirs, mine]);
+                self.destroyed_cells
+                    .extend(((base != theirs || is_unshown) && !is_counter).then_some(hash));
             } else if base.is_some() && base != theirs {
                 read_row.add_column(name, [base_value, base_value, theirs_value]);
             }
         }
         self.harmless.extend((!read_row.columns.is_empty()).then_some(read_row));
+        let is_pinned = context.pinned_keys.contains(&encode_row_key(&new.table, &new.key));
         match new.before {
             _ if row.columns.is_empty() && !(row.is_deleted_by_me && row.is_inserted_by_them) => {}
             // The comparison of the assigned values covers it.
-            Some(_) if row.is_inserted_by_them && is_assigned => {}
+            Some(_) if row.is_inserted_by_them && is_pinned => {}
             Some(_) => self.overwritten.push(row),
             None => self.harmless.push(row),
         }
     }
+
+    /// Lists the rows that a schema change now drops, and did not on the device.
+    fn add_dropped_rows(
+        &mut self,
+        old: Option<&TableExpectation>,
+        new: &TableExpectation,
+        key_columns: &[String],
+    ) {
+        let samples = old.and_then(|it| it.sample.as_deref()).zip(new.sample.as_deref());
+        let create_row = |key| RowConflict {
+            is_deleted_by_me: true,
+            ..RowConflict::new(&new.table, key, RowCause::SideEffect)
+        };
+        let Some((old, new)) = samples.filter(|(old, new)| !old.is_truncated && !new.is_truncated)
+        else {
+            return self.overwritten.push(create_row(Vec::new()));
+        };
+        self.harmless.push(RowConflict { is_deleted_by_me: false, ..create_row(Vec::new()) });
+        for values in new.rows.iter().filter(|row| !old.rows.contains(row)) {
+            let key = extract_key(key_columns, &new.columns, values);
+            let has_key = |row: &&Vec<Value>| {
+                key.is_some() && extract_key(key_columns, &old.columns, row) == key
+            };
+            let old_values = old.rows.iter().find(has_key);
+            let mut row = create_row(key.unwrap_or_default());
+            row.is_inserted_by_them = old_values.is_none();
+            for (name, theirs) in new.columns.iter().zip(values) {
+                let base = old_values.zip(old.columns.iter().position(|it| it == name));
+                let base = base.map(|(values, index)| &values[index]);
+                if base != Some(theirs) && row.key.iter().all(|(key_name, _)| key_name != name) {
+                    row.add_column(name, [base.unwrap_or(&Value::Null), &Value::Null, theirs]);
+                }
+            }
+            self.overwritten.push(row);
+        }
+    }
 }
 
-/// Compares the recorded changes `old` with those of the statements that replace them.
-/// `assigned_changes` are the changes that those statements make literally.
+/// Merges the samples of `statements`. Also returns the tables that they do not cover.
+pub(super) fn merge_samples(
+    scratch: &mut Scratch,
+    statements: &[Statement],
+) -> Result<(Transitions, BTreeSet<String>)> {
+    let (mut transitions, mut incomplete_tables) = (Transitions::new(), BTreeSet::new());
+    for table in iterate_row_tables(statements) {
+        if !merge_sampled_changes(&mut transitions, table, &scratch.list_key_columns(&table.table)?)
+        {
+            incomplete_tables.insert(table.table.clone());
+        }
+    }
+    Ok((transitions, incomplete_tables))
+}
+
+/// Returns whether `old` and `new` are of the same rows, and insert the same values. With
+/// `is_native`, the new rows are only counted.
+fn has_same_rows([old, new]: [&[&Transition]; 2], is_native: bool) -> bool {
+    let is_compared = |transition: &&&Transition| !is_native || transition.before.is_some();
+    let is_same_row = |(old, new): (&&Transition, &&Transition)| {
+        let mut inserted_cells = old.after.iter().flatten().filter(|_| new.before.is_none());
+        old.key == new.key
+            && inserted_cells.all(|(name, it)| find_value(&new.after, name) == Some(it))
+    };
+    let [compared_old, compared_new] = [old, new].map(|it| it.iter().filter(is_compared));
+    old.len() == new.len()
+        && compared_old.clone().count() == compared_new.clone().count()
+        && compared_old.zip(compared_new).all(is_same_row)
+}
+
+/// Compares the recorded changes of `run` with those of the statements that replace it. The
+/// recorded old values of `unshown_cells` count as unknown.
 pub(super) fn compare_changes(
     scratch: &mut Scratch,
-    [old, new]: [&[&TableExpectation]; 2],
-    assigned_changes: &[RowChange],
+    run: &StatementRun,
+    unshown_cells: &BTreeSet<u64>,
 ) -> Result<Differences> {
+    let statements = [std::slice::from_ref(run.old), run.new];
+    let (mut old, mut incomplete_tables) = merge_samples(scratch, statements[0])?;
+    let incomplete_old_tables =
+        if run.has_all_changes() { BTreeSet::new() } else { incomplete_tables.clone() };
+    let (mut new, incomplete_new_tables) = merge_samples(scratch, statements[1])?;
+    incomplete_tables.extend(incomplete_new_tables);
+    if run.has_all_changes() {
+        let old_samples =
+            std::mem::replace(&mut old, merge_listed_changes(run.old_changes.changes.iter()));
+        let new_samples =
+            std::mem::replace(&mut new, merge_listed_changes(run.iterate_new_changes()));
+        for (key, old_sample) in &old_samples {
+            if let (Some(old), Some(new), Some(new_sample)) =
+                (old.get_mut(key), new.get_mut(key), new_samples.get(key))
+            {
+                old.add_unassigned_columns(old_sample);
+                new.add_unassigned_columns(new_sample);
+            }
+        }
+        incomplete_tables.clear();
+    }
+    let updates =
+        run.rewriting.expected_changes.iter().filter(|it| it.kind != RowChangeKind::Insert);
+    let pinned_changes = updates.filter(|_| run.rewriting.form == Form::Pinned);
+    let is_update = run.old_changes.syntax.is_some_and(|it| it.kind == RowChangeKind::Update);
+    let context = RowContext {
+        pinned_keys: pinned_changes.map(|it| encode_row_key(&it.table, &it.key)).collect(),
+        may_have_counters: !is_update
+            || (run.old_changes.record.has_primary_changes && run.old_changes.is_direct()),
+        unshown_cells,
+    };
     let mut differences = Differences::default();
-    for table in old.iter().chain(new).map(|it| &it.table).collect::<BTreeSet<_>>() {
-        let [old, new] = [old, new]
-            .map(|tables| Vec::from_iter(tables.iter().copied().filter(|it| it.table == *table)));
-        let [old_digests, new_digests] = [&old, &new].map(|tables| {
-            let row_digests = tables.iter().map(|it| it.row_digest.map_or(0, u64::from_le_bytes));
-            let digests = tables.iter().map(|it| it.digest);
-            [digests.fold(0, u64::wrapping_add), row_digests.fold(0, u64::wrapping_add)]
+    let tables = statements.iter().flat_map(|it| iterate_row_tables(it)).map(|it| &it.table);
+    for table in tables.chain(old.values().map(|it| &it.table)).collect::<BTreeSet<_>>() {
+        let [old_digests, new_digests] = statements.map(|statements| {
+            let tables = iterate_row_tables(statements).filter(|it| it.table == *table);
+            tables.fold([0_u64; 2], |[digest, row_digest], it| {
+                [
+                    digest.wrapping_add(it.digest),
+                    row_digest.wrapping_add(it.row_digest.map_or(0, u64::from_le_bytes)),
+                ]
+            })
         });
-        if old_digests == new_digests {
+        let is_equal = old_digests == new_digests && run.old.expect.is_some();
+        if is_equal && unshown_cells.is_empty() {
             continue;
         }
-        let key_columns = scratch.list_key_columns(table)?;
-        let (old, is_old_complete) = collect_transitions(&old, &key_columns);
-        let (new, is_new_complete) = collect_transitions(&new, &key_columns);
+        let [old_rows, new_rows] =
+            [&old, &new].map(|it| Vec::from_iter(it.values().filter(|it| it.table == *table)));
+        let get_identity = |transition: &Transition| encode_row_key(table, &transition.key);
         let row_count = differences.overwritten.len() + differences.harmless.len();
-        for (key, transition) in &new {
-            let is_assigned =
-                assigned_changes.iter().any(|it| it.table == *table && it.key == transition.key);
-            differences.add_row(table, old.get(key), transition, is_assigned);
+        for transition in &new_rows {
+            let recorded = old.get(&get_identity(transition));
+            // It may be beyond the end of the old sample.
+            if recorded.is_some() || !incomplete_old_tables.contains(table) {
+                differences.add_row(&context, recorded, transition);
+            }
         }
-        for (_, transition) in old.iter().filter(|it| is_new_complete && !new.contains_key(it.0)) {
+        let is_complete = !incomplete_tables.contains(table);
+        for transition in
+            old_rows.iter().filter(|it| is_complete && !new.contains_key(&get_identity(it)))
+        {
             let mut row = RowConflict::new(table, transition.key.clone(), RowCause::Read);
             row.is_deleted_by_them = true;
             differences.harmless.extend(transition.before.is_some().then_some(row));
         }
+        let is_native = run.original.script.rowids == RowidSource::Native;
+        differences.has_other_rows |=
+            is_complete && !has_same_rows([&old_rows, &new_rows], is_native);
         let unlisted_rows = RowConflict::new(table, Vec::new(), RowCause::SideEffect);
-        if old_digests[0] != new_digests[0] && !is_new_complete {
+        if old_digests[0] != new_digests[0] && !is_complete {
             differences.unlisted_table = Some(table.clone());
             differences.overwritten.push(unlisted_rows);
-        } else if row_count == differences.overwritten.len() + differences.harmless.len()
-            || !is_old_complete
+        } else if !is_equal
+            && run.rewriting.form != Form::Pinned
+            && run.old.expect.is_some()
+            && row_count == differences.overwritten.len() + differences.harmless.len()
         {
             differences.harmless.push(unlisted_rows);
         }
     }
-    Ok(differences)
+    compare_schema_changes(scratch, run, &mut differences)?;
+    Ok(Differences { transitions: [old, new], ..differences })
+}
+
+fn compare_schema_changes(
+    scratch: &mut Scratch,
+    run: &StatementRun,
+    differences: &mut Differences,
+) -> Result<()> {
+    let find_catalog = |statement| iterate_tables(statement).find(|it| it.table == CATALOG_NAME);
+    let Some(catalog) = find_catalog(&run.new[0]) else { return Ok(()) };
+    let create_row = |table| RowConflict::new(table, Vec::new(), RowCause::SideEffect);
+    if find_catalog(run.old).is_none_or(|old| old.digest != catalog.digest) {
+        differences.overwritten.push(create_row(CATALOG_NAME));
+    }
+    for new in iterate_ddl_tables(&run.new[0]) {
+        let old = iterate_ddl_tables(run.old).find(|old| old.table == new.table);
+        if old.is_some_and(|old| old.digest == new.digest) {
+            continue;
+        }
+        match run.drops_rows() {
+            true => differences.add_dropped_rows(old, new, &scratch.list_key_columns(&new.table)?),
+            false => differences.harmless.push(create_row(&new.table)),
+        }
+    }
+    Ok(())
 }

@@ -35,6 +35,7 @@ pub fn shorten_statement(statement: &Statement, byte_limit: usize) -> Statement 
         named_parameters: shorten_named_values(&statement.named_parameters, byte_limit),
         bind: statement.bind.clone(),
         expect: None,
+        origin: None,
         ..*statement
     }
 }

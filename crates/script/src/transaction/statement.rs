@@ -111,7 +111,8 @@ impl Transaction {
         {
             session.load_sequential_names()?;
         }
-        let seed_index = statement.origin.as_ref().map_or(self.statement_count as i64, |it| it.seed_index);
+        let seed_index =
+            statement.origin.as_ref().map_or(self.statement_count as i64, |it| it.seed_index);
         Ok(Step {
             statement,
             prepared,

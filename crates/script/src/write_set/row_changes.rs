@@ -50,6 +50,8 @@ impl ChangeList {
 
 #[derive(Default)]
 pub struct RowChangeRecorder {
+    /// The value for [`ChangeDetails::schema_cookie`].
+    pub schema_cookie: Option<u32>,
     primary: ChangeList,
     secondary: ChangeList,
     statements: Vec<StatementRecord>,
@@ -103,8 +105,11 @@ impl RowChangeRecorder {
     /// `counters` are those that the statement can read.
     pub fn begin_statement(&mut self, index: usize, target: Target, counters: Option<Counters>) {
         // A statement that does not begin here, such as COMMIT, changes no row.
-        let complete =
-            StatementRecord { has_primary_changes: true, has_secondary_changes: true, counters: None };
+        let complete = StatementRecord {
+            has_primary_changes: true,
+            has_secondary_changes: true,
+            counters: None,
+        };
         self.statements.resize(index, complete);
         self.statements.push(StatementRecord { counters, ..complete });
         (self.target, self.statement_ordinal) = (target, self.next_ordinal);
@@ -236,6 +241,14 @@ impl RowChangeRecorder {
         changes.sort_by_key(|change| change.ordinal);
         let (row_changes, indirect_changes) =
             changes.into_iter().partition(|it| it.source == ChangeSource::Statement);
-        (row_changes, ChangeDetails { statements: self.statements, indirect_changes })
+        (
+            row_changes,
+            ChangeDetails {
+                statements: self.statements,
+                indirect_changes,
+                schema_cookie: self.schema_cookie,
+                ..ChangeDetails::default()
+            },
+        )
     }
 }

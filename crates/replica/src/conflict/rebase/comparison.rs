@@ -1,0 +1,261 @@
+//! Compares the new run of one write with its recording, and builds its replacement.
+
+use std::collections::BTreeSet;
+
+use lazypage_core::{
+    Result, bail,
+    script::{
+        ChangeSource, ConflictKind, Expectation, ResultExpectation, RowChangeKind, RowidSource,
+        Script, Statement, TokenQuery,
+    },
+};
+
+use super::{Rebase, RebasedWrite, Replacement};
+use crate::{
+    WriteMode,
+    conflict::{
+        Layer, RowCause, RowConflict, compute_cell_hash,
+        deviations::Deviation,
+        listing::FailedWrite,
+        reads::compare_results,
+        recording::{Recording, iterate_tables},
+        reuse::ParentComparison,
+        rewrite::{Form, is_query},
+        rowids::MovedRowids,
+        run::{Planner, StatementRun},
+        side_effects::{Differences, compare_changes},
+        transitions::merge_listed_changes,
+        verification::{CellHistory, ResolvedStatement},
+    },
+};
+
+fn build_query_script(statement: &Statement, environment: &Script) -> Script {
+    Script {
+        statements: vec![Statement { expect: None, ..statement.clone() }],
+        parameters: environment.parameters.clone(),
+        time_zone: environment.time_zone.clone(),
+        time_ms: environment.time_ms,
+        settings: environment.settings,
+        ..Script::default()
+    }
+}
+
+fn build_token_script(query: &TokenQuery) -> Script {
+    let TokenQuery { statement, time_ms, settings, time_zone, .. } = query.clone();
+    build_query_script(&statement, &Script { time_ms, settings, time_zone, ..Script::default() })
+}
+
+fn get_result(statement: &Statement) -> Option<&ResultExpectation> {
+    statement.expect.as_ref()?.result.as_ref()
+}
+
+impl Rebase<'_, '_> {
+    /// Adds to `rebased` the rows of `query` that the earlier writes of this rebase have changed.
+    fn find_pending_reads(&mut self, query: &Script, rebased: &mut RebasedWrite) -> Result<()> {
+        if !self.finds_pending_reads || !self.has_applied_write {
+            return Ok(());
+        }
+        let results = [Layer::Current, Layer::Rebased]
+            .map(|layer| self.scratch.database.run_query(query.clone(), layer).ok()?.1);
+        rebased.pending_reads.extend(compare_results(
+            self.scratch,
+            query,
+            results.each_ref().map(Option::as_ref),
+        )?);
+        Ok(())
+    }
+
+    /// Records the `queries` of a read token again.
+    fn rebase_read_token(
+        &mut self,
+        queries: &mut [TokenQuery],
+        rebased: &mut RebasedWrite,
+    ) -> Result<()> {
+        for query in queries {
+            let query_script = build_token_script(query);
+            self.find_pending_reads(&query_script, rebased)?;
+            let (_, result) =
+                self.scratch.database.run_query(query_script.clone(), Layer::Rebased)?;
+            let results = [get_result(&query.statement), result.as_ref()];
+            let rows = compare_results(self.scratch, &query_script, results)?;
+            if !rows.is_empty() {
+                rebased.rows.extend(rows);
+                rebased.digests.extend(result.as_ref().map(|result| result.digest));
+                query.statement.expect = Some(Expectation { result, ..Expectation::default() });
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `original` with `planner`, verifies that run, and sets the replacement of `rebased`.
+    pub(super) fn run_write(
+        &mut self,
+        write: &FailedWrite,
+        original: &Recording,
+        planner: &mut Planner,
+        rebased: &mut RebasedWrite,
+    ) -> Result<CellHistory> {
+        let (script, mut history) = (&original.script, CellHistory::default());
+        let mut based_on = script.based_on.clone();
+        if let Some(token) = &mut based_on {
+            self.rebase_read_token(&mut token.queries, rebased)?;
+        }
+        for statement in script.statements.iter().filter(|statement| is_query(statement)) {
+            self.find_pending_reads(&build_query_script(statement, script), rebased)?;
+        }
+        if write.mode == WriteMode::Script && !planner.plan.has_rows() {
+            let refreshed = Script {
+                based_on: based_on.clone(),
+                ..self.scratch.database.load_script(write.id)?
+            };
+            let recorded =
+                Recording::new(self.scratch.database.record_write(refreshed, WriteMode::Script)?);
+            if !self.choice.is_some_and(|choice| choice.may_be_overridden_by(&recorded)) {
+                history.add_written(&merge_listed_changes(recorded.iterate_changes()));
+                if !rebased.rows.is_empty() || recorded.script.time_zone != script.time_zone {
+                    rebased.replacement =
+                        Replacement::Script(Box::new(recorded.script), WriteMode::Script);
+                }
+                return Ok(history);
+            }
+        }
+        let Some(write_run) = planner.run_write(self.scratch, &based_on)? else {
+            history.add_recorded(&merge_listed_changes(original.iterate_changes()));
+            rebased.replacement = Replacement::Nothing;
+            return Ok(history);
+        };
+        let stored_cells = script.write_set.details.unshown_cells.iter().copied();
+        let (mut inherited_cells, unshown_cells): (BTreeSet<_>, _) =
+            stored_cells.partition(|cell| self.history.written.contains(cell));
+        let (mut recorded, mut moved) = (write_run.recorded.script.clone(), MovedRowids::default());
+        let mut is_changed =
+            write.is_rewritten || !script.write_set.details.unshown_cells.is_empty();
+        // The server may have lacked an offset of the time zone, or the values of a parent.
+        let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
+        is_changed |= cause.is_some_and(|it| it.kind == ConflictKind::ParentReplaced || recorded.time_zone != script.time_zone);
+        let mut has_accepted_parents = true;
+        for run in write_run.iterate_statements(original) {
+            let names_moved_rowid = run.rewriting.expected_changes.iter().any(|it| {
+                let is_renumberable = it.source == ChangeSource::View
+                    && it.kind != RowChangeKind::Insert
+                    && it.key[0].0 == "rowid";
+                moved.is_named_by(it) || (is_renumberable && self.may_be_renumbered)
+            });
+            if script.rowids == RowidSource::Native {
+                moved.add_statement(&run);
+            }
+            let deviation = &Deviation::find(&run, &moved);
+            let differences = compare_changes(self.scratch, &run, &unshown_cells)?;
+            if let Some(choice) = self.choice {
+                let (write_id, differences) = (write.id, &differences);
+                ResolvedStatement {
+                    write_id,
+                    run: &run,
+                    deviation,
+                    differences,
+                    names_moved_rowid,
+                }
+                .verify_changes(self.scratch, choice, [&self.history, &history])?;
+            }
+            for row in &differences.overwritten {
+                let cells = row.columns.iter().filter(|column| column.base != column.theirs);
+                let hashes = cells.map(|it| compute_cell_hash(&row.table, &row.key, &it.name));
+                inherited_cells.extend(hashes.filter(|it| self.history.written.contains(it)));
+            }
+            history.add_recorded(&differences.transitions[0]);
+            history.add_written(&differences.transitions[1]);
+            if run.rewriting.form == Form::Pinned {
+                describe_pinned_statement(planner, &run, deviation, rebased);
+            }
+            let new = &mut recorded.statements[run.rewriting.indexes.clone()];
+            is_changed |= self.compare_statement(write, &run, differences, new, rebased)?;
+            let (reuses, choice, histories) = (&self.reuses, self.choice, [&self.history, &history]);
+            has_accepted_parents &= ParentComparison { reuses, choice, write, histories }.compare_parents(&run, new, &mut rebased.rows);
+        }
+        if moved.contains_any(&write.named_rowids) {
+            bail!(Conflict, "another row has a rowid that a later statement or write may name");
+        }
+        if is_changed || !rebased.rows.is_empty() {
+            recorded.write_set.details.unshown_cells = inherited_cells.into_iter().collect();
+            recorded.write_set.details.unproven_rows = rebased.list_unproven_rows();
+            let reuse_check = self.reuses.advance_check(write).filter(|_| has_accepted_parents);
+            recorded.reuse_check = reuse_check.unwrap_or(recorded.reuse_check);
+            rebased.replacement = Replacement::Script(Box::new(recorded), WriteMode::Checked);
+        }
+        Ok(history)
+    }
+
+    /// Adds the `differences` of one statement to `rebased`, and returns whether it has any. Without
+    /// any, its replacement `new` keeps the old expectation.
+    fn compare_statement(
+        &mut self,
+        write: &FailedWrite,
+        run: &StatementRun,
+        differences: Differences,
+        new: &mut [Statement],
+        rebased: &mut RebasedWrite,
+    ) -> Result<bool> {
+        let (old, is_replaced) =
+            (run.old, matches!(run.rewriting.form, Form::Pinned | Form::Dropped));
+        let mut rows = match is_replaced || old.expect.is_none() {
+            true => Vec::new(),
+            false => {
+                let query = build_query_script(old, &run.original.script);
+                compare_results(self.scratch, &query, [get_result(old), get_result(&new[0])])?
+            }
+        };
+        let [old_digests, new_digests] = [std::slice::from_ref(old), run.new].map(|statements| {
+            statements
+                .iter()
+                .flat_map(iterate_tables)
+                .map(|it| (&it.table, it.digest))
+                .collect::<BTreeSet<_>>()
+        });
+        // The server also compares unassigned columns if it cannot rule out a reused rowid.
+        let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
+        let is_refused = cause.is_some_and(|it| {
+            it.kind == ConflictKind::RowsChanged && it.statement_index as usize == run.index
+        });
+        let is_different = old_digests != new_digests
+            || is_refused
+            || is_replaced
+            || !differences.overwritten.is_empty();
+        if is_different {
+            let is_explained = run.rewriting.is_conflicting || !differences.overwritten.is_empty();
+            rows.extend(differences.overwritten);
+            rows.extend(differences.harmless.into_iter().filter(|_| !is_explained));
+            rebased.digests.extend(new_digests.iter().map(|(_, digest)| digest));
+            rebased.destroyed_cells.extend(differences.destroyed_cells);
+        }
+        rebased
+            .digests
+            .extend(get_result(&new[0]).filter(|_| !rows.is_empty()).map(|it| it.digest));
+        if let (Some(old), Some(new), false) = (&old.expect, &mut new[0].expect, is_different) {
+            new.tables.clone_from(&old.tables);
+        }
+        rebased.rows.extend(rows);
+        Ok(is_different)
+    }
+}
+
+/// Lists why `run` was pinned, and the rows that it can no longer change.
+fn describe_pinned_statement(
+    planner: &Planner,
+    run: &StatementRun,
+    deviation: &Deviation,
+    rebased: &mut RebasedWrite,
+) {
+    let missing: BTreeSet<_> = deviation.missing.iter().map(|change| change.ordinal).collect();
+    let rows = planner.original_runs.get(&run.index).into_iter().flat_map(|it| &it.rows);
+    let rows = rows.filter(|(ordinal, _)| ordinal.is_none_or(|it| !missing.contains(&it)));
+    rebased.rows.extend(rows.map(|(_, row)| row.clone()));
+    for change in deviation.missing.iter().filter(|change| change.kind != RowChangeKind::Delete) {
+        rebased.rows.push(match change.kind {
+            RowChangeKind::Update => RowConflict {
+                is_deleted_by_them: true,
+                ..RowConflict::new(&change.table, change.key.clone(), RowCause::Read)
+            },
+            _ => RowConflict::new(&change.table, Vec::new(), RowCause::SideEffect),
+        });
+    }
+}

@@ -1,0 +1,165 @@
+//! A recorded script, with its changes by statement.
+//!
+//! Invariant: a list of changes counts as complete only if the recording says so.
+
+use std::collections::BTreeMap;
+
+use lazypage_core::{
+    count_message_bytes,
+    script::{
+        AssignedRowid, ChangeSource, RowChange, RowChangeKind, Script, Statement, StatementRecord,
+        TableExpectation, Value, is_placeholder, tokens::tokenize,
+    },
+    wire::LARGE_PARAMETER_BYTES,
+};
+
+use super::{
+    encode_value,
+    pinning::{Syntax, build_bind_statement},
+};
+use crate::dependencies::find_native_rowid;
+
+/// The table name in the expectation of a schema change.
+pub(super) const CATALOG_NAME: &str = "sqlite_schema";
+
+/// What one statement did in one run.
+pub(super) struct StatementChanges {
+    /// In order.
+    pub changes: Vec<RowChange>,
+    pub record: StatementRecord,
+    /// Absent unless it is an INSERT, UPDATE or DELETE.
+    pub syntax: Option<Syntax>,
+    /// Whether one statement for each of its primary changes can replace it.
+    pub is_pinnable: bool,
+}
+
+impl StatementChanges {
+    pub fn iterate_primary(&self) -> impl Iterator<Item = &RowChange> {
+        self.changes.iter().filter(|change| change.source.is_primary())
+    }
+
+    /// Returns whether it has changed no row through a view or in a virtual table.
+    pub fn is_direct(&self) -> bool {
+        self.iterate_primary().all(|change| change.source == ChangeSource::Statement)
+    }
+}
+
+pub(super) struct Recording {
+    pub script: Script,
+    /// One for each statement of `script`.
+    pub statements: Vec<StatementChanges>,
+}
+
+pub(super) fn iterate_tables(statement: &Statement) -> impl Iterator<Item = &TableExpectation> {
+    statement.expect.iter().flat_map(|expectation| &expectation.tables)
+}
+
+/// Iterates over the expectations of the tables whose rows `statements` change.
+pub(super) fn iterate_row_tables(statements: &[Statement]) -> impl Iterator<Item = &TableExpectation> {
+    statements.iter().flat_map(|it| iterate_tables(it).take_while(|it| it.table != CATALOG_NAME))
+}
+
+/// Iterates over the tables whose rows a schema change has dropped or copied.
+pub(super) fn iterate_ddl_tables(statement: &Statement) -> impl Iterator<Item = &TableExpectation> {
+    iterate_tables(statement).skip_while(|it| it.table != CATALOG_NAME).skip(1)
+}
+
+/// Removes the unchanged columns that `sql` does not name. A recording also lists those that a
+/// trigger assigns.
+fn remove_unassigned_columns(change: &mut RowChange, sql: &str) {
+    let is_named = |name: &str| {
+        let mut words = tokenize(sql).map(|it| it.text.trim_matches(['"', '`', '[', ']']));
+        words.any(|word| word.eq_ignore_ascii_case(name))
+    };
+    change.columns.retain(|(name, old, new)| old != new || is_named(name));
+}
+
+/// Puts the large `parameters` back into `change`. Returns whether it has found all of them.
+fn restore_parameters(change: &mut RowChange, parameters: &BTreeMap<Vec<u8>, &Value>) -> bool {
+    let mut missing_count = i32::from(std::mem::take(&mut change.abbreviated_parameter_count));
+    if missing_count == 0 {
+        return true;
+    }
+    for (_, _, new) in change.columns.iter_mut().filter(|it| it.2.may_be_abbreviated()) {
+        if let Some(parameter) = parameters.get(&encode_value(new)) {
+            (*new, missing_count) = (Value::clone(parameter), missing_count - 1);
+        }
+    }
+    missing_count == 0
+}
+
+/// Appends `change`. A full-text table reports an update as a delete and an insert.
+fn append_change(changes: &mut Vec<RowChange>, change: RowChange) {
+    let is_same_document = |last: &&mut RowChange| {
+        (last.kind, change.kind) == (RowChangeKind::Delete, RowChangeKind::Insert)
+            && change.source == ChangeSource::VirtualTable
+            && (&last.table, &last.key) == (&change.table, &change.key)
+    };
+    match changes.last_mut().filter(is_same_document) {
+        Some(last) => {
+            last.kind = RowChangeKind::Update;
+            last.columns.iter_mut().zip(change.columns).for_each(|(cell, new)| cell.2 = new.2);
+        }
+        None => changes.push(change),
+    }
+}
+
+impl Recording {
+    pub fn new(script: Script) -> Self {
+        let is_large = |value: &&Value| 2 * count_message_bytes(value) >= LARGE_PARAMETER_BYTES;
+        let parameters = script.iterate_parameters().filter(is_large);
+        let parameters = parameters.map(|it| (encode_value(&it.to_abbreviated()), it)).collect();
+        let mut changes: Vec<_> = script.write_set.iterate_changes().cloned().collect();
+        changes.sort_by_key(|change| (change.statement_index, change.ordinal));
+        let changes = (0..).zip(changes).map(|(ordinal, change)| RowChange { ordinal, ..change });
+        let (mut all_changes, mut statements) = (changes.peekable(), Vec::new());
+        for (index, statement) in script.statements.iter().enumerate() {
+            let stored_record = script.write_set.details.statements.get(index);
+            let (mut changes, mut is_pinnable) = (Vec::new(), true);
+            while let Some(mut change) =
+                all_changes.next_if(|it| it.statement_index as usize == index)
+            {
+                is_pinnable &= restore_parameters(&mut change, &parameters);
+                if (change.kind, change.source) == (RowChangeKind::Update, ChangeSource::Statement)
+                {
+                    remove_unassigned_columns(&mut change, &statement.sql);
+                }
+                // Release 0.2.0 did not record whether SQLite or the statement chose this rowid.
+                if let (None, Some(rowid)) = (stored_record, find_native_rowid(&script, &change)) {
+                    change.assigned_rowid = Some(AssignedRowid { row_index: 0, rowid });
+                    is_pinnable = false;
+                }
+                // No statement may name a placeholder.
+                is_pinnable &= change.kind == RowChangeKind::Insert
+                    || !matches!(change.key[..], [(_, Value::Integer(it))] if is_placeholder(it));
+                append_change(&mut changes, change);
+            }
+            let mut record = stored_record.copied().unwrap_or_else(|| {
+                let has_values =
+                    |it: &RowChange| it.kind != RowChangeKind::Insert || !it.columns.is_empty();
+                let has_primary_changes = !changes.is_empty() && changes.iter().all(has_values);
+                StatementRecord { has_primary_changes, ..StatementRecord::default() }
+            });
+            if statement.expect.as_ref().is_some_and(|it| it.tables.is_empty() && !it.is_partial) {
+                (record.has_primary_changes, record.has_secondary_changes) = (true, true);
+            }
+            let syntax = Syntax::parse_sql(&statement.sql);
+            is_pinnable &= record.has_primary_changes
+                && syntax.is_some()
+                && (statement.bind.is_empty()
+                    || build_bind_statement(statement, &script).is_some());
+            statements.push(StatementChanges { changes, record, syntax, is_pinnable });
+        }
+        Self { script, statements }
+    }
+
+    pub fn has_all_changes(&self) -> bool {
+        self.statements
+            .iter()
+            .all(|it| it.record.has_primary_changes && it.record.has_secondary_changes)
+    }
+
+    pub fn iterate_changes(&self) -> impl Iterator<Item = &RowChange> {
+        self.statements.iter().flat_map(|statement| &statement.changes)
+    }
+}

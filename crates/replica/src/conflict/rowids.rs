@@ -1,0 +1,187 @@
+//! Gives the new rows of a rebased statement the rowids that they had on the device.
+//!
+//! Invariant: a rowid that the device has shown goes to the same row, or to none.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use lazypage_core::script::{AssignedRowid, RowChange, Script, Value};
+
+use super::{encode_value, rewrite::Rowids, run::StatementRun};
+use crate::retry::collect_integers;
+
+/// Iterates over the integers that `value` is or contains.
+fn find_integers(value: &Value) -> impl Iterator<Item = i64> {
+    let (integer, text) = match value {
+        Value::Integer(integer) => (Some(*integer), ""),
+        Value::Real(real) => (Some(*real as i64).filter(|_| real.fract() == 0.0), ""),
+        Value::Text(text) => (None, text.as_str()),
+        _ => (None, ""),
+    };
+    let numbers = text.split(|character: char| !character.is_ascii_digit());
+    integer.into_iter().chain(numbers.filter_map(|number| number.parse().ok()))
+}
+
+/// What the later writes of a conflict may use to name a row.
+#[derive(Default)]
+pub(super) struct LaterReferences {
+    integers: BTreeSet<i64>,
+    /// The table and rowid of each row that they change.
+    rows: BTreeSet<(String, i64)>,
+}
+
+impl LaterReferences {
+    /// Adds `script`, which precedes those added so far. Returns its assigned rowids that those or
+    /// its own later statements may name.
+    pub fn add_script(&mut self, script: &Script) -> BTreeSet<i64> {
+        let inserts =
+            || script.write_set.iterate_changes().filter(|it| it.assigned_rowid.is_some());
+        let first_index = inserts().map(|change| change.statement_index as usize).min();
+        let own_integers =
+            first_index.map(|it| collect_integers(script, it + 1)).unwrap_or_default();
+        let find_named_rowid = |change: &RowChange| {
+            let rowid = change.assigned_rowid?.rowid;
+            let is_named = own_integers.contains(&rowid)
+                || self.integers.contains(&rowid)
+                || self.rows.contains(&(change.table.clone(), rowid));
+            is_named.then_some(rowid)
+        };
+        let named_rowids = inserts().filter_map(find_named_rowid).collect();
+        self.integers.extend(collect_integers(script, 0));
+        for change in script.write_set.iterate_changes().filter(|it| it.source.is_primary()) {
+            if let ([(_, Value::Integer(rowid))], None) = (&change.key[..], change.assigned_rowid) {
+                self.rows.insert((change.table.clone(), *rowid));
+            }
+            self.integers.extend(change.columns.iter().flat_map(|cell| find_integers(&cell.2)));
+        }
+        named_rowids
+    }
+}
+
+/// The rowids that SQLite's own rule gives the inserts of a `strict` write in place of the recorded
+/// ones. Each recorded rowid has its tables and new rowids.
+#[derive(Default)]
+pub(super) struct MovedRowids(BTreeMap<i64, Vec<(String, i64)>>);
+
+impl MovedRowids {
+    /// Adds those of `run`, whose inserts correspond in order.
+    pub fn add_statement(&mut self, run: &StatementRun) {
+        let mut recorded = BTreeMap::<_, VecDeque<_>>::new();
+        for change in run.iterate_kept_changes() {
+            recorded.entry(&change.table).or_default().extend(change.assigned_rowid);
+        }
+        for change in run.iterate_new_changes() {
+            if let Some(new) = change.assigned_rowid
+                && let Some(old) = recorded.get_mut(&change.table).and_then(VecDeque::pop_front)
+                && old.rowid != new.rowid
+            {
+                self.0.entry(old.rowid).or_default().push((change.table.clone(), new.rowid));
+            }
+        }
+    }
+
+    pub fn contains_any(&self, rowids: &BTreeSet<i64>) -> bool {
+        rowids.iter().any(|rowid| self.0.contains_key(rowid))
+    }
+
+    /// Returns the key that the row of the recorded `change` has now.
+    pub fn translate_key(&self, change: &RowChange) -> Vec<(String, Value)> {
+        let mut key = change.key.clone();
+        if let [(_, Value::Integer(rowid))] = &mut key[..] {
+            let mut moves = self.0.get(rowid).into_iter().flatten();
+            *rowid = moves.rfind(|(table, _)| *table == change.table).map_or(*rowid, |it| it.1);
+        }
+        key
+    }
+
+    /// Returns whether `new` has the new rowid of a row whose old one is in `recorded`.
+    pub fn explains_value(&self, recorded: &Value, new: &Value) -> bool {
+        let mut moves = find_integers(recorded).filter_map(|it| self.0.get(&it)).flatten();
+        moves.any(|(_, rowid)| find_integers(new).any(|integer| integer == *rowid))
+    }
+
+    /// Returns whether the recorded `change` may name a row by a rowid that it no longer has.
+    pub fn is_named_by(&self, change: &RowChange) -> bool {
+        let is_insert = change.kind == lazypage_core::script::RowChangeKind::Insert;
+        let key = change
+            .key
+            .iter()
+            .map(|it| &it.1)
+            .filter(|_| is_insert && change.assigned_rowid.is_none());
+        let mut integers =
+            change.columns.iter().map(|cell| &cell.2).chain(key).flat_map(find_integers);
+        integers.any(|integer| self.0.contains_key(&integer))
+            || (!is_insert && self.translate_key(change) != change.key)
+    }
+}
+
+/// Returns, for each of the `new` inserts of one table, the rowid of the same row among `recorded`.
+fn match_inserts(
+    recorded: &[&RowChange],
+    new: &[&RowChange],
+    named_rowids: &BTreeSet<i64>,
+) -> Vec<Option<i64>> {
+    let get_rowid = |change: &RowChange| change.assigned_rowid.map_or(0, |it| it.rowid);
+    // A column that was added since is not compared.
+    let names: BTreeSet<_> =
+        recorded.iter().take(1).flat_map(|it| &it.columns).map(|it| &it.0).collect();
+    let encode_row = |change: &RowChange| {
+        let cells = change.columns.iter().filter(|it| names.contains(&it.0));
+        encode_value(
+            &cells.map(|(name, _, new)| (name, new.to_abbreviated())).collect::<BTreeMap<_, _>>(),
+        )
+    };
+    let mut unmatched = BTreeMap::<_, VecDeque<_>>::new();
+    for (index, change) in recorded.iter().enumerate() {
+        unmatched.entry(encode_row(change)).or_default().push_back(index);
+    }
+    let take_match = |change: &&RowChange| unmatched.get_mut(&encode_row(change))?.pop_front();
+    let mut matches: Vec<_> = new.iter().map(take_match).collect();
+    // A trigger can copy a value that has changed. Its rows then correspond in order, but that is
+    // too weak a proof for a row that is named.
+    let remaining: BTreeSet<_> = unmatched.into_values().flatten().collect();
+    let is_named =
+        remaining.iter().any(|index| named_rowids.contains(&get_rowid(recorded[*index])));
+    if recorded.len() == new.len() && (recorded.len() == 1 || !is_named) {
+        let gaps = matches.iter_mut().filter(|index| index.is_none());
+        gaps.zip(remaining).for_each(|(gap, index)| *gap = Some(index));
+    }
+    matches.into_iter().map(|index| Some(get_rowid(recorded[index?]))).collect()
+}
+
+/// Returns the rowids that each statement of `run` must assign, unless it has assigned them.
+pub(super) fn correct_rowids(
+    run: &StatementRun,
+    named_rowids: &BTreeSet<i64>,
+) -> Option<Vec<Rowids>> {
+    let is_assigned = |change: &&RowChange| change.assigned_rowid.is_some();
+    let is_comparable = |change: &&RowChange| {
+        if change.source.is_primary() { run.has_primary_changes() } else { run.has_all_changes() }
+    };
+    let mut tables = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    for (part_index, part) in run.new_changes.iter().enumerate() {
+        for change in part.changes.iter().filter(is_assigned).filter(is_comparable) {
+            let (part_indexes, changes) = tables.entry(&change.table).or_default();
+            part_indexes.push(part_index);
+            changes.push(change);
+        }
+    }
+    let (mut rowids, mut is_correct) = (vec![Rowids::new(); run.new_changes.len()], true);
+    for (table, (part_indexes, new)) in tables {
+        let is_in_table = |change: &&RowChange| change.table == *table;
+        let recorded = run.iterate_kept_changes().filter(is_assigned).filter(is_comparable);
+        let recorded: Vec<_> = recorded.filter(is_in_table).collect();
+        let shown = run.old_changes.changes.iter().filter(is_in_table);
+        let shown: BTreeSet<_> = shown.filter_map(|it| Some(it.assigned_rowid?.rowid)).collect();
+        let assigned = new.iter().filter_map(|change| change.assigned_rowid);
+        let matches = match_inserts(&recorded, &new, named_rowids);
+        for ((part_index, assigned), expected) in
+            part_indexes.into_iter().zip(assigned).zip(matches)
+        {
+            is_correct &=
+                expected.map_or(!shown.contains(&assigned.rowid), |it| it == assigned.rowid);
+            let entry = expected.map(|rowid| (table.clone(), AssignedRowid { rowid, ..assigned }));
+            rowids[part_index].extend(entry);
+        }
+    }
+    (!is_correct).then_some(rowids)
+}

@@ -1,0 +1,341 @@
+//! Runs one write on the scratch copy, and adjusts its plan until the run does what is expected.
+
+use std::collections::BTreeMap;
+
+use lazypage_core::{
+    Error, Result, bail,
+    script::{
+        ChangeSource, ReadToken, RowChange, RowChangeKind, RowidSource, Script, Statement,
+        tokens::tokenize,
+    },
+};
+
+use super::{
+    RowConflict,
+    choice::Choice,
+    database::{Scratch, is_script_failure},
+    deviations::Deviation,
+    recording::{Recording, StatementChanges, iterate_ddl_tables},
+    rewrite::{Form, Plan, Rewriting, RewrittenScript},
+    rowids::{MovedRowids, correct_rowids},
+    side_effects::{compare_changes, merge_samples},
+    transitions::{Transition, merge_listed_changes},
+};
+use crate::WriteMode;
+
+/// In this many runs, only the first statement that needs it is adjusted, because the later ones may
+/// deviate only through that one.
+const MAX_SINGLE_ADJUSTMENT_COUNT: usize = 8;
+/// Each correction of a statement's rowids settles one more level of rows that name each other.
+const MAX_ROWID_CORRECTION_COUNT: usize = 8;
+
+/// One recorded statement, and a run of the statements that replace it.
+pub(super) struct StatementRun<'a> {
+    pub original: &'a Recording,
+    pub index: usize,
+    pub old: &'a Statement,
+    pub old_changes: &'a StatementChanges,
+    pub rewriting: &'a Rewriting,
+    pub new: &'a [Statement],
+    pub new_changes: &'a [StatementChanges],
+}
+
+/// Returns whether `statement` drops a table or a column.
+fn drops_rows(statement: &Statement) -> bool {
+    iterate_ddl_tables(statement).next().is_some()
+        && !tokenize(&statement.sql).next().is_some_and(|token| token.is_keyword("CREATE"))
+}
+
+impl<'a> StatementRun<'a> {
+    pub fn iterate_new_changes(&self) -> impl Iterator<Item = &'a RowChange> + use<'a> {
+        self.new_changes.iter().flat_map(|statement| &statement.changes)
+    }
+
+    /// Iterates over the expected primary changes, and then over the recorded secondary ones.
+    pub fn iterate_kept_changes(&self) -> impl Iterator<Item = &'a RowChange> + use<'a> {
+        let secondary = self.old_changes.changes.iter().filter(|it| !it.source.is_primary());
+        self.rewriting.expected_changes.iter().chain(secondary)
+    }
+
+    /// Returns whether both recordings list all primary changes.
+    pub fn has_primary_changes(&self) -> bool {
+        self.new_changes.iter().chain([self.old_changes]).all(|it| it.record.has_primary_changes)
+    }
+
+    pub fn has_all_changes(&self) -> bool {
+        let mut statements = self.new_changes.iter().chain([self.old_changes]);
+        self.has_primary_changes() && statements.all(|it| it.record.has_secondary_changes)
+    }
+
+    pub fn drops_rows(&self) -> bool {
+        drops_rows(&self.new[0])
+    }
+
+    /// Returns whether it fills a new table before its write drops another, as a migration does.
+    /// It must then copy the current rows, and not those that the device had.
+    pub fn is_table_copy(&self, scratch: &mut Scratch) -> Result<bool> {
+        let is_insert = self.old_changes.syntax.is_some_and(|it| it.kind == RowChangeKind::Insert);
+        if !is_insert || !self.original.script.statements[self.index..].iter().any(drops_rows) {
+            return Ok(false);
+        }
+        for table in
+            self.new.iter().chain([self.old]).flat_map(|it| &it.expect).flat_map(|it| &it.tables)
+        {
+            if scratch.has_table(&table.table)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// What the original SQL of a statement did, before it was pinned.
+pub(super) struct OriginalRun {
+    /// See [`Deviation::describe_rows`].
+    pub rows: Vec<(Option<u32>, RowConflict)>,
+    /// Its missing inserts, if an upsert would explain its deviation.
+    collisions: Option<Vec<u32>>,
+}
+
+/// The last run of a write.
+pub(super) struct WriteRun {
+    pub rewritten: RewrittenScript,
+    pub recorded: Recording,
+}
+
+impl WriteRun {
+    pub fn iterate_statements<'a>(
+        &'a self,
+        original: &'a Recording,
+    ) -> impl Iterator<Item = StatementRun<'a>> {
+        self.rewritten.statements.iter().enumerate().map(move |(index, rewriting)| StatementRun {
+            original,
+            index,
+            old: &original.script.statements[index],
+            old_changes: &original.statements[index],
+            rewriting,
+            new: &self.recorded.script.statements[rewriting.indexes.clone()],
+            new_changes: &self.recorded.statements[rewriting.indexes.clone()],
+        })
+    }
+}
+
+/// Searches for a plan. It leaves what it cannot repair to the verification.
+pub(super) struct Planner<'a> {
+    original: &'a Recording,
+    choice: Option<&'a Choice<'a>>,
+    pub plan: Plan,
+    /// By statement.
+    pub original_runs: BTreeMap<usize, OriginalRun>,
+    correction_counts: BTreeMap<usize, usize>,
+    /// The error after which every statement was pinned, and the plan that had it.
+    first_failure: Option<(Error, Plan)>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(original: &'a Recording, choice: Option<&'a Choice<'a>>, plan: Plan) -> Self {
+        let (original_runs, correction_counts, first_failure) = Default::default();
+        Self { original, choice, plan, original_runs, correction_counts, first_failure }
+    }
+
+    /// Returns the error of the first run that failed, or else `error`, and restores that run's plan.
+    pub fn restore_first_failure(&mut self, error: Error) -> Error {
+        let Some((first, plan)) = self.first_failure.take().filter(|_| is_script_failure(&error))
+        else {
+            return error;
+        };
+        self.plan = plan;
+        first
+    }
+
+    /// Runs the write with the read token `based_on`. Returns `None` if no write is left.
+    pub fn run_write(
+        &mut self,
+        scratch: &mut Scratch,
+        based_on: &Option<ReadToken>,
+    ) -> Result<Option<WriteRun>> {
+        let mut run_count = 0;
+        // Each further run pins, drops or corrects at least one more statement.
+        loop {
+            let rewritten = self.plan.clone().rewrite_script(self.original);
+            if !rewritten.has_write {
+                return Ok(None);
+            }
+            let mut script = Script { based_on: based_on.clone(), ..rewritten.script.clone() };
+            // Only an expectation lets a script continue after a statement that fails.
+            script
+                .statements
+                .iter_mut()
+                .for_each(|it| drop(it.expect.take_if(|it| it.error_code.is_none())));
+            let recorded = match scratch.database.record_write(script, WriteMode::Checked) {
+                Err(error)
+                    if is_script_failure(&error) && self.pin_all_statements(&rewritten, &error) =>
+                {
+                    continue;
+                }
+                recorded => Recording::new(recorded?),
+            };
+            let (run, mut moved) = (WriteRun { rewritten, recorded }, MovedRowids::default());
+            let mut is_adjusted = false;
+            for statement in run.iterate_statements(self.original) {
+                is_adjusted |= self.adjust_statement(scratch, &statement, &mut moved)?;
+                if is_adjusted && run_count < MAX_SINGLE_ADJUSTMENT_COUNT {
+                    break;
+                }
+            }
+            if !is_adjusted {
+                return Ok(Some(run));
+            }
+            run_count += 1;
+        }
+    }
+
+    /// The SQL may fail only on the values that it now computes, or on a table's new columns.
+    /// Returns whether that leaves anything to try. It never bypasses the trigger of a view.
+    fn pin_all_statements(&mut self, rewritten: &RewrittenScript, error: &Error) -> bool {
+        let statements = self.original.statements.iter().zip(&rewritten.statements).enumerate();
+        let unpinned = statements.filter(|(_, (it, rewriting))| {
+            it.is_pinnable && it.is_direct() && rewriting.form == Form::Original
+        });
+        let forms: Vec<_> = unpinned.map(|(index, _)| (index, Form::Pinned)).collect();
+        if forms.is_empty() || self.original.script.statements.iter().any(drops_rows) {
+            return false;
+        }
+        self.first_failure = Some((error.clone(), self.plan.clone()));
+        self.plan.forms.extend(forms);
+        true
+    }
+
+    /// Returns whether it has changed the plan.
+    fn adjust_statement(
+        &mut self,
+        scratch: &mut Scratch,
+        run: &StatementRun,
+        moved: &mut MovedRowids,
+    ) -> Result<bool> {
+        let (index, is_native) = (run.index, self.original.script.rowids == RowidSource::Native);
+        if is_native {
+            moved.add_statement(run);
+        }
+        let deviation = Deviation::find(run, moved);
+        if run.rewriting.form == Form::Original
+            && run.old_changes.is_pinnable
+            && !(deviation.is_empty() && run.has_primary_changes())
+            && !run.is_table_copy(scratch)?
+        {
+            let collisions = deviation.resembles_upsert().then(|| deviation.list_missing_inserts());
+            self.original_runs
+                .insert(index, OriginalRun { rows: deviation.describe_rows(run), collisions });
+            self.plan.forms.insert(index, Form::Pinned);
+            return Ok(true);
+        }
+        if let Some(rowids) =
+            (!is_native).then(|| correct_rowids(run, &self.plan.named_rowids)).flatten()
+        {
+            let count = self.correction_counts.entry(index).or_default();
+            *count += 1;
+            if *count > MAX_ROWID_CORRECTION_COUNT {
+                bail!(
+                    InvalidArgument,
+                    "statement {index} cannot keep its rowids: force or discard the write"
+                );
+            }
+            let keys = run.rewriting.ordinals.iter().map(|ordinal| (index, *ordinal));
+            self.plan.rowids.extend(keys.zip(rowids));
+            return Ok(true);
+        }
+        // Its pinned form does nothing on a conflict, which shows that exactly these inserts collide.
+        let collisions = self.original_runs.get(&index).and_then(|it| it.collisions.as_ref());
+        if run.rewriting.form == Form::Pinned
+            && collisions == Some(&deviation.list_missing_inserts())
+        {
+            self.plan.forms.insert(index, Form::Upsert);
+            return Ok(true);
+        }
+        match self.choice {
+            Some(choice) => self.protect_listed_rows(scratch, choice, run, &deviation),
+            None => Ok(false),
+        }
+    }
+
+    /// Leaves out what would destroy a value that is to stay. Returns whether it has changed the plan.
+    fn protect_listed_rows(
+        &mut self,
+        scratch: &mut Scratch,
+        choice: &Choice,
+        run: &StatementRun,
+        deviation: &Deviation,
+    ) -> Result<bool> {
+        let form = run.rewriting.form;
+        if run.old_changes.syntax.is_none() {
+            let differences = compare_changes(scratch, run, &Default::default())?;
+            let is_dropped =
+                differences.overwritten.iter().any(|it| choice.keeps_theirs(&it.table, &it.key));
+            self.plan.forms.extend(is_dropped.then_some((run.index, Form::Dropped)));
+            return Ok(is_dropped);
+        }
+        let expected: BTreeMap<_, _> =
+            run.rewriting.expected_changes.iter().map(|it| (it.ordinal, it)).collect();
+        let mut is_adjusted = false;
+        for (part_index, (part, ordinal)) in
+            run.new_changes.iter().zip(&run.rewriting.ordinals).enumerate()
+        {
+            let transitions =
+                match part.record.has_primary_changes && part.record.has_secondary_changes {
+                    true => merge_listed_changes(part.changes.iter()),
+                    false => merge_samples(scratch, &run.new[part_index..=part_index])?.0,
+                };
+            for violation in transitions.values().filter(|it| choice.is_violated_by(it)) {
+                if let Some(cause) = ordinal.and_then(|ordinal| expected.get(&ordinal)) {
+                    is_adjusted |= self.drop_cause(scratch, choice, cause, part, violation)?;
+                    continue;
+                }
+                let keeps_all =
+                    deviation.extra.iter().all(|it| choice.keeps_theirs(&it.table, &it.key));
+                if !run.old_changes.is_pinnable
+                    || !run.old_changes.is_direct()
+                    || (form == Form::Upsert && !keeps_all)
+                {
+                    return Ok(false);
+                }
+                self.plan.dropped_changes.extend(deviation.list_missing_inserts());
+                self.plan.forms.insert(run.index, Form::Pinned);
+                return Ok(form != Form::Pinned);
+            }
+        }
+        Ok(is_adjusted)
+    }
+
+    /// Leaves out the change `cause`, or some of its columns, if making `violation` is its purpose or
+    /// the action of a foreign key. `part` is its run. Returns whether it has.
+    fn drop_cause(
+        &mut self,
+        scratch: &mut Scratch,
+        choice: &Choice,
+        cause: &RowChange,
+        part: &StatementChanges,
+        violation: &Transition,
+    ) -> Result<bool> {
+        let Transition { table, key, .. } = violation;
+        let is_same_row = |change: &RowChange| (&change.table, &change.key) == (table, key);
+        let is_protected = |name: &&String| choice.protects_cell(table, key, name);
+        if cause.source != ChangeSource::Statement {
+            return Ok(false);
+        }
+        if cause.kind == RowChangeKind::Update && is_same_row(cause) {
+            let names = cause.columns.iter().map(|cell| &cell.0).filter(is_protected);
+            let cell_count = self.plan.dropped_cells.len();
+            self.plan.dropped_cells.extend(names.map(|name| (cause.ordinal, name.clone())));
+            return Ok(self.plan.dropped_cells.len() > cell_count);
+        }
+        let mut is_dropped = part.iterate_primary().any(is_same_row);
+        if cause.kind == RowChangeKind::Delete && !is_dropped {
+            let references = scratch.list_referencing_columns(table)?;
+            let mut names =
+                violation.iterate_overwritten_cells().map(|it| &it.0).filter(is_protected);
+            is_dropped = violation.is_delete()
+                || names.any(|name| references.iter().any(|it| it.eq_ignore_ascii_case(name)));
+        }
+        Ok(is_dropped && self.plan.dropped_changes.insert(cause.ordinal))
+    }
+}
