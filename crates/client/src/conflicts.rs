@@ -1,7 +1,9 @@
 //! Conflicts by row and column, and their resolution.
 
 use lazypage_core::{Result, TransactionId, bail, script::Script};
-use lazypage_replica::{ConflictToken, FailedWrites, ReplicaState, Resolution, ScratchDatabase, WriteConflict};
+use lazypage_replica::{
+    ConflictToken, FailedWrites, ReplicaState, Resolution, ScratchDatabase, WriteConflict,
+};
 
 use crate::{Replica, sql::ScratchSessions};
 
@@ -14,14 +16,18 @@ impl Replica {
     ) -> Result<(FailedWrites, bool)> {
         let shared = self.engine.lock_current();
         let writes = collect(&shared.state)?;
-        let (is_explained, is_offline) = (writes.is_explained_by(shared.state.get_lsn().unwrap_or(0)), shared.is_offline);
+        let (is_explained, is_offline) =
+            (writes.is_explained_by(shared.state.get_lsn().unwrap_or(0)), shared.is_offline);
         drop(shared);
         match is_explained {
             Some(true) => return Ok((writes, false)),
             None if is_offline || !self.engine.try_sync_briefly() => return Ok((writes, true)),
             None => {}
             Some(false) if is_offline => {
-                bail!(NotResident, "the replica lacks the commit that a refused write conflicts with: sync first")
+                bail!(
+                    NotResident,
+                    "the replica lacks the commit that a refused write conflicts with: sync first"
+                )
             }
             Some(false) => drop(self.sync_before_write(&[])?),
         }
@@ -34,7 +40,8 @@ impl Replica {
     /// It reads those rows like a query, so offline their pages must be resident. It syncs first if
     /// the replica's snapshot precedes a refusal.
     pub fn list_conflicts(&self) -> Result<Vec<WriteConflict>> {
-        let (writes, _) = self.collect_explained_writes(|state| state.collect_failed_writes(None))?;
+        let (writes, _) =
+            self.collect_explained_writes(|state| state.collect_failed_writes(None))?;
         if writes.list_ids().is_empty() {
             return Ok(Vec::new());
         }
@@ -52,9 +59,14 @@ impl Replica {
     /// they change before the writes reach the server, those are refused again.
     pub fn resolve_conflict(&self, token: &ConflictToken, resolution: &Resolution) -> Result<()> {
         let _writer = self.engine.acquire_writer()?;
-        let (writes, may_precede_refusals) = self.collect_explained_writes(|state| state.collect_failed_writes(Some(token)))?;
-        let resolved =
-            writes.resolve_conflict(&mut ScratchSessions::open(self)?, token, resolution, may_precede_refusals)?;
+        let (writes, may_precede_refusals) =
+            self.collect_explained_writes(|state| state.collect_failed_writes(Some(token)))?;
+        let resolved = writes.resolve_conflict(
+            &mut ScratchSessions::open(self)?,
+            token,
+            resolution,
+            may_precede_refusals,
+        )?;
         self.engine.update(|shared| shared.state.apply_resolution(resolved))
     }
 
@@ -69,7 +81,8 @@ impl Replica {
         rewrite: impl FnOnce(&mut [Script]) -> Result<()>,
     ) -> Result<bool> {
         let _writer = self.engine.acquire_writer()?;
-        let (writes, _) = self.collect_explained_writes(|state| state.collect_writes_refused_as(&[id]))?;
+        let (writes, _) =
+            self.collect_explained_writes(|state| state.collect_writes_refused_as(&[id]))?;
         let mut database = ScratchSessions::open(self)?;
         let scripts = writes.list_ids().into_iter().map(|id| database.load_script(id));
         let original_scripts = scripts.collect::<Result<Vec<_>>>()?;

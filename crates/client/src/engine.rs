@@ -99,6 +99,8 @@ impl Engine {
         options: ReplicaOptions,
     ) -> Result<Arc<Self>> {
         let mut state = ReplicaState::open(&*store, volume, options.cache_bytes)?;
+        #[cfg(feature = "sql")]
+        state.complete_time_zones(lazypage_script::capture_time_zone);
         client.transport.import_hints(state.get_cache().get_connection_hints());
         let shared = Shared {
             device: Device::new(state),

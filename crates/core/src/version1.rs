@@ -144,7 +144,8 @@ impl From<Rows> for script::Rows {
         Self {
             columns,
             rows: rows.into_iter().map(convert_row).collect(),
-            last_insert_rowid: inserted_rowids.last().map_or(0, |range| range.last),
+            // The record does not say which table a statement, and not a trigger, inserted into last.
+            last_insert_rowid: if let [range] = &inserted_rowids[..] { range.last } else { 0 },
             ..Self::default()
         }
     }

@@ -403,7 +403,11 @@ impl ReplicaState {
     /// Durably removes a refused entry whose caller is told, so that no later retry includes it.
     pub fn forget_refused_entry(&mut self, id: TransactionId) {
         // If a script cannot be read, the entry stays, and so do the writes that it blocks.
-        let Ok(mut changes) = self.withdraw_resolved_dependents(id).and_then(|()| self.void_rowids_of(id)) else { return };
+        let Ok(mut changes) =
+            self.withdraw_resolved_dependents(id).and_then(|()| self.void_rowids_of(id))
+        else {
+            return;
+        };
         changes.push(Change::EntryRemoved(id));
         changes.into_iter().for_each(|change| self.ledger.append_change(change));
         // On a full disk, the removal becomes durable with the next checkpoint.

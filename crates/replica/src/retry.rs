@@ -13,7 +13,7 @@ use std::sync::Arc;
 use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, bail, script::ReuseCheck, wire::WriteRef,
 };
-pub(crate) use void_rowids::{VoidRowid, collect_integers};
+pub(crate) use void_rowids::{InsertedRows, VoidRowid, collect_integers};
 
 use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, derive_retry_id, ledger::Change};
 

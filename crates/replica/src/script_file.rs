@@ -49,6 +49,15 @@ pub(crate) struct Extent {
     pub layout: Layout,
 }
 
+impl StoredScript {
+    pub fn get_layout(&self) -> Layout {
+        match self {
+            Self::Journal(_, layout) => *layout,
+            Self::File(extent) => extent.layout,
+        }
+    }
+}
+
 impl Extent {
     pub fn has_staged_skeleton(&self) -> bool {
         self.values.len() > self.parameter_positions.len()

@@ -67,6 +67,7 @@ impl ReplicaState {
         if is_converted {
             state.finish_conversion()?;
         }
+        state.repair_earlier_conversion();
         state.convert_staged_skeletons()?;
         // A crash may have kept a refusal, and lost the cancellations that followed it.
         let failed = state.iterate_entries().filter(|entry| !entry.is_live());

@@ -3,14 +3,16 @@
 //! That release gave a queued insert a provisional rowid, which the server could replace. Every
 //! write keeps its id and digest, so the server answers one that it has already decided.
 //! - A write whose provisional rowid the application saw is cancelled, and so is one that names it.
-//! - Any other loses its expectations, which hid those rowids. It is recorded again on the same
-//!   snapshot.
+//! - Any other is recorded again with final rowids, and is refused unless that run reproduces its old
+//!   expectations.
 
 use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use lazypage_core::{
-    Digest, LeaseId, Lsn, Result, SnapshotId, TransactionId, error, script,
-    version1::{Error, RowidRange, Script},
+    Digest, LeaseId, Lsn, Result, SnapshotId, TransactionId, error,
+    script::{self, TimeZone},
+    version1::{Error, RowidGuard, RowidRange, Script},
+    version2::Layout,
     wire::{SnapshotInfo, WriteRef},
 };
 use serde::Deserialize;
@@ -19,6 +21,7 @@ use crate::{
     EntryState, OutboxEntry, ReplicaState, VolumeIdentity, WriteMode, ledger,
     page_write::PageWriteVersion1,
     retry::{VoidRowid, collect_integers},
+    script_file::StoredScript,
 };
 
 #[derive(Deserialize)]
@@ -101,7 +104,9 @@ struct RowidUse {
     has_derived_values: bool,
     /// Whether it names the rowid of an insert that was discarded, or that received another one.
     has_failing_guard: bool,
-    required_ids: Vec<TransactionId>,
+    /// The provisional rowids of earlier writes that it names.
+    guards: Vec<RowidGuard>,
+    inserted_ranges: Vec<RowidRange>,
 }
 
 type RowidUses = BTreeMap<TransactionId, RowidUse>;
@@ -114,25 +119,53 @@ fn contains_rowid(script: &script::Script, first_index: usize, ranges: &[RowidRa
     })
 }
 
-/// Marks each uncommitted entry that has shown a provisional rowid, or that may name one.
+/// Marks each uncommitted entry that has shown a provisional rowid, or that may name one. It examines
+/// all earlier entries, since that release did not store a requirement that another one implied.
 fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
-    for (id, own) in uses {
-        let is_uncommitted =
-            |id| content.entries.find_entry(id).filter(|it| it.get_commit().is_none());
-        let Some(script) = is_uncommitted(*id).and_then(|entry| entry.new_script.as_deref()) else {
+    let uncommitted = content.entries.iterate_entries().filter(|it| it.get_commit().is_none());
+    let scripts: Vec<_> =
+        uncommitted.map(|it| (it.get_id(), it.new_script.clone(), it.pages.is_some())).collect();
+    let (mut seen_ranges, mut inserted_ranges) = (Vec::new(), Vec::<&RowidRange>::new());
+    let (mut has_derived_values, mut has_raw_pages) = (false, false);
+    for (id, script, has_pages) in scripts {
+        let Some((script, own)) = script.zip(uses.get(&id)) else {
+            has_raw_pages |= has_pages;
             continue;
         };
-        let required_ids = own.required_ids.iter().filter(|&&id| is_uncommitted(id).is_some());
-        let names_required_rowid = required_ids.filter_map(|id| uses.get(id)).any(|required| {
-            required.has_derived_values || contains_rowid(script, 0, &required.seen_ranges)
-        });
+        let is_provisional = |guard: &RowidGuard| {
+            inserted_ranges
+                .iter()
+                .any(|it| it.table == guard.table && (it.first..=it.last).contains(&guard.rowid))
+        };
         // The first statement precedes every rowid that its own write has shown.
         let names_rowid = own.has_failing_guard
-            || names_required_rowid
-            || contains_rowid(script, 1, &own.seen_ranges);
-        let void_rowid = (names_rowid.then_some(VoidRowid::Reassignable))
-            .or((!own.seen_ranges.is_empty()).then_some(VoidRowid::Unused));
-        content.entries.update_entry(*id, |entry| entry.void_rowid = void_rowid);
+            || has_derived_values
+            || own.guards.iter().any(is_provisional)
+            || contains_rowid(&script, 0, &seen_ranges)
+            || contains_rowid(&script, 1, &own.seen_ranges);
+        // Nothing says which rowids raw pages have. They keep them if they commit, and block this
+        // write if they do not, so only force has to be ruled out.
+        let may_name_rowid = has_raw_pages && !collect_integers(&script, 0).is_empty();
+        let is_cancelled = !has_pages && (names_rowid || !own.seen_ranges.is_empty());
+        content.entries.update_entry(id, |entry| {
+            entry.void_rowid = ((names_rowid || may_name_rowid).then_some(VoidRowid::Reassignable))
+                .or((!own.seen_ranges.is_empty()).then_some(VoidRowid::Unused));
+            if is_cancelled {
+                cancel_converted_entry(entry, "it has a provisional rowid that was shown");
+            }
+        });
+        seen_ranges.extend(own.seen_ranges.iter().cloned());
+        inserted_ranges.extend(&own.inserted_ranges);
+        has_derived_values |= own.has_derived_values;
+    }
+}
+
+fn cancel_converted_entry(entry: &mut OutboxEntry, cause: &str) {
+    if entry.is_queued() {
+        entry.state = EntryState::Cancelling(error!(
+            Conflict,
+            "release 0.1.0 queued this write, and {cause}"
+        ));
     }
 }
 
@@ -153,11 +186,11 @@ fn add_entry(content: &mut ledger::Content, uses: &mut RowidUses, entry: Entry) 
             seen_ranges: script.rowids.pinned.clone(),
             has_derived_values: script.write_set.is_unbounded && !script.rowids.pinned.is_empty(),
             has_failing_guard: script.has_failing_guard(),
-            required_ids: entry.requires.iter().map(|required| required.id).collect(),
+            guards: script.statements.iter().flat_map(|it| it.rowid_guards.clone()).collect(),
+            inserted_ranges: script.rowids.inserted.clone(),
         };
         uses.insert(entry.reference.id, rowid_use);
         converted.is_opaque = !script.rowids.inserted.is_empty() || !entry.is_recorded;
-        converted.has_lost_recording = entry.is_recorded;
         converted.set_script(Arc::new(script.into()));
     }
     content.entries.insert_entry(converted);
@@ -206,6 +239,60 @@ pub(crate) fn convert_content(checkpoint: Content, records: Vec<Vec<Change>>) ->
 }
 
 impl ReplicaState {
+    /// Lets `capture_time_zone` complete each converted script. Release 0.1.0 stored no time zone, and
+    /// the servers have none of their own.
+    pub fn complete_time_zones(&mut self, capture_time_zone: impl Fn(&mut script::Script)) {
+        let lacks_time_zone = |entry: &&OutboxEntry| {
+            let script = (!entry.is_recorded).then(|| self.load_script_skeleton(entry).ok()?);
+            script.flatten().is_some_and(|script| script.time_zone == TimeZone::Unknown)
+        };
+        for mut entry in self.iterate_entries().filter(lacks_time_zone).cloned().collect::<Vec<_>>()
+        {
+            let Ok(Some(mut script)) = self.load_script(&entry) else { continue };
+            capture_time_zone(Arc::make_mut(&mut script));
+            // On a full disk, the next opening tries again.
+            if let Ok((stored, _)) = self.script_file.store_script(script, entry.pages.is_none()) {
+                entry.stored_script = Some(stored);
+                self.ledger.append_change(ledger::Change::EntryStored(Box::new(entry)));
+            }
+        }
+    }
+
+    /// Completes the conversion of the entries that release 0.2.0 has converted and not yet recorded.
+    /// It dropped their expectations, so no recording could be checked. It also missed that a write
+    /// can name a provisional rowid through a chain of requirements.
+    pub(crate) fn repair_earlier_conversion(&mut self) {
+        let is_candidate = |entry: &&OutboxEntry| {
+            let layout = entry.stored_script.as_ref().map(StoredScript::get_layout);
+            !entry.is_recorded && entry.get_commit().is_none() && layout == Some(Layout::Version2)
+        };
+        for mut entry in self.iterate_entries().filter(is_candidate).cloned().collect::<Vec<_>>() {
+            // Release 0.2.0 gave each of its own writes a time zone. A damaged script is never sent.
+            let script = self.load_script_skeleton(&entry).ok().flatten();
+            let Some(script) = script.filter(|it| it.time_zone == TimeZone::Unknown) else {
+                continue;
+            };
+            let previous = (entry.state.clone(), entry.void_rowid);
+            let may_have_rowid = |it: &&OutboxEntry| it.void_rowid.is_some();
+            let mut earlier = self.iterate_entries().take_while(|it| it.sequence < entry.sequence);
+            let has_raw_pages = earlier
+                .any(|it| it.pages.is_some() && !it.has_script() && it.get_commit().is_none());
+            drop(earlier);
+            if (has_raw_pages
+                || self.collect_failed_requirements(&entry).iter().any(may_have_rowid))
+                && !collect_integers(&script, 0).is_empty()
+            {
+                entry.void_rowid = Some(VoidRowid::Reassignable);
+            }
+            if entry.has_lost_recording && entry.lacks_expectations() {
+                cancel_converted_entry(&mut entry, "release 0.2.0 has dropped its expectations");
+            }
+            if previous != (entry.state.clone(), entry.void_rowid) {
+                self.ledger.append_change(ledger::Change::EntryStored(Box::new(entry)));
+            }
+        }
+    }
+
     /// Stores the scripts of the converted entries, and then writes the current format. Until that
     /// write is durable, the old one is intact.
     pub(crate) fn finish_conversion(&mut self) -> Result<()> {
@@ -217,16 +304,13 @@ impl ReplicaState {
             let is_script = entry.pages.is_none();
             entry.is_opaque &= is_sent && is_script;
             let is_outdated = entry.reference.created_lsn < self.get_lsn();
-            let refusal = match entry.lacks_expectations() && is_outdated {
-                _ if entry.void_rowid.is_some() => {
-                    Some("it has a provisional rowid that was shown")
-                }
-                true => Some("the replica has left the snapshot that it was made on"),
-                false => None,
-            };
-            if let Some(cause) = refusal.filter(|_| entry.is_queued() && is_script) {
-                let error = error!(Conflict, "release 0.1.0 queued this write, and {cause}");
-                entry.state = EntryState::Cancelling(error);
+            let mut statements = entry.new_script.iter().flat_map(|script| &script.statements);
+            let has_never_run = statements.all(|statement| statement.expect.is_none());
+            if entry.lacks_expectations() && has_never_run && is_outdated {
+                cancel_converted_entry(
+                    &mut entry,
+                    "the replica has left the snapshot that it was made on",
+                );
             }
             // It is recorded on the replica's snapshot, which may precede its `created_lsn`.
             entry.reference.created_lsn = entry.reference.created_lsn.min(self.get_lsn());

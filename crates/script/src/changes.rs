@@ -15,6 +15,7 @@ use crate::parents::ParentRowids;
 use crate::rowids::RowidAssigner;
 use crate::schema::{Schema, Table};
 use crate::sqlite::ValueRef;
+use crate::version1::Version1Comparison;
 use crate::write_set::WriteSetRecorder;
 use crate::{RunMode, RunOptions};
 
@@ -104,6 +105,8 @@ pub struct ChangeTracker {
     pub rowid_changes: RowidChanges,
     /// Set in the recording modes.
     pub recorder: Option<WriteSetRecorder>,
+    /// Set for a write that release 0.1.0 recorded.
+    pub version1: Option<Version1Comparison>,
     pub permissions: Option<TablePermissions>,
     pub reused_rowids: ReusedRowids,
     pub reuse_check: ReuseCheck,
@@ -127,6 +130,8 @@ impl ChangeTracker {
                 .mode
                 .is_recording()
                 .then(|| WriteSetRecorder::new(&script.parameters)),
+            version1: Version1Comparison::from_script(script)
+                .filter(|_| options.mode != RunMode::Plain),
             permissions: options.table_permissions.clone(),
             reused_rowids: match (options.mode, script.reuse_check) {
                 (RunMode::Verify, ReuseCheck::Always) => ReusedRowids::default(),
@@ -206,6 +211,7 @@ impl ChangeTracker {
             let chosen_rowid = new_rowid.filter(|_| candidate != Some(true));
             chosen_rowid.inspect(|rowid| self.rowid_changes.add_insert(&table.name, *rowid));
         }
+        self.version1.iter_mut().for_each(|comparison| comparison.add_change(&event));
         if let Some(index) = table.version_column.filter(|_| self.needs_values()) {
             // The new version differs on the server. Under a trigger, the old one adds nothing to
             // the comparison of the row that fired it. FTS5 assigns a rowid by inserting a row

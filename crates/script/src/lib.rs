@@ -23,6 +23,7 @@ mod time_zone;
 mod transaction;
 mod variables;
 mod verification;
+mod version1;
 mod virtual_tables;
 mod write_set;
 

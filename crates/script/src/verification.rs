@@ -24,6 +24,9 @@ pub fn check_expectation_sizes(script: &Script) -> Result<()> {
         let results = statement.expect.iter().flat_map(|expectation| &expectation.result);
         let tables = statement.expect.iter().flat_map(|expectation| &expectation.tables);
         let table_counts = tables.map(|table| table.columns.len());
+        let version1 =
+            statement.expect.iter().flat_map(|it| &it.version1_digests).flat_map(|it| &it.tables);
+        let table_counts = table_counts.chain(version1.map(|table| table.columns.len()));
         let column_count = results.map(|result| result.columns.len()).chain(table_counts).max();
         check_limit(
             "the column count of an expectation",

@@ -1,5 +1,6 @@
 //! Conflicts by row and column, and their resolution.
 
+mod results;
 mod rows;
 
 use lazypage_client::{

@@ -12,12 +12,15 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::{stored_formats::create_cluster, support::copy_directory};
+use crate::{
+    stored_formats::create_cluster,
+    support::{TestCluster, copy_directory},
+};
 
 const TEST_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests");
 
-#[test]
-fn each_write_commits_once_or_is_refused_with_its_sql() {
+/// Starts the servers of the fixture, and commits another device's writes.
+fn start_servers() -> TestCluster {
     let (cluster, tests) = (create_cluster(), std::path::Path::new(TEST_DIRECTORY));
     let cli = &cluster.cli;
     for process in cluster.list_processes() {
@@ -28,7 +31,33 @@ fn each_write_commits_once_or_is_refused_with_its_sql() {
     let rival_sql =
         "UPDATE job SET counter = 60 WHERE id = 6; INSERT INTO job (note) VALUES ('other')";
     cli.run_sql("v", "office", "", rival_sql).expect_success();
+    cluster
+}
 
+/// Release 0.2.0 has opened this copy, and dropped the expectations of its `checked` writes.
+#[test]
+fn write_whose_expectations_an_earlier_conversion_dropped_is_refused_and_can_be_forced() {
+    let (cluster, tests) = (start_servers(), std::path::Path::new(TEST_DIRECTORY));
+    let cli = &cluster.cli;
+    copy_directory(&tests.join("replicas/0.1.0-converted-by-0.2.0"), &cli.get_path("device"));
+    cli.run("sync v --replica device").expect_error(5, "Conflict");
+    let sql = "SELECT counter FROM job WHERE id IN (1, 5, 6, 7) UNION ALL SELECT technician FROM job WHERE id = 8";
+    let read_rows = || cli.run_sql("v", "office", "", sql).expect_success()["rows"].take();
+    assert_eq!(read_rows(), json!([[10], [0], [60], [7], [1]]));
+    let outbox = cli.run_ok("outbox list v --replica device")["transactions"].take();
+    for write in outbox.as_array().unwrap() {
+        let id = write["transaction_id"].as_str().unwrap();
+        cli.run(&format!("outbox retry v {id} --force --replica device"));
+    }
+    // Only the write that stores a provisional rowid remains.
+    cli.run("sync v --replica device").expect_error(5, "Conflict");
+    assert_eq!(read_rows(), json!([[10], [2], [6], [7], [1]]));
+}
+
+#[test]
+fn each_write_commits_once_or_is_refused_with_its_sql() {
+    let (cluster, tests) = (start_servers(), std::path::Path::new(TEST_DIRECTORY));
+    let cli = &cluster.cli;
     for replica in ["original", "backup"] {
         copy_directory(&tests.join("replicas/0.1.0"), &cli.get_path(replica));
         cli.run(&format!("sync v --replica {replica}")).expect_error(5, "Conflict");

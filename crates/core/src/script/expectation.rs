@@ -33,6 +33,9 @@ pub struct Expectation {
     pub is_partial: bool,
     /// The SQLite result code, if the statement failed and the application continued.
     pub error_code: Option<i32>,
+    /// In a partial expectation: all changes, as release 0.1.0 recorded them.
+    #[serde(with = "crate::version2::added_field")]
+    pub version1_digests: Option<crate::version1::TableDigests>,
 }
 
 impl Expectation {

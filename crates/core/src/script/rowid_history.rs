@@ -139,7 +139,11 @@ impl RowidHistory {
             let reuses = history.reuses.iter().filter(move |(lsn, _)| *lsn > base_lsn);
             reuses.map(|(_, bounds)| (*table, *bounds))
         });
-        ReusedRowids { is_complete: base_lsn >= self.floor_lsn, reuses: tables.collect(), head_lsn: None }
+        ReusedRowids {
+            is_complete: base_lsn >= self.floor_lsn,
+            reuses: tables.collect(),
+            head_lsn: None,
+        }
     }
 }
 

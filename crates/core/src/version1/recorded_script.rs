@@ -7,8 +7,8 @@ use crate::script::{self, ColumnTag, Setting, Settings};
 
 /// Version 1 of [`script::Script`].
 ///
-/// The conversion keeps its digest and `based_on`, but not its expectations. A `checked` write must
-/// be recorded again, on the snapshot that it was made on.
+/// The conversion keeps its digest and `based_on`. Its expectations become partial ones, so a
+/// `checked` write is recorded again, and that recording fails unless it reproduces them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Script {
     pub statements: Vec<Statement>,
@@ -60,6 +60,26 @@ pub struct TableExpectation {
     pub sample: Option<Rows>,
 }
 
+/// What a converted statement keeps of its [`TableExpectation`]s.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableDigests {
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub tables: Vec<TableDigest>,
+}
+
+/// The changes of one statement to one table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableDigest {
+    pub table: String,
+    pub columns: Vec<ColumnTag>,
+    /// The indexes in `columns` whose new values are left out, ascending.
+    pub reassignable_columns: Vec<u16>,
+    /// The rowids from this one on are left out.
+    pub first_provisional_rowid: Option<i64>,
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+}
+
 /// A provisional rowid of an earlier write that a statement names.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RowidGuard {
@@ -104,10 +124,8 @@ impl Script {
 
 impl From<Script> for script::Script {
     fn from(script: Script) -> Self {
-        let settings = match script.foreign_keys {
-            true => Settings::default(),
-            false => Settings::default().with(Setting::ForeignKeys, false),
-        };
+        // In that release, DROP TABLE cascaded without an explicit pragma.
+        let settings = Settings::default().with(Setting::ForeignKeys, script.foreign_keys);
         let parameters = script.parameters.into_iter().map(|(name, value)| (name, value.into()));
         Self {
             statements: script.statements.into_iter().map(Into::into).collect(),
@@ -123,21 +141,52 @@ impl From<Script> for script::Script {
 }
 
 impl From<Statement> for script::Statement {
-    fn from(Statement { sql, parameters, bind, optional, .. }: Statement) -> Self {
+    fn from(Statement { sql, parameters, bind, optional, expect, .. }: Statement) -> Self {
         let parameters = parameters.into_iter().map(Into::into).collect();
-        Self { sql, parameters, bind, optional, ..Self::default() }
+        Self { sql, parameters, bind, optional, expect: expect.map(Into::into), ..Self::default() }
+    }
+}
+
+impl From<Expectation> for script::Expectation {
+    fn from(Expectation { result, tables, error_code }: Expectation) -> Self {
+        let convert_table = |mut table: TableExpectation| {
+            table.reassignable_columns.sort_unstable();
+            TableDigest {
+                table: table.table,
+                columns: table.columns.into_iter().map(ColumnTag).collect(),
+                reassignable_columns: table.reassignable_columns,
+                first_provisional_rowid: table.first_provisional_rowid,
+                digest: u64::from_le_bytes(table.digest),
+            }
+        };
+        let version1_digests =
+            Some(TableDigests { tables: tables.into_iter().map(convert_table).collect() });
+        Self {
+            result: result.map(Into::into),
+            version1_digests,
+            is_partial: true,
+            error_code,
+            ..Self::default()
+        }
+    }
+}
+
+impl From<ResultExpectation> for script::ResultExpectation {
+    fn from(ResultExpectation { columns, digest, sample }: ResultExpectation) -> Self {
+        let digest = match (&columns[..], &sample) {
+            // Without a column to compare, the current digest is the number of rows.
+            ([], Some(sample)) => sample.rows.len() as u64,
+            _ => u64::from_le_bytes(digest),
+        };
+        let columns = columns.into_iter().map(ColumnTag).collect();
+        Self { columns, digest, sample: sample.map(|rows| Box::new(rows.into())) }
     }
 }
 
 impl From<ReadToken> for script::ReadToken {
     fn from(token: ReadToken) -> Self {
-        let convert_result = |result: ResultExpectation| script::ResultExpectation {
-            columns: result.columns.into_iter().map(ColumnTag).collect(),
-            digest: u64::from_le_bytes(result.digest),
-            sample: result.sample.map(|rows| Box::new(rows.into())),
-        };
         let convert_query = |(mut statement, time_ms, seed): (Statement, _, _)| {
-            let result = statement.expect.take().and_then(|it| it.result).map(convert_result);
+            let result = statement.expect.take().and_then(|it| it.result).map(Into::into);
             let expect = Some(script::Expectation { result, ..Default::default() });
             let statement = script::Statement { expect, ..statement.into() };
             script::TokenQuery { statement, time_ms, seed, ..Default::default() }

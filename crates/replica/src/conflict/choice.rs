@@ -85,6 +85,12 @@ impl<'a> Choice<'a> {
         self.iterate_rows(table, key).any(|(_, it)| *it == Resolution::KeepTheirs)
     }
 
+    /// Returns whether the row with `key` is listed as [`RowCause::Read`], and does not keep theirs.
+    pub fn accepts_read(&self, table: &str, key: &[(String, Value)]) -> bool {
+        let mut rows = self.iterate_rows(table, key);
+        rows.any(|(row, it)| row.cause == RowCause::Read && *it != Resolution::KeepTheirs)
+    }
+
     /// Returns the value that it keeps or supplies in place of an assigned one.
     pub fn find_chosen_value(
         &self,

@@ -8,10 +8,11 @@ use lazypage_core::{
 };
 
 use super::{
-    Layer, RowCause, RowConflict,
+    Layer, RowCause, RowConflict, compute_cell_hash,
     database::{Scratch, quote_identifier},
-    encode_row_key, compute_cell_hash, reuse::Reuses,
-    recording::{Recording, iterate_row_tables}, encode_value,
+    encode_row_key, encode_value,
+    recording::{Recording, iterate_row_tables},
+    reuse::Reuses,
 };
 use crate::dependencies::find_native_rowid;
 
@@ -80,7 +81,8 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
             let edited = EditedRow {
                 is_inserted,
                 exists: false,
-                may_be_renumbered: false, is_unproven: false,
+                may_be_renumbered: false,
+                is_unproven: false,
                 row,
                 new_key: None,
                 ordinals: Vec::new(),
@@ -131,7 +133,8 @@ pub(super) fn read_row(
 ) -> Result<Option<Vec<Value>>> {
     let columns = row.columns.iter().map(|column| quote_identifier(&column.name));
     let columns = columns.chain(["1".to_owned()]).collect::<Vec<_>>().join(", ");
-    let (table, condition) = (quote_identifier(&row.table), scratch.format_key_condition(&row.table, &row.key)?);
+    let (table, condition) =
+        (quote_identifier(&row.table), scratch.format_key_condition(&row.table, &row.key)?);
     let sql = format!("SELECT {columns} FROM {table} WHERE {condition}");
     Ok(scratch.query_rows(sql, row.key.iter().map(|it| it.1.clone()).collect(), layer)?.pop())
 }
@@ -157,7 +160,8 @@ fn compare_unassigned_values(
     images: &Images,
     edited: &RowConflict,
 ) -> Result<Option<bool>> {
-    let Some((sample, image)) = images.get(&encode_value(&(&edited.table, &edited.key[0].1))) else {
+    let Some((sample, image)) = images.get(&encode_value(&(&edited.table, &edited.key[0].1)))
+    else {
         return Ok((!edited.is_deleted_by_me).then_some(false));
     };
     let mut row = RowConflict::new(&edited.table, edited.key.clone(), RowCause::Read);
@@ -192,9 +196,11 @@ pub(super) fn read_edited_rows(
     let changes = recording.iterate_changes().filter(|it| !native_keys.contains(&encode_key(it)));
     let (images, mut edited_rows) = (collect_first_images(recording), Vec::new());
     let (script, details) = (&recording.script, &recording.script.write_set.details);
-    let is_old_resolution = script.reuse_check == ReuseCheck::RefuseListed && details.statements.is_empty();
+    let is_old_resolution =
+        script.reuse_check == ReuseCheck::RefuseListed && details.statements.is_empty();
     for mut edited in merge_changes(changes) {
-        let was_unproven = is_old_resolution || details.unproven_rows.binary_search(&edited.compute_hash()).is_ok();
+        let was_unproven = is_old_resolution
+            || details.unproven_rows.binary_search(&edited.compute_hash()).is_ok();
         let row = &mut edited.row;
         let values = match read_row(scratch, row, Layer::Rebased) {
             Ok(values) => values,
@@ -209,13 +215,16 @@ pub(super) fn read_edited_rows(
             _ => None,
         };
         let is_same_row = match values.as_ref().filter(|_| rowid.is_some() && !was_unproven) {
-            Some(values) => compare_unassigned_values(scratch, &images, row)?.unwrap_or_else(|| {
-                row.columns.iter().zip(values).all(|(column, value)| column.base == *value)
-            }),
+            Some(values) => {
+                compare_unassigned_values(scratch, &images, row)?.unwrap_or_else(|| {
+                    row.columns.iter().zip(values).all(|(column, value)| column.base == *value)
+                })
+            }
             None => false,
         };
         edited.is_unproven = rowid.is_some() && !is_same_row;
-        edited.may_be_renumbered = edited.is_unproven && scratch.list_key_columns(&row.table)?.is_empty();
+        edited.may_be_renumbered =
+            edited.is_unproven && scratch.list_key_columns(&row.table)?.is_empty();
         let may_be_replaced = rowid.is_some_and(|rowid| reuses.is_listed(&row.table, rowid));
         if let Some(values) = values.filter(|_| !may_be_replaced || is_same_row) {
             for (column, value) in row.columns.iter_mut().zip(values) {

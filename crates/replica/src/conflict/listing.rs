@@ -122,7 +122,9 @@ impl ReplicaState {
             });
             let refusal_lsn = match (error.filter(|_| created_lsn.is_some()), &entry.pages) {
                 (Some(Error { conflict: Some(cause), .. }), _) => cause.reused_rowids.head_lsn,
-                (Some(Error { kind: ErrorKind::StaleSnapshot, .. }), Some(pages)) => Some(pages.base.lsn.min(created_lsn.unwrap_or(0)) + 1),
+                (Some(Error { kind: ErrorKind::StaleSnapshot, .. }), Some(pages)) => {
+                    Some(pages.base.lsn.min(created_lsn.unwrap_or(0)) + 1)
+                }
                 _ => Some(0),
             };
             Ok(FailedWrite {
@@ -136,7 +138,9 @@ impl ReplicaState {
                     && !error.is_some_and(is_rowid_collision),
                 is_rewritten: entry.is_rewritten,
                 is_raw: entry.pages.is_some() && !entry.is_recorded,
-                reuse_base, refusal_lsn, named_rowids,
+                reuse_base,
+                refusal_lsn,
+                named_rowids,
             })
         };
         entries.into_iter().map(describe).collect::<Result<_>>().map(FailedWrites)

@@ -59,7 +59,12 @@ impl Syntax {
 
     /// Returns the statement that makes `change`. It leaves an assigned rowid to the database,
     /// unless `supplies_rowid`. `condition` selects a row by its key.
-    pub fn build_statement(self, change: &RowChange, condition: &str, supplies_rowid: bool) -> Statement {
+    pub fn build_statement(
+        self,
+        change: &RowChange,
+        condition: &str,
+        supplies_rowid: bool,
+    ) -> Statement {
         let table = quote_identifier(&change.table);
         // The row that has taken a supplied rowid is unrelated, and must not be replaced.
         let action = if supplies_rowid { Some("ABORT") } else { self.conflict_action };

@@ -60,7 +60,13 @@ pub(super) struct RebasedWrite {
 impl RebasedWrite {
     /// Returns the value for `unproven_rows` of its replacement's write set.
     fn list_unproven_rows(&self) -> Vec<u64> {
-        sort_keys(self.edited_rows.iter().filter(|it| it.is_unproven).map(EditedRow::compute_hash).collect())
+        sort_keys(
+            self.edited_rows
+                .iter()
+                .filter(|it| it.is_unproven)
+                .map(EditedRow::compute_hash)
+                .collect(),
+        )
     }
 }
 
@@ -90,8 +96,7 @@ fn is_page_miss(error: &Error) -> bool {
 impl<'a, 'b> Rebase<'a, 'b> {
     pub fn start(scratch: &'a mut Scratch<'b>, choice: Option<&'a Choice<'a>>) -> Result<Self> {
         scratch.database.discard_writes()?;
-        let (unapplied_ids, reuses, history, renamed_keys, discarded_cells) =
-            Default::default();
+        let (unapplied_ids, reuses, history, renamed_keys, discarded_cells) = Default::default();
         Ok(Self {
             scratch,
             choice,
@@ -228,10 +233,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
     }
 
     /// Returns the values of `row` before any write of this rebase, if it exists there.
-    fn read_current_row(
-        &mut self,
-        row: &RowConflict,
-    ) -> Result<Option<Vec<Value>>> {
+    fn read_current_row(&mut self, row: &RowConflict) -> Result<Option<Vec<Value>>> {
         match read_row(self.scratch, row, Layer::Current) {
             Err(error) if error.kind == ErrorKind::SqlError => Ok(None),
             values => values,
@@ -306,7 +308,8 @@ impl<'a, 'b> Rebase<'a, 'b> {
         rebased.edited_rows = read_edited_rows(self.scratch, original, reuses)?;
         let Some(mut plan) = self.plan_rewriting(write, rebased)? else { return Ok(()) };
         let changes = original.iterate_changes().filter(|change| change.source.is_primary());
-        let conditions = changes.map(|it| Ok((it.ordinal, self.scratch.format_key_condition(&it.table, &it.key)?)));
+        let conditions = changes
+            .map(|it| Ok((it.ordinal, self.scratch.format_key_condition(&it.table, &it.key)?)));
         plan.key_conditions = conditions.collect::<Result<BTreeMap<_, _>>>()?.into();
         let assigned_count = rebased.rows.len();
         self.may_be_renumbered = !self.reuses.is_complete() && self.choice.is_some() && {

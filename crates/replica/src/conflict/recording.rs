@@ -55,7 +55,9 @@ pub(super) fn iterate_tables(statement: &Statement) -> impl Iterator<Item = &Tab
 }
 
 /// Iterates over the expectations of the tables whose rows `statements` change.
-pub(super) fn iterate_row_tables(statements: &[Statement]) -> impl Iterator<Item = &TableExpectation> {
+pub(super) fn iterate_row_tables(
+    statements: &[Statement],
+) -> impl Iterator<Item = &TableExpectation> {
     statements.iter().flat_map(|it| iterate_tables(it).take_while(|it| it.table != CATALOG_NAME))
 }
 

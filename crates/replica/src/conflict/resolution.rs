@@ -14,7 +14,9 @@ use super::{
     listing::list_conflict,
     rebase::{Rebase, Replacement},
 };
-use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, ledger::Change};
+use crate::{
+    EntryState, OutboxEntry, ReplicaState, WriteMode, ledger::Change, retry::InsertedRows,
+};
 
 /// Which values a conflict ends with. The other changes of the same writes are kept.
 #[derive(Clone, Debug, PartialEq)]
@@ -156,8 +158,16 @@ impl FailedWrites {
                 first.id
             );
         }
-        if may_precede_refusals && choice.is_discard() && listing.run_ids.contains(&first.id) && listing.differing_ids.is_empty() {
-            bail!(NotResident, "the replica may lack the commit that write {} conflicts with: sync first", first.id);
+        if may_precede_refusals
+            && choice.is_discard()
+            && listing.run_ids.contains(&first.id)
+            && listing.differing_ids.is_empty()
+        {
+            bail!(
+                NotResident,
+                "the replica may lack the commit that write {} conflicts with: sync first",
+                first.id
+            );
         }
         let replacements = Rebase::resolve_writes(scratch, &choice, &self.0)?;
         Ok(ResolvedWrites {
@@ -214,16 +224,26 @@ impl ReplicaState {
             self.check_retry(ids[0])?;
         }
         self.move_entries_to_end(&ids);
+        let mut discarded_rows = Vec::<InsertedRows>::new();
         for (write, replacement) in writes.0.iter().zip(replacements) {
             let id = write.id;
-            // The discard of an earlier write has voided a rowid that this one names.
-            let is_void = self.find_entry(id).is_none_or(|entry| entry.void_rowid.is_some());
+            let Some(entry) = self.find_entry(id) else { continue };
+            // The discard of an earlier write has voided a rowid that this one still names.
+            let is_void = |script: &Script| {
+                entry.void_rowid.is_some()
+                    && discarded_rows.iter().any(|rows| rows.find_void_rowid(script).is_some())
+            };
             let (script, mode, state) = match replacement {
-                Replacement::Script(script, mode) if !is_void => (script, mode, EntryState::Queued),
-                Replacement::Failure(script, error) if !is_void => {
+                Replacement::Script(script, mode) if !is_void(&script) => {
+                    (script, mode, EntryState::Queued)
+                }
+                Replacement::Failure(script, error) if !is_void(&script) => {
                     (script, WriteMode::Checked, EntryState::Cancelling(error))
                 }
                 Replacement::Nothing => {
+                    discarded_rows.extend(
+                        self.load_script_skeleton(entry)?.as_ref().map(InsertedRows::from_script),
+                    );
                     self.discard_entry(id)?;
                     continue;
                 }
@@ -245,14 +265,20 @@ impl ReplicaState {
         let dependents = self.collect_dependents(&[id], |entry| entry.get_commit().is_none());
         for entry in dependents.into_iter().filter(|entry| entry.is_retry && entry.is_recorded) {
             let script = self.load_script_skeleton(entry)?.unwrap_or_default();
-            withdrawn_ids.extend((!script.write_set.details.unshown_cells.is_empty()).then(|| entry.get_id()));
+            withdrawn_ids.extend(
+                (!script.write_set.details.unshown_cells.is_empty()).then(|| entry.get_id()),
+            );
         }
         if !withdrawn_ids.is_empty() {
             // A queued entry without a recording would be recorded again.
             self.cancel_dependents(id);
         }
         for id in withdrawn_ids {
-            let entry = OutboxEntry { is_recorded: false, is_rewritten: true, ..self.get_entry(id)?.clone() };
+            let entry = OutboxEntry {
+                is_recorded: false,
+                is_rewritten: true,
+                ..self.get_entry(id)?.clone()
+            };
             self.ledger.append_change(Change::EntryStored(Box::new(entry)));
         }
         Ok(())

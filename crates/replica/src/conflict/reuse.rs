@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use lazypage_core::{
     Lsn,
-    script::{ConflictKind, ParentExpectation, Parents, ReuseCheck, ReusedRowids, Rows, Statement, Value},
+    script::{
+        ConflictKind, ParentExpectation, Parents, ReuseCheck, ReusedRowids, Rows, Statement, Value,
+    },
 };
 
 use super::{
@@ -34,7 +36,8 @@ impl<'a> Reuses<'a> {
 
     /// Returns whether no rowid outside [`Self::is_listed`] was reused before the refusals.
     pub fn is_complete(&self) -> bool {
-        !self.has_refusal_without_report && self.reports.iter().all(|(base, it)| base.is_some() && it.is_complete())
+        !self.has_refusal_without_report
+            && self.reports.iter().all(|(base, it)| base.is_some() && it.is_complete())
     }
 
     pub fn is_listed(&self, table: &str, rowid: i64) -> bool {
@@ -55,11 +58,15 @@ impl<'a> Reuses<'a> {
 }
 
 /// Iterates over the rowid and the values of each sampled row of `parent`.
-fn iterate_parent_rows(parent: &ParentExpectation) -> impl Iterator<Item = (i64, (&Rows, &Vec<Value>))> {
+fn iterate_parent_rows(
+    parent: &ParentExpectation,
+) -> impl Iterator<Item = (i64, (&Rows, &Vec<Value>))> {
     let samples = parent.rows.iter().flat_map(|rows| rows.sample.as_deref());
-    samples.flat_map(|sample| sample.rows.iter().map(move |row| (sample, row))).filter_map(|it| match it.1.first()? {
-        Value::Integer(rowid) => Some((*rowid, it)),
-        _ => None,
+    samples.flat_map(|sample| sample.rows.iter().map(move |row| (sample, row))).filter_map(|it| {
+        match it.1.first()? {
+            Value::Integer(rowid) => Some((*rowid, it)),
+            _ => None,
+        }
     })
 }
 
@@ -73,12 +80,19 @@ pub(super) struct ParentComparison<'a> {
 }
 
 impl ParentComparison<'_> {
-    fn describe_parent(&self, table: &str, old: Option<&(&Rows, &Vec<Value>)>, (sample, values): (&Rows, &Vec<Value>)) -> RowConflict {
+    fn describe_parent(
+        &self,
+        table: &str,
+        old: Option<&(&Rows, &Vec<Value>)>,
+        (sample, values): (&Rows, &Vec<Value>),
+    ) -> RowConflict {
         let key = vec![(sample.columns[0].clone(), values[0].clone())];
         let mut row = RowConflict::new(table, key, RowCause::Read);
         for (name, theirs) in sample.columns.iter().zip(values).skip(1) {
             let base = match old {
-                Some((sample, values)) => sample.columns.iter().position(|it| it == name).map(|it| &values[it]),
+                Some((sample, values)) => {
+                    sample.columns.iter().position(|it| it == name).map(|it| &values[it])
+                }
                 None => Some(&Value::Null),
             };
             let hash = compute_cell_hash(table, &row.key, name);
@@ -93,38 +107,67 @@ impl ParentComparison<'_> {
 
     /// Adds to `rows` the parents of `run` that may have been replaced. Returns whether the choice
     /// accepts all of them. Otherwise its replacements `new` conflict on them again.
-    pub fn compare_parents(&self, run: &StatementRun, new: &mut [Statement], rows: &mut Vec<RowConflict>) -> bool {
+    pub fn compare_parents(
+        &self,
+        run: &StatementRun,
+        new: &mut [Statement],
+        rows: &mut Vec<RowConflict>,
+    ) -> bool {
         let old_parents = run.old.expect.as_ref().map_or(&[][..], |it| it.parents.as_slice());
-        let old_rows = old_parents.iter().flat_map(|it| iterate_parent_rows(it).map(|(id, row)| ((&it.table, id), row)));
+        let old_rows = old_parents
+            .iter()
+            .flat_map(|it| iterate_parent_rows(it).map(|(id, row)| ((&it.table, id), row)));
         let old_rows: BTreeMap<_, _> = old_rows.collect();
         let cause = self.write.error.as_ref().and_then(|error| error.conflict.as_deref());
         let is_refused = cause.is_some_and(|it| it.kind == ConflictKind::ParentReplaced);
         let (mut is_accepted, is_single) = (true, new.len() == 1);
         for statement in new {
-            let Some(Parents::Values(parents)) = statement.expect.as_mut().map(|it| &mut it.parents) else { continue };
+            let Some(Parents::Values(parents)) =
+                statement.expect.as_mut().map(|it| &mut it.parents)
+            else {
+                continue;
+            };
             for parent in parents {
-                let old = old_parents.iter().find(|it| (it.reference, &it.table) == (parent.reference, &parent.table));
+                let old = old_parents
+                    .iter()
+                    .find(|it| (it.reference, &it.table) == (parent.reference, &parent.table));
                 let digests = [old, Some(&*parent)].map(|it| Some(it?.rows.as_ref()?.digest));
                 if digests[0].is_some() && digests[0] == digests[1] {
                     continue;
                 }
                 let sample = parent.rows.as_ref().and_then(|rows| rows.sample.as_ref());
+                // Each difference, whether its rowid may have been reused, and whether to list it.
                 let mut differences = Vec::new();
                 if sample.is_none_or(|sample| sample.is_truncated) {
-                    differences.push((RowConflict::new(&parent.table, Vec::new(), RowCause::Read), is_refused));
+                    let is_suspect = self
+                        .reuses
+                        .reports
+                        .iter()
+                        .any(|(base, it)| base.is_none() || !it.is_empty());
+                    differences.push((
+                        RowConflict::new(&parent.table, Vec::new(), RowCause::Read),
+                        is_suspect,
+                        is_refused,
+                    ));
                 }
                 for (rowid, values) in iterate_parent_rows(parent) {
                     let old_values = old_rows.get(&(&parent.table, rowid));
                     let row = self.describe_parent(&parent.table, old_values, values);
-                    let is_listed = self.reuses.contains(&parent.table, rowid) && (old_values.is_some() || is_refused);
-                    differences.extend((!row.columns.is_empty()).then_some((row, is_listed)));
+                    let is_suspect = self.reuses.contains(&parent.table, rowid);
+                    let is_listed = (is_suspect && (old_values.is_some() || is_refused))
+                        || self.reuses.is_listed(&parent.table, rowid);
+                    differences
+                        .extend((!row.columns.is_empty()).then_some((row, is_suspect, is_listed)));
                 }
-                let keeps_theirs = |row: &RowConflict| self.choice.is_some_and(|it| it.rejects_read(&row.table, &row.key));
-                if differences.iter().any(|(row, is_listed)| !is_listed || keeps_theirs(row)) {
-                    parent.rows = old.filter(|_| is_single).and_then(|old| old.rows.clone());
-                    is_accepted = false;
+                for (row, is_suspect, is_listed) in differences {
+                    if !is_listed
+                        || self.choice.is_some_and(|it| !it.accepts_read(&row.table, &row.key))
+                    {
+                        parent.rows = old.filter(|_| is_single).and_then(|old| old.rows.clone());
+                        is_accepted &= !is_suspect;
+                    }
+                    rows.extend(is_listed.then_some(row));
                 }
-                rows.extend(differences.into_iter().filter_map(|(row, is_listed)| is_listed.then_some(row)));
             }
         }
         is_accepted

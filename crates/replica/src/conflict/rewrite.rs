@@ -230,7 +230,9 @@ impl Plan {
             let supplies_rowid = is_native
                 && has_assigned_key(primary)
                 && primary.assigned_rowid.is_some_and(|it| self.named_rowids.contains(&it.rowid));
-            let statement = resolved.as_ref().map(|it| syntax.build_statement(it, &self.key_conditions[&primary.ordinal], supplies_rowid));
+            let statement = resolved.as_ref().map(|it| {
+                syntax.build_statement(it, &self.key_conditions[&primary.ordinal], supplies_rowid)
+            });
             if let Some(resolved) = resolved {
                 changes.extend([resolved].into_iter().chain(secondary));
             }

@@ -239,7 +239,8 @@ pub(super) fn query_rebased_row(
     if row.cause != RowCause::Assigned || expressions.is_empty() {
         return Ok(Some(Vec::new()));
     }
-    let (table, condition) = (quote_identifier(&row.table), scratch.format_key_condition(&row.table, &row.key)?);
+    let (table, condition) =
+        (quote_identifier(&row.table), scratch.format_key_condition(&row.table, &row.key)?);
     let sql = format!("SELECT {} FROM {table} WHERE {condition}", expressions.join(", "));
     parameters.extend(row.key.iter().map(|(_, value)| value.clone()));
     match scratch.query_rows(sql, parameters, Layer::Rebased) {

@@ -9,7 +9,10 @@ impl ReplicaState {
     /// Runs `update`, and makes all its changes of the ledger durable, or undoes all of them.
     ///
     /// `update` must not act on the durability of a change, for example by reclaiming space.
-    pub(crate) fn commit_atomically<T>(&mut self, update: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub(crate) fn commit_atomically<T>(
+        &mut self,
+        update: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         if self.ledger.batch.is_some() {
             return update(self);
         }
@@ -18,13 +21,15 @@ impl ReplicaState {
             .map_err(|cause| error!(Internal, "cannot encode the replica's state: {cause}"))?;
         self.ledger.batch = Some(Vec::new());
         let result = update(self);
-        let (changes, journal) = (self.ledger.batch.take().unwrap_or_default(), &mut self.ledger.journal);
+        let (changes, journal) =
+            (self.ledger.batch.take().unwrap_or_default(), &mut self.ledger.journal);
         let result = result.and_then(|value| journal.append_durably(&changes).map(|()| value));
         if result.is_ok() {
             // As in `commit_changes`, an empty record says that the previous one was durable.
             let _ = journal.append(&&changes[..0]);
         } else {
-            let mut content: Content = postcard::from_bytes(&previous_bytes).expect("the state was just encoded");
+            let mut content: Content =
+                postcard::from_bytes(&previous_bytes).expect("the state was just encoded");
             content.entries.rebuild_index();
             self.ledger.content = content;
         }

@@ -66,6 +66,30 @@ fn collect_native_rowids(script: &Script) -> BTreeSet<i64> {
     changes.filter_map(|change| find_native_rowid(script, change)).collect()
 }
 
+/// What a later write can use to name the rows that a script inserts.
+pub(crate) struct InsertedRows {
+    native_rowids: BTreeSet<i64>,
+    keys: BTreeSet<u64>,
+}
+
+impl InsertedRows {
+    pub fn from_script(script: &Script) -> Self {
+        let written_keys = script.write_set.written_keys.iter().copied();
+        let mut keys: BTreeSet<_> = written_keys.chain(script.list_reserved_keys()).collect();
+        keys.remove(&VOLUME_KEY);
+        Self { native_rowids: collect_native_rowids(script), keys }
+    }
+
+    /// Returns how `script` names one of these rows, if it does.
+    pub fn find_void_rowid(&self, script: &Script) -> Option<VoidRowid> {
+        match self.native_rowids.is_disjoint(&collect_integers(script, 0)) {
+            true => (script.list_named_keys().iter().any(|key| self.keys.contains(key)))
+                .then_some(VoidRowid::Unused),
+            false => Some(VoidRowid::Reassignable),
+        }
+    }
+}
+
 impl ReplicaState {
     fn load_skeleton_or_default(&self, entry: &OutboxEntry) -> Result<Script> {
         Ok(self.load_script_skeleton(entry)?.unwrap_or_default())
@@ -105,18 +129,11 @@ impl ReplicaState {
             return Ok(Vec::new());
         };
         let script = self.load_skeleton_or_default(entry)?;
-        let native_rowids = collect_native_rowids(&script);
-        let written_keys = script.write_set.written_keys.iter().copied();
-        let mut keys: BTreeSet<_> = written_keys.chain(script.list_reserved_keys()).collect();
-        keys.remove(&VOLUME_KEY);
+        let inserted_rows = InsertedRows::from_script(&script);
         let mut changes = Vec::new();
         for dependent in dependents {
-            let named = self.load_skeleton_or_default(dependent)?;
-            let void_rowid = match native_rowids.is_disjoint(&collect_integers(&named, 0)) {
-                true => (named.list_named_keys().iter().any(|key| keys.contains(key)))
-                    .then_some(VoidRowid::Unused),
-                false => Some(VoidRowid::Reassignable),
-            };
+            let void_rowid =
+                inserted_rows.find_void_rowid(&self.load_skeleton_or_default(dependent)?);
             if void_rowid > dependent.void_rowid {
                 let voided = OutboxEntry { void_rowid, ..dependent.clone() };
                 changes.push(Change::EntryStored(Box::new(voided)));

@@ -309,6 +309,7 @@ impl Transaction {
             tables: expected.tables.iter().cloned().chain(unlisted_tables).collect(),
             parents,
             is_partial: false,
+            version1_digests: None,
             ..expected.clone()
         }))
     }
@@ -327,6 +328,7 @@ impl Transaction {
             tables: std::mem::take(&mut effects.tables),
             parents: effects.parents.as_mut().map(std::mem::take).unwrap_or_default(),
             is_partial: false,
+            version1_digests: None,
             error_code: effects.sql_failure.as_ref().map(|(code, _)| *code),
         };
         if self.sample_bytes > MAX_SCRIPT_SAMPLE_BYTES {

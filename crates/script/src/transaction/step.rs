@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use lazypage_core::script::{
-    Expectation, Parents, Statement, TableExpectation, Value, is_placeholder,
+    Conflict, ConflictKind, Expectation, Parents, Statement, TableExpectation, Value,
+    is_placeholder,
 };
 use lazypage_core::{Error, Result, bail};
 
@@ -142,6 +143,15 @@ pub fn run_step<'a>(
     if let Some(schema_change) = schema_change.filter(|_| effects.sql_failure.is_none()) {
         effects.tables.extend(schema_change.describe_effects(session, step)?);
     }
+    let error_code = effects.sql_failure.as_ref().map(|(code, _)| *code);
+    if let Some(comparison) = &callbacks.tracker.borrow().version1
+        && step.expected.is_some_and(|expected| expected.error_code == error_code)
+        && let table @ Some(_) = comparison.find_differing_table(&effects.tables)
+    {
+        return Err(
+            Conflict { kind: ConflictKind::RowsChanged, table, ..Conflict::default() }.into()
+        );
+    }
     Ok(effects)
 }
 
@@ -150,6 +160,7 @@ fn begin_tracking(session: &Session, step: &Step<'_>, arguments: &[&Value]) {
         (session.handle.callbacks.tracker.borrow_mut(), &step.prepared.accesses);
     let statement = step.statement;
     tracker.rowids.begin_statement(statement);
+    tracker.version1.iter_mut().for_each(|comparison| comparison.begin_statement(statement));
     if let Some(recorder) = &mut tracker.recorder {
         recorder.begin_statement(&statement.sql, arguments, accesses);
         let mut target = Target::OrdinaryTable;

@@ -20,7 +20,7 @@ fn format_row(row: &RowConflict) -> String {
     words.join(" ")
 }
 
-fn format_rows(conflict: &WriteConflict) -> Vec<String> {
+pub(super) fn format_rows(conflict: &WriteConflict) -> Vec<String> {
     conflict.rows.iter().map(format_row).collect()
 }
 
@@ -113,7 +113,7 @@ fn each_cause_lists_its_rows_and_one_resolution_ends_it() {
         (
             "INSERT INTO code (rowid, name, value) SELECT 5, 'a', owner FROM job WHERE id = 1",
             "UPDATE job SET owner = 9 WHERE id = 1",
-            &["read code(5) value:7/7/9"],
+            &["read code(5) value:NULL/7/NULL"],
             ["1open,2open,3open;seen;0;7", "1open,2open,3open;seen;0"],
         ),
     ];
@@ -275,9 +275,9 @@ fn upsert_of_a_taken_key_stores_the_value_that_is_listed_as_mine() {
              ON CONFLICT DO UPDATE SET value = value + 1"
         )
     };
-    // Without a primary key, or in a large row, the upsert runs again as an update.
+    // Without a primary key, the upsert runs again as an update.
     for (key, byte_count, expected) in
-        [("PRIMARY KEY", 1, 10), ("PRIMARY KEY", 50_000, 5), ("UNIQUE", 1, 5)]
+        [("PRIMARY KEY", 1, 10), ("PRIMARY KEY", 50_000, 10), ("UNIQUE", 1, 5)]
     {
         for (resolution, expected_value) in
             [(Resolution::KeepMine, expected), (Resolution::KeepTheirs, 4)]
@@ -391,25 +391,27 @@ fn conflict_is_listed_if_its_write_also_renames_the_column() {
 }
 
 #[test]
-fn keep_theirs_is_refused_if_a_view_would_overwrite_an_unchanged_value() {
-    let volume = Volume::create(&format!(
-        "{TABLES_SQL} CREATE VIEW job_view AS SELECT * FROM job;
-         CREATE TRIGGER update_view INSTEAD OF UPDATE ON job_view BEGIN
-             UPDATE job SET edits = NEW.edits WHERE id = OLD.id; END"
-    ));
-    let device = volume.create_device().download_all();
-    device.set_offline(true);
-    let options =
-        WriteOptions::based_on(device.query("SELECT text FROM note", &[]).unwrap().read_token);
-    let edit_sql =
-        "UPDATE job_view SET edits = 6 WHERE id = 1; UPDATE job SET edits = edits + 2 WHERE id = 1";
-    device.execute(edit_sql, &[], &options).unwrap();
-    volume.commit_sql("UPDATE note SET text = 'edited'");
-    device.set_offline(false);
-    device.sync().unwrap();
-    let result =
-        device.resolve_conflict(&get_only_conflict(&device).token, &Resolution::KeepTheirs);
-    assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
-    resolve_and_sync(&device, &Resolution::KeepMine);
-    assert_eq!(volume.read_verified("SELECT edits FROM job WHERE id = 1"), 8.into());
+fn value_that_only_the_write_itself_has_changed_through_a_view_is_not_listed() {
+    for (resolution, expected) in [(Resolution::KeepMine, 8), (Resolution::KeepTheirs, 0)] {
+        let volume = Volume::create(&format!(
+            "{TABLES_SQL} CREATE VIEW job_view AS SELECT * FROM job;
+             CREATE TRIGGER update_view INSTEAD OF UPDATE ON job_view BEGIN
+                 UPDATE job SET edits = NEW.edits WHERE id = OLD.id; END"
+        ));
+        let device = volume.create_device().download_all();
+        device.set_offline(true);
+        let options =
+            WriteOptions::based_on(device.query("SELECT text FROM note", &[]).unwrap().read_token);
+        let edit_sql = "UPDATE job_view SET edits = 6 WHERE id = 1; UPDATE job SET edits = edits + 2 WHERE id = 1";
+        device.execute(edit_sql, &[], &options).unwrap();
+        volume.commit_sql("UPDATE note SET text = 'edited'");
+        device.set_offline(false);
+        device.sync().unwrap();
+        assert_eq!(
+            format_rows(&get_only_conflict(&device)),
+            ["read note(1) text:'seen'/'seen'/'edited'"]
+        );
+        resolve_and_sync(&device, &resolution);
+        assert_eq!(volume.read_verified("SELECT edits FROM job WHERE id = 1"), expected.into());
+    }
 }

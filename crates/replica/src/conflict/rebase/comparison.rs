@@ -132,7 +132,9 @@ impl Rebase<'_, '_> {
             write.is_rewritten || !script.write_set.details.unshown_cells.is_empty();
         // The server may have lacked an offset of the time zone, or the values of a parent.
         let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
-        is_changed |= cause.is_some_and(|it| it.kind == ConflictKind::ParentReplaced || recorded.time_zone != script.time_zone);
+        is_changed |= cause.is_some_and(|it| {
+            it.kind == ConflictKind::ParentReplaced || recorded.time_zone != script.time_zone
+        });
         let mut has_accepted_parents = true;
         for run in write_run.iterate_statements(original) {
             let names_moved_rowid = run.rewriting.expected_changes.iter().any(|it| {
@@ -169,8 +171,10 @@ impl Rebase<'_, '_> {
             }
             let new = &mut recorded.statements[run.rewriting.indexes.clone()];
             is_changed |= self.compare_statement(write, &run, differences, new, rebased)?;
-            let (reuses, choice, histories) = (&self.reuses, self.choice, [&self.history, &history]);
-            has_accepted_parents &= ParentComparison { reuses, choice, write, histories }.compare_parents(&run, new, &mut rebased.rows);
+            let (reuses, choice, histories) =
+                (&self.reuses, self.choice, [&self.history, &history]);
+            has_accepted_parents &= ParentComparison { reuses, choice, write, histories }
+                .compare_parents(&run, new, &mut rebased.rows);
         }
         if moved.contains_any(&write.named_rowids) {
             bail!(Conflict, "another row has a rowid that a later statement or write may name");

@@ -1,0 +1,263 @@
+//! A resolution commits the device's own changes as the choice has edited them, or changes nothing.
+
+use lazypage_client::{
+    Resolution::{KeepMine, KeepTheirs, PerRow},
+    Script, Statement,
+};
+
+use super::{rows::format_rows, *};
+
+/// Resolves the only conflict of a race, and compares the value of `query`. `None` means that the
+/// resolution is refused, and leaves the outbox as it is.
+fn check_results(
+    (schema_sql, mode): (&str, WriteMode),
+    (edits, rival_sql): (&[&str], &str),
+    query: &str,
+    results: &[(Resolution, Option<&str>)],
+) {
+    for (resolution, expected) in results {
+        let (volume, device) = run_race(schema_sql, mode, edits, rival_sql);
+        let (conflict, outbox) = (get_only_conflict(&device), device.list_outbox());
+        let context = format!("{edits:?}, {resolution:?}, {:?}", format_rows(&conflict));
+        let result = device.resolve_conflict(&conflict.token, resolution);
+        let Some(expected) = expected else {
+            assert_eq!(result.map_err(|it| it.kind), Err(ErrorKind::InvalidArgument), "{context}");
+            assert_eq!(device.list_outbox(), outbox, "{context}");
+            continue;
+        };
+        assert_eq!(result, Ok(()), "{context}");
+        assert_eq!(device.sync().unwrap().refused, [], "{context}");
+        assert_eq!(volume.read_verified(query), Value::from(*expected), "{context}");
+    }
+}
+
+const CHECKED: WriteMode = WriteMode::Checked;
+const CANCEL_SQL: &str = "UPDATE job SET status = 'x' WHERE id = 1";
+
+#[test]
+fn kept_change_increments_a_counter_but_overwrites_no_kept_value_through_its_trigger() {
+    let race = (&["UPDATE job SET status = 'done', note = 'n' WHERE id = 1"][..], CANCEL_SQL);
+    let format_schema = |value| {
+        format!(
+            "{SCHEMA_SQL} CREATE TRIGGER stamp AFTER UPDATE OF status, note ON job BEGIN
+                 UPDATE job SET hours = {value} WHERE id = NEW.id; END"
+        )
+    };
+    check_results(
+        (&format_schema("hours + 1"), CHECKED),
+        race,
+        JOB_SQL,
+        &[(KeepTheirs, Some("x,2,n"))],
+    );
+    let results = [(KeepTheirs, None), (PerRow(vec![KeepTheirs, KeepMine]), Some("x,2,n"))];
+    check_results((&format_schema("length(status || note)"), CHECKED), race, JOB_SQL, &results);
+}
+
+#[test]
+fn replace_keeps_its_other_columns_and_its_children() {
+    let schema_sql = format!("{SCHEMA_SQL} INSERT INTO event VALUES (1, 1, 'child')");
+    let race = (&["REPLACE INTO job VALUES (1, 'done', 3, '')"][..], CANCEL_SQL);
+    let results = [(KeepMine, Some("done,3,")), (KeepTheirs, Some("x,3,"))];
+    check_results((&schema_sql, CHECKED), race, JOB_SQL, &results);
+}
+
+#[test]
+fn row_is_followed_across_a_change_of_its_key() {
+    let schema_sql = format!("{SCHEMA_SQL} INSERT INTO setting VALUES ('a', 'base')");
+    let edits =
+        ["UPDATE setting SET name = 'b'", "UPDATE setting SET value = 'mine' WHERE name = 'b'"];
+    for edits in [&edits[..], &[&edits.join(";")]] {
+        check_results(
+            (&schema_sql, CHECKED),
+            (edits, "UPDATE setting SET value = 'theirs'"),
+            "SELECT group_concat(name || value) FROM setting",
+            &[(KeepMine, Some("bmine")), (KeepTheirs, Some("btheirs"))],
+        );
+    }
+}
+
+#[test]
+fn ignored_insert_is_left_out_and_the_others_are_kept() {
+    let schema_sql = "CREATE TABLE tag (id INTEGER PRIMARY KEY, name UNIQUE, author)";
+    for edit in [
+        "INSERT OR IGNORE INTO tag (name, author) VALUES ('a', 1), ('b', 1)",
+        "INSERT INTO tag (name, author) VALUES ('a', 1), ('b', 1) ON CONFLICT DO NOTHING",
+    ] {
+        check_results(
+            (schema_sql, CHECKED),
+            (&[edit], "INSERT INTO tag (name, author) VALUES ('a', 2)"),
+            "SELECT group_concat(name || author) FROM tag",
+            &[(KeepMine, Some("a2,b1"))],
+        );
+    }
+}
+
+#[test]
+fn statement_without_a_column_list_commits_after_a_column_is_added() {
+    check_results(
+        (SCHEMA_SQL, CHECKED),
+        (&["INSERT INTO event VALUES (NULL, 1, 'mine')"], "ALTER TABLE event ADD COLUMN extra"),
+        "SELECT text FROM event",
+        &[(KeepMine, Some("mine"))],
+    );
+}
+
+#[test]
+fn rebuild_of_a_table_copies_the_rows_of_the_other_device() {
+    let edit =
+        "CREATE TABLE copy (name TEXT PRIMARY KEY, value); INSERT INTO copy SELECT * FROM setting;
+                DROP TABLE setting; ALTER TABLE copy RENAME TO setting";
+    check_results(
+        (&format!("{SCHEMA_SQL} INSERT INTO setting VALUES ('a', 1)"), CHECKED),
+        (&[edit], "INSERT INTO setting VALUES ('b', 2)"),
+        "SELECT group_concat(name || value ORDER BY name) FROM setting",
+        &[(KeepMine, Some("a1,b2"))],
+    );
+}
+
+#[test]
+fn strict_write_edits_its_own_row_although_another_has_taken_the_rowid() {
+    let edit = "INSERT INTO job (status) VALUES ('mine'); UPDATE job SET hours = 7 WHERE id = last_insert_rowid();
+                INSERT INTO event (job_id) VALUES (last_insert_rowid())";
+    check_results(
+        (SCHEMA_SQL, WriteMode::Strict),
+        (&[edit], "INSERT INTO job (status) VALUES ('theirs')"),
+        "SELECT group_concat(status) FROM job JOIN event ON job_id = job.id WHERE hours = 7",
+        &[(KeepMine, Some("mine"))],
+    );
+}
+
+#[test]
+fn delete_in_a_full_text_table_spares_a_document_that_matches_only_now() {
+    check_results(
+        (
+            "CREATE VIRTUAL TABLE memo USING fts5(text); INSERT INTO memo VALUES ('old pump')",
+            CHECKED,
+        ),
+        (&["DELETE FROM memo WHERE memo MATCH 'pump'"], "INSERT INTO memo VALUES ('new pump')"),
+        "SELECT group_concat(text) FROM memo",
+        &[(KeepMine, Some("new pump"))],
+    );
+}
+
+#[test]
+fn statement_with_too_many_changes_to_list_never_runs_on_other_rows() {
+    let schema_sql = "CREATE TABLE item (id INTEGER PRIMARY KEY);
+        WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 5001)
+        INSERT INTO item SELECT n FROM series";
+    for (edit, expected) in
+        [("DELETE FROM item WHERE id > 1", Some("1,9000")), ("DELETE FROM item WHERE id > 0", None)]
+    {
+        check_results(
+            (schema_sql, CHECKED),
+            (&[edit], "INSERT INTO item VALUES (9000)"),
+            "SELECT group_concat(id) FROM item",
+            &[(KeepMine, expected)],
+        );
+    }
+}
+
+#[test]
+fn rows_of_a_trigger_keep_their_rowids_when_it_inserts_fewer() {
+    let volume = Volume::create(&format!(
+        "{SCHEMA_SQL} INSERT INTO setting VALUES ('a', 0), ('b', 0), ('c', 0);
+         CREATE TRIGGER add_events AFTER INSERT ON job BEGIN
+             INSERT INTO event (job_id, text) SELECT NEW.id, name FROM setting; END"
+    ));
+    let device = volume.create_device().download_all();
+    device.queue_sql("INSERT INTO job (status) VALUES ('new')", CHECKED);
+    let query = "SELECT group_concat(id || text) FROM event WHERE text != 'a'";
+    device.set_offline(true);
+    let shown = device.read_value(query);
+    device.set_offline(false);
+    volume.commit_sql("DELETE FROM setting WHERE name = 'a'");
+    device.sync().unwrap();
+    resolve_and_sync(&device, &KeepMine);
+    assert_eq!(volume.read_verified(query), shown);
+}
+
+#[test]
+fn statements_after_a_pinned_one_keep_their_bound_values_counters_and_random_numbers() {
+    let volume = Volume::create(SCHEMA_SQL);
+    let device = volume.create_device().download_all();
+    device.set_offline(true);
+    let statements = vec![
+        Statement {
+            bind: vec!["first".into()],
+            ..Statement::new("UPDATE job SET status = 'done' RETURNING id")
+        },
+        Statement::new("INSERT INTO event (job_id, text) VALUES (:first, changes() || random())"),
+    ];
+    device
+        .execute_script(&Script { statements, ..Script::default() }, &WriteOptions::default())
+        .unwrap();
+    let query = "SELECT concat_ws(',', id, job_id, text) FROM event";
+    let shown = device.read_value(query);
+    device.set_offline(false);
+    volume.commit_sql(CANCEL_SQL);
+    device.sync().unwrap();
+    assert_eq!(
+        format_rows(&get_only_conflict(&device)),
+        ["assigned job(1) status:'open'/'done'/'x'"]
+    );
+    resolve_and_sync(&device, &KeepTheirs);
+    assert_eq!(volume.read_verified(query), shown);
+}
+
+#[test]
+fn resolved_write_never_takes_another_devices_value_for_that_of_its_discarded_predecessor() {
+    let schema_sql = format!(
+        "{SCHEMA_SQL} INSERT INTO setting VALUES ('count', 0);
+         CREATE TRIGGER count_event AFTER INSERT ON event BEGIN UPDATE setting SET value = value + 1; END"
+    );
+    let (insert_sql, query) =
+        ("INSERT INTO event (job_id) VALUES (1)", "SELECT value FROM setting");
+    let (volume, device) =
+        run_race(&schema_sql, CHECKED, &[insert_sql; 2], "UPDATE setting SET value = 5");
+    // The second write now expects the 6 of the first, which no listing has shown.
+    device.resolve_conflict(&get_only_conflict(&device).token, &KeepMine).unwrap();
+    volume.commit_sql("UPDATE setting SET value = 6");
+    device.discard_write(device.sync().unwrap().refused[0].transaction_id).unwrap();
+    let result = device.retry_write(device.list_outbox()[0].transaction_id);
+    device.sync().unwrap();
+    assert_eq!(volume.read_verified(query), 6.into());
+    assert_eq!(result.unwrap_err().kind, ErrorKind::InvalidArgument);
+    assert_eq!(
+        format_rows(&get_only_conflict(&device)),
+        ["side_effect setting('count') value:6/7/6"]
+    );
+    resolve_and_sync(&device, &KeepMine);
+    assert_eq!(volume.read_verified(query), 7.into());
+}
+
+#[test]
+fn replaced_parent_is_listed_and_only_keep_mine_accepts_it() {
+    let rival_sql = "DELETE FROM job WHERE id = 2; INSERT INTO job VALUES (2, 'open', 0, 'other')";
+    let edit = "INSERT INTO event (job_id) VALUES (2)";
+    let (volume, device) = run_race(SCHEMA_SQL, CHECKED, &[edit], rival_sql);
+    assert_eq!(format_rows(&get_only_conflict(&device)), ["read job(2) note:''/''/'other'"]);
+    resolve_and_sync(&device, &KeepMine);
+    assert_eq!(volume.read_verified("SELECT count(*) FROM event"), 1.into());
+
+    let edit = format!("UPDATE job SET status = 'done' WHERE id = 1; {edit}");
+    let (volume, device) =
+        run_race(SCHEMA_SQL, CHECKED, &[&edit], &format!("{CANCEL_SQL}; {rival_sql}"));
+    device.resolve_conflict(&get_only_conflict(&device).token, &KeepTheirs).unwrap();
+    device.sync().unwrap();
+    assert_eq!(format_rows(&get_only_conflict(&device)), ["read job(2) note:''/''/'other'"]);
+    assert_eq!(volume.read_verified("SELECT count(*) FROM event"), 0.into());
+}
+
+#[test]
+fn discard_keeps_the_other_changes_of_a_later_edit_of_its_inserted_row() {
+    let edits = [
+        "SELECT status FROM job WHERE id = 1; INSERT INTO setting VALUES ('a', 1)",
+        "UPDATE setting SET value = 2 WHERE name = 'a'; UPDATE job SET note = 'kept' WHERE id = 2",
+    ];
+    check_results(
+        (SCHEMA_SQL, CHECKED),
+        (&edits, CANCEL_SQL),
+        "SELECT note || (SELECT count(*) FROM setting) FROM job WHERE id = 2",
+        &[(KeepTheirs, Some("kept0"))],
+    );
+}
