@@ -21,8 +21,8 @@ pub use expectation::{
 };
 pub use read_token::{ReadToken, TokenQuery};
 pub use row_change::{
-    AssignedRowid, ChangeDetails, ChangeSource, RowChange, RowChangeKind, StatementOrigin,
-    StatementRecord, abbreviate_bytes,
+    AssignedRowid, BoxedChangeDetails, ChangeDetails, ChangeSource, RowChange, RowChangeKind,
+    StatementOrigin, StatementRecord, abbreviate_bytes,
 };
 pub use rowid_history::{ReuseCheck, ReusedRowids, RowidChanges, RowidHistory};
 pub use rowids::{
@@ -58,7 +58,7 @@ pub struct Statement {
     /// Without it, the statement takes as many as it needs.
     pub rowid_count: Option<u32>,
     /// Set by the resolution of a conflict.
-    #[serde(with = "crate::version2::added_field")]
+    #[serde(with = "row_change::added_box")]
     pub origin: Option<Box<StatementOrigin>>,
 }
 

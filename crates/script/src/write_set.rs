@@ -205,7 +205,7 @@ impl WriteSetRecorder {
             row_changes,
             has_all_row_changes: is_complete && !self.lacks_row_changes,
             has_placeholder,
-            details,
+            details: details.into(),
         }
     }
 }

@@ -1,9 +1,14 @@
 //! The rows that a recorded statement changed, and what its replacement in a resolution inherits.
 
+use std::{
+    ops::{Deref, DerefMut},
+    sync::LazyLock,
+};
+
 use serde::{Deserialize, Serialize};
 
 use super::{Counters, Value};
-use crate::version2::added_field;
+use crate::{decoded_size::counted_box, version2::added_field};
 
 /// A longer text or blob is abbreviated to this length.
 const MAX_ABBREVIATED_BYTES: usize = 1 << 10;
@@ -105,6 +110,54 @@ pub struct ChangeDetails {
     /// values that the device first saw. Its new recording does not prove that it is the same row.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub unproven_rows: Vec<u64>,
+}
+
+/// [`ChangeDetails`] that take no memory until they are changed, since an uploaded script has none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BoxedChangeDetails(#[serde(with = "counted_box")] Option<Box<ChangeDetails>>);
+
+impl Deref for BoxedChangeDetails {
+    type Target = ChangeDetails;
+
+    fn deref(&self) -> &ChangeDetails {
+        static EMPTY: LazyLock<ChangeDetails> = LazyLock::new(ChangeDetails::default);
+        self.0.as_deref().unwrap_or(&EMPTY)
+    }
+}
+
+impl DerefMut for BoxedChangeDetails {
+    fn deref_mut(&mut self) -> &mut ChangeDetails {
+        self.0.get_or_insert_default()
+    }
+}
+
+impl From<ChangeDetails> for BoxedChangeDetails {
+    fn from(details: ChangeDetails) -> Self {
+        Self(Some(Box::new(details)))
+    }
+}
+
+/// Encodes a box that release 0.2.0 lacked, and counts its memory.
+pub(super) mod added_box {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Counted(#[serde(with = "counted_box")] Option<Box<StatementOrigin>>);
+
+    pub fn serialize<S: Serializer>(
+        value: &Option<Box<StatementOrigin>>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        added_field::serialize(&Counted(value.clone()), serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<Box<StatementOrigin>>, D::Error> {
+        added_field::deserialize(deserializer).map(|Counted(value)| value)
+    }
 }
 
 /// What a statement of a resolved write keeps from the device's run, although the statements

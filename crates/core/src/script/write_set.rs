@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::rowids::find_block_and_slot;
 use super::tokens::tokenize;
-use super::{ChangeDetails, RowChange, RowidSequence, Script, Value, is_placeholder};
+use super::{BoxedChangeDetails, RowChange, RowidSequence, Script, Value, is_placeholder};
 use crate::{Result, bail};
 
 /// The key that every write uses.
@@ -38,7 +38,7 @@ pub struct WriteSet {
     /// Whether a row of a sequential table has received a placeholder, also through a trigger.
     pub has_placeholder: bool,
     #[serde(with = "crate::version2::added_field")]
-    pub details: ChangeDetails,
+    pub details: BoxedChangeDetails,
 }
 
 impl WriteSet {
