@@ -8,8 +8,18 @@ use crate::NodeId;
 use crate::entry::{Entry, LogId, Snapshot, Vote};
 use crate::wal::{GroupLog, HardState, LogBound};
 
-/// The limit on the entries in a report. A replica that lacks more gets them from the next leader.
-const MAX_SUFFIX_BYTES: usize = 1 << 20;
+/// The size at which a report stops taking entries.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+
+/// Consecutive entries of the reporting replica's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// The log id in the query.
+    pub cursor: LogId,
+    /// The entry before `entries`.
+    pub previous: Option<LogId>,
+    pub entries: Vec<Entry>,
+}
 
 /// A replica's durable state, as it answers a recovery query.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,8 +34,8 @@ pub(crate) struct Report {
     /// From a running leader: no later entry of its term or an earlier one is committed, or ever
     /// will be, by an acknowledgement that the querying replica sent before its restart.
     pub leader_bound: Option<LogId>,
-    /// All entries after the querying replica's last one, or none.
-    pub suffix: Vec<Entry>,
+    /// Present if the query asked for entries.
+    pub page: Option<Page>,
 }
 
 impl Report {
@@ -38,17 +48,16 @@ impl Report {
         Self { is_trusted, vote, last_log_id, bound, snapshot, previous_voters, ..Self::default() }
     }
 
-    /// Adds the entries of `log` after `previous`, if `log` contains it and all of them fit.
-    pub fn attach_suffix(&mut self, log: &GroupLog, previous: LogId) {
-        if log.contains_log_id(previous) {
-            self.suffix = log.get_entries(previous.index + 1..u64::MAX, MAX_SUFFIX_BYTES);
-        }
-        if self.estimate_entry_bytes() >= MAX_SUFFIX_BYTES {
-            self.suffix.clear();
-        }
+    /// Adds the next entries of `log` that a log which ends at `cursor` lacks. If `log` does not
+    /// contain `cursor`, they are its first entries.
+    pub fn attach_page(&mut self, log: &GroupLog, cursor: LogId) {
+        let previous = Some(cursor).filter(|it| log.contains_log_id(*it)).or(log.state.purged);
+        let range = previous.map_or(0, LogId::get_end)..u64::MAX;
+        self.page =
+            Some(Page { cursor, previous, entries: log.get_entries(range, MAX_PAGE_BYTES) });
     }
 
     pub fn estimate_entry_bytes(&self) -> usize {
-        self.suffix.iter().map(Entry::estimate_bytes).sum()
+        self.page.iter().flat_map(|page| &page.entries).map(Entry::estimate_bytes).sum()
     }
 }

@@ -10,7 +10,7 @@ use lazypage_consensus::RecoveryBlocker;
 use lazypage_consensus::testing::DiskImage;
 use tokio::time::sleep;
 
-/// Larger than the entries that a report carries.
+/// Fills a report by itself.
 fn build_large_command() -> Bytes {
     vec![0; 2 << 20].into()
 }
@@ -70,12 +70,33 @@ async fn uncommitted_entry_of_a_restarted_leader_is_copied_with_its_report() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn halt_is_reported_if_the_entries_were_too_large_to_copy() {
-    let mut fixture = append_on_leader_only(build_large_command()).await;
+async fn large_entries_are_copied_in_pages_also_from_a_late_peer() {
+    for start_delay_s in [0, 7] {
+        let mut fixture = append_on_leader_only(build_large_command()).await;
+        drop(fixture.replicas[&1].propose(build_large_command()));
+        sleep(Duration::from_millis(50)).await;
+        fixture.cluster.crash_node(1).await;
+        let loads = fixture.checkpoint_loads.clone();
+        let load_guard = loads.write().await;
+        fixture.restart_node(2).await;
+        sleep(Duration::from_secs(start_delay_s)).await;
+        fixture.restart_node(1).await;
+        sleep(Duration::from_secs(2)).await;
+        fixture.restart_with_image(1, DiskImage::new()).await;
+        drop(load_guard);
+        fixture.cluster.heal_network();
+        assert_eq!(fixture.wait_for_leader(&[1, 2, 3]).await.propose("b".into()).await, Ok(4));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn halt_is_reported_after_a_rollback_and_then_a_wipe() {
+    let mut fixture = start_with_checkpoint().await;
+    let old_image = fixture.cluster.get_disk(2).get_image();
+    fixture.cluster.get_network().block_link(1, 3);
+    fixture.commit_on(1, "b").await;
     let (bound_index, last_log_index) = (get_last_index(&fixture, 1), get_last_index(&fixture, 3));
-    fixture.restart_node(1).await;
-    let image = fixture.cluster.get_disk(2).get_image();
-    restart_node_2_and_wipe_node_1(&mut fixture, image).await;
+    restart_node_2_and_wipe_node_1(&mut fixture, old_image).await;
     fixture.assert_halted(&[1, 2, 3]).await;
     let expected =
         RecoveryBlocker::UnreachableBound { bound_index, newest_node: 3, last_log_index };

@@ -253,6 +253,7 @@ pub async fn run_node(
         Some(()) = OptionFuture::from(monitoring) => {}
         Some(()) = OptionFuture::from(clock_offsets) => {}
     }
+    node.get_placement().demote_silent_voters().await;
     host.release_leadership().await;
     let drain = async {
         while node.count_requests() > 0 {

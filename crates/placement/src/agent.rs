@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use lazypage_consensus::{
@@ -17,6 +18,9 @@ use crate::{
     membership,
 };
 
+/// The demotion timeout while another voter waits to stop, and how long its request holds.
+const HASTENED_DEMOTION_TIMEOUT: Duration = Duration::from_millis(700);
+
 pub(crate) struct Agent {
     pub host: Host,
     pub directory: Arc<Directory>,
@@ -29,6 +33,8 @@ pub(crate) struct Agent {
     pub confirmation_time: Mutex<Option<Instant>>,
     pub address: NodeAddress,
     pub start_time: Instant,
+    /// When a stopping node last asked for the demotion of silent voters.
+    pub hastening_time: Mutex<Option<Instant>>,
 }
 
 impl Agent {
@@ -139,7 +145,7 @@ impl Agent {
                 Some(assignment)
                     if assigned_groups.contains(&group_id) || group.get_status().is_serving =>
                 {
-                    let timeout = self.config.demotion_timeout;
+                    let timeout = self.get_demotion_timeout();
                     membership::advance_membership(group, assignment, is_confirmed, timeout).await
                 }
                 // A later append may come from a leader whose newer topology assigns this node.
@@ -157,6 +163,15 @@ impl Agent {
             }
         }))
         .await;
+    }
+
+    fn get_demotion_timeout(&self) -> Duration {
+        match *self.hastening_time.lock() {
+            Some(time) if time.elapsed() < HASTENED_DEMOTION_TIMEOUT => {
+                self.config.demotion_timeout.min(HASTENED_DEMOTION_TIMEOUT)
+            }
+            _ => self.config.demotion_timeout,
+        }
     }
 
     /// Returns whether `status` is that of a leader whose group no longer has this node. After a

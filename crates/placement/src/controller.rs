@@ -88,6 +88,7 @@ impl Controller {
             Operation::GetStatus => return Outcome::Status(self.build_status()),
             Operation::GetReplicaStatus(_)
             | Operation::ListReplicas
+            | Operation::HastenDemotion
             | Operation::DeclareNodeLost(_) => return Outcome::ReplicaStatus(None),
             Operation::Change(change_id, change) => {
                 // A refusal is committed too.

@@ -68,6 +68,8 @@ pub(crate) enum Operation {
     /// Like `ListReplicas`, after telling the replicas that the node is lost.
     DeclareNodeLost(NodeId),
     Update(Update),
+    /// Like `ListReplicas`, after shortening the receiver's demotion timeout for a moment.
+    HastenDemotion,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

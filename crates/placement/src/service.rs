@@ -1,6 +1,6 @@
 //! The placement service of a node: its public operations and its background tasks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lazypage_consensus::{
-    BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Network, NodeId,
+    BoxError, GroupHandle, GroupId, GroupOptions, GroupStatus, Host, Membership, Network, NodeId,
 };
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -26,6 +26,8 @@ use crate::{
 
 /// How long an operator's request is retried while the metadata group has no leader.
 const OPERATOR_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a stopping node waits for demotions. It covers an election and the hastened timeout.
+const STOP_DEMOTION_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The owner of the node's shard replicas.
@@ -86,6 +88,7 @@ impl Placement {
             confirmation_time: Mutex::default(),
             address,
             start_time: Instant::now(),
+            hastening_time: Mutex::default(),
         };
         agent.start_replicas(Default::default());
         let (controller_hint, tasks) = Default::default();
@@ -196,6 +199,34 @@ impl Placement {
         self.0.agent.replicas.lock().get(&group_id).map(GroupHandle::get_status)
     }
 
+    /// Has the silent voters of this node's groups demoted, since this node's next recovery would wait
+    /// for them. Call it before a graceful stop. It returns at once if all voters answer.
+    pub async fn demote_silent_voters(&self) {
+        let (service, deadline) = (&self.0, Instant::now() + STOP_DEMOTION_TIMEOUT);
+        let mut operation = Operation::ListReplicas;
+        while Instant::now() < deadline {
+            let reports = service.agent.build_reports().into_values();
+            let memberships = Vec::from_iter(
+                reports.filter(|it| it.status.is_recovered).map(|it| it.status.membership),
+            );
+            let voters = BTreeSet::from_iter(memberships.iter().flat_map(|it| it.voters.clone()));
+            let duration = service.agent.config.heartbeat_interval;
+            let answers =
+                service.query_nodes_within(voters.into_iter(), operation.clone(), duration).await;
+            let is_hastening = matches!(operation, Operation::HastenDemotion);
+            let awaits_demotion = |Membership { voters, is_committed, .. }: &Membership| {
+                let answer_count = voters.iter().filter(|id| answers.contains_key(id)).count();
+                2 * answer_count > voters.len()
+                    && (answer_count < voters.len() || (is_hastening && !is_committed))
+            };
+            if !memberships.iter().any(awaits_demotion) {
+                return;
+            }
+            operation = Operation::HastenDemotion;
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
     /// Stops the background tasks. The replicas run until their host is shut down.
     pub fn stop(&self) {
         self.0.tasks.lock().abort_all();
@@ -210,7 +241,13 @@ impl Service {
             (Operation::GetReplicaStatus(group_id), _) => Outcome::ReplicaStatus(
                 self.agent.replicas.lock().get(group_id).map(GroupHandle::get_status),
             ),
-            (Operation::ListReplicas | Operation::DeclareNodeLost(_), _) => {
+            (
+                Operation::ListReplicas | Operation::DeclareNodeLost(_) | Operation::HastenDemotion,
+                _,
+            ) => {
+                if let Operation::HastenDemotion = request.operation {
+                    *self.agent.hastening_time.lock() = Some(Instant::now());
+                }
                 let replicas = self.agent.replicas.lock();
                 if let Operation::DeclareNodeLost(node_id) = request.operation {
                     replicas.values().for_each(|group| group.declare_node_lost(node_id));
@@ -276,7 +313,15 @@ impl Service {
         node_ids: impl Iterator<Item = NodeId>,
         operation: Operation,
     ) -> lost_node::Answers {
-        let duration = self.agent.config.heartbeat_interval * 3;
+        self.query_nodes_within(node_ids, operation, self.agent.config.heartbeat_interval * 3).await
+    }
+
+    async fn query_nodes_within(
+        &self,
+        node_ids: impl Iterator<Item = NodeId>,
+        operation: Operation,
+        duration: Duration,
+    ) -> lost_node::Answers {
         let queries = node_ids.map(|target| {
             let call = timeout(duration, self.call_node(target, operation.clone()));
             async move {

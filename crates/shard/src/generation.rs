@@ -94,7 +94,7 @@ impl Shard {
     /// Returns once this process may store checkpoints. The shard must have a generation.
     pub(crate) async fn confirm_storage_writer(&self) -> Result<()> {
         match &self.config.ownership {
-            Some(ownership) => ownership.confirm_start().await,
+            Some(ownership) => ownership.confirm_writer().await,
             None => Ok(()),
         }
     }

@@ -92,7 +92,9 @@ impl Shard {
         let Sources { volumes, time, oldest_generation, damage, .. } = self.find_sources().await?;
         let failures = Vec::from_iter(damage.map(|error| {
             let reason = format!("shard {}: {}", self.id, error.message);
-            RebuildFailure { volume: None, reason, is_adopted: false }
+            // Otherwise a loss in an old generation would fail every later rebuild.
+            let is_adopted = options.allow_damaged && !volumes.is_empty();
+            RebuildFailure { volume: None, reason, is_adopted }
         }));
         let checkpoint_time_ms = time.map(|time| time.wall_ms);
         let initial = RebuildReport { checkpoint_time_ms, failures, ..Default::default() };

@@ -12,10 +12,12 @@
 //! count towards another replica's recovery.
 //!
 //! A bound on an entry that only one disk holds halts the group if that disk is lost. So a running
-//! leader reports what it has counted instead of its whole log, and other replicas send their
-//! entries with the report. No bound is ever lowered: see `journal/raft-recovery.md`.
+//! leader reports what it has counted instead of its whole log, and otherwise the bound is
+//! stored together with a copy of those entries.
+//! No bound is ever lowered: see `journal/raft-recovery.md`.
 
 mod bound_monitor;
+mod log_copy;
 mod marker_check;
 mod queries;
 mod reports;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::time::Instant;
 
+use super::log_copy::LogCopy;
 use super::marker_check::MarkerCheck;
 use super::reports::Reports;
 use crate::context::Context;
@@ -29,8 +30,8 @@ pub(crate) fn send_report(
 ) {
     let report = context.read_log(|log| {
         let mut report = Report { leader_bound, ..Report::from_log(log) };
-        if let Some(last_log_id) = last_log_id.filter(|_| leader_bound.is_none()) {
-            report.attach_suffix(log, last_log_id);
+        if let Some(last_log_id) = last_log_id {
+            report.attach_page(log, last_log_id);
         }
         Box::new(report)
     });
@@ -47,6 +48,7 @@ pub(crate) struct Recovery {
     retry_times: BTreeMap<NodeId, Instant>,
     answered_nodes: BTreeSet<NodeId>,
     blocked_time: Instant,
+    copy: Option<LogCopy>,
     marker_check: Option<MarkerCheck>,
     is_awaiting_marker: bool,
 }
@@ -62,6 +64,7 @@ impl Recovery {
             retry_times: BTreeMap::new(),
             answered_nodes: BTreeSet::new(),
             blocked_time: context.now + context.heartbeat_interval * BLOCKER_DELAY_INTERVALS,
+            copy: None,
             marker_check: None,
             is_awaiting_marker: false,
         }
@@ -75,23 +78,41 @@ impl Recovery {
     ) -> Option<RecoveryBlocker> {
         let is_delayed = context.now >= self.blocked_time;
         let mut peers = self.reports.list_peers(seed_nodes);
+        peers.extend(self.copy.as_ref().map(|copy| copy.source));
         peers.extend(self.iter_possible_voters().filter(|node_id| *node_id != context.node_id));
         for &node_id in &peers {
             let retry_time = self.retry_times.entry(node_id).or_insert(context.now);
             if *retry_time <= context.now {
                 *retry_time = context.now + context.heartbeat_interval * QUERY_TIMEOUT_INTERVALS;
-                // Entries are requested once, and not over a link that may be too slow for them.
-                let needs_entries = !is_delayed && !self.answered_nodes.contains(&node_id);
-                let last_log_id = self.last_log_id.filter(|_| needs_entries);
+                let last_log_id = self.get_copy_cursor(node_id);
                 context
                     .send_message(node_id, Request::GetReport { nonce: self.nonce, last_log_id });
             }
         }
-        peers.retain(|node_id| !self.reports.is_vouching(node_id));
+        peers.retain(|node_id| {
+            !self.reports.is_vouching(node_id) || self.get_copy_cursor(*node_id).is_some()
+        });
         is_delayed.then_some(match self.is_awaiting_marker {
             true => RecoveryBlocker::UnavailableMarker,
             false => RecoveryBlocker::MissingVoters(peers),
         })
+    }
+
+    /// Returns the log id after which entries are awaited from `node_id`, if any are.
+    fn get_copy_cursor(&self, node_id: NodeId) -> Option<LogId> {
+        self.copy.as_ref().filter(|copy| copy.source == node_id)?.get_cursor()
+    }
+
+    /// Starts the copy that the reports call for, and returns whether it has ended.
+    fn advance_copy(&mut self) -> bool {
+        let holder = self.reports.find_sole_holder();
+        if self.copy.as_ref().map(|copy| (copy.source, copy.target)) != holder {
+            let start_copy = |((source, target), own_last)| LogCopy::new(source, target, own_last);
+            self.copy = holder.zip(self.last_log_id).map(start_copy);
+            self.retry_times
+                .retain(|node_id, _| self.copy.as_ref().is_none_or(|it| it.source != *node_id));
+        }
+        self.copy.as_ref().and_then(LogCopy::get_cursor).is_none()
     }
 
     /// Iterates over the nodes that may be voters of a membership which only a marker reveals.
@@ -110,9 +131,24 @@ impl Recovery {
         }
     }
 
-    pub fn handle_report(&mut self, context: &Context, sender: NodeId, nonce: u64, report: Report) {
+    pub fn handle_report(
+        &mut self,
+        context: &Context,
+        sender: NodeId,
+        nonce: u64,
+        mut report: Report,
+    ) {
         if nonce == self.nonce {
             self.answered_nodes.insert(sender);
+            if !report.is_trusted && self.get_copy_cursor(sender).is_some() {
+                // The source has lost its log during the copy, which equals a loss before its report.
+                self.reports.remove_report(sender);
+                self.copy = None;
+            } else if let Some(copy) = self.copy.as_mut().filter(|copy| copy.source == sender)
+                && report.page.take().is_some_and(|page| copy.add_page(page))
+            {
+                self.retry_times.remove(&sender);
+            }
             self.reports.insert_report(sender, report);
             self.schedule_retry(context, sender);
         }
@@ -128,6 +164,9 @@ impl Recovery {
         lost_node: Option<NodeId>,
     ) -> bool {
         self.is_awaiting_marker = false;
+        if let Some(node_id) = lost_node.filter(|it| self.get_copy_cursor(*it).is_some()) {
+            self.reports.remove_report(node_id);
+        }
         let Some(membership) = self.reports.get_newest_membership() else { return false };
         MarkerCheck::follow_membership(&mut self.marker_check, context, markers, membership);
         if !self.reports.is_complete(lost_node) {
@@ -154,7 +193,12 @@ impl Recovery {
                 }
             }
         }
-        context.write_records(context.read_log(|log| self.reports.build_records(log)));
+        if !self.advance_copy() {
+            return false;
+        }
+        context.write_records(
+            context.read_log(|log| self.reports.build_records(log, self.copy.as_ref())),
+        );
         true
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::log_copy::LogCopy;
 use crate::NodeId;
 use crate::entry::{LogId, StoredMembership, Vote};
 use crate::era::get_era;
@@ -146,8 +147,25 @@ impl Reports {
         log_ids.max().max(leader_bound)
     }
 
+    /// Returns the bound, and the peer whose log is the only one that is known to reach it. A running
+    /// leader's bound needs no copy, because that leader replicates it.
+    pub fn find_sole_holder(&self) -> Option<(NodeId, LogId)> {
+        let bound = self.select_bound().filter(|_| self.by_node.contains_key(&self.node_id))?;
+        let mut holders =
+            self.iter_counted_reports().filter(|(_, it)| it.last_log_id >= Some(bound));
+        let (&node_id, _) = holders.next()?;
+        let is_leader_bound = self.by_node.values().any(|it| it.leader_bound == Some(bound));
+        (holders.next().is_none() && node_id != self.node_id && !is_leader_bound)
+            .then_some((node_id, bound))
+    }
+
+    /// Forgets the report of `node_id`, as if it had never arrived.
+    pub fn remove_report(&mut self, node_id: NodeId) {
+        self.by_node.remove(&node_id);
+    }
+
     /// Returns the records that complete the recovery of `log`.
-    pub fn build_records(&self, log: &GroupLog) -> [Record; 2] {
+    pub fn build_records(&self, log: &GroupLog, copy: Option<&LogCopy>) -> [Record; 2] {
         let mut snapshot = None;
         for report in self.by_node.values() {
             report.snapshot.iter().for_each(|reported| reported.merge_into(&mut snapshot));
@@ -156,16 +174,15 @@ impl Reports {
         let log_id = self.select_bound();
         let bound = (log_id.zip(self.get_newest_membership().cloned()))
             .map(|(log_id, membership)| LogBound { log_id, membership });
-        let suffixes = self.iter_counted_reports().map(|(_, report)| &report.suffix);
-        let suffix = suffixes.max_by_key(|suffix| suffix.last().map(|entry| entry.log_id));
-        let suffix = suffix.cloned().unwrap_or_default();
-        let has_entry =
-            |log_id| log.contains_log_id(log_id) || suffix.iter().any(|it| it.log_id == log_id);
+        let copied = copy.and_then(|copy| copy.get_entries(log, purged));
         // The snapshot is committed, so a log that lacks its last entry has nothing to add to it.
         // Nor has a log of an earlier era.
-        let is_obsolete = purged.is_some_and(|log_id| !has_entry(log_id))
+        let is_obsolete = (copied.is_none() && purged.is_some_and(|it| !log.contains_log_id(it)))
             || get_era(log.state.vote) < self.get_newest_era();
-        let entries = if is_obsolete { Record::TruncateFrom(0) } else { Record::Append(suffix) };
+        let entries = match is_obsolete {
+            true => Record::TruncateFrom(0),
+            false => Record::Append(copied.unwrap_or_default()),
+        };
         let vote = Some(self.select_vote());
         let state = HardState { vote, purged, snapshot, bound, is_trusted: true };
         [entries, Record::State(Box::new(state))]

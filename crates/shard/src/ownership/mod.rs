@@ -33,7 +33,7 @@ use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
-    sync::SetOnce,
+    sync::{OnceCell, SetOnce},
     time::{sleep, timeout},
 };
 
@@ -113,6 +113,7 @@ struct Shared {
     start: Mutex<starts::StartState>,
     /// Lets the shards of a node share one confirmation of its start.
     start_lock: tokio::sync::Mutex<()>,
+    writer_confirmation: OnceCell<()>,
     revocations: StoredRevocations,
     /// The highest-numbered record that this node has read.
     owner: Mutex<Option<OwnerRecord>>,
@@ -146,6 +147,7 @@ impl Ownership {
             first_owner: OnceLock::new(),
             start: Mutex::default(),
             start_lock: Default::default(),
+            writer_confirmation: OnceCell::new(),
             owner: Mutex::default(),
             claim_lock: Default::default(),
             has_proposed_claim: AtomicBool::new(false),
@@ -244,6 +246,21 @@ impl Ownership {
         self.0.metadata.wait().await.check_location().await
     }
 
+    /// Returns once this process may store checkpoints and revocations. It prefers an accepted start.
+    /// That needs a listing and the metadata group, so after a failure a confirmed address suffices.
+    pub(crate) async fn confirm_writer(&self) -> Result<()> {
+        self.verify_claim(false).await?;
+        let confirm = || async {
+            if self.confirm_start().await.is_err() {
+                self.check_fence()?;
+                self.0.metadata.wait().await.check_location().await?;
+            }
+            Result::<()>::Ok(())
+        };
+        self.0.writer_confirmation.get_or_try_init(confirm).await?;
+        self.check_fence()
+    }
+
     /// Fails unless this node's object storage is that of its cluster.
     pub async fn verify_storage(&self) -> Result<()> {
         self.verify_claim(false).await
@@ -252,8 +269,7 @@ impl Ownership {
     /// Returns the revocations in object storage for a change. Fails unless the storage is this
     /// cluster's own.
     pub async fn acquire_revocations(&self) -> Result<&StoredRevocations> {
-        self.acquire_generation().await?;
-        self.confirm_start().await?;
+        self.confirm_writer().await?;
         Ok(&self.0.revocations)
     }
 

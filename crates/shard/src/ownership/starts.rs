@@ -1,8 +1,8 @@
 //! Tells a cluster from a copy of its nodes' disks, which has the same cluster id.
 //!
 //! Each node process commits a random *start id* to its cluster's metadata. A start id that is
-//! absent from a node's current metadata therefore belongs to another copy. A process stores no
-//! checkpoint, and so deletes no object, until it has created its `accepted` marker:
+//! absent from a node's current metadata therefore belongs to another copy. A process deletes no
+//! object until it has created its `accepted` marker:
 //!
 //! 1. It commits the ids of the existing `accepted` markers, its predecessors, and creates `requested`.
 //! 2. Each accepted process answers with `approved` if it knows the start id, and else `refused`.
@@ -114,7 +114,7 @@ impl Ownership {
         error
     }
 
-    /// Returns once this process may store checkpoints and delete objects, which can take
+    /// Returns once this process may delete objects, which can take
     /// [`CHALLENGE_TIMEOUT`] after a restart of all nodes.
     #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     pub(crate) async fn confirm_start(&self) -> Result<()> {
