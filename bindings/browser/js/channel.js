@@ -1,6 +1,9 @@
 // One tab's worker, and its calls to whichever worker owns the replica. `worker.js` describes the protocol.
 
 import { LazypageError, decodeJson, formatError } from "./encoding.js";
+import { SharedState } from "./shared-state.js";
+
+const [MIN_RESTART_DELAY_MS, MAX_RESTART_DELAY_MS] = [200, 5000];
 
 export class OwnerChannel {
   #tabId = crypto.randomUUID();
@@ -8,23 +11,33 @@ export class OwnerChannel {
   /** Unanswered calls in the order of issue, by id. */
   #calls = new Map();
   #nextCallId = 0;
+  #state;
   #epoch;
   #worker;
+  /** Until the worker has the tab's lock, the owner would take the tab for closed. */
+  #isWorkerStarting = false;
+  #workerTimer;
+  #restartDelayMs = MIN_RESTART_DELAY_MS;
+  #tokenRefresh;
+  #closing;
+  #onWorkerStopped;
   #failure;
   #broadcasts;
   #replies;
 
-  /** `state` has `token` and `isOffline`. `onChange` receives the owner's status. */
-  constructor({ name, settings, state, callTimeoutMs, onChange }) {
+  /** `state` has `token` and `isOffline`. `refreshToken`, if given, sets a new token. `onChange` receives the owner's status. */
+  constructor({ name, settings, state, callTimeoutMs, refreshToken, onChange }) {
     this.name = name;
     this.settings = settings;
-    this.state = state;
+    this.initialState = state;
     this.callTimeoutMs = callTimeoutMs;
+    this.refreshToken = refreshToken;
     this.onChange = onChange;
+    this.#state = new SharedState(state);
     this.#broadcasts = new BroadcastChannel(`lazypage:${name}`);
     this.#broadcasts.onmessage = ({ data }) => this.#handleBroadcast(data);
     this.#replies = new BroadcastChannel(`lazypage-tab:${this.#tabId}`);
-    this.#replies.onmessage = ({ data }) => this.#settleCall(data);
+    this.#replies.onmessage = ({ data }) => (data.type === "tokenRequest" ? this.#answerTokenRequest(data.requestedCallId) : this.#handleReply(data));
     // A frozen page's worker is frozen too, and would keep the lock and the files.
     const options = { signal: this.#listeners.signal };
     globalThis.document?.addEventListener("freeze", () => this.#stopWorker(), options);
@@ -49,43 +62,62 @@ export class OwnerChannel {
 
   /** Changes the token or the offline switch, for all tabs. */
   updateState(state) {
-    Object.assign(this.state, state);
-    if (!this.#failure) this.#broadcasts.postMessage({ type: "state", state });
+    this.#state.setValues(state);
+    this.#postMessage(this.#state.createMessage());
   }
 
   isClosed() {
     return Boolean(this.#failure);
   }
 
+  /** Returns the error that has closed the channel, unless `close` has. */
+  getFailure() {
+    return this.#failure && !this.#closing ? new LazypageError(this.#failure) : undefined;
+  }
+
   /** Lets the worker close its files, and rejects the calls that are still unanswered. */
-  async close() {
-    const worker = this.#worker;
-    if (worker) {
-      await new Promise((resolve) => {
-        worker.onmessage = worker.onerror = resolve;
-        worker.postMessage({ type: "close" });
-      });
-    }
-    this.#fail({ error: "Unavailable", message: "the replica is closed in this tab" });
+  close() {
+    this.#closing ??= new Promise((resolve) => {
+      this.#onWorkerStopped = resolve;
+      if (this.#worker) this.#worker.postMessage({ type: "close" });
+      else resolve();
+    }).then(() => this.#fail({ error: "Unavailable", message: "the replica is closed in this tab" }));
+    return this.#closing;
   }
 
   #startWorker() {
-    if (this.#worker) return;
+    if (this.#worker || this.#closing) return;
+    this.#isWorkerStarting = true;
     this.#worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
     this.#worker.onerror = (event) => {
-      if (!event.message) this.#fail({ error: "Io", message: "cannot load the worker script" });
+      if (!event.message) this.#handleWorkerEnd({ type: "failed", error: formatError("Io", "cannot load the worker script") });
     };
-    this.#worker.onmessage = ({ data }) => {
-      this.#stopWorker();
-      if (data.type === "failed") this.#fail(decodeJson(data.error));
-      else this.#startWorker();
-    };
-    this.#worker.postMessage({ name: this.name, settings: this.settings, state: this.state });
+    this.#worker.onmessage = ({ data }) => (data.type === "started" ? this.#finishWorkerStart() : this.#handleWorkerEnd(data));
+    this.#worker.postMessage({ name: this.name, tabId: this.#tabId, settings: this.settings, stateMessage: this.#state.createMessage() });
+  }
+
+  #finishWorkerStart() {
+    this.#isWorkerStarting = false;
+    this.#postMessage({ type: "hello" });
+    this.#postCalls();
+  }
+
+  #handleWorkerEnd({ type, error }) {
+    this.#stopWorker();
+    if (type !== "failed") return this.#startWorker();
+    const failure = decodeJson(error);
+    if (!this.#epoch || failure.error !== "Io") return this.#fail(failure);
+    // The replica has been open, so the package's files and the replica's are likely to be readable again.
+    this.#workerTimer = setTimeout(() => this.#startWorker(), this.#restartDelayMs);
+    this.#restartDelayMs = Math.min(2 * this.#restartDelayMs, MAX_RESTART_DELAY_MS);
   }
 
   #stopWorker() {
+    clearTimeout(this.#workerTimer);
     this.#worker?.terminate();
     this.#worker = undefined;
+    if (this.#isWorkerStarting) this.#finishWorkerStart();
+    this.#onWorkerStopped?.();
   }
 
   #fail(failure) {
@@ -94,16 +126,23 @@ export class OwnerChannel {
     this.#listeners.abort();
     this.#broadcasts.close();
     this.#replies.close();
-    for (const callId of this.#calls.keys()) this.#settleCall({ callId, error: JSON.stringify(failure) });
+    for (const [callId, call] of this.#calls) {
+      // A call that an owner has received may have taken effect.
+      this.#settleCall({ callId, error: JSON.stringify(call.firstSentAtMs ? { ...failure, error: "Unavailable" } : failure) });
+    }
   }
 
   #handleBroadcast(data) {
-    if (data.type === "state") Object.assign(this.state, data.state);
+    if (data.type === "state") this.#state.applyMessage(data);
     if (data.type === "change") this.onChange(decodeJson(data.status));
     if (data.type === "heartbeat") for (const callId of this.#calls.keys()) this.#restartTimer(callId);
     if (data.type === "owner" && data.epoch !== this.#epoch) {
+      // The newest tab has the newest token. A worker misses the changes that are made while it loads.
+      const { token, isOffline } = this.initialState;
+      this.updateState(this.#epoch ? {} : { token, ...(isOffline && { isOffline }) });
       this.#epoch = data.epoch;
-      for (const callId of this.#calls.keys()) this.#postCall(callId);
+      this.#restartDelayMs = MIN_RESTART_DELAY_MS;
+      this.#postCalls();
     }
   }
 
@@ -114,12 +153,56 @@ export class OwnerChannel {
     call.timer = setTimeout(() => this.#settleCall({ callId, error }), this.callTimeoutMs);
   }
 
+  #postMessage(message) {
+    if (!this.#failure) this.#broadcasts.postMessage(message);
+  }
+
+  #postCalls() {
+    for (const callId of this.#calls.keys()) this.#postCall(callId);
+  }
+
+  /** Does nothing if the current owner has the call. */
   #postCall(callId) {
-    const address = { type: "call", epoch: this.#epoch, tabId: this.#tabId, callId };
-    if (!this.#epoch) return;
     const call = this.#calls.get(callId);
-    this.#broadcasts.postMessage({ ...address, ...call.message, isResent: call.isSent });
-    call.isSent = true;
+    if (!call || call.epoch === this.#epoch || this.#isWorkerStarting || this.#failure) return;
+    // The reply would find the channel closed.
+    if (this.#closing && call.firstSentAtMs) return;
+    call.epoch = this.#epoch;
+    this.#postMessage({ type: "call", epoch: call.epoch, tabId: this.#tabId, callId, firstSentAtMs: call.firstSentAtMs, ...call.message });
+    call.firstSentAtMs ??= Date.now();
+  }
+
+  /** Resolves to whether the token has been replaced. Concurrent calls share one refresh. */
+  async #refreshTokenFor(call) {
+    if (!call || !this.refreshToken) return false;
+    call.hasRefreshedToken = true;
+    try {
+      await (this.#tokenRefresh ??= this.refreshToken().finally(() => (this.#tokenRefresh = undefined)));
+      return true;
+    } catch (cause) {
+      call.errorDetails = { cause };
+      return false;
+    }
+  }
+
+  async #answerTokenRequest(callId) {
+    const isRefreshed = await this.#refreshTokenFor(this.#calls.get(callId));
+    this.#postMessage({ type: "tokenReply", tabId: this.#tabId, callId, isRefreshed });
+  }
+
+  async #handleReply(reply) {
+    const call = this.#calls.get(reply.callId);
+    if (!call) return;
+    const { error, isQueued } = reply.error ? decodeJson(reply.error) : {};
+    // The current owner has the call too, and may be removing the write's refusal from the outbox.
+    const isSuperseded = () => (reply.epoch ?? call.epoch) !== call.epoch;
+    if (isSuperseded() && (isQueued || error === "Unavailable")) return;
+    // A write outside the outbox has lost its position among the tab's writes, so it is not repeated.
+    const needsToken = error === "TokenExpired" && !call.hasRefreshedToken && (!call.message.transactionId || isQueued);
+    if (!reply.isRefusalKept && !(needsToken && (await this.#refreshTokenFor(call)))) return this.#settleCall(reply);
+    if (isSuperseded()) return;
+    call.epoch = undefined;
+    this.#postCall(reply.callId);
   }
 
   #settleCall({ callId, result = undefined, error }) {
@@ -127,7 +210,7 @@ export class OwnerChannel {
     if (!call) return;
     this.#calls.delete(callId);
     clearTimeout(call.timer);
-    if (error) call.reject(new LazypageError(decodeJson(error)));
+    if (error) call.reject(new LazypageError({ ...decodeJson(error), ...call.errorDetails }));
     else call.resolve(decodeJson(result));
   }
 }

@@ -37,10 +37,12 @@ export function encodeJson(root) {
     if (original instanceof Uint8Array) return { hex: encodeHex(original) };
     if (original instanceof NonUtf8Text) return { text_hex: encodeHex(original.bytes) };
     if (typeof value === "bigint") return { $bigint: String(value) };
+    // The shortest decimal text of such a number is that of another integer.
+    if (Number.isInteger(value) && !Number.isSafeInteger(value) && value >= -(2 ** 63) && value < 2 ** 63) return { $bigint: String(BigInt(value)) };
     if (value === Infinity || value === -Infinity) return { real: value > 0 ? "inf" : "-inf" };
     // JSON would silently turn these into NULL or a string.
-    if (Number.isNaN(value) || original instanceof Date || (value === undefined && Array.isArray(this))) {
-      throw new LazypageError({ error: "InvalidArgument", message: `parameter ${key} is ${original}, not an SQL value` });
+    if (Number.isNaN(value) || ["function", "symbol"].includes(typeof value) || original instanceof Date || (value === undefined && Array.isArray(this))) {
+      throw new LazypageError({ error: "InvalidArgument", message: `parameter ${key} is ${String(original)}, not an SQL value` });
     }
     return value;
   });

@@ -1,7 +1,7 @@
 // Loads the WebAssembly module, and runs its calls. `src/calls.rs` lists them.
 
 import initializeModule from "../wasm/lazypage.js";
-import { HAS_JSPI, initializeCoroutines, startCoroutine } from "./coroutines.js";
+import { HAS_JSPI, initializeCoroutines, startCoroutine, wakeCoroutines } from "./coroutines.js";
 import { setRequestListener } from "./requests.js";
 
 /** The running calls, by id. */
@@ -19,16 +19,18 @@ export async function loadEngine(onActivity) {
  * Starts the call with the JSON text `request`, and runs it as far as its first wait.
  * `reply` resolves to `{ result }` or `{ error }`, both JSON text, and rejects after a trap.
  * `stored` resolves, and `isStored` is set, once a write is in the outbox or the call has ended.
+ * A write has a `caller`, with `hasStopped()`, `refreshToken(isStored)` and `hasWaited`: see `src/caller.rs`.
  */
-export function startCall(request) {
+export function startCall(request, caller = {}) {
   const id = (nextCallId = (nextCallId + 1) | 0);
-  const call = { request, isStored: false };
-  calls.set(id, call);
+  const call = { request, isStored: false, hasWaited: false };
+  calls.set(id, Object.assign(call, caller));
   call.stored = new Promise((resolve) => (call.resolveStored = resolve));
   call.reply = startCoroutine(id).then(() => call.outcome).finally(() => {
     reportStored(id);
     calls.delete(id);
   });
+  call.hasWaited = true;
   return call;
 }
 
@@ -46,7 +48,23 @@ export function reportStored(id) {
   call.resolveStored();
 }
 
+export const reportKeptRefusal = (id) => void (calls.get(id).isRefusalKept = true);
+export const hasCallerWaited = (id) => calls.get(id).hasWaited;
+export const hasCallerStopped = (id) => calls.get(id).hasStopped();
+
+export function pollTokenRefresh(id) {
+  const call = calls.get(id);
+  call.tokenRefresh ??= call.refreshToken(call.isStored).then((isRefreshed) => {
+    call.isTokenRefreshed = isRefreshed;
+    wakeCoroutines();
+  });
+  const { isTokenRefreshed } = call;
+  if (isTokenRefreshed !== undefined) call.tokenRefresh = call.isTokenRefreshed = undefined;
+  return isTokenRefreshed;
+}
+
 export function reportOutcome(id, isError, text) {
-  calls.get(id).outcome = isError ? { error: text } : { result: text };
+  const call = calls.get(id);
+  call.outcome = isError ? { error: text, isRefusalKept: call.isRefusalKept } : { result: text };
   reportStored(id);
 }

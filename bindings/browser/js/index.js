@@ -23,8 +23,15 @@ function checkOptions(options, knownNames) {
   }
 }
 
+function checkString(name, value) {
+  if (typeof value !== "string") {
+    throw new LazypageError({ error: "InvalidArgument", message: `${name} must be a string, not ${value === null ? null : typeof value}` });
+  }
+}
+
 export async function openReplica(options) {
   checkOptions(options, OPEN_OPTIONS);
+  checkString("token", options.token);
   if (!navigator.locks || !navigator.storage?.getDirectory) {
     throw new LazypageError({ error: "Io", message: "Web Locks or OPFS are unavailable; is the page a secure context?" });
   }
@@ -40,7 +47,6 @@ export async function openReplica(options) {
 
 class Replica extends EventTarget {
   #channel;
-  #refreshToken;
   /** The settings of this handle, which each call carries. */
   #settings;
   /** Whether an offline write may be queued. */
@@ -48,7 +54,6 @@ class Replica extends EventTarget {
 
   constructor({ volume, name = volume, endpoints, token, offline = false, timeoutMs = 30_000, ...options }, isPersistent) {
     super();
-    this.#refreshToken = options.refreshToken;
     const pragmas = Object.entries(options.pragmas ?? {}).map(([pragma, value]) => `${pragma} = ${value}`);
     this.#settings = { pragmas, userVersion: options.userVersion };
     this.#mayQueue = isPersistent || (options.allowEvictableOutbox ?? false);
@@ -58,24 +63,17 @@ class Replica extends EventTarget {
       // The volume is part of the name, so that no tab's call can reach another volume.
       name: JSON.stringify([volume, name]),
       settings: { volume, endpoints, timeoutMs, cacheBytes: options.cacheBytes },
-      state: { token, isOffline: offline },
+      state: { token, isOffline: Boolean(offline) },
       callTimeoutMs: options.callTimeoutMs ?? 4 * timeoutMs,
+      refreshToken: options.refreshToken && (async () => this.setToken(await options.refreshToken())),
       onChange: (status) => this.dispatchEvent(new CustomEvent("change", { detail: status })),
     });
-    // The newest tab has the newest token.
-    this.#channel.updateState(offline ? { token, isOffline: true } : { token });
   }
 
   /** `kind` tells the owner how to schedule the call. */
   async #call(call, kind = "other") {
-    const message = { request: encodeJson({ ...call, ...this.#settings }), kind, mayQueue: this.#mayQueue };
-    try {
-      return await this.#channel.sendCall(message);
-    } catch (error) {
-      if (error.kind !== "TokenExpired" || !this.#refreshToken) throw error;
-      this.setToken(await this.#refreshToken());
-      return await this.#channel.sendCall(message);
-    }
+    const request = encodeJson({ ...call, ...this.#settings });
+    return this.#channel.sendCall({ request, kind, mayQueue: this.#mayQueue, transactionId: call.method === "write" ? call.transactionId : undefined });
   }
 
   /** Waits for an owner, and fails if this handle's settings are invalid. */
@@ -112,6 +110,8 @@ class Replica extends EventTarget {
         delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS);
       }
     }
+    const failure = this.#channel.getFailure();
+    if (failure && !signal.aborted) onError?.(failure);
   }
 
   async query(sql, parameters = [], options = {}) {
@@ -133,6 +133,7 @@ class Replica extends EventTarget {
   async #write(kind, source, options) {
     // The id makes it safe to send the call again, to the next owner.
     const { mode, basedOn = [], retry = false, background = false, transactionId = crypto.randomUUID() } = options;
+    checkString("transactionId", transactionId);
     const call = { method: "write", source, mode, basedOn: [basedOn].flat(), retry, background, transactionId };
     try {
       return await this.#call({ ...call, isQueued: kind === "queue" }, kind);
@@ -155,7 +156,8 @@ class Replica extends EventTarget {
   }
 
   listConflicts() {
-    return this.#call({ method: "listConflicts" }, "read");
+    // A "read" first runs without the network, and this one would then omit the rows of missing pages.
+    return this.#call({ method: "listConflicts" });
   }
 
   async resolveConflict(token, resolution) {
@@ -181,6 +183,7 @@ class Replica extends EventTarget {
   }
 
   setToken(token) {
+    checkString("token", token);
     this.#channel.updateState({ token });
   }
 
@@ -190,7 +193,7 @@ class Replica extends EventTarget {
 }
 
 function createSource(sql, parameters) {
-  if (typeof parameters !== "object" || parameters === null) {
+  if (typeof parameters !== "object" || parameters === null || ArrayBuffer.isView(parameters)) {
     throw new LazypageError({ error: "InvalidArgument", message: "parameters must be an array or an object" });
   }
   return { sql, parameters };

@@ -1,11 +1,14 @@
 // The worker that holds the replica: it answers the calls of all tabs, and reports changes.
 
 import { getEngineStatus, setEngineToken } from "../wasm/lazypage.js";
+import { Callers, waitForAbort } from "./callers.js";
 import { extendRequest, formatError } from "./encoding.js";
 import { startCall, waitForCalls } from "./engine.js";
 import { Scheduler } from "./scheduler.js";
+import { WriteQueue } from "./write-queue.js";
 
-const MAX_REPLY_CHANNEL_COUNT = 64;
+/** How long a refused write is reserved for its tab, if that is running but does not respond. */
+const REFUSAL_TIMEOUT_MS = 10_000;
 /** The shortest interval between the reports of a transfer's progress. */
 const STATUS_INTERVAL_MS = 100;
 const HEARTBEAT_INTERVAL_MS = 1000;
@@ -14,9 +17,9 @@ const TRAFFIC_FIELDS = ["bytes_down", "bytes_up", "round_trips"];
 
 export class Owner {
   #epoch = crypto.randomUUID();
-  #scheduler = new Scheduler(() => this.#reportEdit());
-  #replyChannels = new Map();
-  #editCount = 0;
+  #scheduler = new Scheduler();
+  #writeQueue = new WriteQueue(() => this.#reportStatus());
+  #callers = new Callers();
   #lastStatus;
   #statusTimer;
   #heartbeatTimer;
@@ -27,15 +30,16 @@ export class Owner {
   #offlineChange = Promise.resolve();
 
   /** `onTrap` is called after a trap, when the module's memory cannot be trusted. */
-  constructor(channel, state, onTrap) {
+  constructor(channel, state, timeoutMs, onTrap) {
     this.channel = channel;
     this.state = state;
+    this.timeoutMs = timeoutMs;
     this.onTrap = onTrap;
   }
 
   async open() {
     await this.#configureEngine(true);
-    await this.#scheduler.recoverWrites();
+    await this.#writeQueue.open();
     this.#isOpen = true;
     this.announceOwnership();
   }
@@ -44,22 +48,24 @@ export class Owner {
   async close() {
     this.#isOpen = false;
     this.#scheduler.stop();
+    this.#writeQueue.stop();
+    this.#callers.abortWatches();
     await this.#configureEngine(true);
     await waitForCalls();
   }
 
   announceOwnership() {
     if (!this.#isOpen) return;
+    this.channel.postMessage(this.state.createMessage());
     this.channel.postMessage({ type: "owner", epoch: this.#epoch });
-    this.channel.postMessage({ type: "state", state: { isOffline: this.state.isOffline } });
   }
 
   #isOffline() {
-    return this.state.isOffline || !navigator.onLine;
+    return this.state.values.isOffline || !navigator.onLine;
   }
 
   #configureEngine(isOffline) {
-    setEngineToken(this.state.token);
+    setEngineToken(this.state.values.token);
     if (isOffline !== this.#isEngineOffline) {
       this.#isEngineOffline = isOffline;
       this.#offlineChange = this.#offlineChange.then(() => startCall(JSON.stringify({ method: "setOffline", isOffline })).reply);
@@ -73,7 +79,8 @@ export class Owner {
     this.scheduleStatusReport();
   }
 
-  async handleCall({ epoch, tabId, callId, kind, request, mayQueue, isResent }) {
+  async handleCall(message) {
+    const { epoch, tabId, callId, kind } = message;
     if (epoch !== this.#epoch || !this.#isOpen) return;
     if (this.#runningCallCount++ === 0) {
       this.#heartbeatTimer = setInterval(() => this.channel.postMessage({ type: "heartbeat" }), HEARTBEAT_INTERVAL_MS);
@@ -81,41 +88,67 @@ export class Owner {
     try {
       await this.applyState();
       if (!this.#isOpen) return;
-      const reply = await this.#runCall(kind, isResent ? extendRequest(request, { isResent }) : request, mayQueue);
+      const reply = await this.#runCall(message);
       if (!this.#isOpen) return;
-      this.#sendReply(tabId, { callId, ...reply });
-      if (kind === "edit") this.#reportEdit();
-      else this.#reportStatus();
+      this.#callers.sendReply(tabId, { epoch, callId, ...reply });
+      this.#reportStatus();
       if (kind === "write") this.#scheduler.runCall('{"method":"finishWrites"}');
       if (kind === "queue" || kind === "edit") this.#scheduler.uploadIfSubscribed();
     } catch (error) {
-      this.#sendReply(tabId, { callId, error: formatError("Internal", String(error)) });
+      this.#callers.sendReply(tabId, { epoch, callId, error: formatError("Internal", String(error)) });
       this.onTrap();
     } finally {
       if (--this.#runningCallCount === 0) clearInterval(this.#heartbeatTimer);
     }
   }
 
-  async #runCall(kind, request, mayQueue) {
-    if (!mayQueue && (kind === "queue" || (kind === "write" && this.#isOffline()))) {
-      const message = "the browser may evict queued writes; open with allowEvictableOutbox to accept that";
-      return { error: formatError("StorageNotPersistent", message) };
-    }
-    if (kind === "write" || kind === "queue") return this.#scheduler.runWrite(request);
+  async #runCall(message) {
+    const { kind, request, firstSentAtMs } = message;
+    if (kind === "write" || kind === "queue") return this.#runWrite(message);
     if (kind === "read") return this.#scheduler.runRead(request);
     if (kind === "snapshotWait") return this.#scheduler.runSnapshotWait(request);
     if (kind === "status") return { result: JSON.stringify(this.#getStatus()) };
-    return this.#scheduler.runCall(request);
+    const reply = await this.#scheduler.runCall(request);
+    if (kind !== "edit" || !firstSentAtMs || !reply.error) return reply;
+    const { error, message: cause } = JSON.parse(reply.error);
+    // These are the errors of a resolution, retry or discard that has been applied already.
+    if (error !== "Conflict" && error !== "InvalidArgument") return reply;
+    return { error: formatError("Unavailable", `an earlier owner may have applied the call, whose repetition failed: ${cause}`) };
+  }
+
+  async #runWrite(message) {
+    const { kind, tabId, mayQueue } = message;
+    const cause = "the browser may evict queued writes; open with allowEvictableOutbox to accept that";
+    if (!mayQueue && (kind === "queue" || this.#isOffline()) && !this.#writeQueue.mayBeStored(message)) {
+      return this.#writeQueue.refuseWrite(message, formatError("StorageNotPersistent", cause));
+    }
+    const watch = this.#callers.watchTab(tabId);
+    const reply = await this.#writeQueue.runWrite(message, {
+      hasStopped: () => watch.signal.aborted,
+      // Until the write is stored, later ones wait for it.
+      refreshToken: (isStored) => this.#callers.refreshToken(message, watch.signal, isStored ? undefined : this.timeoutMs),
+    });
+    if (reply.isRefusalKept) this.#releaseRefusal(message, watch);
+    else watch.abort();
+    if (mayQueue || !reply.result || JSON.parse(reply.result).status !== "queued") return reply;
+    return { error: extendRequest(formatError("Unavailable", `the write stays queued, but ${cause}`), { is_queued: true }) };
+  }
+
+  async #releaseRefusal({ request }, watch) {
+    const { transactionId } = JSON.parse(request);
+    await waitForAbort(watch.signal, REFUSAL_TIMEOUT_MS);
+    watch.abort();
+    await this.#scheduler.runCall(JSON.stringify({ method: "releaseRefusal", transactionId }));
+    this.#reportStatus();
+  }
+
+  handleTokenReply(message) {
+    this.#callers.handleTokenReply(message);
   }
 
   #getStatus() {
     const status = JSON.parse(getEngineStatus());
-    return { ...status, data_version: [this.#epoch, this.#editCount, status.lsn, status.refused_write_count].join("/") };
-  }
-
-  #reportEdit() {
-    this.#editCount += 1;
-    this.#reportStatus();
+    return { ...status, data_version: [this.#epoch, status.data_version, status.refused_write_count].join("/") };
   }
 
   scheduleStatusReport() {
@@ -130,16 +163,5 @@ export class Owner {
     const comparedStatus = JSON.stringify(status, (name, value) => (TRAFFIC_FIELDS.includes(name) ? undefined : value));
     if (comparedStatus !== this.#lastStatus) this.channel.postMessage({ type: "change", status: JSON.stringify(status) });
     this.#lastStatus = comparedStatus;
-  }
-
-  #sendReply(tabId, reply) {
-    if (!this.#replyChannels.has(tabId)) {
-      if (this.#replyChannels.size >= MAX_REPLY_CHANNEL_COUNT) {
-        for (const channel of this.#replyChannels.values()) channel.close();
-        this.#replyChannels.clear();
-      }
-      this.#replyChannels.set(tabId, new BroadcastChannel(`lazypage-tab:${tabId}`));
-    }
-    this.#replyChannels.get(tabId).postMessage(reply);
   }
 }

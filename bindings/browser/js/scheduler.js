@@ -1,9 +1,7 @@
-// Decides when each call of the owner runs. A call that waits for the network delays no other,
-// except that writes enter the outbox in the order of their arrival.
+// Decides when each call of the owner runs, except for writes. A call that waits for the network delays no other.
 
-import { extendRequest, formatError } from "./encoding.js";
+import { extendRequest } from "./encoding.js";
 import { startCall } from "./engine.js";
-import { WriteLog } from "./write-log.js";
 
 /** Each holds a SQLite connection. */
 const MAX_FETCHING_READ_COUNT = 16;
@@ -12,9 +10,6 @@ const SUBSCRIPTION_IDLE_MS = 2000;
 
 /** Each `run` method resolves to `{ result }` or `{ error }`, and rejects after a trap. */
 export class Scheduler {
-  #writeLog = new WriteLog();
-  /** Resolves once every write so far is in the outbox or has failed. Absent if that is so now. */
-  #lastWrite;
   #fetchingReadCount = 0;
   #waitingReads = [];
   #snapshotWait;
@@ -22,28 +17,10 @@ export class Scheduler {
   #isSubscribed = false;
   #isUploading = false;
   #isUploadDue = false;
+  /** An error that only one sync gets, and that the subscription must report. */
+  #unreportedError;
   #isStopped = false;
 
-  /** `onWrite` is called when a write has entered the outbox. */
-  constructor(onWrite) {
-    this.onWrite = onWrite;
-  }
-
-  /** Queues the writes that an earlier owner could not store. */
-  async recoverWrites() {
-    for (const request of this.#writeLog.loadRequests()) {
-      const { reply } = startCall(extendRequest(request, { isRecovered: true }));
-      // After a trap it is removed too, or the replica could never open again.
-      const { error } = await reply.catch((trap) => {
-        this.#writeLog.removeOldestRequest();
-        throw trap;
-      });
-      if (error && JSON.parse(error).error === "Io") throw error;
-      this.#writeLog.removeOldestRequest();
-    }
-  }
-
-  /** Leaves the waiting writes to the next owner. */
   stop() {
     this.#isStopped = true;
     clearTimeout(this.#subscriptionTimer);
@@ -66,33 +43,6 @@ export class Scheduler {
     }
   }
 
-  /** Unless the write enters the outbox at once, it is kept in the write log until it does. */
-  async runWrite(request) {
-    const previousWrite = this.#lastWrite;
-    let call = previousWrite ? undefined : startCall(request);
-    if (!call?.isStored) {
-      let isLogged = true;
-      try {
-        this.#writeLog.appendRequest(request);
-      } catch (cause) {
-        if (!call) return { error: formatError("Io", `cannot store the write: ${cause}`) };
-        // It is running, and will report a full disk itself.
-        isLogged = false;
-      }
-      const storeWrite = async () => {
-        if (!call) await previousWrite;
-        if (!this.#isStopped) await (call ??= startCall(request)).stored;
-        if (this.#isStopped) await new Promise(() => {});
-        if (isLogged) this.#writeLog.removeOldestRequest();
-        if (this.#lastWrite === write) this.#lastWrite = undefined;
-      };
-      const write = (this.#lastWrite = storeWrite());
-      await write;
-    }
-    this.onWrite();
-    return call.reply;
-  }
-
   /** All tabs share one subscription. */
   runSnapshotWait(request) {
     clearTimeout(this.#subscriptionTimer);
@@ -101,10 +51,16 @@ export class Scheduler {
       this.#isSubscribed = false;
       this.runCall('{"method":"unsubscribe"}');
     };
-    return (this.#snapshotWait ??= this.runCall(request).finally(() => {
+    return (this.#snapshotWait ??= this.#waitForSnapshot(request).finally(() => {
       this.#snapshotWait = undefined;
       this.#subscriptionTimer = setTimeout(unsubscribe, SUBSCRIPTION_IDLE_MS);
     }));
+  }
+
+  async #waitForSnapshot(request) {
+    const error = this.#unreportedError;
+    this.#unreportedError = undefined;
+    return error ? { error } : this.runCall(request);
   }
 
   /** Sends the outbox now, if a tab is subscribed. The subscription repeats a sync that fails. */
@@ -114,7 +70,8 @@ export class Scheduler {
     this.#isUploading = true;
     while (this.#isUploadDue) {
       this.#isUploadDue = false;
-      await this.runCall('{"method":"sync","prefetch":[]}');
+      const { error } = await this.runCall('{"method":"upload"}');
+      if (error && JSON.parse(error).error === "VolumeRecreated") this.#unreportedError = error;
     }
     this.#isUploading = false;
   }

@@ -2,19 +2,24 @@
 // files and answers the calls of all tabs. It does not depend on its page's main thread.
 //
 // Messages on the replica's BroadcastChannel:
-//   hello      A tab asks for the owner.
-//   owner      The owner announces its random epoch. Tabs send their unanswered calls again.
-//   call       Runs only if it names the current epoch, so each owner runs a call at most once.
-//   heartbeat  The owner is still running calls.
-//   state      The token, or the offline switch. Every worker keeps them, in case it becomes the owner.
-//   change     The owner's status has changed.
-// Replies go to a channel of the calling tab.
+//   hello       A tab asks for the owner.
+//   owner       The owner announces its random epoch. Tabs send their state and unanswered calls again.
+//   call        Runs only if it names the current epoch.
+//   heartbeat   The owner is still running calls.
+//   state       The token and the offline switch. Every worker keeps them, in case it becomes the owner.
+//   change      The owner's status has changed.
+//   tokenReply  Answers a `tokenRequest`.
+// A channel of the calling tab carries replies, and the `tokenRequest` of a write whose token has expired.
+// After a reply with `isRefusalKept`, the tab sends the call again: see `src/write.rs`.
 
 import { closeEngine, listFileNames, openEngine } from "../wasm/lazypage.js";
+import { getTabLockName } from "./callers.js";
 import { formatError } from "./encoding.js";
 import { loadEngine } from "./engine.js";
 import { closeFiles, openFiles } from "./host.js";
 import { Owner } from "./owner.js";
+import { SharedState } from "./shared-state.js";
+import { STARTED_WRITES_NAME } from "./started-writes.js";
 import { WRITE_LOG_NAME } from "./write-log.js";
 
 /** Releases the files, and tells the page, which terminates the worker and so releases the lock. */
@@ -24,16 +29,19 @@ function stopWorker(message) {
   close();
 }
 
-function startWorker({ name, settings, state }) {
+function startWorker({ name, tabId, settings, stateMessage }) {
+  const state = new SharedState(stateMessage.state);
+  state.applyMessage(stateMessage);
   const channel = new BroadcastChannel(`lazypage:${name}`);
   let owner;
   channel.onmessage = ({ data }) => {
     if (data.type === "state") {
-      Object.assign(state, data.state);
+      state.applyMessage(data);
       owner?.applyState();
     }
     if (data.type === "hello") owner?.announceOwnership();
     if (data.type === "call") owner?.handleCall(data);
+    if (data.type === "tokenReply") owner?.handleTokenReply(data);
   };
   const handleTrap = () => stopWorker({ type: "crashed" });
   onerror = onunhandledrejection = handleTrap;
@@ -41,18 +49,19 @@ function startWorker({ name, settings, state }) {
     await owner?.close().then(closeEngine);
     stopWorker({ type: "closed" });
   };
-  channel.postMessage({ type: "hello" });
   const fail = (error) => stopWorker({ type: "failed", error: typeof error === "string" ? error : formatError("Io", String(error)) });
   // Loaded in advance, so that a takeover is quick and works offline.
   const loading = loadEngine(() => owner?.scheduleStatusReport()).catch(fail);
   const holdLock = async () => {
     await loading;
-    await openFiles(name, [...listFileNames(), WRITE_LOG_NAME], settings.timeoutMs);
-    openEngine(JSON.stringify({ ...settings, token: state.token }));
-    owner = new Owner(channel, state, handleTrap);
+    await openFiles(name, [...listFileNames(), WRITE_LOG_NAME, STARTED_WRITES_NAME], settings.timeoutMs);
+    openEngine(JSON.stringify({ ...settings, token: state.values.token }));
+    owner = new Owner(channel, state, settings.timeoutMs, handleTrap);
     await owner.open();
     await new Promise(() => {});
   };
+  const holdTabLock = () => new Promise(() => postMessage({ type: "started" }));
+  navigator.locks.request(getTabLockName(tabId), holdTabLock).catch(fail);
   navigator.locks.request(`lazypage:${name}`, holdLock).catch(fail);
 }
 

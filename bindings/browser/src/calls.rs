@@ -8,9 +8,10 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value as Json;
 
+use crate::caller::Caller;
 use crate::coroutine::{wait_for_wakeup, wake_coroutines};
 use crate::source::Source;
-use crate::write::{Write, run_write};
+use crate::write::{Write, release_refusal, run_write};
 
 /// After this long, the subscribed tabs ask again, which shows that they are still open.
 const SNAPSHOT_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,6 +30,11 @@ enum Call {
         confirmed_only: bool,
     },
     Write(Write),
+    ReleaseRefusal {
+        transaction_id: String,
+    },
+    /// A sync whose report no tab receives.
+    Upload,
     PinQuery {
         name: String,
         source: Source,
@@ -87,8 +93,7 @@ impl Request {
     }
 }
 
-/// `report_stored` is called when a write is in the outbox, before it waits for its outcome.
-pub fn run_request(replica: &Replica, request: Request, report_stored: impl Fn()) -> Result<Json> {
+pub fn run_request(replica: &Replica, request: Request, caller: Caller) -> Result<Json> {
     let replica = &replica.with_settings(request.build_settings()?);
     match request.call {
         Call::Sync { prefetch } => {
@@ -100,7 +105,12 @@ pub fn run_request(replica: &Replica, request: Request, report_stored: impl Fn()
             let options = ReadOptions { confirmed_only };
             Ok(json::convert_query_result(&replica.query_script(&source.into_script()?, options)?))
         }
-        Call::Write(write) => run_write(replica, write, report_stored),
+        Call::Write(write) => run_write(replica, write, caller),
+        Call::ReleaseRefusal { transaction_id } => {
+            release_refusal(transaction_id.parse()?);
+            Ok(Json::Null)
+        }
+        Call::Upload => replica.sync_before_write(&[]).map(|_| Json::Null),
         Call::PinQuery { name, source } => {
             replica.pin_query(&name, &source.into_script()?).map(Json::from)
         }

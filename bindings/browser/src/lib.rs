@@ -1,9 +1,11 @@
 //! The client as WebAssembly, for `js/worker.js`. Requests and results are JSON text.
 
 mod big_integers;
+mod caller;
 mod calls;
 mod coroutine;
 mod host;
+mod math;
 mod source;
 mod transport;
 mod write;
@@ -19,6 +21,7 @@ use serde_json::Value as Json;
 use wasm_bindgen::prelude::*;
 
 use crate::big_integers::{unwrap_big_integers, wrap_big_integers};
+use crate::caller::Caller;
 use crate::host::{BrowserPlatform, OpfsStore};
 use crate::transport::FetchTransport;
 
@@ -26,8 +29,6 @@ use crate::transport::FetchTransport;
 extern "C" {
     #[wasm_bindgen(js_name = getRequest)]
     fn get_request(id: i32) -> String;
-    #[wasm_bindgen(js_name = reportStored)]
-    fn report_stored(id: i32);
     #[wasm_bindgen(js_name = reportOutcome)]
     fn report_outcome(id: i32, is_error: bool, text: &str);
 }
@@ -77,6 +78,7 @@ pub fn open_engine(settings: &str) -> Result<(), String> {
 #[wasm_bindgen(js_name = closeEngine)]
 pub fn close_engine() {
     calls::end_subscription();
+    write::release_all_refusals();
     ENGINE.lock().take();
 }
 
@@ -87,9 +89,17 @@ pub fn set_engine_token(token: &str) {
 
 #[wasm_bindgen(js_name = getEngineStatus)]
 pub fn get_engine_status() -> String {
-    let mut status = json::describe_status(&get_engine().replica);
+    let replica = get_engine().replica;
+    let mut status = json::describe_status(&replica);
+    status["data_version"] = replica.get_data_version().to_string().into();
     status["connection_error"] = transport::get_connection_error().map(|it| it.message).into();
     format_json(status)
+}
+
+/// Returns whether the outbox has the write `transaction_id`.
+#[wasm_bindgen(js_name = hasEngineWrite)]
+pub fn has_engine_write(transaction_id: &str) -> bool {
+    transaction_id.parse().is_ok_and(|id| get_engine().replica.has_write(id))
 }
 
 /// Runs one [`calls::Request`]. Only this export may wait, and it must be started as a coroutine.
@@ -97,7 +107,7 @@ pub fn get_engine_status() -> String {
 extern "C" fn run_call(id: i32) {
     let replica = get_engine().replica;
     let request = parse_json(&get_request(id));
-    let result = request.and_then(|it| calls::run_request(&replica, it, || report_stored(id)));
+    let result = request.and_then(|it| calls::run_request(&replica, it, Caller { call_id: id }));
     report_outcome(id, result.is_err(), &result.map_or_else(format_error, format_json));
 }
 

@@ -113,6 +113,8 @@ struct Call {
     body: Option<Vec<u8>>,
     attempt_timeout: Duration,
     remaining_attempt_count: usize,
+    /// The number of endpoints that have answered with the HTTP status 404.
+    not_found_count: usize,
     /// Absent after the end of the reply.
     attempt: Option<Attempt>,
 }
@@ -123,7 +125,9 @@ impl Call {
         let Some(attempt) = &mut self.attempt else { return Poll::Ready(Ok(None)) };
         let url = &self.urls[attempt.endpoint_index];
         loop {
-            let frame = match attempt.decoder.take_frame()? {
+            // Bytes that are no frame come from something other than a node, such as a proxy.
+            let frame = attempt.decoder.take_frame();
+            let frame = match frame.map_err(|cause| describe_failure(url, &cause.to_string()))? {
                 Some(Frame::Error(error)) if error.kind == ErrorKind::Unavailable => {
                     return Poll::Ready(Err(error));
                 }
@@ -168,12 +172,7 @@ impl Call {
 }
 
 fn describe_failure(url: &str, cause: &str) -> Error {
-    match cause {
-        "HTTP status 404" => {
-            error!(UnsupportedVersion, "{url} does not serve this protocol version")
-        }
-        _ => error!(Unavailable, "no answer from {url}: {cause}"),
-    }
+    error!(Unavailable, "no answer from {url}: {cause}")
 }
 
 impl Stream for Call {
@@ -182,7 +181,7 @@ impl Stream for Call {
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         let call = &mut *self;
         loop {
-            let error = match ready!(call.poll_attempt(context)) {
+            let mut error = match ready!(call.poll_attempt(context)) {
                 Ok(Some(frame)) => {
                     call.body = None;
                     return Poll::Ready(Some(Ok(frame)));
@@ -195,6 +194,11 @@ impl Stream for Call {
             };
             let is_timeout = error.message.ends_with(": timeout");
             call.remaining_attempt_count -= 1;
+            call.not_found_count += usize::from(error.message.ends_with(": HTTP status 404"));
+            if call.not_found_count == call.urls.len() {
+                let urls = call.urls.join(", ");
+                error = error!(UnsupportedVersion, "none of {urls} serves this protocol version");
+            }
             if is_timeout || call.remaining_attempt_count == 0 {
                 STATE.lock().connection_error = Some(error.clone());
             }
@@ -242,7 +246,9 @@ impl Transport for FetchTransport {
         let attempt_timeout = options.timeout / ATTEMPTS_PER_TIMEOUT;
         let attempt = Some(Attempt::start(&urls, endpoint_index, &body, attempt_timeout));
         let remaining_attempt_count = urls.len();
-        Call { urls, body: Some(body), attempt_timeout, remaining_attempt_count, attempt }.boxed()
+        let (body, not_found_count) = (Some(body), 0);
+        Call { urls, body, attempt_timeout, remaining_attempt_count, not_found_count, attempt }
+            .boxed()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

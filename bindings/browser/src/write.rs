@@ -1,15 +1,28 @@
-//! `execute` and `queue`, also when an earlier owner has left the call unfinished.
+//! `execute` and `queue`.
+//!
+//! Invariants:
+//! - A call runs its SQL in one owner at most. When it is sent again, it only finds its outcome.
+//! - A write leaves the device as failed only in direct reply to a message of its tab. After a
+//!   wait, the tab may have ended, so the write stays in the outbox until the call is sent again.
+
+use std::collections::BTreeMap;
 
 use lazypage_client::{
-    Outcome, ReadToken, Replica, Script, TransactionId, WriteMode, WriteOptions, WriteResult,
-    WriteStatus, json,
+    Outcome, PendingWrite, ReadToken, Replica, Script, TransactionId, WriteOptions, WriteResult,
+    WriteStatus, is_read_only_script, json,
 };
-use lazypage_core::{ErrorKind, Result};
+use lazypage_core::{Error, ErrorKind, Result, error};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value as Json;
 
+use crate::caller::Caller;
 use crate::source::Source;
 
+/// The refused writes whose tabs are expected to send their calls again.
+static KEPT_REFUSALS: Mutex<BTreeMap<TransactionId, PendingWrite>> = Mutex::new(BTreeMap::new());
+
+/// The write log stores this, so a new field needs a default.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Write {
@@ -21,7 +34,7 @@ pub struct Write {
     background: bool,
     /// Set by `queue`, which does not wait for the outcome.
     is_queued: bool,
-    /// Set if the tab has sent the call to an earlier owner too.
+    /// Set if this owner or an earlier one has started the call before.
     #[serde(default)]
     is_resent: bool,
     /// Set if the call comes from the write log of an earlier owner.
@@ -29,8 +42,7 @@ pub struct Write {
     is_recovered: bool,
 }
 
-/// `report_stored` is called when the write is in the outbox, before it waits for its outcome.
-pub fn run_write(replica: &Replica, write: Write, report_stored: impl Fn()) -> Result<Json> {
+pub fn run_write(replica: &Replica, write: Write, caller: Caller) -> Result<Json> {
     let (id, script) = (write.transaction_id.parse()?, write.source.into_script()?);
     let mut options = WriteOptions {
         transaction_id: Some(id),
@@ -43,65 +55,151 @@ pub fn run_write(replica: &Replica, write: Write, report_stored: impl Fn()) -> R
         options.based_on.get_or_insert_with(ReadToken::default).merge(token.parse()?);
     }
     if write.is_recovered {
-        return recover_write(replica, &script, options).map(Json::from);
+        return replica.recover_script(&script, &options, !write.is_queued).map(Json::from);
     }
-    let result = if write.is_resent
-        && let Some(result) = find_earlier_success(replica, id)
-    {
-        result
-    } else if write.is_queued {
-        replica.queue_script(&script, &options)?.get_local_result()
-    } else if write.retry || replica.get_status().is_offline {
-        replica.execute_script(&script, &options)?
-    } else {
-        let mut pending = replica.submit_script(&script, &options)?;
-        report_stored();
-        pending.wait_and_remove_if_refused()?
-    };
+    let is_resent = write.is_resent && !is_read_only_script(&script);
+    let call = WriteCall { replica, caller, id, script, options, is_queued: write.is_queued };
+    let result = if is_resent { call.resume_write()? } else { call.start_write()? };
     Ok(json::convert_write_result(&WriteResult { transaction_id: Some(id), ..result }))
 }
 
-/// Returns the result of a write that has committed and left the outbox. The server would not apply
-/// it again, but until it had answered, reads and later writes would see it twice.
-fn find_earlier_success(replica: &Replica, id: TransactionId) -> Option<WriteResult> {
-    if replica.watch_write(id).is_some() {
-        return None;
-    }
-    let start_statistics = replica.get_statistics();
-    let (status, lsn, rows) = match replica.find_outcome(id).ok()?? {
-        Outcome::Committed { snapshot, rows } => {
-            (WriteStatus::Committed(snapshot), snapshot.lsn, rows)
-        }
-        Outcome::Unchanged { lsn, rows } => (WriteStatus::Unchanged, lsn, rows),
-        Outcome::Refused(_) => return None,
-    };
-    let statistics = replica.get_statistics().subtract_earlier(start_statistics);
-    let (transaction_id, read_token) = (Some(id), None);
-    Some(WriteResult {
-        status,
-        lsn,
-        rows,
-        transaction_id,
-        read_token,
-        attempt_count: 1,
-        statistics,
-    })
+/// Leaves the refused write `id` to any tab, since its own has not asked for it.
+pub fn release_refusal(id: TransactionId) {
+    KEPT_REFUSALS.lock().remove(&id);
 }
 
-/// Queues a write whose caller may be gone, so that a refusal stays in the outbox. A `strict` write
-/// that lacks pages becomes a `checked` one. One that cannot run on the device at all becomes a
-/// `script`, and the server checks its read token.
-fn recover_write(replica: &Replica, script: &Script, mut options: WriteOptions) -> Result<()> {
-    use ErrorKind::{Conflict, NotResident, Unavailable};
-    let mut fallback_modes = [WriteMode::Checked, WriteMode::Script].into_iter();
-    loop {
-        match (replica.queue_script(script, &options), fallback_modes.next()) {
-            (Err(error), Some(mode))
-                if matches!(error.kind, NotResident | Unavailable | Conflict) =>
-            {
-                options.mode = Some(mode);
-            }
-            (result, _) => return result.map(drop),
+pub fn release_all_refusals() {
+    KEPT_REFUSALS.lock().clear();
+}
+
+struct WriteCall<'a> {
+    replica: &'a Replica,
+    caller: Caller,
+    id: TransactionId,
+    script: Script,
+    options: WriteOptions,
+    is_queued: bool,
+}
+
+impl WriteCall<'_> {
+    fn start_write(&self) -> Result<WriteResult> {
+        let Self { replica, script, options, .. } = self;
+        if self.is_queued {
+            let pending = self.store_write(|| replica.queue_script(script, options))?;
+            Ok(pending.get_local_result())
+        } else if options.retry || replica.get_status().is_offline {
+            self.store_write(|| replica.execute_script(script, options))
+        } else {
+            let pending = self.store_write(|| replica.submit_script(script, options))?;
+            self.caller.report_stored();
+            self.wait_for_outcome(pending)
         }
+    }
+
+    /// Runs `action`, and once more if the token had expired. The write keeps its position.
+    fn run_with_token_refresh<T>(&self, mut action: impl FnMut() -> Result<T>) -> Result<T> {
+        match action() {
+            Err(error) if error.kind == ErrorKind::TokenExpired && self.caller.refresh_token() => {
+                action()
+            }
+            result => result,
+        }
+    }
+
+    /// Runs `submit`. If that fails after a wait, puts the write in the outbox nevertheless.
+    fn store_write<T>(&self, submit: impl FnMut() -> Result<T>) -> Result<T> {
+        self.run_with_token_refresh(submit).map_err(|error| self.store_failed_write(error))
+    }
+
+    /// Returns the error for the tab. A write that the outbox cannot take fails with `error` alone.
+    fn store_failed_write(&self, error: Error) -> Error {
+        let Self { replica, script, options, id, .. } = self;
+        if !self.caller.has_waited() || error.is_queued || replica.has_write(*id) {
+            return error;
+        }
+        let needs_network = error.kind.is_transient()
+            || matches!(error.kind, ErrorKind::NotResident | ErrorKind::TokenExpired);
+        if needs_network && self.caller.has_stopped() {
+            let is_stored = replica.recover_script(script, options, !self.is_queued).is_ok();
+            return if is_stored { error.with_queued_write(*id) } else { error };
+        }
+        if replica.store_refused_write(script, options, error.clone()).is_ok()
+            && let Some(pending) = replica.watch_write(*id)
+        {
+            self.keep_refusal(pending);
+        }
+        error
+    }
+
+    fn keep_refusal(&self, pending: PendingWrite) {
+        KEPT_REFUSALS.lock().insert(self.id, pending);
+        self.caller.report_kept_refusal();
+    }
+
+    fn wait_for_outcome(&self, mut pending: PendingWrite) -> Result<WriteResult> {
+        // The outer error is that of the wait. A stored refusal can be `TokenExpired` too.
+        let outcome = self.run_with_token_refresh(|| match pending.wait_and_keep_refusal() {
+            Err(error) if !pending.is_decided() => Err(error),
+            Err(_) => Ok(pending.wait_and_keep_refusal()),
+            outcome => Ok(outcome),
+        });
+        match outcome? {
+            Err(error) if self.caller.has_waited() => {
+                self.keep_refusal(pending);
+                Err(error)
+            }
+            Err(_) => pending.wait_and_remove_if_refused(),
+            result => result,
+        }
+    }
+
+    /// Returns the outcome of a call that has been started before.
+    fn resume_write(&self) -> Result<WriteResult> {
+        let kept_refusal = KEPT_REFUSALS.lock().remove(&self.id);
+        let Some(mut pending) = self.replica.watch_latest_attempt(self.id).or(kept_refusal) else {
+            return self.find_recorded_outcome();
+        };
+        // `queue` throws the errors of the device, and leaves the servers' refusals in the outbox.
+        let has_local_error = pending.is_decided()
+            && pending.wait_and_keep_refusal().is_err_and(|error| error.transaction_id.is_none());
+        if self.is_queued && !has_local_error {
+            return Ok(pending.get_local_result());
+        }
+        self.wait_for_outcome(pending)
+    }
+
+    /// Asks the servers for the outcome of a write that is no longer in the outbox.
+    fn find_recorded_outcome(&self) -> Result<WriteResult> {
+        let Self { replica, id, .. } = *self;
+        let start_statistics = replica.get_statistics();
+        // Any other kind would say that the write was not applied.
+        let describe_failure =
+            |cause| error!(Unavailable, "cannot look up the outcome of write {id}: {cause}");
+        let outcome = self.run_with_token_refresh(|| replica.find_outcome(id));
+        let (status, lsn, mut rows) = match outcome.map_err(describe_failure)? {
+            Some(Outcome::Committed { snapshot, rows }) => {
+                (WriteStatus::Committed(snapshot), snapshot.lsn, rows)
+            }
+            Some(Outcome::Unchanged { lsn, rows }) => (WriteStatus::Unchanged, lsn, rows),
+            Some(Outcome::Refused(error)) => return Err(error),
+            None => {
+                return Err(error!(
+                    Unavailable,
+                    "write {id} has no outcome and has left the outbox: it failed while the \
+                     replica changed owners, or another tab has discarded it"
+                ));
+            }
+        };
+        // The outcome of a `strict` write has no rows.
+        rows.is_truncated |= rows == Default::default();
+        Ok(WriteResult {
+            status,
+            lsn,
+            rows,
+            transaction_id: Some(id),
+            read_token: None,
+            attempt_count: 1,
+            statistics: replica.get_statistics().subtract_earlier(start_statistics),
+        })
     }
 }

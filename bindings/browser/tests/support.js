@@ -48,7 +48,7 @@ export function createVolume(volume, sql) {
 export class Browser {
   #profile = mkdtempSync(path.join(os.tmpdir(), "lazypage-browser-"));
 
-  /** How the server treats requests: "working", "stalled" (no reply), or "failing" (status 502). */
+  /** How the server treats requests: "working", "stalled" (no reply), "failing" (status 502), or "intercepted" (a page of HTML). */
   #network = "working";
   #affectedPaths;
   #stalledRequests = [];
@@ -74,6 +74,7 @@ export class Browser {
       this.#remainingUploadBytes -= Number(request.headers["content-length"] ?? 0);
       if (network === "stalled" || (this.#remainingUploadBytes < 0 && request.method === "POST")) return this.#stalledRequests.push(request);
       if (network === "failing") return response.writeHead(502).end("Bad Gateway");
+      if (network === "intercepted") return response.writeHead(200, { "content-type": "text/html" }).end("<h1>Sign in</h1>");
       const prefix = this.scriptPrefixes[request.url];
       if (!prefix) return serveRequest(request, response);
       response.writeHead(200, { "content-type": "text/javascript" }).end(prefix + readFileSync(PACKAGE_DIRECTORY + request.url));
@@ -87,6 +88,11 @@ export class Browser {
     this.#stalledRequests = [];
     this.#remainingUploadBytes = Infinity;
     this.server.closeAllConnections();
+  }
+
+  /** Serves later requests, and leaves the stalled ones open. */
+  serveNewRequests() {
+    this.#network = "working";
   }
 
   stallAfterUpload(byteCount) {
@@ -153,6 +159,14 @@ class Tab {
     session.send("Page.crash").catch(() => {});
     await crash;
     await this.page.close();
+  }
+
+  /** Blocks the page's main thread, and resolves to a function that unblocks it. */
+  async blockPage() {
+    const pendingDialog = this.page.waitForEvent("dialog");
+    this.page.evaluate(() => alert("blocked")).catch(() => {});
+    const dialog = await pendingDialog;
+    return () => dialog.accept();
   }
 
   /** Starts a call, and returns once the owner has received it. */

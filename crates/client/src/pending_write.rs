@@ -205,6 +205,22 @@ impl PendingWrite {
     /// Like [`Self::wait`], for a handle that the application does not have. A refusal that belongs
     /// to an earlier write with the same supplied id is passed over, under the derived id.
     pub(crate) fn wait_as_latest_attempt(&mut self) -> Result<WriteResult> {
+        self.follow_retries()?;
+        self.wait()
+    }
+
+    /// Like [`Self::wait_and_remove_if_refused`], for a caller that cannot pass a refusal on yet:
+    /// the write stays in the outbox, and does not count as reported.
+    pub fn wait_and_keep_refusal(&mut self) -> Result<WriteResult> {
+        self.is_removed_on_refusal = true;
+        self.follow_retries()?;
+        match self.watcher.get() {
+            Some(Outcome::Refused(error)) => Err(error.clone()),
+            _ => self.wait(),
+        }
+    }
+
+    fn follow_retries(&mut self) -> Result<()> {
         while let Some(id) = self.local.transaction_id
             && self.local.status == WriteStatus::Queued
             && self.is_removed_on_refusal
@@ -218,7 +234,7 @@ impl PendingWrite {
             let Some(retry) = retry else { break };
             (self.local.transaction_id, self.watcher) = retry;
         }
-        self.wait()
+        Ok(())
     }
 
     /// Waits if the replica is online, and otherwise leaves the write queued.

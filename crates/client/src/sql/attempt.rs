@@ -68,7 +68,7 @@ impl<'a> Attempt<'a> {
         RunOptions { mode, rowid_allocator, create_read_token: true, ..RunOptions::default() }
     }
 
-    fn create_submission(&self) -> Submission {
+    pub fn create_submission(&self) -> Submission {
         Submission {
             is_online: self.is_online,
             requires_earlier_writes: self.options.requires_earlier_writes,
@@ -141,7 +141,7 @@ impl Replica {
     }
 
     /// Returns the snapshot's `user_version`, if the database header is on the device.
-    fn read_resident_user_version(&self) -> Option<i32> {
+    pub(super) fn read_resident_user_version(&self) -> Option<i32> {
         const USER_VERSION_OFFSET: usize = 60;
         let mut shared = self.engine.lock();
         let snapshot = shared.state.get_snapshot()?;

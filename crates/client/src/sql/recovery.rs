@@ -1,0 +1,114 @@
+//! Writes whose caller runs in another process, such as a browser tab, and may have ended.
+//!
+//! Invariant: such a write ends in the outbox, as queued or as refused, unless the call fails.
+
+use std::sync::Arc;
+
+use lazypage_core::{Error, ErrorKind, Result, TransactionId, script::Script};
+use lazypage_replica::{EntryState, OutboxEntry, WriteMode, derive_retry_id};
+use lazypage_script::may_write;
+
+use super::attempt::Attempt;
+use crate::{PendingWrite, Replica, WriteOptions};
+
+/// The number of successive retries of one write that [`Replica::watch_latest_attempt`] follows.
+const MAX_RETRY_COUNT: usize = 64;
+
+/// Returns whether no statement of `script` can write.
+pub fn is_read_only_script(script: &Script) -> bool {
+    !script.statements.iter().any(|statement| may_write(&statement.sql))
+}
+
+impl Replica {
+    /// Like [`Self::queue_script`], for a caller that may not receive an error: a write that fails
+    /// on the device is stored as refused. `is_online` says that the caller meant to send it at once.
+    ///
+    /// A `Strict` write that lacks pages becomes `Checked`. Before the first sync, when the
+    /// application has seen no data, any write becomes `Script`.
+    pub fn recover_script(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+        is_online: bool,
+    ) -> Result<()> {
+        if is_read_only_script(script) {
+            return Ok(());
+        }
+        let mut options = options.clone();
+        // The device's snapshot does not decide whether these succeed.
+        if self.get_status().snapshot.is_none()
+            || is_online && options.mode == Some(WriteMode::Script)
+        {
+            options.mode = Some(WriteMode::Script);
+            return self.store_without_run(script, &options, None);
+        }
+        let mut result = self.queue_script(script, &options);
+        let needs_network =
+            |error: &Error| matches!(error.kind, ErrorKind::NotResident | ErrorKind::Unavailable);
+        if options.mode == Some(WriteMode::Strict) && result.as_ref().is_err_and(needs_network) {
+            options.mode = Some(WriteMode::Checked);
+            result = self.queue_script(script, &options);
+        }
+        match result {
+            Err(error) if error.kind != ErrorKind::Io => {
+                self.store_refused_write(script, &options, error)
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// Stores a write that has failed with `error` as refused, unless the outbox has its id or it
+    /// only reads. It has no expectations, so only a `Script` write can be retried without force.
+    pub fn store_refused_write(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+        error: Error,
+    ) -> Result<()> {
+        self.store_without_run(script, options, Some(error))
+    }
+
+    fn store_without_run(
+        &self,
+        script: &Script,
+        options: &WriteOptions,
+        error: Option<Error>,
+    ) -> Result<()> {
+        let (replica, script) = self.extract_settings(script)?;
+        let _writer = self.engine.acquire_writer()?;
+        let mut attempt = Attempt::new(self, options, false);
+        if is_read_only_script(&script) || self.has_write(attempt.reference.id) {
+            return Ok(());
+        }
+        if attempt.mode == WriteMode::Strict {
+            attempt.mode = WriteMode::Checked;
+        }
+        let mut entry = OutboxEntry::new(attempt.reference, script.compute_digest(), attempt.mode);
+        if let Some(error) = error.or_else(|| replica.settings.check_writable().err()) {
+            // Only a refusal by the servers names the transaction.
+            let is_recorded =
+                error.transaction_id.is_some() && error.kind != ErrorKind::StaleSnapshot;
+            entry.state = match error.kind {
+                ErrorKind::OutcomeUnknown => EntryState::Unknown(error),
+                _ => EntryState::Refused { error, is_recorded },
+            };
+            // No read has shown it, so no later write depends on it.
+            entry.is_reported = true;
+        }
+        let mut script = replica.prepare_script(&script, &attempt);
+        script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
+        entry.set_script(Arc::new(script));
+        self.engine.submit_entry(entry, attempt.create_submission()).map(drop)
+    }
+
+    /// Returns whether the outbox has the write `id`, in any state.
+    pub fn has_write(&self, id: TransactionId) -> bool {
+        self.engine.lock().state.find_entry(id).is_some()
+    }
+
+    /// Like [`Self::watch_write`], but also finds the write after it was retried or resolved.
+    pub fn watch_latest_attempt(&self, id: TransactionId) -> Option<PendingWrite> {
+        let ids = std::iter::successors(Some(id), |&id| Some(derive_retry_id(id)));
+        ids.take(1 + MAX_RETRY_COUNT).find_map(|id| self.watch_write(id))
+    }
+}
