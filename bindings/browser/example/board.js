@@ -2,33 +2,42 @@
 // network traffic, so nothing on the screen waits for the network.
 
 import { openReplica } from "../js/index.js";
+import { EditStore, FIELDS, findUnsavedEdit, getEditKey, listRefusedEdits, listUnsavedEdits } from "./edits.js";
 import { cloneTemplate, getElement, showText, updateList } from "./view.js";
 
 const STATUSES = ["scheduled", "en route", "on site", "done", "cancelled"];
 const LIST_JOBS = "SELECT id, note, status FROM job WHERE technician_id = ? ORDER BY id";
-/** Each field has its own read token, so that a change of the other one is no conflict. */
-const FIELDS = {
-  note: { read: "SELECT note FROM job WHERE id = ?", write: "UPDATE job SET note = ? WHERE id = ?" },
-  status: { read: "SELECT status FROM job WHERE id = ?", write: "UPDATE job SET status = ? WHERE id = ?" },
-};
+/** A browser has six connections to an HTTP/1.1 server, so every request needs a timeout. */
+const CONFIG_TIMEOUT_MS = 10_000;
+const CONFIG_RETRY_DELAY_MS = 2000;
 
 const getTechnicianId = () => Number(localStorage.technician ?? 7);
 const isSwitchedOffline = () => localStorage.offline === "true";
 
 /** An application fetches its user's token from its own server. */
 async function fetchConfig() {
-  const response = await fetch("config.json");
+  const response = await fetch("config.json", { signal: AbortSignal.timeout(CONFIG_TIMEOUT_MS) });
   if (!response.ok) throw new Error(`config.json has the HTTP status ${response.status}`);
   const config = await response.json();
   localStorage.config = JSON.stringify(config);
   return config;
 }
 
+/** The first visit has no stored configuration. */
+async function waitForConfig() {
+  for (;;) {
+    const config = await fetchConfig().catch(() => null);
+    showText("connection", !config && "The server cannot be reached. Trying again…");
+    if (config) return config;
+    await new Promise((resolve) => setTimeout(resolve, CONFIG_RETRY_DELAY_MS));
+  }
+}
+
 window.onunhandledrejection = ({ reason }) => showText("error", reason.message);
 window.onerror = (message) => showText("error", message);
 
 const replica = await openReplica({
-  ...(localStorage.config ? JSON.parse(localStorage.config) : await fetchConfig()),
+  ...(localStorage.config ? JSON.parse(localStorage.config) : await waitForConfig()),
   refreshToken: async () => (await fetchConfig()).token,
   offline: isSwitchedOffline(),
   timeoutMs: 15_000,
@@ -41,40 +50,42 @@ navigator.serviceWorker.register("../service-worker.js").then(() => navigator.se
 
 // Editing
 
-/** By form control: the read token of the value that it shows, and whether it has an unsaved edit. */
+const edits = new EditStore(replica);
+/** By form control: its job's `id`, the `value` that it was given with its `readToken`, and whether it `isEdited` since. */
 const controlStates = new WeakMap();
-/** Edits of a value that a sync replaced while the user was typing, by control. */
-const overtakenEdits = new Map();
 
-async function saveEdit(id, control, readToken) {
-  const { value } = control;
+async function saveControl(control) {
+  const state = controlStates.get(control);
+  if (!state.isEdited) return;
   showText("error", null);
-  overtakenEdits.delete(control);
-  try {
-    await replica.queue(FIELDS[control.name].write, [value, id], { basedOn: readToken });
-    if (control.value === value) controlStates.get(control).isEdited = false;
-  } catch (error) {
-    if (error.kind !== "Conflict") throw error;
-    overtakenEdits.set(control, { id, mine: value });
-  }
+  // A text area reports every line break as LF.
+  const value = state.value.includes("\r\n") ? control.value.replaceAll("\n", "\r\n") : control.value;
+  const saving = value !== state.value && edits.saveEdit({ id: state.id, name: control.name, value, readToken: state.readToken });
+  Object.assign(state, { value, isEdited: false });
+  await saving;
   await renderPage();
 }
+
+const saveControls = (element) => element.querySelectorAll("[name]").forEach(saveControl);
+
+// A hidden page may be closed without any further event.
+document.onvisibilitychange = window.onpagehide = () => saveControls(getElement("jobs"));
 
 // Conflicts. Each card has a key, a text, and a function for each button.
 
 const describeValues = (id, name, mine, theirs) =>
   `Job #${id}: you set the ${name} to “${mine}”, but someone else set it to “${theirs}”.`;
 
+const describeDeletion = (id, name, mine) => `Job #${id} was deleted, so your ${name} “${mine}” was not saved.`;
+const listAssignedRows = ({ rows }) => rows.filter(({ cause, columns }) => cause === "assigned" && columns.length > 0);
+
 function describeConflict(conflict) {
-  const { token } = conflict;
-  const rows = conflict.rows.filter(({ cause }) => cause === "assigned");
+  const [{ token }, rows] = [conflict, listAssignedRows(conflict)];
   const describeRow = ({ key: { id }, columns, isDeletedByThem }) =>
-    isDeletedByThem
-      ? columns.map(({ name, mine }) => `Job #${id} was deleted, so your ${name} “${mine}” was not saved.`)
-      : columns.map(({ name, mine, theirs }) => describeValues(id, name, mine, theirs));
+    columns.map(({ name, mine, theirs }) => (isDeletedByThem ? describeDeletion(id, name, mine) : describeValues(id, name, mine, theirs)));
   return {
     key: token,
-    text: rows.flatMap(describeRow).join("\n") || "A job was changed while one of your edits was queued.",
+    text: rows.flatMap(describeRow).join("\n"),
     mine: rows.some((row) => row.isDeletedByThem) ? null : () => replica.resolveConflict(token, "mine"),
     theirs: () => replica.resolveConflict(token, "theirs"),
   };
@@ -84,15 +95,29 @@ function describeRefusal({ transactionId, message }) {
   return { key: transactionId, text: `An edit was not saved: ${message}`, theirs: () => replica.discardWrite(transactionId) };
 }
 
-async function describeOvertakenEdit([control, { id, mine }]) {
-  const { rows, readToken } = await replica.query(FIELDS[control.name].read, [id]);
-  const dropEdit = () => {
-    overtakenEdits.delete(control);
-    controlStates.get(control).isEdited = false;
-  };
-  const key = JSON.stringify([id, mine, readToken]);
-  if (rows.length === 0) return { key, text: `Job #${id} was deleted, so your ${control.name} “${mine}” was not saved.`, theirs: dropEdit };
-  return { key, text: describeValues(id, control.name, mine, rows[0][0]), mine: () => saveEdit(id, control, readToken), theirs: dropEdit };
+/** For an edit that was never queued, or whose conflict lists no values, as when their change has been undone since. */
+async function describeFailedEdit(edit) {
+  const { id, name, value, transactionId, error, message } = edit;
+  const { rows, readToken } = await replica.query(FIELDS[name].read, [id]);
+  const card = { key: JSON.stringify([transactionId, rows.map(String)]), theirs: () => edits.discardEdit(edit) };
+  if (rows.length === 0) return { ...card, text: describeDeletion(id, name, value) };
+  const text = ["Conflict", "Blocked"].includes(error)
+    ? describeValues(id, name, value, rows[0][0])
+    : `Job #${id}: your ${name} “${value}” was not saved, and it is “${rows[0][0]}”. ${message}`;
+  return { ...card, text, mine: () => edits.saveEdit({ id, name, value, readToken }) };
+}
+
+async function listConflictCards(outbox) {
+  const conflicts = (await replica.listConflicts()).filter((conflict) => listAssignedRows(conflict).length > 0);
+  const conflictIds = conflicts.flatMap(({ transactionId, blockedIds }) => [transactionId, ...blockedIds]);
+  const otherWrites = outbox.filter(({ transactionId, state }) => state !== "queued" && !conflictIds.includes(transactionId));
+  const failedEdits = [...listRefusedEdits(otherWrites), ...listUnsavedEdits().filter((edit) => edit.error)];
+  const latestEdits = new Map(failedEdits.map((edit) => [getEditKey(edit), edit]));
+  return [
+    ...conflicts.map(describeConflict),
+    ...(await Promise.all([...latestEdits.values()].map(describeFailedEdit))),
+    ...otherWrites.filter((write) => listRefusedEdits([write]).length === 0).map(describeRefusal),
+  ];
 }
 
 function createConflictCard(conflict) {
@@ -125,27 +150,39 @@ function createJobRow({ key: id }) {
   row.querySelector("b").textContent = `#${id}`;
   row.querySelector("select").append(...STATUSES.map((status) => new Option(status)));
   for (const control of row.querySelectorAll("[name]")) {
-    const state = { readToken: null, isEdited: false };
+    const state = { id, value: "", readToken: null, isEdited: false };
     controlStates.set(control, state);
     control.ariaLabel = `${control.name} of job ${id}`;
-    control.oninput = () => (state.isEdited = true);
-    control.onchange = () => saveEdit(id, control, state.readToken);
-    // Typing that ends with the old value fires no `change` event.
-    control.onblur = () => {
-      if (state.isEdited && control.value === state.value && !overtakenEdits.has(control)) state.isEdited = false;
+    control.oninput = () => {
+      state.isEdited = true;
+      fitHeight(control);
     };
+    // Typing that ends with the old value fires no `change` event.
+    control.onchange = control.onblur = () => saveControl(control);
   }
+  // Enter saves a note, and Shift+Enter starts a new line.
+  row.querySelector("textarea").onkeydown = (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    saveControl(event.target);
+  };
   return row;
 }
 
+function fitHeight(control) {
+  if (control.rows) control.rows = control.value.split("\n").length;
+}
+
 function updateJobRow(row, { fields, mark }) {
-  for (const { name, value, readToken } of fields) {
+  for (const field of fields) {
+    const { name, value, readToken } = findUnsavedEdit(field) ?? field;
     const control = row.querySelector(`[name=${name}]`);
     const state = controlStates.get(control);
     if (state.isEdited) continue;
-    if (control.options && ![...control.options].some((option) => option.value === value)) control.add(new Option(value));
+    if (control.options && ![...control.options].some((option) => option.value === value)) control.add(new Option(value, value));
     if (control.value !== value) control.value = value;
-    Object.assign(state, { readToken, value: control.value });
+    fitHeight(control);
+    Object.assign(state, { readToken, value });
   }
   const markElement = row.querySelector(".mark");
   markElement.textContent = markElement.dataset.state = mark;
@@ -154,10 +191,10 @@ function updateJobRow(row, { fields, mark }) {
 async function readJob(id, outbox) {
   const readField = async ([name, { read }]) => {
     const { rows, readToken } = await replica.query(read, [id]);
-    return { name, value: String(rows[0]?.[0] ?? ""), readToken };
+    return { id, name, value: String(rows[0]?.[0] ?? ""), readToken };
   };
   const writes = outbox.filter((write) => write.changedRows.some(({ table, key }) => table === "job" && key.id === id));
-  const hasConflict = writes.some((write) => write.state !== "queued") || [...overtakenEdits.values()].some((edit) => edit.id === id);
+  const hasConflict = writes.some((write) => write.state !== "queued") || listUnsavedEdits().some((edit) => edit.id === id && edit.error);
   const mark = hasConflict ? "conflict" : writes.length > 0 ? "queued" : "";
   return { key: id, fields: await Promise.all(Object.entries(FIELDS).map(readField)), mark };
 }
@@ -181,18 +218,13 @@ async function renderPage() {
   };
   const readJobs = async () => Promise.all((await replica.query(LIST_JOBS, [getTechnicianId()])).rows.map(([id]) => readJob(id, outbox)));
   const showJobs = (jobs, placeholder = "This technician has no jobs.") => {
+    for (const row of getElement("jobs").children) if (!jobs.some(({ key }) => String(key) === row.dataset.key)) saveControls(row);
     updateList(getElement("jobs"), jobs, createJobRow, updateJobRow);
     showText("placeholder", jobs.length === 0 ? placeholder : null);
   };
-  const readConflicts = async () => {
-    const conflicts = await replica.listConflicts();
-    const isOtherRefusal = (write) => ["refused", "unknown"].includes(write.state) && !["Conflict", "StaleSnapshot"].includes(write.error);
-    const overtaken = await Promise.all([...overtakenEdits].map(describeOvertakenEdit));
-    return [...conflicts.map(describeConflict), ...outbox.filter(isOtherRefusal).map(describeRefusal), ...overtaken];
-  };
   await Promise.all([
     renderPart(readJobs, showJobs, () => showJobs([], "These jobs are not on this device yet.")),
-    renderPart(readConflicts, (cards) => updateList(getElement("conflicts"), cards, createConflictCard), () => {}),
+    renderPart(() => listConflictCards(outbox), (cards) => updateList(getElement("conflicts"), cards, createConflictCard), () => {}),
   ]);
 }
 
@@ -224,6 +256,7 @@ async function applyPreferences() {
   getElement("offline").checked = isSwitchedOffline();
   if (shownTechnicianId !== getTechnicianId()) {
     getElement("technician").value = shownTechnicianId = getTechnicianId();
+    saveControls(getElement("jobs"));
     getElement("jobs").replaceChildren();
     showText("placeholder", "Loading the jobs…");
   }
@@ -240,6 +273,7 @@ getElement("offline").onchange = ({ target }) => {
   applyPreferences();
 };
 window.onstorage = applyPreferences;
+edits.saveInterruptedEdits().then(renderPage);
 applyPreferences();
 replica.addEventListener("change", ({ detail }) => renderStatus(detail));
 renderStatus(await replica.getStatus());

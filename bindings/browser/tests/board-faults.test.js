@@ -1,0 +1,129 @@
+// The job board keeps the user's text and its own files through conflicts, reloads and faulty proxies.
+
+import test from "node:test";
+import { Board } from "./board-support.js";
+import { Browser, runSql, waitUntil } from "./support.js";
+
+const ALL_PATHS = /^/;
+const OPTIONS = { timeout: 240_000 };
+const NOTE_CONFLICT = "Job #7: you set the note to “mine”, but someone else set it to “theirs”.";
+
+/** Commits another note for job 7, and waits until the board has synced. */
+async function commitOtherNote(board) {
+  board.dispatch("note = 'theirs', status = 'on site'", 7);
+  await board.waitForValue("status", 7, "on site");
+}
+
+async function saveNote(board, text) {
+  await board.findControl("note", 7).fill(text);
+  await board.page.keyboard.press("Enter");
+}
+
+const waitForCommit = (board, column, value) => waitUntil(() => board.readCommitted(column, 7)[0] === value);
+
+test("the conflict of an edit that was never queued survives a reload", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-unqueued");
+  await board.findControl("note", 7).fill("mine");
+  await commitOtherNote(board);
+  await board.page.keyboard.press("Enter");
+  await board.waitForText("#conflicts", NOTE_CONFLICT);
+  await board.page.reload();
+  await board.waitForText("#conflicts", NOTE_CONFLICT);
+  await board.waitForValue("note", 7, "mine");
+  await board.page.getByText("Keep mine").click();
+  await waitForCommit(board, "note", "mine");
+});
+
+test("a card has the user's value after their change is undone, or the job is deleted", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-undone");
+  await board.setOffline(true);
+  await board.queueStatus(7, "done");
+  board.dispatch("status = 'cancelled'", 7);
+  await board.setOffline(false);
+  await board.waitForText("#conflicts", "“cancelled”");
+  board.dispatch("status = 'scheduled'", 7);
+  await board.waitForText("#conflicts", "Job #7: you set the status to “done”, but someone else set it to “scheduled”.");
+  await board.page.getByText("Keep mine").click();
+  await waitForCommit(board, "status", "done");
+
+  await board.findControl("note", 2507).fill("half a sentence");
+  runSql(board.volume, "DELETE FROM job WHERE id = 2507");
+  await board.waitForText("#conflicts", "Job #2507 was deleted, so your note “half a sentence” was not saved.");
+  await board.page.getByText("Keep theirs").click();
+  await waitUntil(async () => (await board.page.locator("#conflicts li").count()) === 0);
+});
+
+test("a newer edit of a field replaces its conflict", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-newer");
+  await board.setOffline(true);
+  await saveNote(board, "mine");
+  await board.waitForMark(7, "queued");
+  board.dispatch("note = 'theirs'", 7);
+  await board.setOffline(false);
+  await board.waitForText("#conflicts", NOTE_CONFLICT);
+  await board.waitForValue("note", 7, "theirs");
+  await saveNote(board, "theirs + mine");
+  await waitForCommit(board, "note", "theirs + mine");
+  await board.waitForMark(7, "");
+  await waitUntil(async () => (await board.page.locator("#conflicts li").count()) === 0);
+});
+
+test("a reload saves the text of the focused note", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-typing");
+  await board.findControl("note", 7).fill("half a sentence");
+  await board.page.reload();
+  await board.waitForValue("note", 7, "half a sentence");
+  await waitForCommit(board, "note", "half a sentence");
+});
+
+test("a note that is left unchanged shows another device's text", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-unchanged");
+  await board.findControl("note", 7).press("x");
+  await board.page.keyboard.press("Backspace");
+  await commitOtherNote(board);
+  await board.page.locator("h1").click();
+  await board.waitForValue("note", 7, "theirs");
+});
+
+test("a note keeps its line breaks", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-lines");
+  for (const lineBreak of ["\n", "\r\n"]) {
+    board.dispatch(`note = 'one${lineBreak}two'`, 7);
+    await board.waitForValue("note", 7, "one\ntwo");
+    await board.findControl("note", 7).focus();
+    for (const key of ["Control+End", "Shift+Enter", "!", "Enter"]) await board.page.keyboard.press(key);
+    await waitForCommit(board, "note", ["one", "two", "!"].join(lineBreak));
+  }
+});
+
+test("requests that are never answered do not block the upload", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-connections");
+  board.browser.setNetwork("stalled", ALL_PATHS);
+  await board.page.reload();
+  await board.queueStatus(7, "done");
+  await board.waitForText("#connection", "cannot be reached");
+  board.browser.serveNewRequests();
+  await waitForCommit(board, "status", "done");
+});
+
+test("a proxy's page does not replace the board in the cache", OPTIONS, async (context) => {
+  const board = await Board.open(context, "board-portal");
+  board.browser.setNetwork("intercepted", ALL_PATHS);
+  const refresh = new Promise((resolve) => board.browser.server.on("request", ({ url }) => url === "/example/" && resolve()));
+  await board.page.reload();
+  await refresh;
+  await board.page.waitForTimeout(3000);
+  board.browser.setNetwork("working");
+  await board.page.reload();
+  await board.waitForValue("status", 7, "scheduled");
+});
+
+test("the first visit waits for config.json", OPTIONS, async (context) => {
+  const browser = await Browser.start(context);
+  browser.setNetwork("failing", /config\.json/);
+  const board = Object.assign(new Board(), { page: await browser.context.newPage() });
+  await board.page.goto(browser.origin);
+  await board.waitForText("#connection", "Trying again");
+  browser.setNetwork("working");
+  await board.waitForValue("status", 7, "scheduled");
+});
