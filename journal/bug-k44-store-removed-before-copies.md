@@ -21,3 +21,6 @@ purged.
 `siblings/store_removal_trusts_missing_copies`, and
 `store_that_is_stopped_or_wiped_is_removed_only_after_its_objects_are_copied`. Two tests in `rebalancing.rs` changed
 with the API: they drain a dead store first, and poll the removal itself.
+
+**Independent check.** A model tester removed three stopped stores, whose common objects nobody counted
+(`stores/removal_of_three_stopped_stores_loses_objects`). No removal now proceeds while three stores are silent.

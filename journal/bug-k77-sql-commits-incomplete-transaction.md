@@ -15,3 +15,7 @@ promises to continue.
 
 **Tests.** `connectors/sql_command_commits_incomplete_transaction`, `siblings/shell_hash_comment_hides_begin`,
 `piped_sql_keeps_its_literals_and_commits_no_part_of_a_failed_transaction`.
+
+**Independent check.** A model tester showed that the END of a malformed trigger counted as COMMIT, that other errors
+than syntax errors hide a BEGIN, and that the fix took the COMMIT of a SAVEPOINT for unmatched
+(`stores/shell_takes_end_of_trigger_for_commit`). All three are fixed.

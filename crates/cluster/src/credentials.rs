@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use lazypage_core::Access;
 use lazypage_store::StoreAddress;
 use lazypage_transport::{
@@ -52,18 +52,24 @@ pub fn build_claims(
     Ok(Claims::new(device, volumes, access, expiry_unix_s))
 }
 
+/// Returns a new admin token, or fails if the key list of `key_directory` would not accept it.
+pub(crate) fn issue_admin_token(key_directory: &Path) -> Result<String> {
+    let issuer = TokenIssuer::load(key_directory)?;
+    let token = issue_token(&issuer, "admin", &[ALL_VOLUMES], Access::Admin, ADMIN_TOKEN_LIFETIME)?;
+    if key_directory.join(keys::TOKEN_KEYS_FILE).exists()
+        && let Err(error) =
+            TokenVerifier::load(key_directory)?.verify_token(&token, SystemTime::now())
+    {
+        let path = key_directory.join(keys::TOKEN_ISSUER_FILE);
+        bail!("replace {} by a current admin issuer's key: {}", path.display(), error.message);
+    }
+    Ok(token)
+}
+
 /// Writes a client configuration with a new admin token, readable by its owner only.
 pub fn write_admin_config(path: &Path, deployment: &Deployment) -> Result<()> {
     let (endpoints, key_directory) = (deployment.list_endpoints(), &deployment.key_dir);
-    let issuer = TokenIssuer::load(key_directory)?;
-    let token = issue_token(&issuer, "admin", &[ALL_VOLUMES], Access::Admin, ADMIN_TOKEN_LIFETIME)?;
-    if key_directory.join(keys::TOKEN_KEYS_FILE).exists() {
-        let result = TokenVerifier::load(key_directory)?.verify_token(&token, SystemTime::now());
-        result.with_context(|| {
-            let issuer_path = key_directory.join(keys::TOKEN_ISSUER_FILE);
-            format!("{} is not a current admin issuer; replace it by one", issuer_path.display())
-        })?;
-    }
+    let token = issue_admin_token(key_directory)?;
     let ca = keys::read_device_roots(key_directory)?;
     let config = ClientConfig { endpoints, ca, token, ..ClientConfig::default() };
     let settings = AdminSettings {

@@ -24,7 +24,7 @@ use tempfile::TempDir;
 
 use crate::{
     ClusterOptions, Deployment, Layout, Machine, Role,
-    credentials::{ADMIN_TOKEN_LIFETIME, issue_token, write_admin_config},
+    credentials::{ADMIN_TOKEN_LIFETIME, issue_admin_token, issue_token, write_admin_config},
     deployment::PORTS_PER_MACHINE,
     options::plan_deployment,
     ports::PortAllocator,
@@ -213,7 +213,12 @@ impl LocalCluster {
     /// Writes [`Layout::client_config_file`] again, with a new admin token.
     pub fn write_client_config(&self) -> Result<()> {
         let deployment = self.get_deployment().with_base_directory(self.layout.root());
-        write_admin_config(&self.layout.client_config_file(), &deployment)
+        let path = self.layout.client_config_file();
+        // After a rotation of the token key, the file's token is the operator's to renew.
+        if path.exists() && issue_admin_token(&deployment.key_dir).is_err() {
+            return Ok(());
+        }
+        write_admin_config(&path, &deployment)
     }
 
     /// Returns a token for `device`. `"*"` in `volumes` matches every volume.

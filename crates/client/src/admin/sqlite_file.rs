@@ -211,8 +211,8 @@ impl SqliteFile {
 /// Returns a side file of `path` that SQLite would apply to a file written there.
 pub fn find_side_file(path: &Path) -> Option<PathBuf> {
     // The log of an open database may be empty for now.
-    if let Ok(Some(wal_index)) = open_side_file(path, "-shm", SharedFile::open)
-        && locks::is_wal_index_in_use(&wal_index).unwrap_or(true)
+    if build_side_file_path(path, "-wal").exists()
+        && SharedFile::open(path).is_ok_and(|file| locks::has_shared_lock(&file).unwrap_or(true))
     {
         return Some(build_side_file_path(path, "-wal"));
     }

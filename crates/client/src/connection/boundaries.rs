@@ -1,6 +1,6 @@
 //! Finds where the transactions of a text begin and end, whether or not its statements succeed.
 
-use lazypage_core::{Result, bail};
+use lazypage_core::{Result, bail, script::tokens::tokenize};
 use lazypage_script::{Verb, find_verb};
 
 use super::syntax::{StatementKind, classify_statement};
@@ -9,6 +9,8 @@ use super::syntax::{StatementKind, classify_statement};
 #[derive(Debug, Default)]
 pub struct TransactionBoundaries {
     has_begin: bool,
+    /// A malformed CREATE TRIGGER is split at its semicolons, and its END is not a COMMIT.
+    is_in_trigger: bool,
     savepoints: Vec<String>,
 }
 
@@ -16,7 +18,11 @@ impl TransactionBoundaries {
     /// Adds the next statement. A malformed BEGIN begins a transaction, and a malformed COMMIT ends none.
     pub fn push_statement(&mut self, sql: &str) {
         let find_savepoint = |name| self.savepoints.iter().rposition(|other| *other == name);
+        let ends_with_end = || tokenize(sql).last().is_some_and(|token| token.is_keyword("END"));
         match classify_statement(sql) {
+            Ok(StatementKind::Commit) if self.is_in_trigger && ends_with_end() => {
+                self.is_in_trigger = false
+            }
             Ok(StatementKind::Commit | StatementKind::Rollback) => *self = Self::default(),
             Ok(StatementKind::Savepoint(name)) => self.savepoints.push(name),
             Ok(StatementKind::Release(name)) => {
@@ -26,13 +32,20 @@ impl TransactionBoundaries {
                 self.savepoints
                     .truncate(find_savepoint(name).map_or(usize::MAX, |index| index + 1));
             }
-            _ => self.has_begin |= find_verb(sql) == Verb::Begin,
+            _ if find_verb(sql) == Verb::Begin => self.has_begin = true,
+            _ => {
+                let mut tokens = tokenize(sql);
+                let has_keywords = ["CREATE", "TRIGGER", "BEGIN"]
+                    .iter()
+                    .all(|keyword| tokens.any(|token| token.is_keyword(keyword)));
+                self.is_in_trigger |= has_keywords && !ends_with_end();
+            }
         }
     }
 
     /// Returns whether the next statement is within a transaction.
     pub fn is_open(&self) -> bool {
-        self.has_begin || !self.savepoints.is_empty()
+        self.has_begin || self.is_in_trigger || !self.savepoints.is_empty()
     }
 
     /// Fails if the statements so far end within a transaction, as truncated input does.

@@ -13,7 +13,7 @@ use lazypage_transport::keys::PeerIdentity;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use crate::membership::{ACKNOWLEDGED_COPY_COUNT, Member, Membership};
+use crate::membership::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, Member, Membership};
 use crate::topology::Topology;
 use crate::{StoreAddress, StoreState, StoreStatus};
 
@@ -38,6 +38,20 @@ pub struct StoreReport {
     pub state: StoreState,
     /// `None` if it did not answer.
     pub status: Option<StoreStatus>,
+}
+
+/// No store can count an object whose copies are all on silent stores.
+fn check_silent_stores(reports: &[StoreReport]) -> Result<()> {
+    let names: Vec<_> =
+        reports.iter().filter(|it| it.status.is_none()).map(|it| &it.name).collect();
+    if names.len() >= COPY_COUNT {
+        bail!(
+            Unavailable,
+            "the stores {names:?} do not answer, and may hold all copies of an object; start \
+             them, on an empty directory if their disks are lost"
+        );
+    }
+    Ok(())
 }
 
 impl StoreClient {
@@ -98,6 +112,9 @@ impl StoreClient {
             StoreState::Draining => {}
             _ => return Some(format!("{name} is not draining")),
         }
+        if let Err(error) = check_silent_stores(reports) {
+            return Some(error.message);
+        }
         let stores = self.topology.list_stores();
         let is_dead =
             |name| stores.iter().any(|it| it.0.name == name && self.topology.is_dead(&it.0));
@@ -122,6 +139,9 @@ impl StoreClient {
         let Some(member) = self.topology.get_membership().0.remove(name) else {
             bail!(InvalidArgument, "no store has the name {name:?}");
         };
+        if state == StoreState::Draining {
+            check_silent_stores(&reports)?;
+        }
         // A store that falls silent during a drain only delays it.
         let is_other_active = |report: &&StoreReport| {
             report.name != name

@@ -38,6 +38,7 @@ const MAX_CONCURRENT_WRITES: usize = 8;
 /// Nodes wait for two stores only, so a slower third falls behind. Beyond this many bytes of queued
 /// puts it refuses further ones, and repair sends it those copies later.
 const MAX_QUEUED_PUT_BYTES: usize = 512 << 20;
+const GAUGE_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
 
 /// Runs a store until `shutdown` completes.
 pub async fn run_store(config: StoreConfig, shutdown: impl Future<Output = ()>) -> Result<()> {
@@ -122,6 +123,7 @@ impl StoreServer {
         }
         tasks.spawn(store.clone().run_repair());
         tasks.spawn(store.clone().run_scrub());
+        tasks.spawn(store.clone().publish_unconfirmed_count());
         tasks.spawn(store.clone().run_refill_check());
         tracing::info!(name = store.name, address = %peer_server.get_local_address(), "store started");
         Ok(Self { peer_server, tasks, store })
@@ -266,6 +268,22 @@ impl Store {
         }
     }
 
+    /// Returns the count of the last repair round, unless the topology has changed since it began.
+    fn count_unconfirmed_objects(&self) -> Option<u64> {
+        let last_round = self.last_round.lock();
+        last_round.as_ref().filter(|it| matches!(it.0.has_changed(), Ok(false))).map(|it| it.1)
+    }
+
+    /// An unknown count is published as 1, and so is a count of 0 while the store lacks objects.
+    async fn publish_unconfirmed_count(self: Arc<Self>) {
+        loop {
+            let min_count = u64::from(self.check_readiness().is_err());
+            let count = self.count_unconfirmed_objects().unwrap_or(1).max(min_count);
+            metrics::gauge!("lazypage_store_unconfirmed_objects").set(count as f64);
+            tokio::time::sleep(GAUGE_INTERVAL).await;
+        }
+    }
+
     fn handle_gossip(&self, membership: Membership) -> Reply {
         self.topology.merge_membership(membership);
         let mut saved_membership = self.saved_membership.lock();
@@ -277,13 +295,8 @@ impl Store {
                 Err(error) => tracing::warn!(%error, "cannot save the membership"),
             }
         }
-        let last_round = self
-            .last_round
-            .lock()
-            .clone()
-            .filter(|round| matches!(round.0.has_changed(), Ok(false)));
         let status = StoreStatus {
-            unconfirmed_object_count: last_round.map(|round| round.1),
+            unconfirmed_object_count: self.count_unconfirmed_objects(),
             ..self.disk.get_status()
         };
         Reply::Status {

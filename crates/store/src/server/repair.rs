@@ -49,7 +49,6 @@ impl Store {
             metrics::gauge!("lazypage_store_stored_bytes").set(status.stored_bytes as f64);
             metrics::gauge!("lazypage_store_corrupt_objects")
                 .set(status.corrupt_object_count as f64);
-            metrics::gauge!("lazypage_store_unconfirmed_objects").set(unconfirmed_count as f64);
 
             let factor = match unconfirmed_count {
                 0 => IDLE_PAUSE_FACTOR,

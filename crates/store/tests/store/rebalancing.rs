@@ -8,6 +8,17 @@ use object_store::{Error, ObjectStoreExt};
 
 use crate::support::*;
 
+/// Waits for the drain of the store `name`, and removes it.
+async fn remove_drained_store(client: &StoreClient, name: &str) {
+    wait_until(async || {
+        let result = client.set_store_state(name, StoreState::Removed).await;
+        result
+            .inspect_err(|error| assert!(error.message.contains("is not drained"), "{error}"))
+            .is_ok()
+    })
+    .await;
+}
+
 /// Writes and reads objects until `operation` completes. Returns the count of objects.
 async fn run_under_load(client: StoreClient, operation: impl Future<Output = ()>) -> usize {
     let is_finished = AtomicBool::new(false);
@@ -41,8 +52,7 @@ async fn every_store_is_replaced_under_load() {
             wait_until(async || client.list_stores().await.unwrap().len() == 4).await;
             client.set_store_state(&name, StoreState::Removed).await.unwrap_err();
             client.set_store_state(&name, StoreState::Draining).await.unwrap();
-            wait_until(async || client.set_store_state(&name, StoreState::Removed).await.is_ok())
-                .await;
+            remove_drained_store(&client, &name).await;
             cluster.stores[index].stop().await;
         }
     })
@@ -99,7 +109,7 @@ async fn destroyed_store_is_compensated_without_an_operator() {
 
     client.set_store_state("store0", StoreState::Removed).await.unwrap_err();
     client.set_store_state("store0", StoreState::Draining).await.unwrap();
-    wait_until(async || client.set_store_state("store0", StoreState::Removed).await.is_ok()).await;
+    remove_drained_store(&client, "store0").await;
     client.set_store_state("store1", StoreState::Draining).await.unwrap();
     let error = client.set_store_state("store2", StoreState::Draining).await.unwrap_err();
     assert!(error.message.contains("add a store first"), "{error}");
@@ -117,8 +127,7 @@ async fn store_that_is_stopped_or_wiped_is_removed_only_after_its_objects_are_co
             std::fs::remove_dir_all(&cluster.stores[0].config.data_dir).unwrap();
             cluster.stores[0].start().await;
         }
-        wait_until(async || client.set_store_state("store0", StoreState::Removed).await.is_ok())
-            .await;
+        remove_drained_store(&client, "store0").await;
         for store in &cluster.stores[1..] {
             assert_eq!(store.list_files().len(), 200, "is_wiped = {is_wiped}");
         }

@@ -5,7 +5,7 @@
 
 use anyhow::{Result, anyhow};
 use lazypage_client::TransactionBoundaries;
-use lazypage_core::limits::check_limit;
+use lazypage_core::{limits::check_limit, script::tokens::tokenize};
 use lazypage_script::{Verb, find_verb, may_write};
 
 use super::{Command, Shell};
@@ -36,7 +36,11 @@ impl Shell<'_> {
     pub(super) fn handle_piped_command(&mut self, command: Command) -> Result<()> {
         let (Command::Statement(text) | Command::Dot(text)) = &command;
         if let Command::Statement(sql) = &command {
-            if find_verb(sql) == Verb::Begin {
+            let was_autocommit = match (find_verb(sql), &self.pipe.phase) {
+                (Verb::Commit, Phase::Undecided { commands, .. }) => begins_transaction(commands),
+                (verb, _) => verb == Verb::Begin,
+            };
+            if was_autocommit {
                 self.run_deferred_commands()?;
             }
             self.pipe.boundaries.push_statement(sql);
@@ -51,7 +55,9 @@ impl Shell<'_> {
             Phase::Failed => return Ok(()),
             Phase::Undecided { commands, byte_count } => {
                 let is_read = match &command {
-                    Command::Statement(sql) => !may_write(sql) && !begins_transaction(sql),
+                    Command::Statement(sql) => {
+                        !may_write(sql) && !begins_transaction(std::slice::from_ref(&command))
+                    }
                     Command::Dot(_) => true,
                 };
                 if !is_read || !commands.is_empty() {
@@ -70,9 +76,7 @@ impl Shell<'_> {
             if self.pipe.boundaries.is_open() {
                 self.connection.rollback();
                 self.pipe.phase = Phase::Failed;
-            } else if !self.pipe.is_running_deferred
-                && SYNTAX_ERROR_TEXTS.iter().any(|text| error.to_string().contains(text))
-            {
+            } else if !self.pipe.is_running_deferred && may_hide_begin(text, error) {
                 self.pipe.boundaries.push_statement("BEGIN");
                 self.pipe.phase = Phase::Undecided { commands: Vec::new(), byte_count: 0 };
             }
@@ -97,8 +101,17 @@ impl Shell<'_> {
     }
 }
 
-fn begins_transaction(sql: &str) -> bool {
+fn may_hide_begin(sql: &str, error: &anyhow::Error) -> bool {
+    SYNTAX_ERROR_TEXTS.iter().any(|text| error.to_string().contains(text))
+        || tokenize(sql).any(|token| token.is_keyword("BEGIN") || token.is_keyword("SAVEPOINT"))
+}
+
+fn begins_transaction(commands: &[Command]) -> bool {
     let mut boundaries = TransactionBoundaries::default();
-    boundaries.push_statement(sql);
+    for command in commands {
+        if let Command::Statement(sql) = command {
+            boundaries.push_statement(sql);
+        }
+    }
     boundaries.is_open()
 }

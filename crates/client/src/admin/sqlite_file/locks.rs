@@ -45,6 +45,11 @@ pub(super) fn unlock_file(file: &File) -> io::Result<()> {
     system::unlock_range(file, 0..SHARED_RANGE.end)
 }
 
+/// Whether a live connection has the SHARED lock or a higher one, as each has in WAL mode.
+pub(super) fn has_shared_lock(file: &File) -> io::Result<bool> {
+    system::is_range_locked(file, SHARED_RANGE)
+}
+
 /// Whether a live connection has a write transaction open.
 pub(super) fn has_reserved_lock(file: &File) -> io::Result<bool> {
     system::is_range_locked(file, RESERVED_RANGE)
