@@ -41,6 +41,13 @@ impl Attachments {
         self.others.iter().any(may_have_changed)
     }
 
+    /// Returns whether the running statement is the one with which `sqlite3_serialize` locks the volume.
+    pub fn is_serializing(&self) -> bool {
+        let sql = format!("PRAGMA \"{}\".page_count", self.volume.get_name().replace('"', "\"\""));
+        let statement = self.connection.iterate_running_statements().next();
+        statement.is_some_and(|statement| statement.iterate_sql().eq(sql.bytes()))
+    }
+
     /// Fails if SQLite would keep its lock, and so its snapshot, after the transaction.
     pub fn check_locking_mode(&self) -> Result<()> {
         if !self.is_main_database()

@@ -37,7 +37,7 @@ pub struct ConnectionState {
     /// Whether the URI has `offline=1`.
     pub is_opened_offline: bool,
     /// SQLite's default is off, and lazypage's is on.
-    has_set_foreign_keys: AtomicBool,
+    has_disabled_foreign_keys: AtomicBool,
     /// The pragmas that are set to a value which a script cannot run with.
     unsupported_pragmas: Mutex<BTreeSet<String>>,
     /// The URI parameter.
@@ -77,7 +77,9 @@ impl ConnectionState {
     /// Notes that the connection sets the pragma `name` to `value`.
     pub fn observe_pragma(&self, name: &str, value: &str) {
         let name = name.to_ascii_lowercase();
-        self.has_set_foreign_keys.fetch_or(name == "foreign_keys", Ordering::Relaxed);
+        if name == "foreign_keys" {
+            self.has_disabled_foreign_keys.store(!parse_pragma_boolean(value), Ordering::Relaxed);
+        }
         match is_script_value(&name, value) {
             Some(true) => _ = self.unsupported_pragmas.lock().remove(&name),
             Some(false) => _ = self.unsupported_pragmas.lock().insert(name),
@@ -135,8 +137,8 @@ impl ConnectionState {
                 "case_sensitive_like" => query_integer("SELECT 'a' NOT LIKE 'A'")?,
                 _ => query_integer(&format!("PRAGMA {name}"))?,
             };
-            let has_set_foreign_keys = self.has_set_foreign_keys.load(Ordering::Relaxed);
-            if value != 0 || (name == "foreign_keys" && has_set_foreign_keys) {
+            let has_disabled_foreign_keys = self.has_disabled_foreign_keys.load(Ordering::Relaxed);
+            if value != 0 || (name == "foreign_keys" && has_disabled_foreign_keys) {
                 settings.run_pragma(&format!("PRAGMA {name} = {value}"))?;
             }
         }

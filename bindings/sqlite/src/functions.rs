@@ -9,7 +9,7 @@ use lazypage_client::{
     ConflictToken, OutboxWrite, Replica, Resolution, Script, TransactionId, WriteOptions,
     WriteResult, WriteState, json, parse_script,
 };
-use lazypage_core::{Result, error};
+use lazypage_core::{Result, bail, error};
 use lazypage_replica::derive_retry_id;
 use lazypage_vfs::with_environment;
 use serde_json::{Value as Json, json};
@@ -87,6 +87,10 @@ impl Call {
     fn run_locked(&self, write: impl FnOnce(&Replica) -> Result<Json>) -> Result<Json> {
         let (shared, connection) = find_open_file(self.name_address)?;
         // SAFETY: SQLite is inside a function of this connection.
+        if unsafe { connection.get_host_connection() }.is_main_database_read_only() {
+            bail!(SqlError, "attempt to write a readonly database");
+        }
+        // SAFETY: as above.
         let timeout = unsafe { connection.read_busy_timeout() }?;
         let replica = self.configure_replica()?;
         let _guard = shared.write_lock.acquire(self.name_address, timeout)?;

@@ -41,6 +41,7 @@ declare_host! {
     db_config @ 163: unsafe extern "C" fn(*mut c_void, c_int, ...) -> c_int;
     db_filename @ 180: unsafe extern "C" fn(*mut c_void, *const c_char) -> *const c_char;
     db_name @ 264: unsafe extern "C" fn(*mut c_void, c_int) -> *const c_char;
+    db_readonly @ 181: unsafe extern "C" fn(*mut c_void, *const c_char) -> c_int;
     errmsg @ 53: unsafe extern "C" fn(*mut c_void) -> *const c_char;
     expanded_sql @ 215: unsafe extern "C" fn(*mut c_void) -> *mut c_char;
     file_control @ 127: unsafe extern "C" fn(*mut c_void, *const c_char, c_int, *mut c_void) -> c_int;
@@ -62,6 +63,7 @@ declare_host! {
     step @ 94: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_busy @ 184: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_readonly @ 185: unsafe extern "C" fn(*mut c_void) -> c_int;
+    stmt_status @ 170: unsafe extern "C" fn(*mut c_void, c_int, c_int) -> c_int;
     total_changes64 @ 254: unsafe extern "C" fn(*mut c_void) -> i64;
     txn_state @ 252: unsafe extern "C" fn(*mut c_void, *const c_char) -> c_int;
     update_hook @ 100: unsafe extern "C" fn(*mut c_void, UpdateHook, *mut c_void) -> *mut c_void;

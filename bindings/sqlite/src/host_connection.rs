@@ -9,6 +9,7 @@ use crate::HOST;
 
 const SQLITE_ROW: c_int = 100;
 const SQLITE_TXN_WRITE: c_int = 2;
+const SQLITE_STMTSTATUS_RUN: c_int = 6;
 const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
 
 /// A connection, while SQLite is calling the extension from it.
@@ -25,6 +26,46 @@ pub struct HostSchema {
     pub has_write_lock: bool,
     /// A rollback journal is open from the first changed page on, and a WAL always.
     pub has_open_journal: bool,
+}
+
+impl HostSchema {
+    pub fn get_name(&self) -> std::borrow::Cow<'_, str> {
+        // SAFETY: the name is valid as long as its connection.
+        unsafe { CStr::from_ptr(self.name) }.to_string_lossy()
+    }
+}
+
+/// A statement that has been stepped and not reset. It is valid as long as its [`HostConnection`].
+#[derive(Clone, Copy)]
+pub struct RunningStatement(*mut c_void);
+
+impl RunningStatement {
+    /// Iterates over the bytes of its SQL. A blob handle has none.
+    pub fn iterate_sql(self) -> impl Iterator<Item = u8> + Clone {
+        // SAFETY: the statement is valid.
+        let sql = Some(unsafe { (HOST.wait().sql)(self.0) }).filter(|sql| !sql.is_null());
+        // SAFETY: the text is NUL-terminated, and no byte after its end is read.
+        let read_byte = move |index| Some(unsafe { *sql?.cast::<u8>().add(index) });
+        (0..).map_while(read_byte).take_while(|&byte| byte != 0)
+    }
+
+    /// Returns its SQL with the parameters as literals.
+    pub fn expand_sql(self) -> Option<Vec<u8>> {
+        let host = HOST.wait();
+        // SAFETY: the statement is valid, and the text is copied before it is freed.
+        unsafe {
+            let text = (host.expanded_sql)(self.0);
+            let sql = (!text.is_null()).then(|| CStr::from_ptr(text).to_bytes().to_vec());
+            (host.free)(text.cast());
+            sql
+        }
+    }
+
+    /// Returns its address, and how often it has been run.
+    pub fn get_run_id(self) -> (usize, c_int) {
+        // SAFETY: the statement is valid.
+        (self.0.addr(), unsafe { (HOST.wait().stmt_status)(self.0, SQLITE_STMTSTATUS_RUN, 0) })
+    }
 }
 
 impl HostConnection {
@@ -68,7 +109,7 @@ impl HostConnection {
     }
 
     /// Iterates over the statements that have been stepped and not reset, newest first.
-    pub fn iterate_running_statements(self) -> impl Iterator<Item = *mut c_void> {
+    pub fn iterate_running_statements(self) -> impl Iterator<Item = RunningStatement> {
         let host = HOST.wait();
         // SAFETY: this thread is inside a call on the connection, so no other can finalize a statement.
         let find_next = move |statement: &*mut c_void| unsafe {
@@ -76,41 +117,55 @@ impl HostConnection {
         };
         // SAFETY: as above.
         let is_running = |statement: &*mut c_void| unsafe { (host.stmt_busy)(*statement) != 0 };
-        std::iter::successors(find_next(&std::ptr::null_mut()), find_next).filter(is_running)
+        std::iter::successors(find_next(&std::ptr::null_mut()), find_next)
+            .filter(is_running)
+            .map(RunningStatement)
     }
 
-    /// Returns the SQL of a running statement that writes. It is empty for a blob handle, and valid
-    /// until the extension returns to SQLite.
-    pub fn find_running_write(self) -> Option<*const c_char> {
-        let host = HOST.wait();
-        // SAFETY: the statements are not finalized.
-        unsafe {
-            let mut statements = self.iterate_running_statements();
-            let sql = (host.sql)(statements.find(|&it| (host.stmt_readonly)(it) == 0)?);
-            Some(if sql.is_null() { c"".as_ptr() } else { sql })
-        }
+    /// Returns a running statement that writes.
+    pub fn find_running_write(self) -> Option<RunningStatement> {
+        // SAFETY: the statements are valid.
+        self.iterate_running_statements()
+            .find(|it| unsafe { (HOST.wait().stmt_readonly)(it.0) } == 0)
     }
 
-    /// Returns the first value of `sql`, as text. Within a file method, use [`Self::query_in_file_method`].
-    pub fn query_text(self, sql: &str) -> Result<String> {
+    pub fn is_main_database_read_only(self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { (HOST.wait().db_readonly)(self.0, c"main".as_ptr()) != 0 }
+    }
+
+    /// Returns the first `N` columns of `sql`, as text. Within a file method, `sql` must access no database.
+    pub fn query_rows<const N: usize>(self, sql: &str) -> Result<Vec<[String; N]>> {
         let (host, text) = (HOST.wait(), CString::new(sql).unwrap_or_default());
-        let mut statement = std::ptr::null_mut();
+        let (mut statement, mut rows) = (std::ptr::null_mut(), Vec::new());
         // SAFETY: the connection is open, and each text is copied before the next call.
         unsafe {
-            let copy_text = |text| CStr::from_ptr(text).to_string_lossy().into_owned();
+            let copy_text = |text: *const c_char| match text.is_null() {
+                true => String::new(),
+                false => CStr::from_ptr(text).to_string_lossy().into_owned(),
+            };
             (host.prepare_v2)(self.0, text.as_ptr(), -1, &mut statement, std::ptr::null_mut());
-            let has_row = !statement.is_null() && (host.step)(statement) == SQLITE_ROW;
-            let value = has_row.then(|| (host.column_text)(statement, 0));
-            let value = value.filter(|text| !text.is_null()).map(copy_text);
-            let message = copy_text((host.errmsg)(self.0));
-            (host.finalize)(statement);
-            let Some(value) = value else { bail!(SqlError, "{sql:?} failed: {message}") };
-            Ok(value)
+            while !statement.is_null() && (host.step)(statement) == SQLITE_ROW {
+                rows.push(std::array::from_fn(|index| {
+                    copy_text((host.column_text)(statement, index as c_int))
+                }));
+            }
+            if statement.is_null() || (host.finalize)(statement) != 0 {
+                bail!(SqlError, "{sql:?} failed: {}", copy_text((host.errmsg)(self.0)));
+            }
         }
+        Ok(rows)
     }
 
-    /// Like [`Self::query_text`], within a file method of the volume `schema`. `sql` must access no
-    /// database.
+    /// Returns the first value of `sql`.
+    pub fn query_text(self, sql: &str) -> Result<String> {
+        let Some([value]) = self.query_rows(sql)?.into_iter().next() else {
+            bail!(SqlError, "{sql:?} returned no row");
+        };
+        Ok(value)
+    }
+
+    /// Like [`Self::query_text`], without restarting the busy timeout. `schema` is a volume.
     pub fn query_in_file_method(self, schema: &HostSchema, sql: &str) -> Result<String> {
         let mut result = None;
         let mut callback: &mut dyn FnMut() = &mut || result = Some(self.query_text(sql));

@@ -15,6 +15,7 @@ mod source;
 mod update_hook;
 mod words;
 mod write_lock;
+mod write_statement;
 
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::sync::OnceLock;

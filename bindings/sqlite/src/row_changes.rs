@@ -8,31 +8,33 @@ mod deltas;
 mod diff;
 mod foreign_keys;
 mod format;
+mod overrides;
 mod renumbering;
+mod rowids;
 mod slots;
 mod table;
 mod triggers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use lazypage_client::{
-    ConnectionSettings, ReadOptions, Replica, Script, Statement, Value, params, parse_script,
-};
-use lazypage_core::script::{Setting, Settings};
+use lazypage_client::{Replica, Script, Statement, Value, params};
+use lazypage_core::script::{Setting, Settings, write_set::check_placeholders};
 use lazypage_core::{Result, bail};
 
 use self::deltas::{RowDeltas, add_default_values, add_unchanged_rows};
 pub use self::diff::TransactionPages;
 use self::diff::{Comparison, Record, TreeChanges};
 use self::foreign_keys::{build_new_key_guard, read_foreign_keys};
+use self::overrides::check_overridden_functions;
 pub use self::renumbering::Renumbering;
-use self::table::{COLUMNS_SQL, RowStatements, Table, quote_name};
+use self::rowids::{
+    SEQUENCE_TABLE, build_counter_guard, check_autoincrement_counters, find_assigned_rowids,
+};
+use self::table::{COLUMNS_SQL, RowStatements, Table};
 use self::triggers::build_trigger_guard;
+use crate::host_connection::HostConnection;
 use crate::row_log::{RowEvents, UnobservedChanges};
 
-/// The parameter that marks a derived script which runs with triggers.
-const DERIVED_MARK: &str = "lazypage_is_derived";
-const SEQUENCE_TABLE: &str = "sqlite_sequence";
 const SCHEMA_SQL: &str = "
     SELECT 'sqlite_schema', 1, 1
     UNION ALL SELECT name, rootpage, type = 'table' FROM sqlite_schema WHERE type IN ('table', 'index')";
@@ -77,55 +79,82 @@ pub struct TransactionEvents {
     pub tables: BTreeMap<String, BTreeMap<i64, RowEvents>>,
     pub unobserved: UnobservedChanges,
     pub enforces_foreign_keys: bool,
+    pub connection: HostConnection,
 }
 
-fn is_derived(script: &Script) -> bool {
-    !script.settings.get(Setting::Triggers)
-        || script.parameters.iter().any(|it| it.0 == DERIVED_MARK)
+/// The records that one transaction has changed.
+pub struct ChangedRecords {
+    schema: Schema,
+    /// For each table of `schema`.
+    all_changes: Vec<TreeChanges>,
 }
 
-/// Returns a script that has the effect of `pages`, whose base is what `replica` reads. The script
-/// includes the effects of triggers and foreign keys, so it does not run those again.
-pub fn derive_script(
-    replica: &Replica,
-    pages: TransactionPages<'_>,
-    events: &TransactionEvents,
-) -> Result<Script> {
-    const SCHEMA_MESSAGE: &str = "it changes the schema or the database header";
-    if pages.base_page_count == 0 {
-        bail!(SqlError, "{SCHEMA_MESSAGE}");
-    }
-    let mut comparison = Comparison::new(pages)?;
-    if comparison.has_changed_schema {
-        bail!(SqlError, "{SCHEMA_MESSAGE}");
-    }
-    let schema = Schema::read(replica)?;
-    let all_changes = comparison.compare_trees(&schema.table_roots, &schema.index_roots)?;
-    let changed_tables: Vec<_> = (schema.table_names.iter().zip(all_changes))
-        .filter(|(name, changes)| {
-            !changes.old_records.is_empty()
-                || !changes.new_records.is_empty()
-                || events.tables.contains_key(*name)
-        })
-        .collect();
-    check_autoincrement_counters(&changed_tables)?;
-    let mut tables = Vec::new();
-    for (name, mut changes) in changed_tables.into_iter().filter(|it| it.0 != SEQUENCE_TABLE) {
-        if let Some(virtual_name) = schema.find_virtual_table(name) {
-            bail!(SqlError, "it changes the virtual table {virtual_name:?}");
+impl ChangedRecords {
+    /// Compares `pages` with their base, which is what `replica` reads.
+    pub fn find(replica: &Replica, pages: TransactionPages<'_>) -> Result<Self> {
+        const SCHEMA_MESSAGE: &str = "it changes the schema or the database header";
+        if pages.base_page_count == 0 {
+            bail!(SqlError, "{SCHEMA_MESSAGE}");
         }
-        let table = read_table(replica, name)?;
-        add_default_values(replica, &table, &mut changes)?;
-        let rowids = events.tables.get(name).into_iter().flat_map(BTreeMap::keys);
-        add_unchanged_rows(replica, &table, rowids.copied(), &mut changes)?;
-        tables.push((table, changes));
+        let mut comparison = Comparison::new(pages)?;
+        if comparison.has_changed_schema {
+            bail!(SqlError, "{SCHEMA_MESSAGE}");
+        }
+        let schema = Schema::read(replica)?;
+        let all_changes = comparison.compare_trees(&schema.table_roots, &schema.index_roots)?;
+        Ok(Self { schema, all_changes })
     }
-    build_script(replica, &tables, events)
+
+    /// Fails if a table has gained a placeholder of a sequential table's row.
+    pub fn check_placeholders(&self) -> Result<()> {
+        let list_errors = |records: &[Record]| -> Vec<_> {
+            let check_record =
+                |it: &Record| check_placeholders("", it.values.iter().chain([&it.rowid.into()]));
+            records.iter().filter_map(|record| check_record(record).err()).collect()
+        };
+        let find_new_error = |changes: &TreeChanges| {
+            list_errors(&changes.new_records)
+                .into_iter()
+                .nth(list_errors(&changes.old_records).len())
+        };
+        self.all_changes.iter().find_map(find_new_error).map_or(Ok(()), Err)
+    }
+
+    /// Returns a script that makes these changes. They include the effects of triggers and foreign
+    /// keys, so it does not run those again.
+    pub fn derive_script(self, replica: &Replica, events: &TransactionEvents) -> Result<Script> {
+        let changed_tables: Vec<_> = (self.schema.table_names.iter().zip(self.all_changes))
+            .filter(|(name, changes)| {
+                !changes.old_records.is_empty()
+                    || !changes.new_records.is_empty()
+                    || events.tables.contains_key(*name)
+            })
+            .collect();
+        check_autoincrement_counters(&changed_tables)?;
+        let (mut tables, mut counters) = (Vec::new(), Vec::new());
+        for (name, mut changes) in changed_tables {
+            if let Some(virtual_name) = self.schema.find_virtual_table(name) {
+                bail!(SqlError, "it changes the virtual table {virtual_name:?}");
+            }
+            if name == SEQUENCE_TABLE {
+                counters = changes.new_records;
+                continue;
+            }
+            let table = read_table(replica, name)?;
+            check_overridden_functions(replica, name, events.connection)?;
+            add_default_values(replica, &table, &mut changes)?;
+            let rowids = events.tables.get(name).into_iter().flat_map(BTreeMap::keys);
+            add_unchanged_rows(replica, &table, rowids.copied(), &mut changes)?;
+            tables.push((table, changes));
+        }
+        build_script(replica, &tables, &counters, events)
+    }
 }
 
 fn build_script(
     replica: &Replica,
     tables: &[(Table, TreeChanges)],
+    counters: &[Record],
     events: &TransactionEvents,
 ) -> Result<Script> {
     let all_deltas: Vec<_> =
@@ -147,7 +176,8 @@ fn build_script(
             statements.updates.extend(update);
         }
         statements.deletes.extend(deltas.deleted.iter().map(|old| table.build_delete(old)));
-        let assigned_rowids = find_assigned_rowids(replica, table, deltas);
+        let assigned_rowids = find_assigned_rowids(replica, table, deltas, events);
+        statements.inserts.extend(build_counter_guard(table, &assigned_rowids, counters));
         let is_assigned = |new: &Record| new.rowid.is_some_and(|it| assigned_rowids.contains(&it));
         let inserts = deltas.inserted.iter().map(|new| table.build_insert(new, is_assigned(new)));
         statements.inserts.extend(inserts);
@@ -162,6 +192,9 @@ fn build_script(
     let table_names = tables.iter().map(|(table, _)| &*table.name);
     guards.extend(checks_keys.then(|| build_new_key_guard(table_names, &foreign_keys)));
     let trigger_guard = build_trigger_guard(replica, &change_kinds)?;
+    let has_dependent_rows = trigger_guard.is_some()
+        || all_deltas.iter().any(|it| it.has_replaced_row)
+        || foreign_keys.iter().any(|key| key.may_have_cascaded(tables));
     let settings = Settings::default()
         .with(Setting::ForeignKeys, false)
         .with(Setting::Triggers, trigger_guard.is_none());
@@ -171,67 +204,11 @@ fn build_script(
     if statements.is_empty() {
         statements.push(Statement::new("SELECT 1"));
     }
-    let parameters = vec![(DERIVED_MARK.into(), true.into())];
-    Ok(Script { statements, parameters, settings, ..Script::default() })
+    let mut script = Script { statements, settings, ..Script::default() };
+    script.mark_as_derived(has_dependent_rows);
+    Ok(script)
 }
 
 fn read_table(replica: &Replica, name: &str) -> Result<Table> {
     Table::parse(name, &replica.query(COLUMNS_SQL, params![name])?.rows.rows)
-}
-
-/// Returns the rowid whose successor SQLite gives to the next row of `table`.
-fn read_last_rowid(replica: &Replica, table: &Table, options: ReadOptions) -> Result<i64> {
-    let query_integer = |sql: &str, parameters: &[Value]| -> Result<i64> {
-        let rows = replica.query_script(&parse_script(sql, parameters), options)?.rows.rows;
-        Ok(if let [Value::Integer(integer)] = rows.concat()[..] { integer } else { 0 })
-    };
-    let rowid_name = quote_name(table.get_rowid_name().unwrap_or_default());
-    let sql = format!("SELECT max({rowid_name}) FROM {}", quote_name(&table.name));
-    let highest_rowid = query_integer(&sql, &[])?;
-    if query_integer("SELECT 1 FROM sqlite_schema WHERE name = 'sqlite_sequence'", &[])? == 0 {
-        return Ok(highest_rowid);
-    }
-    let name = [Value::from(&*table.name)];
-    Ok(query_integer("SELECT seq FROM sqlite_sequence WHERE name = ?", &name)?.max(highest_rowid))
-}
-
-/// Returns the inserted rowids that SQLite may have chosen: the successors of the last one that is not
-/// deleted, up to the first gap. A rowid that is no column is rarely the application's choice, so all
-/// count.
-fn find_assigned_rowids(replica: &Replica, table: &Table, deltas: &RowDeltas<'_>) -> BTreeSet<i64> {
-    let [mut inserted, deleted] = [&deltas.inserted, &deltas.deleted]
-        .map(|records| BTreeSet::from_iter(records.iter().filter_map(|record| record.rowid)));
-    if table.rowid_name.is_some() || inserted.is_empty() {
-        return inserted;
-    }
-    // If SQLite has looked for the last rowid, its page is resident.
-    let mut settings = ConnectionSettings::default();
-    settings.set_local_only(true);
-    let Ok(last) = read_last_rowid(&replica.with_settings(settings), table, ReadOptions::default())
-    else {
-        return BTreeSet::new();
-    };
-    let last_kept = (i64::MIN..=last).rev().find(|rowid| !deleted.contains(rowid)).unwrap_or(last);
-    let successors = (last..=i64::MAX).skip(1).take_while(|rowid| inserted.contains(rowid));
-    let highest = successors.last().unwrap_or(last);
-    inserted.retain(|&rowid| last_kept < rowid && rowid <= highest);
-    inserted
-}
-
-/// Checks that the script's inserts reproduce the changes of `sqlite_sequence`.
-fn check_autoincrement_counters(tables: &[(&String, TreeChanges)]) -> Result<()> {
-    let find_changes = |name: &str| tables.iter().find(|table| table.0 == name).map(|it| &it.1);
-    let Some(counters) = find_changes(SEQUENCE_TABLE) else { return Ok(()) };
-    let is_inserted_rowid = |counter: &Record| match &counter.values[..] {
-        [Value::Text(name), Value::Integer(rowid)] => find_changes(name)
-            .is_some_and(|it| it.new_records.iter().any(|row| row.rowid == Some(*rowid))),
-        _ => false,
-    };
-    let is_kept = |old: &Record| counters.new_records.iter().any(|new| new.rowid == old.rowid);
-    if !counters.new_records.iter().all(is_inserted_rowid)
-        || !counters.old_records.iter().all(is_kept)
-    {
-        bail!(SqlError, "it sets {SEQUENCE_TABLE} to a rowid that it does not insert");
-    }
-    Ok(())
 }

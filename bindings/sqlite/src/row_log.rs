@@ -5,58 +5,18 @@
 //! of a statement or savepoint.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::c_int;
 use std::sync::Arc;
 
 use crate::host_connection::HostConnection;
-use crate::words::split_words;
+use crate::write_statement::WriteStatement;
 
 const SQLITE_DELETE: c_int = 9;
 const SQLITE_INSERT: c_int = 18;
 /// Further events count as unobserved. A script cannot hold that many rows.
 const MAX_ROW_COUNT: usize = 200_000;
-/// Statements that agree in this many bytes are taken to assign the same columns.
+/// A statement can have the address of a finalized one. This many bytes tell them apart.
 const COMPARED_SQL_BYTES: usize = 4096;
-
-/// What the SQL of an INSERT or UPDATE says about its rows.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-struct WriteStatement {
-    /// In lowercase, like `assigned_columns`.
-    table: String,
-    assigned_columns: BTreeSet<String>,
-    is_replace: bool,
-}
-
-impl WriteStatement {
-    fn parse(sql: &str) -> Self {
-        let mut statement = Self::default();
-        let words = split_words(&sql.to_ascii_lowercase());
-        let get_keyword = |index: usize| words.get(index).filter(|it| !it.1).map_or("", |it| &it.0);
-        let (mut depth, mut is_in_set, mut is_before_value) = (0, false, false);
-        for (index, (text, _)) in words.iter().enumerate() {
-            let previous = get_keyword(index.wrapping_sub(1));
-            match get_keyword(index) {
-                "(" => depth += 1,
-                ")" => depth -= 1,
-                "," => is_before_value |= is_in_set && depth == 0,
-                "=" => is_before_value = false,
-                _ if is_before_value => _ = statement.assigned_columns.insert(text.clone()),
-                _ if depth > 0 => {}
-                "set" => (is_in_set, is_before_value) = (true, true),
-                "from" if previous == "distinct" => {}
-                "from" | "where" | "returning" | "on" | "order" => is_in_set = false,
-                keyword @ ("into" | "update") if statement.table.is_empty() => {
-                    statement.is_replace = keyword == "into" && previous == "replace";
-                    let index = index + if get_keyword(index + 1) == "or" { 3 } else { 1 };
-                    let index = index + if get_keyword(index + 1) == "." { 2 } else { 0 };
-                    statement.table = words.get(index).map(|it| it.0.clone()).unwrap_or_default();
-                }
-                _ => {}
-            }
-        }
-        statement
-    }
-}
 
 /// The events of one rowid.
 #[derive(Default)]
@@ -67,9 +27,16 @@ pub struct RowEvents {
     is_replaced: bool,
     /// The statements that have updated it. A trigger or a cascade adds none.
     updates: BTreeSet<Arc<WriteStatement>>,
+    /// The statement that has inserted it, unless a trigger has.
+    insert: Option<Arc<WriteStatement>>,
 }
 
 impl RowEvents {
+    /// Returns whether its INSERT is known to have supplied `column`, which has `index` in its table.
+    pub fn is_supplied(&self, index: usize, column: &str) -> bool {
+        self.insert.as_ref().is_some_and(|insert| insert.supplies_column(index, column))
+    }
+
     /// Returns whether a statement is known to have assigned `column`.
     pub fn is_assigned(&self, column: &str) -> bool {
         let column = column.to_ascii_lowercase();
@@ -85,8 +52,8 @@ pub struct RowLog {
     row_count: usize,
     /// What `sqlite3_total_changes` returns if there was no other change.
     expected_total_changes: i64,
-    /// The start of the SQL of the last event, and the result of parsing all of it.
-    last_statement: (Vec<u8>, Arc<WriteStatement>),
+    /// The run of the last event, the start of its SQL, and the result of parsing all of it.
+    last_statement: ((usize, c_int), Vec<u8>, Arc<WriteStatement>),
 }
 
 /// The changes of a transaction that have no event.
@@ -119,6 +86,9 @@ impl RowLog {
             let rows = self.tables.entry(table.to_owned()).or_default();
             self.row_count += usize::from(!rows.contains_key(&rowid));
             let events = rows.entry(rowid).or_default();
+            if operation == SQLITE_INSERT {
+                events.insert.clone_from(&statement);
+            }
             match operation {
                 SQLITE_INSERT if statement.as_ref().is_some_and(|it| it.is_replace) => {
                     events.is_replaced = true;
@@ -135,7 +105,7 @@ impl RowLog {
         let count = connection.get_total_changes() - self.expected_total_changes;
         let describe_statement = |statement: Arc<WriteStatement>| {
             let (table, is_replaced) = (statement.table.clone(), statement.is_replace);
-            (table, RowEvents { is_reused: false, is_replaced, updates: [statement].into() })
+            (table, RowEvents { is_replaced, updates: [statement].into(), ..RowEvents::default() })
         };
         let last_statement = self.parse_running_write(connection).map(describe_statement);
         UnobservedChanges {
@@ -145,15 +115,17 @@ impl RowLog {
     }
 
     fn parse_running_write(&mut self, connection: HostConnection) -> Option<Arc<WriteStatement>> {
-        let sql: *const c_char = connection.find_running_write()?;
-        // SAFETY: `sql` is NUL-terminated, and no byte after its end is read.
-        let bytes = (0..COMPARED_SQL_BYTES).map(|index| unsafe { *sql.cast::<u8>().add(index) });
-        let start = bytes.take_while(|&byte| byte != 0);
-        if !start.clone().eq(self.last_statement.0.iter().copied()) {
-            // SAFETY: as above.
-            let text = unsafe { CStr::from_ptr(sql) }.to_string_lossy();
-            self.last_statement = (start.collect(), Arc::new(WriteStatement::parse(&text)));
+        let running = connection.find_running_write()?;
+        let (run_id, start) =
+            (running.get_run_id(), running.iterate_sql().take(COMPARED_SQL_BYTES));
+        let (last_run_id, last_start, statement) = &mut self.last_statement;
+        if run_id != *last_run_id || !start.clone().eq(last_start.iter().copied()) {
+            let parsed = WriteStatement::parse(&String::from_utf8_lossy(&running.expand_sql()?));
+            if parsed != **statement {
+                *statement = Arc::new(parsed);
+            }
+            (*last_run_id, *last_start) = (run_id, start.collect());
         }
-        Some(self.last_statement.1.clone())
+        Some(statement.clone())
     }
 }

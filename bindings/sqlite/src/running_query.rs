@@ -4,10 +4,8 @@
 //! The text is only a hint. If the server runs something else, or fails on a function that only
 //! the application has, the pages are fetched by index.
 
-use std::ffi::CStr;
 use std::sync::Arc;
 
-use crate::HOST;
 use crate::connection::ConnectionState;
 
 /// A longer statement, such as one with a blob parameter, costs more to upload than it saves.
@@ -34,19 +32,10 @@ impl QueryFinder {
     /// # Safety
     /// Called from a file method of the connection's main database.
     pub unsafe fn find_new_query(&mut self) -> Option<&str> {
-        let host = HOST.wait();
         // SAFETY: guaranteed by the caller.
         let statements =
             unsafe { self.connection.get_host_connection() }.iterate_running_statements();
-        // SAFETY: the statement is not finalized, and its text is copied before it is freed.
-        let expand_sql = |statement| unsafe {
-            let text = (host.expanded_sql)(statement);
-            let sql = (!text.is_null()).then(|| CStr::from_ptr(text).to_str().ok());
-            let sql = sql.flatten().map(String::from);
-            (host.free)(text.cast());
-            sql
-        };
-        let sql = (statements.filter_map(expand_sql))
+        let sql = (statements.filter_map(|it| String::from_utf8(it.expand_sql()?).ok()))
             .find(|sql| sql.len() <= MAX_SQL_BYTES && !self.reported_queries.contains(sql))?;
         self.reported_queries.truncate(MAX_REMEMBERED_QUERY_COUNT - 1);
         self.reported_queries.insert(0, sql);

@@ -19,7 +19,7 @@ use lazypage_vfs::{
 use crate::attachments::Attachments;
 use crate::host_connection::HostConnection;
 use crate::registry::Registration;
-use crate::row_changes::{TransactionEvents, TransactionPages, derive_script};
+use crate::row_changes::{ChangedRecords, TransactionEvents, TransactionPages};
 use crate::row_log::RowLog;
 use crate::running_query::QueryFinder;
 use crate::write_lock::WriteGuard;
@@ -86,13 +86,14 @@ fn attach_row_changes(
     let is_offline = replica.get_status().is_offline;
     let byte_count = dirty_pages.len().saturating_mul(writer.get_page_size());
     let limit = MAX_DERIVED_COMMIT_BYTES;
-    let result = check_limit("the size of its pages in bytes", byte_count, limit).and_then(|()| {
+    let records = check_limit("the size of its pages in bytes", byte_count, limit).and_then(|()| {
         let base_page_count = writer.get_page_count();
         let read_base_page = &mut |index| writer.read_page(index);
         let pages = TransactionPages { read_base_page, base_page_count, read_pages, dirty_pages };
-        let script = derive_script(replica, pages, events)?;
-        writer.set_row_changes(script)
+        ChangedRecords::find(replica, pages)
     });
+    records.iter().try_for_each(ChangedRecords::check_placeholders)?;
+    let result = records.and_then(|it| writer.set_row_changes(it.derive_script(replica, events)?));
     match result {
         Err(mut error) if is_offline => {
             error.message = format!(
@@ -169,9 +170,13 @@ impl ReplicaSource {
         if shared.needs_sync.load(Ordering::Relaxed) {
             shared.sync_implicitly()?;
         }
-        let reader = shared.replica.begin_pages()?;
+        let mut reader = shared.replica.begin_pages()?;
         if reader.get_page_size() != self.page_size.as_usize() {
             bail!(VolumeRecreated, "the volume has another page size now; open it again");
+        }
+        // `sqlite3_serialize` of an older SQLite puts zeros in place of a page that it cannot read.
+        if attachments.is_serializing() {
+            (0..reader.get_page_count()).try_for_each(|index| reader.read_page(index).map(drop))?;
         }
         Ok(reader)
     }
@@ -213,6 +218,7 @@ impl ReplicaSource {
         let events = TransactionEvents {
             unobserved: row_log.find_unobserved_changes(self.get_connection()),
             tables: row_log.tables,
+            connection: self.get_connection(),
             // SAFETY: only the VFS commits.
             enforces_foreign_keys: unsafe { connection.enforces_foreign_keys() },
         };

@@ -120,6 +120,68 @@ class RecoveryTest(OfflineTest):
         )
         self.assert_rows("SELECT * FROM note", [[1, 104, "a"]])
 
+    def test_later_commits_follow_a_row_that_is_renumbered_twice(self) -> None:
+        mine = f"""{INSERT_JOB.format("mine")}; INSERT INTO note VALUES (NULL, 103, 'mine');
+            UPDATE job SET status = 'closed' WHERE id = 103"""
+        for index, key in enumerate(["KEY, title", "KEY AUTOINCREMENT, title"]):
+            theirs, schema = INSERT_JOB.format("theirs"), JOBS_SQL.replace("KEY, title", key)
+            connection = self.run_race(index, mine, theirs, schema)
+            (conflict,) = call_function(connection, "conflicts")
+            call_function(connection, "resolve", conflict["token"], "mine")
+            self.overtake_commits(connection, theirs)
+            self.resolve_all(connection)
+            self.assert_rows(
+                "SELECT title, status, body FROM job LEFT JOIN note ON job_id = job.id LIMIT 2, 9",
+                [["theirs", "open", None], ["theirs", "open", None], ["mine", "closed", "mine"]],
+            )
+
+    def test_commit_with_its_own_conflict_follows_a_second_renumbering(self) -> None:
+        theirs = INSERT_JOB.format("theirs")
+        mine = f"{INSERT_JOB.format('mine')}; UPDATE job SET status = 'closed' WHERE id <> 102"
+        connection = self.run_race("", mine, f"UPDATE job SET status = 'x'; {theirs}")
+        (conflict,) = call_function(connection, "conflicts")
+        call_function(connection, "resolve", conflict["token"], "mine")
+        self.overtake_commits(connection, theirs)
+        self.resolve_all(connection)
+        self.assert_rows("SELECT title FROM job WHERE status = 'closed'", [["pump"], ["mine"]])
+
+    def test_rows_of_a_cascade_are_kept_or_discarded_together(self) -> None:
+        schema = JOBS_SQL.replace("REFERENCES job", "REFERENCES job ON DELETE CASCADE")
+        schema += "INSERT INTO note VALUES (1, 101, 'a')"
+        mine = "DELETE FROM job WHERE id = 101; UPDATE job SET status = 'closed'"
+        connection = self.run_race(0, mine, "UPDATE job SET status = 'x' WHERE id = 101", schema)
+        (conflict,) = call_function(connection, "conflicts")
+        with self.assertRaisesRegex(sqlite3.Error, "keep mine, or discard"):
+            call_function(connection, "resolve", conflict["token"], "theirs")
+        call_function(connection, "discard", conflict["transaction_id"])
+        self.resolve_all(connection)
+        self.assert_rows("SELECT status, body FROM job, note", [["x", "a"], ["closed", "a"]])
+
+        mine = "BEGIN; UPDATE job SET status = 'closed'; DELETE FROM note; COMMIT"
+        connection = self.run_race(1, mine, "UPDATE job SET status = 'x' WHERE id = 101", schema)
+        (conflict,) = call_function(connection, "conflicts")
+        call_function(connection, "resolve", conflict["token"], "theirs")
+        call_function(connection, "sync")
+        self.assert_rows("SELECT status FROM job UNION ALL SELECT 1 FROM note", [["x"], ["closed"]])
+
+    def test_only_a_key_that_is_left_to_sqlite_is_renumbered(self) -> None:
+        inserts: list[tuple[str, list[object], bool]] = [
+            ("VALUES (?, 'a', iif(1, 2, 3))", [None], True),
+            ("(title, id) VALUES (coalesce(?, 1), nullif(0, 0))", ["a"], True),
+            ("DEFAULT VALUES", [], True),
+            ("WITH source(a) AS (VALUES (1)) SELECT NULL, a, a FROM source", [], True),
+            ("VALUES (?, NULL, NULL)", [103], False),
+            ("(id) SELECT max(id) + 1 FROM job WHERE title IS NOT NULL", [], False),
+        ]
+        for index, (sql, parameters, is_renumbered) in enumerate(inserts):
+            connection = self.open_offline(JOBS_SQL, str(index))
+            connection.execute(f"INSERT INTO job {sql}", parameters)
+            self.overtake_commits(connection, INSERT_JOB.format("theirs"))
+            if is_renumbered:
+                self.assertEqual(self.resolve_all(connection), [("job", 103, 104)], sql)
+            else:
+                self.assert_unresolvable(connection)
+
     def test_renumbering_overwrites_no_unlisted_value(self) -> None:
         mine = f"{INSERT_JOB.format('mine')}; UPDATE note SET job_id = 103, body = 'mine'"
         schema = f"{JOBS_SQL} INSERT INTO note VALUES (1, 101, 'a')"
@@ -135,7 +197,8 @@ class RecoveryTest(OfflineTest):
     def test_table_that_shares_the_rowids_of_another(self) -> None:
         schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, title, status);"
         schema += "CREATE TABLE detail (id INTEGER PRIMARY KEY, body)"
-        insert_both = f"BEGIN; {INSERT_JOB}; INSERT INTO detail VALUES (1, '{{}}'); COMMIT"
+        insert_both = f"""BEGIN; {INSERT_JOB};
+            INSERT INTO detail VALUES (last_insert_rowid(), '{{}}'); COMMIT"""
         mine, query = (
             insert_both.format("mine", "mine"),
             "SELECT title, body FROM job JOIN detail USING (id)",

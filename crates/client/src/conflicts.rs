@@ -70,7 +70,7 @@ impl Replica {
         self.engine.update(|shared| shared.state.apply_resolution(resolved))
     }
 
-    /// Lets `rewrite` change the scripts of the refused write `id` and of the writes that it blocks,
+    /// Lets `rewrite` change the scripts of the refused write `id` and of the writes built on it,
     /// and queues them again. Returns `false`, and does nothing, if it changes none.
     ///
     /// A statement whose expectation it removes is recorded again on the replica's snapshot, and
@@ -82,7 +82,7 @@ impl Replica {
     ) -> Result<bool> {
         let _writer = self.engine.acquire_writer()?;
         let (writes, _) =
-            self.collect_explained_writes(|state| state.collect_writes_refused_as(&[id]))?;
+            self.collect_explained_writes(|state| state.collect_writes_built_on(id))?;
         let mut database = ScratchSessions::open(self)?;
         let scripts = writes.list_ids().into_iter().map(|id| database.load_script(id));
         let original_scripts = scripts.collect::<Result<Vec<_>>>()?;

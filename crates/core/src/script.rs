@@ -5,6 +5,7 @@
 //! [`Script::to_wire`] and [`Script::explain_conflict`].
 
 mod conflict;
+mod derived;
 mod expectation;
 mod read_token;
 mod row_change;

@@ -28,6 +28,8 @@ pub struct RowDeltas<'a> {
     pub reused: Vec<&'a Record>,
     /// The number of inserted and updated rows without an event.
     pub unobserved_count: usize,
+    /// Whether an insert may replace a deleted row: it has its key, or no DELETE was reported for it.
+    pub has_replaced_row: bool,
 }
 
 impl<'a> RowDeltas<'a> {
@@ -48,6 +50,12 @@ impl<'a> RowDeltas<'a> {
                 }
             }
         }
+        let has_delete_event = |old: &&Record| {
+            let rows = events.tables.get(&table.name);
+            old.rowid.and_then(|rowid| rows?.get(&rowid)).is_some_and(|it| it.is_reused)
+        };
+        deltas.has_replaced_row = !deltas.reused.is_empty()
+            || !(deltas.inserted.is_empty() || old_by_key.values().all(has_delete_event));
         deltas.deleted = old_by_key.into_values().chain(deltas.reused.iter().copied()).collect();
         deltas
     }

@@ -143,6 +143,18 @@ impl ForeignKey {
         })
     }
 
+    /// Returns whether a parent among `tables` has lost a key, and a child has lost one too.
+    pub fn may_have_cascaded(&self, tables: &[(Table, TreeChanges)]) -> bool {
+        let has_lost_key = |side: &KeyColumns| {
+            tables.iter().any(|(table, TreeChanges { old_records, new_records })| {
+                !side
+                    .list_surplus_values(table, old_records, new_records)
+                    .is_ok_and(|it| it.is_empty())
+            })
+        };
+        has_lost_key(&self.parent) && has_lost_key(&self.child)
+    }
+
     /// Returns a query of the children of each of `reused`, the deleted rows of `table` whose keys
     /// belong to new rows. A conflict then lists a child that another device gave to a deleted row.
     pub fn build_child_queries(

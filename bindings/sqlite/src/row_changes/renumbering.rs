@@ -1,4 +1,4 @@
-//! Gives the rows of refused COMMITs free rowids, where other devices have taken theirs.
+//! Gives the rows of refused COMMITs free rowids, where other devices or queued writes have taken theirs.
 //!
 //! Only a rowid that SQLite chose is changed. Every declared foreign key follows it, in the refused
 //! COMMIT and in the later ones. The extension cannot tell whether an equal number in another column
@@ -9,16 +9,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_client::{ReadOptions, Replica, Script, Statement, Value, parse_script};
+use lazypage_client::{Replica, Script, Statement, Value};
 use lazypage_core::script::{Expectation, RowChange, RowChangeKind, tokens::tokenize};
 use lazypage_core::{Result, bail};
 
 use super::foreign_keys::{ForeignKey, read_foreign_keys};
+use super::read_table;
+use super::rowids::{COUNTER_GUARD_SQL, read_counter, read_last_rowid};
 use super::slots::{Slot, list_slots};
 use super::table::{ASSIGNED_ROWID_MARK, Table, quote_name};
-use super::{is_derived, read_last_rowid, read_table};
-
-const CONFIRMED: ReadOptions = ReadOptions { confirmed_only: true };
 
 /// A table's name in lowercase, and a rowid.
 type Row = (String, i64);
@@ -44,7 +43,7 @@ pub struct Renumbering<'a> {
 
 /// Returns the slots of each statement, or `None` unless `script` was derived from a COMMIT.
 fn parse_derived_script(script: &Script) -> Option<Vec<Vec<Slot>>> {
-    is_derived(script).then(|| script.statements.iter().map(|it| list_slots(&it.sql)).collect())
+    script.is_derived().then(|| script.statements.iter().map(|it| list_slots(&it.sql)).collect())
 }
 
 fn get_integer(statement: &Statement, slot: &Slot) -> Option<i64> {
@@ -102,6 +101,8 @@ impl<'a> Renumbering<'a> {
                 self.check_other_script(script)?;
                 continue;
             };
+            let mut guards = script.statements.iter_mut().filter(|it| it.sql == COUNTER_GUARD_SQL);
+            guards.try_for_each(|guard| self.update_counter_guard(guard))?;
             let mut has_replaced_row = false;
             for (statement, slots) in script.statements.iter_mut().zip(&slots) {
                 has_replaced_row |= self.handle_taken_rowid(statement, slots)?;
@@ -153,6 +154,24 @@ impl<'a> Renumbering<'a> {
         Ok(self.is_rowid(&table, &column)?.then(|| table.to_ascii_lowercase()))
     }
 
+    /// Returns whether a row has `rowid`, or if it `is_assigned`, whether AUTOINCREMENT has passed it.
+    fn is_taken(&self, table: &Table, rowid: i64, is_assigned: bool) -> Result<bool> {
+        let rowid_name = quote_name(table.get_rowid_name().unwrap_or_default());
+        let sql = format!("SELECT 1 FROM {} WHERE {rowid_name} = {rowid}", quote_name(&table.name));
+        Ok(!self.replica.query(&sql, &[])?.rows.rows.is_empty()
+            || (is_assigned && read_counter(self.replica, &table.name)? >= Some(rowid)))
+    }
+
+    /// Raises the limit of a [`COUNTER_GUARD_SQL`] to the counter after the rowids so far.
+    fn update_counter_guard(&self, guard: &mut Statement) -> Result<()> {
+        if let [Value::Text(name), Value::Integer(limit)] = &mut guard.parameters[..] {
+            let given = self.new_rowids.iter().filter(|(row, _)| row.0.eq_ignore_ascii_case(name));
+            let counter = read_counter(self.replica, name)?;
+            *limit = given.map(|(_, rowid)| *rowid).chain(counter).fold(*limit, i64::max);
+        }
+        Ok(())
+    }
+
     /// Chooses a new rowid if `statement` inserts a taken one that SQLite chose. Force makes it
     /// replace the row whose rowid the application chose too, and then the result is `true`.
     fn handle_taken_rowid(&mut self, statement: &mut Statement, slots: &[Slot]) -> Result<bool> {
@@ -161,19 +180,16 @@ impl<'a> Renumbering<'a> {
         let is_first_use =
             (is_insert || statement.sql.starts_with("DELETE")) && self.own_rows.insert(row.clone());
         let (table, rowid) = (&self.tables[&row.0], row.1);
-        let rowid_name = quote_name(table.get_rowid_name().unwrap_or_default());
-        let sql = format!("SELECT 1 FROM {} WHERE {rowid_name} = {rowid}", quote_name(&table.name));
-        if !(is_insert && is_first_use)
-            || self.replica.query_script(&parse_script(&sql, &[]), CONFIRMED)?.rows.rows.is_empty()
-        {
+        let is_assigned = statement.sql.ends_with(ASSIGNED_ROWID_MARK);
+        if !(is_insert && is_first_use && self.is_taken(table, rowid, is_assigned)?) {
             return Ok(false);
         }
         let is_own_key = self.foreign_keys.iter().all(|key| {
             key.find_parent(&table.name, table.get_rowid_name().unwrap_or_default()).is_none()
         });
-        if is_own_key && statement.sql.ends_with(ASSIGNED_ROWID_MARK) {
+        if is_own_key && is_assigned {
             let last_rowid = self.last_rowids.entry(row.0.clone()).or_default();
-            let highest = read_last_rowid(self.replica, table, CONFIRMED)?.max(*last_rowid);
+            let highest = read_last_rowid(self.replica, table)?.max(*last_rowid);
             let Some(new_rowid) = highest.checked_add(1) else {
                 bail!(LimitExceeded, "{:?} has no rowid above {highest}", table.name);
             };
@@ -243,8 +259,8 @@ impl<'a> Renumbering<'a> {
             change.key.iter().map(|(name, it)| (quote_name(name) + " IS ?", it.clone())).unzip();
         let (names, table, condition) =
             (names.join(", "), quote_name(&change.table), terms.join(" AND "));
-        let script = parse_script(&format!("SELECT {names} FROM {table} WHERE {condition}"), &key);
-        Ok(self.replica.query_script(&script, CONFIRMED)?.rows.rows == [old_values])
+        let sql = format!("SELECT {names} FROM {table} WHERE {condition}");
+        Ok(self.replica.query(&sql, &key)?.rows.rows == [old_values])
     }
 
     /// Puts the new rowids into `statement`, and into the `changes` that it was recorded with.

@@ -16,6 +16,8 @@ pub struct Column {
     pub field_index: Option<usize>,
     pub is_in_primary_key: bool,
     has_real_affinity: bool,
+    /// Its collation in the index of the primary key.
+    key_collation: Option<String>,
 }
 
 /// A table, without its generated columns.
@@ -114,7 +116,9 @@ impl Table {
             values = self.columns.iter().filter_map(|it| Some((it, it.get_value(old)?))).collect();
         }
         for (column, value) in values {
-            terms.push(format!("{} IS {}", quote_name(&column.name), parameters.bind_value(value)));
+            let (name, parameter) = (quote_name(&column.name), parameters.bind_value(value));
+            let collation = quote_name(column.key_collation.as_deref().unwrap_or("BINARY"));
+            terms.push(format!("{name} IS {parameter} COLLATE {collation}"));
         }
         terms.join(" AND ")
     }
@@ -207,6 +211,7 @@ impl Table {
                 Integer(key_kind),
                 index,
                 is_real,
+                collation,
             ] = &row[..]
             else {
                 bail!(Internal, "unexpected description of a column of {name:?}: {row:?}");
@@ -228,6 +233,11 @@ impl Table {
                     field_index,
                     is_in_primary_key,
                     has_real_affinity: *is_real == Integer(1),
+                    key_collation: if let Text(name) = collation {
+                        Some(name.clone())
+                    } else {
+                        None
+                    },
                 });
             }
         }
@@ -247,15 +257,16 @@ const KEY_WITHOUT_INDEX: i64 = 0;
 const KEY_WITHOUT_ROWID: i64 = 2;
 
 /// Describes each column of the table `?1`: its name, whether it is generated, its rank in the
-/// primary key, the kind of that key, its position in the key's index, and whether it is REAL.
-/// Only the index of a table with a rowid has the column -1.
+/// primary key, the kind of that key, its position in the key's index, whether it is REAL, and its
+/// collation in that index. Only the index of a table with a rowid has the column -1.
 pub const COLUMNS_SQL: &str = "
     WITH key_column AS (
-        SELECT cid, seqno FROM pragma_index_list(?1) AS list, pragma_index_xinfo(list.name)
+        SELECT cid, seqno, coll, key FROM pragma_index_list(?1) AS list, pragma_index_xinfo(list.name)
         WHERE origin = 'pk'
     )
     SELECT name, hidden, pk,
         (SELECT CASE WHEN count(*) = 0 THEN 0 WHEN min(cid) = -1 THEN 1 ELSE 2 END FROM key_column),
         (SELECT min(seqno) FROM key_column WHERE key_column.cid = info.cid),
-        type LIKE '%REAL%' OR type LIKE '%FLOA%' OR type LIKE '%DOUB%'
+        type LIKE '%REAL%' OR type LIKE '%FLOA%' OR type LIKE '%DOUB%',
+        (SELECT coll FROM key_column WHERE key_column.cid = info.cid AND key)
     FROM pragma_table_xinfo(?1) AS info ORDER BY cid";

@@ -18,17 +18,16 @@ pub fn build_trigger_guard(
     replica: &Replica,
     changes: &[(&str, &str)],
 ) -> Result<Option<Statement>> {
-    // An UPDATE of a key is derived as a DELETE and an INSERT, so every trigger of a table counts.
-    let tables = Vec::from_iter(changes.iter().map(|(table, _)| (table, "TRIGGER")));
+    let changes = Value::from(json!(changes).to_string());
     let sql =
         format!("SELECT json_group_array(DISTINCT hex(item.sql)) {TRIGGERS_SQL} HAVING count(*)");
-    let known_triggers = replica.query(&sql, &[json!(tables).to_string().into()])?.rows.rows;
+    let known_triggers = replica.query(&sql, std::slice::from_ref(&changes))?.rows.rows;
     let sql = format!(
         "SELECT 1 WHERE NOT EXISTS (SELECT 1 {TRIGGERS_SQL} \
          AND hex(item.sql) NOT IN (SELECT value FROM json_each(?2)))"
     );
     Ok(known_triggers.concat().pop().map(|known_triggers| Statement {
-        parameters: vec![Value::from(json!(changes).to_string()), known_triggers],
+        parameters: vec![changes, known_triggers],
         bind: vec!["has_no_new_trigger".into()],
         ..Statement::new(sql)
     }))

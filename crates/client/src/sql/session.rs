@@ -255,10 +255,9 @@ impl Drop for Session {
 }
 
 fn reads_data_version(sql: &str) -> bool {
-    let is_pragma = tokenize(sql).next().is_some_and(|token| token.is_keyword("PRAGMA"));
-    let name = if is_pragma { "data_version" } else { "pragma_data_version" };
-    tokenize(sql)
-        .any(|token| token.text.trim_matches(['"', '`', '[', ']']).eq_ignore_ascii_case(name))
+    let mut names = tokenize(sql).map(|token| token.text.trim_matches(['"', '`', '[', ']']));
+    names.any(|name| name.eq_ignore_ascii_case("pragma_data_version"))
+        || matches!(super::Pragma::parse(sql), Ok(Some(pragma)) if pragma.name == "data_version")
 }
 
 /// Returns the SQL, parameters and pragmas of `script`, which are all that a prefetch needs.

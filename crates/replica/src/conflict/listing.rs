@@ -90,6 +90,16 @@ impl ReplicaState {
         }
     }
 
+    /// Returns the refused write `id`, and every write that depends on it, also if that has a refusal
+    /// of its own.
+    pub fn collect_writes_built_on(&self, id: TransactionId) -> Result<FailedWrites> {
+        let is_failed =
+            |entry: &OutboxEntry| !entry.is_live() && entry.state != EntryState::Discarding;
+        let dependents = self.collect_dependents(&[id], is_failed).into_iter();
+        let refused_ids = dependents.filter(|entry| !entry.is_blocked()).map(OutboxEntry::get_id);
+        self.collect_writes_refused_as(&Vec::from_iter(refused_ids.chain([id])))
+    }
+
     /// Returns the refused writes `refused_ids`, and those that they block.
     pub fn collect_writes_refused_as(&self, refused_ids: &[TransactionId]) -> Result<FailedWrites> {
         for &id in refused_ids {

@@ -298,6 +298,31 @@ impl<'a, 'b> Rebase<'a, 'b> {
         Ok(can_run.then_some(plan))
     }
 
+    /// Fails if the choice omits or edits a change of `write` whose effects its other changes may be.
+    fn check_dependent_rows(
+        &self,
+        write: &FailedWrite,
+        original: &Recording,
+        rebased: &RebasedWrite,
+    ) -> Result<()> {
+        let Some(choice) = self.choice.filter(|_| original.script.has_dependent_rows()) else {
+            return Ok(());
+        };
+        let is_edited = |row: &RowConflict| {
+            let listed = choice.find_assigned_row(&row.table, &row.key);
+            row.cause == RowCause::Assigned && listed.is_none_or(|it| *it.1 != Resolution::KeepMine)
+        };
+        if rebased.rows.iter().any(is_edited) {
+            let refusal = error!(
+                InvalidArgument,
+                "the rows of write {} include the effects of a trigger, a cascade or a changed key: keep mine, or discard the write",
+                write.id
+            );
+            return Err(refusal.with_transaction_id(write.id));
+        }
+        Ok(())
+    }
+
     fn rebase_script(
         &mut self,
         write: &FailedWrite,
@@ -331,6 +356,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let error = match result.map_err(|error| planner.restore_first_failure(error)) {
             Ok(history) => {
                 if !matches!(rebased.replacement, Replacement::Nothing) {
+                    self.check_dependent_rows(write, original, rebased)?;
                     self.apply_last_write()?;
                 }
                 self.history.append_history(history);
@@ -370,6 +396,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             );
             return Err(if is_page_miss(&error) { error } else { refusal.with_transaction_id(id) });
         }
+        self.check_dependent_rows(write, original, rebased)?;
         let mut script = planner.plan.rewrite_script(original).script;
         script.write_set.details.unproven_rows = rebased.list_unproven_rows();
         rebased.replacement = Replacement::Failure(Box::new(script), error);

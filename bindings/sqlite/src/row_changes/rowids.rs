@@ -1,0 +1,105 @@
+//! The rowids that SQLite has chosen, and the counters of AUTOINCREMENT tables.
+
+use std::collections::BTreeSet;
+
+use lazypage_client::{ConnectionSettings, Replica, Statement, Value};
+use lazypage_core::{Result, bail};
+
+use super::TransactionEvents;
+use super::deltas::RowDeltas;
+use super::diff::{Record, TreeChanges};
+use super::table::{Table, quote_name};
+
+pub const SEQUENCE_TABLE: &str = "sqlite_sequence";
+/// Finds no row if the counter of the table `?1` is above `?2`.
+pub const COUNTER_GUARD_SQL: &str =
+    "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name IN (?1) AND seq > ?2)";
+
+fn query_integer(replica: &Replica, sql: &str, parameters: &[Value]) -> Result<Option<i64>> {
+    let rows = replica.query(sql, parameters)?.rows.rows;
+    Ok(if let [Value::Integer(integer)] = rows.concat()[..] { Some(integer) } else { None })
+}
+
+/// Returns the highest rowid that an AUTOINCREMENT table has had.
+pub fn read_counter(replica: &Replica, table_name: &str) -> Result<Option<i64>> {
+    let sql = "SELECT 1 FROM sqlite_schema WHERE name = 'sqlite_sequence'";
+    if query_integer(replica, sql, &[])?.is_none() {
+        return Ok(None);
+    }
+    let sql = "SELECT seq FROM sqlite_sequence WHERE name = ?";
+    query_integer(replica, sql, &[table_name.into()])
+}
+
+/// Returns the rowid whose successor SQLite gives to the next row of `table`.
+pub fn read_last_rowid(replica: &Replica, table: &Table) -> Result<i64> {
+    let rowid_name = quote_name(table.get_rowid_name().unwrap_or_default());
+    let sql = format!("SELECT max({rowid_name}) FROM {}", quote_name(&table.name));
+    let highest_rowid = query_integer(replica, &sql, &[])?;
+    Ok(highest_rowid.max(read_counter(replica, &table.name)?).unwrap_or(0))
+}
+
+/// If the transaction has raised the counter of `table`, returns the guard against a reuse of one of
+/// `assigned_rowids`. `counters` are the new rows of [`SEQUENCE_TABLE`].
+pub fn build_counter_guard(
+    table: &Table,
+    assigned_rowids: &BTreeSet<i64>,
+    counters: &[Record],
+) -> Option<Statement> {
+    let name = Value::from(&*table.name);
+    counters.iter().find(|counter| counter.values.first() == Some(&name))?;
+    Some(Statement {
+        parameters: vec![name, assigned_rowids.first()?.checked_sub(1)?.into()],
+        bind: vec!["has_unused_rowids".into()],
+        ..Statement::new(COUNTER_GUARD_SQL)
+    })
+}
+
+/// Returns the inserted rowids that SQLite may have chosen: the successors of the last one that is not
+/// deleted, up to the first gap. A rowid that is no column is rarely the application's choice, so all
+/// count.
+pub fn find_assigned_rowids(
+    replica: &Replica,
+    table: &Table,
+    deltas: &RowDeltas<'_>,
+    events: &TransactionEvents,
+) -> BTreeSet<i64> {
+    let [mut inserted, deleted] = [&deltas.inserted, &deltas.deleted]
+        .map(|records| BTreeSet::from_iter(records.iter().filter_map(|record| record.rowid)));
+    if table.rowid_name.is_some() || inserted.is_empty() {
+        return inserted;
+    }
+    // If SQLite has looked for the last rowid, its page is resident.
+    let mut settings = ConnectionSettings::default();
+    settings.set_local_only(true);
+    let Ok(last) = read_last_rowid(&replica.with_settings(settings), table) else {
+        return BTreeSet::new();
+    };
+    let last_kept = (i64::MIN..=last).rev().find(|rowid| !deleted.contains(rowid)).unwrap_or(last);
+    let successors = (last..=i64::MAX).skip(1).take_while(|rowid| inserted.contains(rowid));
+    let highest = successors.last().unwrap_or(last);
+    let key = table.columns.iter().enumerate().find(|(_, column)| column.field_index.is_none());
+    let is_supplied = |rowid| {
+        let row_events = events.tables.get(&table.name).and_then(|rows| rows.get(&rowid));
+        row_events.zip(key).is_some_and(|(it, (index, column))| it.is_supplied(index, &column.name))
+    };
+    inserted.retain(|&rowid| last_kept < rowid && rowid <= highest && !is_supplied(rowid));
+    inserted
+}
+
+/// Checks that the script's inserts reproduce the changes of `sqlite_sequence`.
+pub fn check_autoincrement_counters(tables: &[(&String, TreeChanges)]) -> Result<()> {
+    let find_changes = |name: &str| tables.iter().find(|table| table.0 == name).map(|it| &it.1);
+    let Some(counters) = find_changes(SEQUENCE_TABLE) else { return Ok(()) };
+    let is_inserted_rowid = |counter: &Record| match &counter.values[..] {
+        [Value::Text(name), Value::Integer(rowid)] => find_changes(name)
+            .is_some_and(|it| it.new_records.iter().any(|row| row.rowid == Some(*rowid))),
+        _ => false,
+    };
+    let is_kept = |old: &Record| counters.new_records.iter().any(|new| new.rowid == old.rowid);
+    if !counters.new_records.iter().all(is_inserted_rowid)
+        || !counters.old_records.iter().all(is_kept)
+    {
+        bail!(SqlError, "it sets {SEQUENCE_TABLE} to a rowid that it does not insert");
+    }
+    Ok(())
+}

@@ -1,0 +1,23 @@
+# K219: `theirs` on an offline COMMIT commits the effects of the omitted row
+
+Status: fixed
+
+## Found by
+A model tester of the clients.
+
+## Symptom
+The job stayed, but its notes were deleted. A trigger's stock change committed without its cause, and a changed key
+duplicated its row.
+
+## Cause
+A derived script stores the effects of triggers and cascades as independent statements.
+
+## Fix
+The script is marked if a trigger or cascade may have run, or a row was replaced or given another key. A resolution of a
+marked script keeps all of its changes or none. One from 0.2.0 counts as marked unless it has a single row.
+
+## Cost
+For such a COMMIT, `theirs` and values are refused, and the application discards it or keeps its own rows.
+
+## Tests
+`clients/extension_keep_theirs_commits_side_effects`, and `test_rows_of_a_cascade_are_kept_or_discarded_together`.

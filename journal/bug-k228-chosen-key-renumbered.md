@@ -1,0 +1,22 @@
+# K228: `mine` renumbers a key that the application chose
+
+Status: fixed
+
+## Found by
+A model tester of the clients.
+
+## Symptom
+A booking for the day after the last one moved to the next day.
+
+## Cause
+Any successor of the highest rowid counted as SQLite's choice.
+
+## Fix
+The update hook reads from the running INSERT whether it leaves the key out, or gives NULL or `last_insert_rowid()` for
+it.
+
+## Cost
+Each run of a write expands its SQL once. Without the hook (see K70), and for a trigger's row, the old rule applies.
+
+## Tests
+`clients/extension_renumbers_key_that_application_chose`, and `test_only_a_key_that_is_left_to_sqlite_is_renumbered`.
