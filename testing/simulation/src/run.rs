@@ -24,6 +24,10 @@ pub enum WorkloadKind {
     Pages,
     /// They are real replicas that run SQL through the nodes.
     Sql,
+    /// One replica writes. It must have no conflict, and the results of plain SQLite.
+    SingleWriter,
+    /// One replica resolves its conflicts with another. Every cell of the result is compared.
+    Resolutions,
 }
 
 /// Runs one simulation, whose randomness the process's seed determines, and returns its counters.
@@ -42,8 +46,8 @@ pub async fn run_simulation(
             workload.stop_clients().await;
             recover_cluster(&world, injector, async || workload.check_final_state().await).await;
         }
-        WorkloadKind::Sql => {
-            let workload = SqlWorkload::start(world.clone()).await;
+        kind => {
+            let workload = SqlWorkload::start(world.clone(), kind).await;
             inject_faults(&mut injector, SQL_DURATION, 0.3).await;
             workload.stop_devices();
             let is_available = recover_cluster(&world, injector, async || Ok(())).await;

@@ -8,7 +8,9 @@ use futures::future::join_all;
 use lazypage_core::wire::{AdminReply, Frame, Operation, VolumeAdminOperation};
 use lazypage_core::{Access, VolumeId};
 use lazypage_history::{Recorder, VolumeReader, check_history};
-use lazypage_sql_checker::{Application, Observer, Workload, audit_workload};
+use lazypage_sql_checker::{
+    Application, Observer, ResolvingWriter, SingleWriter, Workload, audit_workload,
+};
 use rand::{SeedableRng, random, random_bool, random_range, rngs::StdRng};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -19,6 +21,7 @@ use crate::device::{
     network::{DeviceTransport, MAX_REPLAY_DELAY},
 };
 use crate::keys::issue_token;
+use crate::run::WorkloadKind;
 use crate::scheduler::{run_thread, suspend_thread};
 use crate::world::{World, retry_operation};
 
@@ -29,8 +32,66 @@ const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for a node to treat the volume as hot.
 const BURST_STEP_COUNT: usize = 80;
+const MAX_EXACT_THINK_TIME: Duration = Duration::from_millis(100);
 
-type Device = Application<SimulatedMachine>;
+enum Device {
+    Application(Box<Application<SimulatedMachine>>),
+    SingleWriter(Box<SingleWriter<SimulatedMachine>>),
+    ResolvingWriter(Box<ResolvingWriter<SimulatedMachine>>),
+}
+
+impl Device {
+    fn run_step(&mut self) {
+        match self {
+            Self::Application(application) => application.run_step(),
+            Self::SingleWriter(writer) => writer.run_step(),
+            Self::ResolvingWriter(writer) => writer.run_round(),
+        }
+    }
+
+    fn stop_device(&mut self) {
+        match self {
+            Self::Application(application) => application.stop_device(),
+            Self::SingleWriter(_) => {}
+            Self::ResolvingWriter(writer) => writer.stop_devices(),
+        }
+    }
+
+    fn drain_outbox(&mut self) {
+        match self {
+            Self::Application(application) => application.drain_outbox(),
+            Self::SingleWriter(writer) => writer.drain_outbox(),
+            Self::ResolvingWriter(_) => {}
+        }
+    }
+}
+
+/// Runs the devices of a workload whose result is known in every cell.
+fn run_exact_workload(
+    kind: WorkloadKind,
+    world: Arc<World>,
+    workload: Arc<Workload>,
+    access: Access,
+    is_stopping: &AtomicBool,
+) -> Device {
+    let create_machine = |name| SimulatedMachine::new(world.clone(), name, access);
+    let random = StdRng::seed_from_u64(random());
+    let mut device = match kind {
+        WorkloadKind::SingleWriter => Device::SingleWriter(
+            SingleWriter::start(workload, create_machine("device0"), random).into(),
+        ),
+        _ => Device::ResolvingWriter(
+            ResolvingWriter::start(workload, ["device0", "device1"].map(create_machine), random)
+                .into(),
+        ),
+    };
+    while !is_stopping.load(Relaxed) {
+        device.run_step();
+        suspend_thread(&Arc::default(), random_range(Duration::ZERO..MAX_EXACT_THINK_TIME));
+    }
+    device.stop_device();
+    device
+}
 
 pub struct SqlWorkload {
     world: Arc<World>,
@@ -71,11 +132,15 @@ async fn check_leases(world: Arc<World>, reader: VolumeReader) {
 
 impl SqlWorkload {
     /// Creates the volume, and starts the devices and the observer.
-    pub async fn start(world: Arc<World>) -> Self {
+    pub async fn start(world: Arc<World>, kind: WorkloadKind) -> Self {
         let recorder = Recorder::open(Some(&world.directory.join("history"))).expect("a recorder");
         let create_generator = || StdRng::seed_from_u64(random());
-        let workload =
-            Workload::generate(VOLUME_NAME, true, recorder.clone(), &mut create_generator());
+        let workload = match kind {
+            WorkloadKind::Sql => {
+                Workload::generate(VOLUME_NAME, true, recorder.clone(), &mut create_generator())
+            }
+            _ => Workload::generate_exact(VOLUME_NAME, recorder.clone(), &mut create_generator()),
+        };
         let transport =
             recorder.wrap_transport(Arc::new(DeviceTransport::new(world.clone(), None)));
         let token = issue_token(&world.directory, "observer", Access::Admin);
@@ -99,10 +164,17 @@ impl SqlWorkload {
         let burst_time =
             Duration::from_secs(if random_bool(0.2) { random_range(5..50) } else { u64::MAX });
         let access = if random_bool(0.3) { Access::Submit } else { Access::Write };
-        for index in 0..DEVICE_COUNT {
+        if kind != WorkloadKind::Sql {
+            let (world, workload, is_stopping) =
+                (world.clone(), workload.clone(), is_stopping.clone());
+            device_tasks.push(tokio::spawn(run_thread(move || {
+                run_exact_workload(kind, world, workload, access, &is_stopping)
+            })));
+        }
+        for index in (0..DEVICE_COUNT).filter(|_| kind == WorkloadKind::Sql) {
             // Clones have one token. With `submit` access, another one would hide their results.
             let name = format!("device{}", if access == Access::Submit { 0 } else { index % 3 });
-            let device = start_device(index, &name, access).await;
+            let device = Device::Application(start_device(index, &name, access).await.into());
             let is_stopping = is_stopping.clone();
             device_tasks.push(tokio::spawn(run_thread(move || {
                 run_steps(device, burst_time, &is_stopping)
@@ -127,6 +199,7 @@ impl SqlWorkload {
     /// Checks the history. If the cluster `is_available`, it first drains every outbox, and then
     /// also checks all SQL.
     pub async fn check_history(self, is_available: bool) {
+        let mut last_device = None;
         if is_available {
             let drain_outbox = async |task: JoinHandle<Device>| {
                 let mut device = task.await.expect("a panic exits the process");
@@ -140,7 +213,13 @@ impl SqlWorkload {
                 join_all(self.device_tasks.into_iter().map(drain_outbox)).await.remove(0);
             // A delayed request may still commit a write whose device was restored.
             sleep(MAX_REPLAY_DELAY).await;
-            run_thread(move || device.collect_outcomes()).await;
+            let collect_outcomes = move || {
+                if let Device::Application(application) = &mut device {
+                    application.collect_outcomes();
+                }
+                device
+            };
+            last_device = Some(run_thread(collect_outcomes).await);
             let copy_snapshots = async || self.observer.lock().await.copy_new_snapshots().await;
             retry_operation(copy_snapshots).await.expect("the head is readable");
         }
@@ -149,8 +228,12 @@ impl SqlWorkload {
         if let Some(violation) = report.violations.first() {
             panic!("{violation}");
         }
-        if is_available {
-            audit_workload(&self.workload, &*self.observer.lock().await);
+        match last_device {
+            Some(Device::Application(_)) => {
+                audit_workload(&self.workload, &*self.observer.lock().await)
+            }
+            Some(Device::SingleWriter(writer)) => writer.check_head(&*self.observer.lock().await),
+            Some(Device::ResolvingWriter(_)) | None => {}
         }
         for (name, count) in self.workload.get_coverage().into_iter().chain(report.coverage) {
             self.world.record_history(name, count, count);

@@ -25,10 +25,10 @@ use crate::{
 const MAX_BACKUP_COUNT: usize = 4;
 /// Above the batch sizes of uploads, recordings and stored views.
 const LONG_OUTBOX_WRITE_COUNT: usize = 80;
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_FINAL_ATTEMPT_COUNT: usize = 20;
 /// With faults, a short timeout makes calls end while their requests are still in flight.
-const FAULT_TIMEOUTS_MS: [u64; 3] = [1500, 4000, 30_000];
+pub(crate) const FAULT_TIMEOUTS_MS: [u64; 3] = [1500, 4000, 30_000];
 
 #[derive(Clone, Copy, PartialEq)]
 enum CachePolicy {

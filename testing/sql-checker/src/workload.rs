@@ -153,7 +153,7 @@ pub struct Workload {
     pub(crate) recorder: Recorder,
     pub(crate) schema: Template,
     pub(crate) log: Mutex<Log>,
-    initial_file: Vec<u8>,
+    pub(crate) initial_file: Vec<u8>,
 }
 
 impl Workload {
@@ -164,7 +164,21 @@ impl Workload {
         recorder: Recorder,
         random: &mut StdRng,
     ) -> Arc<Self> {
-        let schema = generate_schema(random);
+        Self::from_schema(volume_name, has_faults, recorder, generate_schema(random))
+    }
+
+    /// Like [`Self::generate`], for a [`SingleWriter`](crate::SingleWriter) or a
+    /// [`ResolvingWriter`](crate::ResolvingWriter) under faults.
+    pub fn generate_exact(volume_name: &str, recorder: Recorder, random: &mut StdRng) -> Arc<Self> {
+        Self::from_schema(volume_name, true, recorder, crate::exact::generate_schema(random))
+    }
+
+    fn from_schema(
+        volume_name: &str,
+        has_faults: bool,
+        recorder: Recorder,
+        schema: Template,
+    ) -> Arc<Self> {
         let initial_file = build_database_file(&schema.render_for_device());
         let volume_name = volume_name.into();
         Arc::new(Self {

@@ -1,0 +1,288 @@
+//! The only writer of a volume has no conflict, and sees what plain SQLite would (P7, P9).
+
+use std::sync::Arc;
+
+use lazypage_client::{
+    ReadOptions, ReadToken, Rows, Script, TransactionId, Value, WriteMode, WriteOptions,
+    WriteResult, WriteStatus, parse_script,
+};
+use rand::{Rng, rngs::StdRng};
+
+use super::{
+    device::Device,
+    generator::{GeneratedWrite, Generator, ShownRowids, TABLE_COLUMNS, Tables, read_tables},
+};
+use crate::{
+    Observer, content::Row, machine::Machine, plain::PlainDatabase, schema::Template,
+    workload::Workload,
+};
+
+/// A call, with the rows that its last statement returns in plain SQLite.
+#[derive(Clone)]
+struct Call {
+    script: Script,
+    options: WriteOptions,
+    expected_rows: Vec<Row>,
+}
+
+pub struct SingleWriter<M> {
+    device: Device<M>,
+    /// Has every write that the device has accepted.
+    model: PlainDatabase,
+    /// The rows of `model`.
+    tables: Tables,
+    shown_rowids: ShownRowids,
+    /// The token of the last read, while every write since then has been based on it.
+    read_token: Option<ReadToken>,
+    /// The last write with a supplied id.
+    repeatable_call: Option<Call>,
+    write_count: usize,
+}
+
+fn read_model(model: &PlainDatabase) -> Tables {
+    read_tables(|sql| Ok(model.query_rows(sql).unwrap().1)).unwrap()
+}
+
+/// Returns the rows that differ, with their first values.
+pub(super) fn format_differences(found: &Tables, expected: &Tables) -> Vec<String> {
+    let keys = found.keys().chain(expected.keys().filter(|key| !found.contains_key(key)));
+    let format_row = |row: Option<&Row>| {
+        row.map(|it| it.iter().map(|it| format!("{:.40}", it.to_string())).collect::<Vec<_>>())
+    };
+    let differing = keys.filter(|key| found.get(key) != expected.get(key));
+    differing
+        .map(|key| {
+            format!(
+                "{key:?} is {:?}, not {:?}",
+                format_row(found.get(key)),
+                format_row(expected.get(key))
+            )
+        })
+        .collect()
+}
+
+impl<M: Machine> SingleWriter<M> {
+    /// Starts the device, with a random part of the volume, and commits the initial database.
+    pub fn start(workload: Arc<Workload>, machine: M, mut random: StdRng) -> Self {
+        let (model, cache_kind) = (
+            PlainDatabase::open(&[workload.initial_file.clone().into()]),
+            random.random_range(0..4),
+        );
+        let mut device = Device::start(workload, machine, random, (cache_kind == 0).then_some(24));
+        device.repeat_until_success(|replica| {
+            for (table, _) in TABLE_COLUMNS.into_iter().filter(|_| cache_kind == 1) {
+                replica.pin_query(table, &parse_script(&format!("SELECT * FROM {table}"), &[]))?;
+            }
+            replica.sync()?;
+            if cache_kind == 2 { replica.download_volume(|_, _| true) } else { Ok(()) }
+        });
+        let (tables, (shown_rowids, read_token, repeatable_call)) =
+            (read_model(&model), Default::default());
+        Self { device, model, tables, shown_rowids, read_token, repeatable_call, write_count: 0 }
+    }
+
+    fn create_generator(&mut self) -> Generator<'_> {
+        self.write_count += 1;
+        Generator {
+            random: &mut self.device.random,
+            tables: &self.tables,
+            write_number: self.write_count,
+            is_mergeable: false,
+        }
+    }
+
+    /// Runs one call.
+    pub fn run_step(&mut self) {
+        let is_offline = self.device.random.random_ratio(3, 4);
+        self.device.get_replica().set_offline(is_offline);
+        match self.device.random.random_range(0..40) {
+            0..3 => self.drain_outbox(),
+            3 => self.device.cut_sync(),
+            4 => self.device.restart_process(),
+            5..7 => self.repeat_write(),
+            7..14 => {
+                let sql = self.create_generator().generate_query();
+                self.read_token = self.run_query(sql);
+            }
+            14..18 => {
+                let sql = self.create_generator().generate_rowid_query();
+                self.run_query(sql);
+            }
+            _ => self.run_write(is_offline),
+        }
+        let outbox = self.device.get_replica().list_outbox();
+        if let Some(write) = outbox.iter().find(|write| write.error.is_some()) {
+            panic!(
+                "P8: write {} of the only writer has failed: {}",
+                write.transaction_id,
+                write.error.as_ref().unwrap()
+            );
+        }
+    }
+
+    /// Sends every write, and waits for the end of the faults if necessary.
+    pub fn drain_outbox(&mut self) {
+        if let Some(write) = self.device.send_outbox().refused.first() {
+            panic!(
+                "P8: write {} of the only writer is refused: {}",
+                write.transaction_id,
+                write.error.as_ref().unwrap()
+            );
+        }
+    }
+
+    /// Compares `rows` with those of plain SQLite. A rowid must stay that of its tag.
+    fn check_rows(&mut self, rows: &Rows, expected: &[Row], script: &Script) {
+        let has_rowids = rows.columns == ["id", "tag"];
+        let [found, expected] = [&rows.rows[..], expected].map(|rows| {
+            let mut lines: Vec<_> =
+                rows.iter().map(|row| format!("{:?}", &row[has_rowids.into()..])).collect();
+            lines.sort();
+            lines
+        });
+        let sql = &script.statements.last().unwrap().sql;
+        // Which rows have the highest rowids is not defined.
+        let is_equal =
+            found == expected || (sql.contains("ORDER BY id") && found.len() == expected.len());
+        assert!(is_equal, "P9: {sql} gives {found:?}, not {expected:?}");
+        for row in rows.rows.iter().filter(|_| has_rowids) {
+            let [Value::Integer(rowid), Value::Text(tag)] = &row[..] else { unreachable!() };
+            let shown = self.shown_rowids.entry(tag.clone()).or_insert(*rowid);
+            assert!(shown == rowid, "P9: {sql} shows {tag} with rowid {rowid}, after {shown}");
+        }
+    }
+
+    fn run_query(&mut self, sql: String) -> Option<ReadToken> {
+        let query = GeneratedWrite(vec![Template(sql)]);
+        let [script, plain] =
+            [&self.shown_rowids, &ShownRowids::new()].map(|it| query.render_script(it));
+        let result = self.device.get_replica().query_script(&script, ReadOptions::default());
+        let result = result.inspect_err(|error| self.device.check_error(error)).ok()?;
+        tracing::debug!(sql = script.statements[0].sql, ?result.rows.rows, ?result.view, "read");
+        self.check_rows(
+            &result.rows,
+            &self.model.query_rows(&plain.statements[0].sql).unwrap().1,
+            &script,
+        );
+        self.device
+            .count_event("serial_reads_with_own_writes", result.view.included_write_count > 0);
+        Some(result.read_token)
+    }
+
+    fn check_result(&mut self, call: &Call, result: &WriteResult) {
+        tracing::debug!(?result.status, ?result.rows.rows, result.rows.is_truncated, "finished");
+        if result.status != WriteStatus::Queued && !result.rows.is_truncated {
+            self.check_rows(&result.rows, &call.expected_rows, &call.script);
+            self.device.count_event("serial_results", true);
+        }
+    }
+
+    /// Repeats a call with its id. Offline, a device cannot know that the id has committed.
+    fn repeat_write(&mut self) {
+        let Some(call) = self.repeatable_call.clone() else { return };
+        tracing::debug!(id = ?call.options.transaction_id, "repeating");
+        let result =
+            self.device.repeat_until_success(|it| it.execute_script(&call.script, &call.options));
+        self.check_result(&call, &result);
+        self.device.count_event("serial_repeated_ids", true);
+    }
+
+    /// Runs `write` in an open transaction of the model. Returns its last rows, unless it fails.
+    fn run_in_model(&self, write: &GeneratedWrite) -> Option<Vec<Row>> {
+        self.model.connection.execute_batch("BEGIN").unwrap();
+        let mut statements = write.render_script(&ShownRowids::new()).statements.into_iter();
+        statements.try_fold(Vec::new(), |_, it| {
+            Some(self.model.run_statement(&it.sql, &it.parameters).ok()?.1)
+        })
+    }
+
+    fn run_write(&mut self, is_offline: bool) {
+        let write = self.create_generator().generate_write();
+        let is_accepted = self.run_in_model(&write).is_some_and(|expected_rows| {
+            let random = &mut self.device.random;
+            let mode = match random.random_range(0..8) {
+                0 | 1 => Some(WriteMode::Script),
+                2 | 3 => None,
+                _ => Some(WriteMode::Checked),
+            };
+            let is_crash_due = random.random_ratio(1, 20);
+            self.read_token.take_if(|_| random.random_ratio(1, 3));
+            let options = WriteOptions {
+                mode,
+                based_on: self.read_token.clone(),
+                transaction_id: (is_crash_due || random.random_ratio(1, 5)).then(|| TransactionId(random.random())),
+                is_background: write.has_large_value() && random.random_ratio(3, 4),
+                ..WriteOptions::default()
+            };
+            let script = write.render_script(&self.shown_rowids);
+            let statements: Vec<_> = script.statements.iter().map(|it| &it.sql).collect();
+            tracing::debug!(is_offline, is_crash_due, ?mode, has_token = options.based_on.is_some(), options.is_background, ?options.transaction_id, ?statements, "submitting");
+            self.submit_call(&Call { script, options, expected_rows }, is_crash_due)
+        });
+        self.model
+            .connection
+            .execute_batch(if is_accepted { "COMMIT" } else { "ROLLBACK" })
+            .unwrap();
+        self.tables = read_model(&self.model);
+    }
+
+    /// Returns whether the device has accepted `call`.
+    fn submit_call(&mut self, call: &Call, is_crash_due: bool) -> bool {
+        let is_read = call.script.statements.iter().all(|it| {
+            !["INSERT", "UPDATE", "DELETE", "REPLACE"].iter().any(|verb| it.sql.starts_with(verb))
+        });
+        if is_read {
+            return false;
+        }
+        if is_crash_due {
+            self.device.machine.schedule_crash();
+            let result = self.device.get_replica().execute_script(&call.script, &call.options);
+            result.map(drop).unwrap_or_else(|error| self.device.check_error(&error));
+            self.device.restart_process();
+            // The application cannot know whether the write was queued.
+            self.repeatable_call = Some(call.clone());
+            self.repeat_write();
+            self.device.count_event("serial_crashes", true);
+            return true;
+        }
+        let pending = self.device.get_replica().submit_script(&call.script, &call.options);
+        let Ok(pending) = pending.inspect_err(|error| self.device.check_error(error)) else {
+            return false;
+        };
+        tracing::debug!(id = ?pending.get_transaction_id(), "submitted");
+        if call.options.transaction_id.is_some() {
+            self.repeatable_call = Some(call.clone());
+        }
+        if !self.device.get_replica().get_status().is_offline
+            && self.device.random.random_ratio(3, 4)
+        {
+            match pending.wait() {
+                Ok(result) => self.check_result(call, &result),
+                Err(error) => self.device.check_error(&error),
+            }
+        }
+        self.device.count_event("serial_writes", true);
+        self.device.count_event("serial_background_writes", call.options.is_background);
+        self.device.count_event("serial_writes_with_read_tokens", call.options.based_on.is_some());
+        true
+    }
+
+    /// Compares the head, which `observer` has reached, with plain SQLite's result.
+    pub fn check_head(mut self, observer: &Observer) {
+        self.device.stop_process();
+        let head =
+            PlainDatabase::open(observer.snapshots.values().last().expect("the head is copied"));
+        let differences = format_differences(&read_model(&head), &self.tables);
+        assert!(differences.is_empty(), "P7, P9: in the head, {differences:?}");
+        for row in
+            head.query_rows("SELECT id, tag FROM job UNION ALL SELECT id, tag FROM note").unwrap().1
+        {
+            let [Value::Integer(rowid), Value::Text(tag)] = &row[..] else { unreachable!() };
+            let shown = self.shown_rowids.get(tag).unwrap_or(rowid);
+            assert!(shown == rowid, "P9: {tag} has rowid {rowid}, but was shown with {shown}");
+        }
+        assert_eq!(head.query_rows("PRAGMA integrity_check").unwrap().1, [["ok".into()]]);
+        assert_eq!(head.query_rows("PRAGMA foreign_key_check").unwrap().1, Vec::<Row>::new());
+        self.device.count_event("serial_heads", true);
+    }
+}
