@@ -64,7 +64,22 @@ impl PageWorkload {
 
     /// Reads the head, every lease and every outcome record from every replica.
     pub async fn check_final_state(&self) -> Result<()> {
-        for (shard_id, client) in &self.clients {
+        self.check_shards(|_| true).await
+    }
+
+    /// Like [`Self::check_final_state`], for the shards that serve although another group has halted.
+    pub async fn check_serving_shards(&self) {
+        let is_serving = |shard_id| {
+            let mut replicas = self.world.list_replicas(shard_id).into_iter();
+            self.world.get_leader(shard_id).is_ok()
+                && replicas.all(|(_, it)| it.get_status().recovery_blocker.is_none())
+        };
+        let result = retry_operation(async || self.check_shards(is_serving).await).await;
+        result.expect("a shard with a leader is readable");
+    }
+
+    async fn check_shards(&self, is_included: impl Fn(GroupId) -> bool) -> Result<()> {
+        for (shard_id, client) in self.clients.iter().filter(|(id, _)| is_included(*id)) {
             let leader = self.world.get_leader(*shard_id)?;
             client.read_leased_snapshots(&leader).await?;
             client.sync_head(&leader, true).await?;

@@ -44,7 +44,10 @@ pub async fn run_simulation(
             let mut workload = PageWorkload::start(world.clone()).await;
             inject_faults(&mut injector, FAULT_DURATION, 0.0).await;
             workload.stop_clients().await;
-            recover_cluster(&world, injector, async || workload.check_final_state().await).await;
+            if !recover_cluster(&world, injector, async || workload.check_final_state().await).await
+            {
+                workload.check_serving_shards().await;
+            }
         }
         kind => {
             let workload = SqlWorkload::start(world.clone(), kind).await;

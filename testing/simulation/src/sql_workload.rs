@@ -9,7 +9,8 @@ use lazypage_core::wire::{AdminReply, Frame, Operation, VolumeAdminOperation};
 use lazypage_core::{Access, VolumeId};
 use lazypage_history::{Recorder, VolumeReader, check_history};
 use lazypage_sql_checker::{
-    Application, Observer, ResolvingWriter, SingleWriter, Workload, audit_workload,
+    Application, Observer, ResolvingWriter, SingleWriter, Workload, audit_observed_commits,
+    audit_workload,
 };
 use rand::{SeedableRng, random, random_bool, random_range, rngs::StdRng};
 use tokio::task::JoinHandle;
@@ -94,6 +95,7 @@ fn run_exact_workload(
 }
 
 pub struct SqlWorkload {
+    kind: WorkloadKind,
     world: Arc<World>,
     workload: Arc<Workload>,
     recorder: Recorder,
@@ -189,7 +191,7 @@ impl SqlWorkload {
                 sleep(OBSERVATION_INTERVAL).await;
             }
         });
-        Self { world, workload, recorder, is_stopping, device_tasks, observer }
+        Self { kind, world, workload, recorder, is_stopping, device_tasks, observer }
     }
 
     pub fn stop_devices(&self) {
@@ -197,7 +199,7 @@ impl SqlWorkload {
     }
 
     /// Checks the history. If the cluster `is_available`, it first drains every outbox, and then
-    /// also checks all SQL.
+    /// also checks all SQL. Otherwise it checks the SQL of the commits before the halt.
     pub async fn check_history(self, is_available: bool) {
         let mut last_device = None;
         if is_available {
@@ -222,6 +224,10 @@ impl SqlWorkload {
             last_device = Some(run_thread(collect_outcomes).await);
             let copy_snapshots = async || self.observer.lock().await.copy_new_snapshots().await;
             retry_operation(copy_snapshots).await.expect("the head is readable");
+        } else if self.kind == WorkloadKind::Sql {
+            // Each call in progress ends with its timeout.
+            join_all(self.device_tasks).await;
+            audit_observed_commits(&self.workload, &*self.observer.lock().await);
         }
         self.recorder.flush().expect("the history is written");
         let report = check_history(&self.world.directory.join("history")).expect("a valid history");

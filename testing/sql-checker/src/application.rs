@@ -69,6 +69,8 @@ pub struct Application<M> {
     acknowledged_lsn: Lsn,
     /// The files are a copy, which has no lease until it has synced.
     lacks_lease: bool,
+    /// Whether the outbox may have a discarded write, which it does not list.
+    may_have_discarded_write: bool,
 }
 
 impl<M: Machine> Application<M> {
@@ -89,6 +91,7 @@ impl<M: Machine> Application<M> {
             own_writes: Vec::new(),
             acknowledged_lsn: 0,
             lacks_lease: false,
+            may_have_discarded_write: false,
         };
         application.restart_device(None);
         application
@@ -164,9 +167,14 @@ impl<M: Machine> Application<M> {
     /// Panics unless a fault explains `error`.
     fn check_error(&self, error: &Error) {
         tracing::debug!(device = self.index, %error, "a call failed");
-        // A call that cannot complete its view uses the partial one.
-        let may_lack_pages =
-            || self.workload.has_faults || self.get_replica().get_status().is_offline;
+        // Online, the error should be that of the network. The seeds' test asserts on this count.
+        let may_lack_pages = || {
+            let is_offline = self.get_replica().get_status().is_offline;
+            if !is_offline {
+                self.count_event("online_page_misses");
+            }
+            is_offline || self.workload.has_faults
+        };
         let is_explained = self.machine.has_crashed()
             || (error.kind.is_transient() && self.workload.has_faults)
             || (error.kind == ErrorKind::SnapshotExpired && self.lacks_lease)
@@ -250,7 +258,7 @@ impl<M: Machine> Application<M> {
         tracing::debug!(device = self.index, lsn = report.snapshot.id.lsn, ?report.committed, "synced");
         if !self.machine.has_crashed() {
             self.recorder.record_sync(start_time, &report.snapshot);
-            self.lacks_lease = false;
+            (self.lacks_lease, self.may_have_discarded_write) = (false, false);
         }
         for (id, snapshot) in report.committed.iter().filter(|(_, it)| it.lsn > INITIAL_LSN) {
             self.workload.log.lock().get_fate(*id).reported_lsns.push(snapshot.lsn);
@@ -449,6 +457,7 @@ impl<M: Machine> Application<M> {
         }
         self.count_event("device_restores");
         self.recorder.record_restore();
+        self.may_have_discarded_write = true;
         self.own_writes.clone_from(&backup.own_writes);
         (self.acknowledged_lsn, self.lacks_lease, self.screen) = (0, true, None);
         self.restart_device(Some(&backup.files));

@@ -30,13 +30,26 @@ struct Audit<'a> {
 /// Checks a finished workload: every outbox is empty, the outcomes are collected, and `observer`
 /// has reached the head.
 pub fn audit_workload(workload: &Workload, observer: &Observer) {
+    run_audit(workload, observer, true);
+}
+
+/// Checks the commits that `observer` saw before their shard halted. Every application has stopped.
+pub fn audit_observed_commits(workload: &Workload, observer: &Observer) {
+    run_audit(workload, observer, false);
+}
+
+fn run_audit(workload: &Workload, observer: &Observer, has_reached_head: bool) {
     let mut log = workload.log.lock();
     let (commits, commit_lsns, contents, changes) = Default::default();
     let coverage = log.coverage.clone();
     let mut audit = Audit { log: &log, commits, commit_lsns, contents, changes, coverage };
-    audit.check_outcomes(observer);
+    let logged_lsn = audit.check_log(observer);
+    if has_reached_head {
+        assert!(observer.snapshots.keys().last() == Some(&logged_lsn), "P1: the log has a gap");
+        audit.check_outcomes();
+    }
     let mut previous = None::<PlainDatabase>;
-    for (&lsn, pages) in &observer.snapshots {
+    for (&lsn, pages) in observer.snapshots.range(..=logged_lsn) {
         let database = PlainDatabase::open(pages);
         audit.contents.insert(lsn, database.read_content());
         audit.check_queries(lsn, &database);
@@ -46,9 +59,14 @@ pub fn audit_workload(workload: &Workload, observer: &Observer) {
         }
         previous = Some(database);
     }
-    let integrity = previous.expect("the head is copied").query_rows("PRAGMA integrity_check");
-    assert_eq!(integrity.unwrap().1, [["ok".into()]], "P9: the head is corrupt");
-    audit.check_views();
+    if let Some(last) = previous {
+        let integrity = last.query_rows("PRAGMA integrity_check");
+        assert_eq!(integrity.unwrap().1, [["ok".into()]], "P9: the head is corrupt");
+    }
+    // A view can show a commit that the observer has missed.
+    if has_reached_head {
+        audit.check_views();
+    }
     audit.check_listed_conflicts();
     let coverage = audit.coverage;
     log.coverage = coverage;
@@ -59,10 +77,13 @@ impl Audit<'_> {
         *self.coverage.entry(name).or_default() += count.into();
     }
 
-    /// P7, and P2 across the retries of a write.
-    fn check_outcomes(&mut self, observer: &Observer) {
-        let lsns = observer.transaction_ids.keys().copied();
-        assert!(lsns.eq(1..=*observer.snapshots.keys().last().unwrap()), "P1: the log has a gap");
+    /// P2 across the retries of a write. Returns the last LSN in the log.
+    fn check_log(&mut self, observer: &Observer) -> Lsn {
+        let logged_lsn = observer.transaction_ids.len() as Lsn;
+        assert!(
+            observer.transaction_ids.keys().copied().eq(1..=logged_lsn),
+            "P1: the log has a gap"
+        );
         for (&lsn, &id) in observer.transaction_ids.range(INITIAL_LSN + 1..) {
             let index = self.log.find_write_index(id);
             self.commits.insert(lsn, index);
@@ -70,6 +91,16 @@ impl Audit<'_> {
                 panic!("P7: LSN {earlier_lsn} and {lsn} are both {:?}", self.log.writes[index]);
             }
         }
+        for (index, write) in self.log.writes.iter().enumerate() {
+            let mut lsns = write.fate.reported_lsns.iter().filter(|lsn| **lsn <= logged_lsn);
+            let lsn = self.commit_lsns.get(&index);
+            assert!(lsns.all(|it| Some(it) == lsn), "P7: the log has LSN {lsn:?} for {write:?}");
+        }
+        logged_lsn
+    }
+
+    /// P7.
+    fn check_outcomes(&mut self) {
         for (index, write) in self.log.writes.iter().enumerate() {
             let (fate, lsn) = (&write.fate, self.commit_lsns.get(&index).copied());
             let is_unchanged = matches!(fate.outcome, Some(Outcome::Unchanged { .. }));
@@ -83,7 +114,7 @@ impl Audit<'_> {
             );
             // A resolution keeps what the local run changed, which may be nothing.
             let is_empty = !fate.resolutions.is_empty()
-                && write.local_changes.as_ref().is_none_or(Changes::is_empty);
+                && write.local_changes.as_ref().is_some_and(Changes::is_empty);
             match lsn.is_some() || is_unchanged {
                 true => assert!(!fate.is_abandoned || fate.is_shared, "P7: applied: {write:?}"),
                 false => {

@@ -26,7 +26,7 @@ mod statements;
 mod workload;
 
 pub use application::Application;
-pub use audit::audit_workload;
+pub use audit::{audit_observed_commits, audit_workload};
 pub use cluster::{ClusterRun, check_volumes};
 pub use exact::{ResolvingWriter, SingleWriter};
 pub use machine::{Files, Hardware, Machine};

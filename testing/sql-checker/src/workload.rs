@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lazypage_client::{
-    Lsn, Outcome, Replica, Resolution, RowConflict, TransactionId, WriteMode, WriteOptions,
+    ConflictToken, Lsn, Outcome, Replica, Resolution, RowConflict, TransactionId, WriteMode,
+    WriteOptions,
 };
 use lazypage_core::PageSize;
 use lazypage_history::Recorder;
@@ -38,6 +39,7 @@ pub struct Query {
 /// A call of `resolve_conflict`.
 #[derive(Clone, Debug)]
 pub struct ConflictResolution {
+    pub token: ConflictToken,
     pub rows: Vec<RowConflict>,
     /// One for each of `rows`.
     pub row_resolutions: Vec<Resolution>,

@@ -60,6 +60,7 @@ impl<M: Machine> Application<M> {
     }
 
     fn discard_write(&mut self, id: TransactionId) -> Result<()> {
+        self.may_have_discarded_write = true;
         self.get_replica().discard_write(id)?;
         let mut log = self.workload.log.lock();
         let fate = log.get_fate(id);
@@ -145,6 +146,7 @@ impl<M: Machine> Application<M> {
             || row_resolutions.contains(&Resolution::KeepTheirs)
             || conflict.rows.iter().any(|row| row.cause == RowCause::Assigned && is_equal(row));
         let resolved = ConflictResolution {
+            token: conflict.token.clone(),
             rows: conflict.rows.clone(),
             row_resolutions,
             is_only_write: conflict.blocked_ids.is_empty(),
@@ -153,7 +155,16 @@ impl<M: Machine> Application<M> {
         for id in conflict.blocked_ids.iter().chain([&conflict.transaction_id]) {
             let fate = log.get_fate(*id);
             fate.is_abandoned = false;
-            fate.may_be_dropped |= may_leave_nothing || fate.is_shared;
+            // A resolution keeps what the recording changed, which may be nothing.
+            let script =
+                outbox.iter().find(|it| it.transaction_id == *id).and_then(|it| it.script.as_ref());
+            let is_empty = script.is_some_and(|script| {
+                script
+                    .statements
+                    .iter()
+                    .all(|it| it.expect.as_ref().is_some_and(|it| it.tables.is_empty()))
+            });
+            fate.may_be_dropped |= may_leave_nothing || is_empty || fate.is_shared;
             fate.resolutions.push(resolved.clone());
         }
         Ok(())

@@ -106,12 +106,19 @@ impl<M: Machine> Application<M> {
         let index = self.workload.log.lock().add_write(write);
         self.own_writes.push(index);
         let view_after = is_offline.then(|| self.read_local_view(uses_copy)).flatten();
-        let is_withdrawn = self.list_outbox_writes().contains(&(index, false));
+        let outbox = self.list_outbox_writes();
+        let is_withdrawn = outbox.contains(&(index, false));
+        let has_blocker = self.may_have_discarded_write
+            || outbox.iter().any(|(it, is_live)| *it != index && !is_live);
         let changes = (view_before.zip(view_after))
             .filter(|(before, after)| before.0 == after.0)
             .map(|(before, after)| before.1.list_changes(&after.1));
         let write = &mut self.workload.log.lock().writes[index];
         if is_offline && is_withdrawn {
+            assert!(
+                has_blocker || self.machine.has_crashed(),
+                "P9: no failed write explains the withdrawal of {write:?}"
+            );
             let is_shown = changes.is_some_and(|changes| !changes.is_empty());
             assert!(!is_shown, "P9: reads show a write that is withdrawn: {write:?}");
         } else {

@@ -1,6 +1,7 @@
 //! A conflict shows the current values, and its resolution overwrites no others (P8).
 
 use lazypage_client::{Lsn, Resolution, RowCause, RowConflict, Value};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Audit;
 use crate::{
@@ -26,15 +27,17 @@ fn find_value<'a>(content: &'a Content, key: &RowKey, column: &str) -> Option<&'
     content.rows.get(key)?.get(index)
 }
 
-/// A listing cuts the values of a side effect to about 1 KiB.
+/// A listing cuts the values of a side effect to at most 1 KiB, and appends a hash of the whole.
 fn is_shown_as(value: &Value, shown: &Value) -> bool {
-    const MIN_SHOWN_BYTES: usize = 1000;
-    match (value, shown) {
-        (Value::Text(value), Value::Text(shown)) if shown.len() >= MIN_SHOWN_BYTES => {
-            value.starts_with(&shown[..MIN_SHOWN_BYTES])
-        }
-        _ => value == shown,
-    }
+    let (Value::Text(text), Value::Text(shown_text)) = (value, shown) else {
+        return value == shown;
+    };
+    // A recorded change has the first hash, and a sample the second.
+    let hash = xxh3_64(text.as_bytes());
+    let hashes = [hash, xxh3_64([0, 3, hash].map(u64::to_le_bytes).as_flattened())];
+    let mut prefixes =
+        hashes.iter().filter_map(|it| shown_text.strip_suffix(&format!("...{it:016x}")));
+    value == shown || prefixes.any(|prefix| text.starts_with(prefix))
 }
 
 impl Audit<'_> {
@@ -62,7 +65,8 @@ impl Audit<'_> {
         if let Some(local_changes) = &write.local_changes {
             self.check_overwritten_values(lsn, write, local_changes, changes);
         }
-        if !write.fate.is_shared {
+        // Another copy may have committed it by a retry.
+        if !write.fate.is_shared || write.fate.repetition_count == 1 {
             self.check_chosen_values(lsn, write);
         }
     }
@@ -95,9 +99,11 @@ impl Audit<'_> {
                 let Some(changed_lsn) = self.find_last_change(lsn, key, index) else { continue };
                 let (value, writer) =
                     (old.get(index), &self.log.writes[self.commits[&changed_lsn]]);
+                // A copy resolves the writes of the device that it was made from.
+                let mut tokens = writer.fate.resolutions.iter().map(|it| &it.token);
                 let is_own = writer.device_index == write.device_index
-                    || writer.fate.is_shared
-                    || write.fate.is_shared;
+                    || tokens
+                        .any(|token| write.fate.resolutions.iter().any(|it| it.token == *token));
                 let local_old = local_change.and_then(|(old, _)| old.as_ref());
                 if is_own || local_old.is_some_and(|it| it.get(index) == value) {
                     continue;
@@ -106,7 +112,9 @@ impl Audit<'_> {
                 {
                     Some(shown_key) if shown_key != *key => false,
                     // It stands for more differences than a listing holds.
-                    None if row.key.is_empty() && row.columns.is_empty() => true,
+                    None if row.key.is_empty() && row.columns.is_empty() => {
+                        row.table.contains(key.0)
+                    }
                     _ => {
                         let theirs = row.columns.iter().map(|column| &column.theirs);
                         theirs

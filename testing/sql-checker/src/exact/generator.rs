@@ -198,7 +198,7 @@ impl Generator<'_> {
                 "INSERT INTO note (tag, job_id, text) SELECT '{tag}' || tag, id, status FROM job
                  WHERE hours <= {value} AND status = 'open' ORDER BY tag LIMIT 3"
             ),
-            4 => format!("INSERT INTO note VALUES (NULL, '{tag}', {job}, {photo})"),
+            4 => format!("INSERT INTO note VALUES (NULL, '{tag}p', {job}, {photo})"),
             5 => format!("UPDATE note SET text = {photo} WHERE id = {note}"),
             6 => format!("UPDATE note SET text = '{status}' WHERE id = {note}"),
             7 => format!("DELETE FROM note WHERE id = {note}"),
