@@ -84,6 +84,8 @@ pub(super) struct Rebase<'a, 'b> {
     history: CellHistory,
     /// The old and the new key of each row whose key a write has changed.
     renamed_keys: BTreeSet<Vec<u8>>,
+    /// The rows that both devices have inserted. No value of theirs is one that this device saw.
+    colliding_keys: BTreeSet<Vec<u8>>,
     /// By row: the columns that discarded writes assigned, or `None` for an insert or delete.
     discarded_cells: BTreeMap<Vec<u8>, Option<BTreeSet<String>>>,
 }
@@ -107,6 +109,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             reuses,
             history,
             renamed_keys,
+            colliding_keys: BTreeSet::new(),
             discarded_cells,
         })
     }
@@ -264,7 +267,12 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 if discarded.is_some() { &Resolution::KeepTheirs } else { &Resolution::KeepMine };
             let resolution = listed.map_or(default, |it| it.1);
             let is_overridden = |name: &str| *resolution != Resolution::KeepMine && is_listed(name);
-            let Some(row) = edited.select_conflict(is_overridden) else { continue };
+            let is_colliding = self.colliding_keys.contains(&identity);
+            let Some(row) = edited.select_conflict(|name| is_colliding || is_overridden(name))
+            else {
+                continue;
+            };
+            self.colliding_keys.extend(row.is_inserted_by_them.then(|| identity.clone()));
             if self.has_applied_write
                 && row.is_deleted_by_them
                 && read_row(self.scratch, &row, Layer::Rebased)?.is_none()

@@ -77,6 +77,27 @@ fn row_is_followed_across_a_change_of_its_key() {
 }
 
 #[test]
+fn later_edit_of_a_row_that_both_inserted_with_equal_values_conflicts() {
+    let insert_sql = "INSERT INTO setting VALUES ('a', 'first')";
+    check_results(
+        (SCHEMA_SQL, CHECKED),
+        (&[insert_sql, "UPDATE setting SET value = 'second'"], insert_sql),
+        "SELECT value FROM setting",
+        &[(KeepMine, Some("second")), (KeepTheirs, Some("first"))],
+    );
+}
+
+#[test]
+fn row_that_matches_only_now_is_listed_if_the_write_changed_nothing() {
+    let edits = ["UPDATE job SET hours = 1 WHERE status = 'x'"];
+    let (_volume, device) = run_race(SCHEMA_SQL, CHECKED, &edits, CANCEL_SQL);
+    assert_eq!(
+        format_rows(&get_only_conflict(&device)),
+        ["read job(1) they-inserted hours:NULL/NULL/0"]
+    );
+}
+
+#[test]
 fn ignored_insert_is_left_out_and_the_others_are_kept() {
     let schema_sql = "CREATE TABLE tag (id INTEGER PRIMARY KEY, name UNIQUE, author)";
     for edit in [

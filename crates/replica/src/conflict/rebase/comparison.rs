@@ -121,6 +121,8 @@ impl Rebase<'_, '_> {
         }
         let Some(write_run) = planner.run_write(self.scratch, &based_on)? else {
             history.add_recorded(&merge_listed_changes(original.iterate_changes()));
+            let rows = planner.original_runs.values().flat_map(|run| &run.rows);
+            rebased.rows.extend(rows.map(|(_, row)| row.clone()));
             rebased.replacement = Replacement::Nothing;
             return Ok(history);
         };
