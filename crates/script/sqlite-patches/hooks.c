@@ -237,3 +237,24 @@ void lazypage_sqlite3_set_change_counts(sqlite3 *db, i64 changes, i64 total_chan
   db->nChange = changes;
   db->nTotalChange = total_changes;
 }
+
+/* Returns whether a virtual table compiles a statement of its own, during that of another. */
+int lazypage_sqlite3_is_nested_compilation(sqlite3 *db) {
+  return db->pParse && sqlite3ParseToplevel(db->pParse)->pOuterParse;
+}
+
+/* Makes each FTS5 table load its options again. Two snapshots can have equal cookies for them. */
+void lazypage_sqlite3_expire_full_text_options(sqlite3 *db) {
+  HashElem *element = sqliteHashFirst(&db->aDb[0].pSchema->tblHash);
+  for (; element; element = sqliteHashNext(element)) {
+    Table *table = sqliteHashData(element);
+    VTable *connected = IsVirtual(table) ? sqlite3GetVTable(db, table) : 0;
+    if (connected && connected->pVtab->pModule->xRollback == fts5RollbackMethod) {
+      fts5RollbackMethod(connected->pVtab);
+    }
+  }
+}
+
+void lazypage_sqlite3_set_cookie_offset(sqlite3 *db, u32 offset) {
+  db->lazypageCookieOffset = offset;
+}

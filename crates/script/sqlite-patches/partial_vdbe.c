@@ -181,11 +181,12 @@ static int lazypage_complete_lookup(Vdbe *p, Op *pOp, int rc){
 static int lazypage_complete_operation(Vdbe *p, Op *pOp){
   BtShared *pBt = lazypage_get_main_tree(p->db);
   int address = (int)(pOp - p->aOp), index;
-  int isProbe = (pOp->p5==LAZYPAGE_PROBE_UNIQUE || pOp->p5==LAZYPAGE_PROBE_PARENT)
+  int isProbe = pOp->p5>=LAZYPAGE_PROBE_UNIQUE && pOp->p5<=LAZYPAGE_PROBE_OLD_PARENT
     && (pOp->opcode==OP_NotExists || pOp->opcode==OP_NoConflict || pOp->opcode==OP_Found);
   if( isProbe || pOp->opcode==OP_IdxDelete ){
     VdbeCursor *pC = p->apCsr[pOp->p1];
     if( isProbe ){
+      if( pOp->p5==LAZYPAGE_PROBE_OLD_PARENT ) pBt->hasSkippedForeignKey = 1;
       lazypage_accept_miss(pBt, LAZYPAGE_OMITTED_CHECKS);
     }else{
       UnpackedRecord key = lazypage_create_key(pC, &p->aMem[pOp->p2], pOp->p5);

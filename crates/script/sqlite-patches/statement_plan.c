@@ -1,5 +1,5 @@
 /*
-** Lets src/sqlite/statement.rs keep one compiled copy of a statement for each of its plans.
+** The state of a compiled statement that src/sqlite/statement.rs needs.
 */
 
 /*
@@ -36,4 +36,9 @@ void lazypage_sqlite3_visit_names(sqlite3_stmt *statement, lazypage_name_visitor
   for (program = vdbe->pProgram; program; program = program->pNext) {
     lazypage_visit_op_names(program->aOp, program->nOp, visit, context);
   }
+}
+
+/* Returns whether the error of the statement, which is not yet reset, kept its earlier changes. */
+int lazypage_sqlite3_keeps_failed_changes(sqlite3_stmt *statement) {
+  return ((Vdbe *)statement)->errorAction == OE_Fail;
 }

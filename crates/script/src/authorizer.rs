@@ -59,6 +59,8 @@ pub struct Action<'a> {
     pub database: &'a str,
     /// The innermost trigger or view that is responsible for the action.
     pub context: Option<&'a str>,
+    /// Whether it belongs to a statement that a virtual table compiles for itself.
+    pub is_nested: bool,
 }
 
 /// What a statement accesses, including through its triggers, views and foreign keys.
@@ -116,7 +118,7 @@ impl Authorizer {
         if self.is_sandboxed || self.requires_portability {
             check_sandbox_policy(action)?;
         }
-        if let Some(accesses) = &mut self.accesses {
+        if let Some(accesses) = self.accesses.as_mut().filter(|_| !action.is_nested) {
             accesses.record_action(action);
         }
         let name = action.first;

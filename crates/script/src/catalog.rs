@@ -42,7 +42,7 @@ impl SchemaChange {
         }
         let catalog = read_catalog(session)?;
         let tables = match step.computes_digests {
-            true => digest_tables(session, &catalog, &accesses.discarded_tables)?,
+            true => digest_tables(session, step, &catalog, &accesses.discarded_tables, false)?,
             false => Vec::new(),
         };
         Ok(Some(Self { catalog, tables }))
@@ -84,7 +84,15 @@ impl SchemaChange {
         // CREATE TABLE ... AS SELECT fills a table. With IF NOT EXISTS, it may have existed.
         let accesses = &step.prepared.accesses;
         if accesses.has_select {
-            self.tables.extend(digest_tables(session, &added, &accesses.created_tables)?);
+            // The order of its rows decides their rowids.
+            let is_ordered = !step.uses_version2_rules();
+            self.tables.extend(digest_tables(
+                session,
+                step,
+                &added,
+                &accesses.created_tables,
+                is_ordered,
+            )?);
         }
         Ok(self.tables)
     }
@@ -99,21 +107,51 @@ fn read_catalog(session: &Session) -> Result<Catalog> {
 /// Digests all rows of those of `names` that are tables in `catalog`.
 fn digest_tables(
     session: &mut Session,
+    step: &Step<'_>,
     catalog: &Catalog,
     names: &BTreeSet<String>,
+    is_ordered: bool,
 ) -> Result<Vec<TableExpectation>> {
-    let is_listed = |entry: &&Vec<String>| entry[0] == "table" && names.contains(&entry[1]);
-    let digest_table = |entry: &Vec<String>| {
-        let sql = format!("SELECT * FROM main.{}", quote_identifier(&entry[1]));
+    let digest_columns = |session: &mut Session, table: &str, columns: &str| {
+        let sql = format!("SELECT {columns} FROM main.{}", quote_identifier(table));
         let prepared = session.prepare_statement(&sql)?;
-        let mut digest = ResultDigest::new(&prepared.column_tags, None, false, true);
+        let mut digest = ResultDigest::new(&prepared.column_tags, None, is_ordered, true);
         session.digest_rows(&prepared, &[], &mut digest)?;
-        Ok(create_expectation(&entry[1], digest, &prepared.compiled.columns))
+        Result::<_>::Ok(create_expectation(table, digest, &prepared.compiled.columns))
     };
-    // A full-text table whose content table is gone has no readable row, and can still be dropped.
-    let is_readable =
-        |result: &Result<_>| !matches!(result, Err(it) if it.kind == ErrorKind::SqlError);
-    catalog.iter().filter(is_listed).map(digest_table).filter(is_readable).collect()
+    let tables = catalog.iter().filter(|entry| entry[0] == "table").map(|entry| &entry[1]);
+    let mut expectations = Vec::new();
+    for table in tables.filter(|name| names.contains(*name)) {
+        match digest_columns(session, table, "*") {
+            // A generated column fails, or a virtual table cannot be scanned. It can still be dropped.
+            Err(error) if error.kind == ErrorKind::SqlError => {
+                if !step.uses_version2_rules() {
+                    for (name, columns) in list_stored_columns(session, table)? {
+                        expectations.push(digest_columns(session, &name, &columns)?);
+                    }
+                }
+            }
+            result => expectations.push(result?),
+        }
+    }
+    Ok(expectations)
+}
+
+/// Returns `table` or else its shadow tables, each with the list of its stored columns in SQL.
+fn list_stored_columns(session: &Session, table: &str) -> Result<Vec<(String, String)>> {
+    let name = Value::from(table);
+    let sql = format!(
+        r#"SELECT list.name, group_concat(printf('"%w"', info.name) ORDER BY info.cid)
+        FROM pragma_table_list list CROSS JOIN pragma_table_info(list.name) info
+        WHERE list.schema = 'main' AND (list.type = 'table' AND list.name = {name}
+            OR list.type = 'shadow' AND rtrim(list.name, 'abcdefghijklmnopqrstuvwxyz') = {name} || '_')
+        GROUP BY 1"#
+    );
+    let convert_row = |row: &Vec<Value>| match &row[..] {
+        [Value::Text(name), Value::Text(columns)] => Some((name.clone(), columns.clone())),
+        _ => None,
+    };
+    Ok(session.handle.query_rows(&sql)?.iter().filter_map(convert_row).collect())
 }
 
 fn create_expectation(table: &str, rows: ResultDigest, columns: &[String]) -> TableExpectation {

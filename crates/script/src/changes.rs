@@ -16,6 +16,7 @@ use crate::rowids::RowidAssigner;
 use crate::schema::{Schema, Table};
 use crate::sqlite::ValueRef;
 use crate::version1::Version1Comparison;
+use crate::virtual_inputs::VirtualInputs;
 use crate::write_set::WriteSetRecorder;
 use crate::{RunMode, RunOptions};
 
@@ -46,6 +47,16 @@ pub struct RowEvent<'a> {
 }
 
 impl RowEvent<'_> {
+    /// SQLite reports the default of an added REAL column as an integer, until the row stores it.
+    fn apply_real_affinity(&mut self) {
+        let values = self.old.iter_mut().flat_map(|old| &mut old.values);
+        for (value, column) in values.zip(&self.table.columns) {
+            if let (ValueRef::Integer(integer), true) = (*value, column.has_real_affinity) {
+                *value = ValueRef::Real(integer as f64);
+            }
+        }
+    }
+
     /// Returns whether an update assigns the column at `index`, even to the value that it had.
     pub fn is_assigned(&self, index: usize) -> bool {
         let (Some(old), Some(new)) = (&self.old, &self.new) else { return true };
@@ -76,6 +87,11 @@ pub struct TrackedStatement {
     /// The tables whose documents the statement names by values that cannot be verified.
     pub unverified_tables: BTreeSet<String>,
     pub parents: ParentRowids,
+    pub virtual_inputs: VirtualInputs,
+    /// Whether it or one of its triggers has changed a row.
+    pub has_changed_row: bool,
+    /// See [`Step::uses_version2_rules`](crate::transaction::Step::uses_version2_rules).
+    uses_version2_rules: bool,
     is_direct_virtual_update: bool,
 }
 
@@ -84,6 +100,9 @@ impl TrackedStatement {
         let (digests, spatial_ids, unverified_tables, parents) = Default::default();
         let is_direct_virtual_update = false;
         Self {
+            uses_version2_rules: comparison.as_ref().is_some_and(|it| it.uses_version2_rules),
+            virtual_inputs: VirtualInputs::default(),
+            has_changed_row: false,
             schema,
             accesses,
             comparison,
@@ -183,10 +202,15 @@ impl ChangeTracker {
     }
 
     pub fn record_change(&mut self, event: RowEvent<'_>) -> Result<()> {
-        let Some(statement) = &self.statement else { return Ok(()) };
+        let Some(statement) = &mut self.statement else { return Ok(()) };
         let (table, accesses) = (event.table, statement.accesses.clone());
         let mut event =
             RowEvent { assigned_columns: accesses.assigned_columns.get(&table.name), ..event };
+        if !statement.uses_version2_rules {
+            event.apply_real_affinity();
+        }
+        statement.has_changed_row = true;
+        statement.virtual_inputs.add_change(&event, statement.is_direct_virtual_update);
         let [old_rowid, new_rowid] = [&event.old, &event.new].map(|it| Some(it.as_ref()?.rowid));
         if event.is_direct && table.is_ordinary() && old_rowid.is_some() {
             // An upsert updates, and REPLACE deletes.
@@ -208,8 +232,13 @@ impl ChangeTracker {
         let candidate = new_rowid.and_then(|rowid| self.rowids.find_candidate(table, rowid));
         if table.has_rowid && old_rowid != new_rowid {
             old_rowid.inspect(|rowid| self.rowid_changes.add_delete(&table.name, *rowid));
-            let chosen_rowid = new_rowid.filter(|_| candidate != Some(true));
-            chosen_rowid.inspect(|rowid| self.rowid_changes.add_insert(&table.name, *rowid));
+            match (new_rowid, candidate) {
+                (Some(rowid), Some(true)) => {
+                    self.rowid_changes.add_reserved_insert(&table.name, rowid)
+                }
+                (Some(rowid), _) => self.rowid_changes.add_insert(&table.name, rowid),
+                (None, _) => {}
+            }
         }
         self.version1.iter_mut().for_each(|comparison| comparison.add_change(&event));
         if let Some(index) = table.version_column.filter(|_| self.needs_values()) {
@@ -246,6 +275,18 @@ impl ChangeTracker {
         let is_insert = update.arguments.len() > 1 && update.arguments[0] == ValueRef::Null;
         let is_command = is_insert
             && update.arguments.get(command_index).is_some_and(|it| *it != ValueRef::Null);
+        statement.has_changed_row = true;
+        if statement.comparison.is_some() {
+            statement.virtual_inputs.add_update(&update, full_text, is_command);
+        }
+        if update.is_direct {
+            let action = match update.arguments.len() {
+                1 => TableAction::Delete,
+                _ if is_insert => TableAction::Insert,
+                _ => TableAction::Update,
+            };
+            check_table_permission(self.permissions.as_ref(), action, update.table)?;
+        }
         if update.is_direct && (update.is_replace || is_command) {
             check_table_permission(self.permissions.as_ref(), TableAction::Delete, update.table)?;
         }

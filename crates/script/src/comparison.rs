@@ -35,6 +35,7 @@ pub struct ComparedRowids {
 
 /// How the changes of one statement are digested.
 pub struct Comparison {
+    pub uses_version2_rules: bool,
     /// Otherwise only the tables in `layouts` are verified, and the others are recorded.
     verifies_all_tables: bool,
     keeps_samples: bool,
@@ -61,6 +62,7 @@ impl Comparison {
         let layouts: Vec<_> = tables.map(|it| (it.table.clone(), it.columns.clone())).collect();
         let may_copy_added_column = !layouts.is_empty() && has_wildcard_column(&step.statement.sql);
         Self {
+            uses_version2_rules: step.uses_version2_rules(),
             verifies_all_tables,
             keeps_samples,
             keeps_large_samples,

@@ -54,6 +54,8 @@ pub struct Connection<S: PageSource + 'static> {
     memory_allowance: i64,
     /// The overlay's version after the last transaction, if that changed pages.
     unconfirmed_version: Option<ContentVersion>,
+    /// The version on which the last transaction began, unless that changed pages.
+    previous_version: Option<ContentVersion>,
     /// Whether SQLite has ever reported an error other than a violated constraint.
     has_failed: bool,
 }
@@ -87,6 +89,7 @@ impl<S: PageSource + 'static> Connection<S> {
             },
             memory_allowance: allocator::UNLIMITED_BYTES,
             unconfirmed_version: None,
+            previous_version: None,
             has_failed: false,
         })
     }
@@ -385,7 +388,14 @@ impl<S: PageSource + 'static> Connection<S> {
         self.unconfirmed_version = None;
         self.apply_limits(sandbox);
         let snapshot = self.get_overlay().hold_snapshot()?;
+        if self.previous_version.replace(snapshot.version) != Some(snapshot.version)
+            && self.session.has_volume_state
+        {
+            self.session.handle.expire_full_text_options();
+        }
         let cookie = self.get_database().load_schema_cookie(snapshot)?;
+        let stored_cookie = self.get_database().get_stored_schema_cookie().unwrap_or(0);
+        self.session.handle.set_cookie_offset(cookie.wrapping_sub(stored_cookie));
         // SQLite ignores a failed read of its statistics, and would keep planning without them.
         self.session.synchronize_schema(cookie).inspect_err(|error| {
             if !is_terminal_error(error) {
@@ -405,6 +415,7 @@ impl<S: PageSource + 'static> Connection<S> {
         let execution = transaction.commit(&mut self.session)?;
         let (changes, version) = self.get_overlay().release_snapshot().unzip();
         self.unconfirmed_version = version;
+        self.previous_version = self.previous_version.filter(|_| version.is_none());
         Ok(Execution { changes, ..execution })
     }
 
@@ -420,7 +431,9 @@ impl<S: PageSource + 'static> Connection<S> {
         // After a failure, the next transaction's end tries again, and its commit is refused.
         _ = self.session.reset_state();
         self.parameters = Vec::new();
-        self.get_overlay().release_snapshot();
+        if self.get_overlay().release_snapshot().is_some() {
+            self.previous_version = None;
+        }
         with_environment(|environment| environment.error = None);
     }
 }

@@ -131,6 +131,19 @@ impl Sample {
     }
 }
 
+/// Matches the columns of a result, in which an added one can precede another of its name. Such an
+/// ambiguous column counts as missing.
+fn match_result_columns(recorded: Option<&[ColumnTag]>, present: &[ColumnTag]) -> Projection {
+    let mut projection = Projection::match_columns(recorded, present.iter().copied());
+    if let (Projection::Matched(indexes), Some(recorded)) = (&mut projection, recorded) {
+        for (index, tag) in indexes.iter_mut().zip(recorded) {
+            let count_uses = |tags: &[ColumnTag]| tags.iter().filter(|other| *other == tag).count();
+            *index = index.filter(|_| count_uses(present) == count_uses(recorded));
+        }
+    }
+    projection
+}
+
 /// Hashes the rows of one statement.
 pub struct ResultDigest {
     projection: Projection,
@@ -138,6 +151,10 @@ pub struct ResultDigest {
     /// order, causes no conflict.
     is_ordered: bool,
     digest: u64,
+    /// Of the present columns, unless they are all equal.
+    origins: Vec<ColumnTag>,
+    /// See [`ResultExpectation::sequential_tables`].
+    pub sequential_tables: Vec<Option<ColumnTag>>,
     pub sample: Sample,
 }
 
@@ -149,9 +166,36 @@ impl ResultDigest {
         is_ordered: bool,
         keeps_sample: bool,
     ) -> Self {
+        let sequential_tables = recorded.map(|it| it.sequential_tables.clone()).unwrap_or_default();
         let recorded = recorded.map(|recorded| &recorded.columns[..]);
-        let projection = Projection::match_columns(recorded, present.iter().copied());
-        Self { projection, is_ordered, digest: 0, sample: Sample::new(keeps_sample, false) }
+        let (projection, sample) =
+            (match_result_columns(recorded, present), Sample::new(keeps_sample, false));
+        Self { projection, is_ordered, digest: 0, origins: Vec::new(), sequential_tables, sample }
+    }
+
+    /// Tells columns of one name apart by the tables `origins` that the `present` ones are read from.
+    pub fn set_origins(
+        &mut self,
+        present: &[ColumnTag],
+        origins: &[ColumnTag],
+        recorded: Option<&ResultExpectation>,
+    ) {
+        let qualify_tags = |names: &[ColumnTag], origins: &[ColumnTag]| -> Vec<_> {
+            let pairs = names.iter().zip(origins);
+            pairs
+                .map(|(name, origin)| ColumnTag([name.0[0] ^ origin.0[1], name.0[1] ^ origin.0[0]]))
+                .collect()
+        };
+        if let Some(recorded) =
+            recorded.filter(|it| it.columns != present && it.origins.len() == it.columns.len())
+        {
+            let recorded = qualify_tags(&recorded.columns, &recorded.origins);
+            self.projection =
+                match_result_columns(Some(&recorded), &qualify_tags(present, origins));
+        }
+        if origins.iter().any(|origin| *origin != origins[0]) {
+            self.origins = origins.to_vec();
+        }
     }
 
     /// Covers a multiset of rows with the columns `names`.
@@ -160,10 +204,12 @@ impl ResultDigest {
         Self::new(&tags, None, false, true)
     }
 
-    /// Leaves out the present columns at `indexes`. Call it before the first row.
-    pub fn exclude_columns(&mut self, indexes: &[usize]) {
-        let is_kept = |column: &Option<usize>| column.is_none_or(|it| !indexes.contains(&it));
-        self.projection = Projection::Matched(self.projection.iter().filter(is_kept).collect());
+    /// Iterates over the present columns that have keys of new rows, each with its sequential table.
+    pub fn iterate_sequential_columns(&self) -> impl Iterator<Item = (usize, ColumnTag)> {
+        self.projection
+            .iter()
+            .zip(&self.sequential_tables)
+            .filter_map(|(index, table)| index.zip(*table))
     }
 
     pub fn add_row(&mut self, row: &[ValueRef<'_>]) {
@@ -187,6 +233,12 @@ impl ResultDigest {
         let iterate_names = || self.projection.iter().flatten().map(|index| names[index].as_str());
         let columns = iterate_names().map(ColumnTag::from_name).collect();
         ResultExpectation {
+            origins: self
+                .projection
+                .iter()
+                .filter_map(|index| self.origins.get(index?).copied())
+                .collect(),
+            sequential_tables: self.sequential_tables,
             columns,
             digest: self.digest,
             sample: self.sample.into_rows(iterate_names()),

@@ -24,6 +24,7 @@ mod transaction;
 mod variables;
 mod verification;
 mod version1;
+mod virtual_inputs;
 mod virtual_tables;
 mod write_set;
 

@@ -44,6 +44,8 @@ pub struct RowidAssigner {
     /// its ordinal among them.
     sequential_rowids: HashMap<u32, HashMap<i64, u64>>,
     sequential_count: u64,
+    /// By root page: the name of each table in `sequential_rowids`.
+    sequential_tags: HashMap<u32, ColumnTag>,
     /// The value for [`Rows::sequential_rowids`].
     pub sequential_ranges: Vec<(String, Range<i64>)>,
     /// By root page: the next position in the surplus lane.
@@ -215,6 +217,9 @@ impl RowidAssigner {
     pub fn record_assignment(&mut self, table: &Table, rowid: i64) {
         if self.is_sequential(table) {
             self.sequential_count += 1;
+            self.sequential_tags
+                .entry(table.root_page)
+                .or_insert_with(|| ColumnTag::from_name(&table.owner));
             self.sequential_rowids
                 .entry(table.root_page)
                 .or_default()
@@ -251,6 +256,13 @@ impl RowidAssigner {
     /// Returns the ordinal of `rowid`, if this transaction gave it to a row of a sequential `table`.
     pub fn find_sequential_ordinal(&self, table: &Table, rowid: i64) -> Option<u64> {
         self.sequential_rowids.get(&table.root_page)?.get(&rowid).copied()
+    }
+
+    /// Iterates over the sequential tables in which this transaction assigned `rowid`, with its ordinal.
+    pub fn find_sequential_rows(&self, rowid: i64) -> impl Iterator<Item = (ColumnTag, u64)> {
+        (self.sequential_rowids.iter()).filter_map(move |(root_page, rowids)| {
+            Some((self.sequential_tags[root_page], *rowids.get(&rowid)?))
+        })
     }
 
     /// Returns whether this transaction has assigned a rowid in a sequential table.

@@ -26,6 +26,7 @@ pub struct Column {
     pub is_primary_key: bool,
     /// The one-based position in the primary key, or 0.
     key_position: i64,
+    pub has_real_affinity: bool,
     /// Whether a foreign key references it.
     pub is_referenced: bool,
     /// The text of the DEFAULT clause, or `NULL`.
@@ -41,6 +42,7 @@ impl Column {
             position,
             is_primary_key: false,
             key_position: 0,
+            has_real_affinity: false,
             is_referenced: false,
             default_sql,
         }
@@ -191,6 +193,10 @@ pub struct FullTextTable {
     pub argument_table: Option<Rc<Table>>,
     /// Whether it is an FTS5 table whose documents are stored nowhere.
     pub is_contentless: bool,
+    /// Of the `_data` table of FTS5, or 0.
+    pub data_root_page: u32,
+    /// Reads a document from the external content table, by its rowid.
+    pub content_query: Option<String>,
 }
 
 #[derive(Debug, Default)]
@@ -205,6 +211,8 @@ pub struct Schema {
     pub spatial_tables: HashMap<String, Rc<Table>>,
     pub full_text_tables: HashMap<String, FullTextTable>,
     pub views: HashSet<String>,
+    /// In lowercase: the tables and views whose definitions, indexes or triggers use LIKE.
+    pub like_tables: HashSet<String>,
     pub has_sequential_table: bool,
 }
 
@@ -256,6 +264,17 @@ impl Schema {
             }
         }
         let (mut schema, loader) = (Self::default(), Loader { handle, entries });
+        let sql = "SELECT lower(tbl_name), sql FROM main.sqlite_schema WHERE sql GLOB '*[Ll][Ii][Kk][Ee]*'";
+        for row in handle.query_rows(sql)? {
+            if let [Text(name), Text(sql)] = &row[..]
+                && tokenize(sql).any(|it| {
+                    !it.text.starts_with('\'')
+                        && unquote_token(it.text).eq_ignore_ascii_case("LIKE")
+                })
+            {
+                schema.like_tables.insert(name.clone());
+            }
+        }
         let mut ordinary_tables = HashMap::new();
         for (name, entry) in &loader.entries {
             match entry.kind.as_str() {
@@ -345,7 +364,22 @@ impl Schema {
             columns: names.map(|name| Column::new(name, 0)).collect(),
             ..Table::default()
         };
+        let sql = &loader.entries[name].sql;
+        let content_query =
+            find_option(sql, "content").filter(|it| !it.is_empty()).map(|content| {
+                let key = quote_identifier(
+                    find_option(sql, "content_rowid").as_deref().unwrap_or("rowid"),
+                );
+                let columns =
+                    declared_columns.iter().map(|it| format!(", {}", quote_identifier(&it.name)));
+                let (columns, content) = (String::from_iter(columns), quote_identifier(&content));
+                format!("SELECT {key}{columns} FROM main.{content} WHERE {key} = ?")
+            });
         let table = FullTextTable {
+            content_query,
+            data_root_page: loader
+                .find_shadow(name, "data")
+                .map_or(0, |it| loader.entries[&it].root_page),
             command_index: 2 + declared_columns.len(),
             argument_table: (!stores_all_columns).then(|| Rc::new(argument_table)),
             is_contentless: loader.find_shadow(name, "data").is_some()
@@ -358,13 +392,25 @@ impl Schema {
 
 /// Returns whether the definition `sql` has the option `content=''`.
 fn is_contentless(sql: &str) -> bool {
+    find_option(sql, "content").is_some_and(|value| value.is_empty())
+}
+
+/// Returns the value of the option `name` in the definition of a full-text table.
+fn find_option(sql: &str, name: &str) -> Option<String> {
     let tokens: Vec<_> = tokenize(sql).collect();
-    tokens.windows(3).any(|window| {
-        let value = unquote_token(window[2].text);
-        window[0].is_keyword("content")
-            && window[1].text == "="
-            && ["", ",", ")"].contains(&&*value)
+    let option = tokens.windows(3).find(|it| it[0].is_keyword(name) && it[1].text == "=")?;
+    Some(if [",", ")"].contains(&option[2].text) {
+        String::new()
+    } else {
+        unquote_token(option[2].text)
     })
+}
+
+/// Applies SQLite's rules for the affinity of a column.
+fn has_real_affinity(declared_type: &str) -> bool {
+    let name = declared_type.to_ascii_uppercase();
+    let has_any = |parts: &[&str]| parts.iter().any(|part| name.contains(part));
+    has_any(&["REAL", "FLOA", "DOUB"]) && !has_any(&["INT", "CHAR", "CLOB", "TEXT", "BLOB"])
 }
 
 impl Loader<'_> {
@@ -390,6 +436,7 @@ impl Loader<'_> {
                     key_position: *key,
                     ..Column::new(name, position)
                 };
+                column.has_real_affinity = kind == "table" && has_real_affinity(declared_type);
                 has_integer_key |= *key > 0 && declared_type.eq_ignore_ascii_case("INTEGER");
                 if let Text(sql) = default {
                     column.default_sql.clone_from(sql);

@@ -26,6 +26,8 @@ const VOLUME_STATE_QUERY: &str = "SELECT 1 FROM main.sqlite_schema
 pub struct PreparedStatement {
     pub compiled: CompiledStatement,
     pub column_tags: Vec<ColumnTag>,
+    /// The table that each column is read from.
+    pub origin_tags: Vec<ColumnTag>,
     pub accesses: Rc<Accesses>,
     pub verb: Verb,
     /// Whether it, or a view that it reads, has ORDER BY.
@@ -151,6 +153,14 @@ impl Session {
         }
     }
 
+    /// Drops the statements that `PRAGMA defer_foreign_keys`, which has now ended, may have affected.
+    /// They would not undo their changes after a violation.
+    pub fn handle_transaction_end(&mut self) {
+        if std::mem::take(&mut self.has_deferred_foreign_keys) {
+            self.statements.clear();
+        }
+    }
+
     /// Returns the current settings and counters.
     pub fn get_settings(&self) -> Settings {
         let mut settings = self.settings;
@@ -181,9 +191,7 @@ impl Session {
         self.handle.callbacks.tracker.take();
         self.handle.reset_vacuum_options();
         self.handle.callbacks.authorizer.borrow_mut().requires_portability = false;
-        if std::mem::take(&mut self.has_deferred_foreign_keys) {
-            self.statements.clear();
-        }
+        self.handle_transaction_end();
         if self.settings.get(Setting::WritableSchema) {
             self.apply_settings(self.settings.with(Setting::WritableSchema, false))?;
         }
@@ -234,8 +242,11 @@ impl Session {
         authorizer.borrow_mut().accesses = Some(Accesses::default());
         let compiled = CompiledStatement::compile(&self.handle, sql);
         let mut accesses = authorizer.borrow_mut().accesses.take().unwrap_or_default();
+        if accesses.defers_foreign_keys.is_some() {
+            self.has_deferred_foreign_keys = true;
+            self.statements.clear();
+        }
         let compiled = compiled?;
-        self.has_deferred_foreign_keys |= accesses.defers_foreign_keys.is_some();
         if compiled.is_explain {
             // It does none of what it describes, except that a pragma acts when it is compiled.
             let Accesses { setting, defers_foreign_keys, .. } = accesses;
@@ -251,6 +262,9 @@ impl Session {
             && (verb != Verb::Pragma || may_write(sql));
         let statement = Rc::new(PreparedStatement {
             column_tags: compiled.columns.iter().map(|name| ColumnTag::from_name(name)).collect(),
+            origin_tags: (compiled.list_column_origins().iter())
+                .map(|origin| ColumnTag::from_name(origin.as_ref().map_or("", |it| &it.0)))
+                .collect(),
             compiled,
             accesses: Rc::new(accesses),
             verb,

@@ -112,6 +112,8 @@ pub struct Handle {
     pub(crate) raw: *mut ffi::sqlite3,
     /// SQLite holds a pointer to this.
     pub callbacks: Rc<CallbackState>,
+    /// See [`Self::set_cookie_offset`].
+    pub cookie_offset: u32,
 }
 
 impl Handle {
@@ -124,7 +126,8 @@ impl Handle {
         is_sandboxed: bool,
     ) -> Result<Self> {
         initialize_library()?;
-        let mut handle = Self { raw: std::ptr::null_mut(), callbacks: Rc::default() };
+        let mut handle =
+            Self { raw: std::ptr::null_mut(), callbacks: Rc::default(), cookie_offset: 0 };
         handle.callbacks.authorizer.borrow_mut().is_sandboxed = is_sandboxed;
         let flags = constants::SQLITE_OPEN_READWRITE
             | constants::SQLITE_OPEN_CREATE
@@ -179,11 +182,16 @@ impl Handle {
         unsafe { ffi::last_insert_rowid(self.raw) }
     }
 
-    /// Compiles and runs an internal statement, and returns its rows.
+    /// Compiles and runs an internal statement, and returns its rows. Text that is not UTF-8 is
+    /// converted lossily, as are the names that the callbacks receive.
     pub fn query_rows(&self, sql: &str) -> Result<Vec<Vec<Value>>> {
         let mut rows = Vec::new();
         CompiledStatement::compile(self, sql)?.run(self, &[], |row| {
-            rows.push(row.iter().map(|value| value.to_value()).collect());
+            let convert_value = |value: &ValueRef<'_>| match value {
+                ValueRef::Text(text) => Value::Text(String::from_utf8_lossy(text).into()),
+                value => value.to_value(),
+            };
+            rows.push(row.iter().map(convert_value).collect());
             Ok(())
         })?;
         Ok(rows)

@@ -3,6 +3,8 @@
 //! BEGIN, COMMIT and ROLLBACK in the SQL, and statements that SQLite runs only outside a
 //! transaction, divide it into several SQLite transactions. The overlay keeps the whole atomic.
 
+use std::collections::BTreeMap;
+
 use lazypage_core::limits::check_limit;
 use lazypage_core::script::{ReadToken, RowidSource, Rows, Script, Statement};
 use lazypage_core::{Error, Result, bail, error};
@@ -16,6 +18,7 @@ use crate::variables::Variables;
 use crate::verification::{Location, check_expectation_sizes, verify_read_token};
 use crate::{Execution, RunMode, RunOptions, Sandbox};
 
+mod orphans;
 mod policy;
 mod settings;
 mod statement;
@@ -60,6 +63,8 @@ pub struct Transaction {
     has_edited_schema: bool,
     /// The statement that a failed COMMIT is attributed to, if it was recorded as successful.
     last_recorded_write: Option<(usize, String)>,
+    /// For each table that was dropped without its foreign keys: its orphans before that.
+    orphan_counts: BTreeMap<String, i64>,
     /// In the recording modes.
     recorded_script: Option<Script>,
     read_token: Option<ReadToken>,
@@ -106,6 +111,7 @@ impl Transaction {
             has_pending_work: false,
             has_edited_schema: false,
             last_recorded_write: None,
+            orphan_counts: BTreeMap::new(),
             recorded_script: None,
             read_token: options.create_read_token.then(ReadToken::default),
             sample_bytes: 0,
@@ -135,6 +141,7 @@ impl Transaction {
     pub fn commit(mut self, session: &mut Session) -> Result<Execution> {
         let settings = session.get_settings();
         self.reload_edited_schema(session)?;
+        self.check_orphans(session)?;
         if session.has_temporary_objects()? {
             bail!(
                 SqlError,
@@ -209,7 +216,8 @@ impl Transaction {
         Ok(session.run_command("BEGIN")?)
     }
 
-    fn handle_transaction_end(&mut self, session: &Session, is_commit: bool) {
+    fn handle_transaction_end(&mut self, session: &mut Session, is_commit: bool) {
+        session.handle_transaction_end();
         self.has_pending_work = false;
         let mut tracker = session.handle.callbacks.tracker.borrow_mut();
         tracker.rowids.sequential_names = None;

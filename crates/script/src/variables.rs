@@ -109,6 +109,11 @@ impl Variables {
         Ok(arguments)
     }
 
+    /// Returns how many more bytes of values may be bound.
+    pub fn get_remaining_bytes(&self) -> usize {
+        self.max_bound_byte_count.saturating_sub(self.bound_byte_count)
+    }
+
     /// Assigns `values` to `names`.
     pub fn bind_values(&mut self, names: &[String], values: Vec<Value>) -> Result<()> {
         for (name, value) in names.iter().zip(values) {

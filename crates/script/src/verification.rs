@@ -94,12 +94,14 @@ pub fn create_result_digest(
     keeps_sample: bool,
 ) -> ResultDigest {
     let recorded = statement.expect.as_ref().and_then(|expectation| expectation.result.as_ref());
-    ResultDigest::new(
+    let mut digest = ResultDigest::new(
         &prepared.column_tags,
         recorded,
         prepared.has_order_by || !statement.bind.is_empty(),
         keeps_sample,
-    )
+    );
+    digest.set_origins(&prepared.column_tags, &prepared.origin_tags, recorded);
+    digest
 }
 
 pub fn verify_result(

@@ -16,7 +16,7 @@ use crate::sqlite::ValueRef;
 use crate::transaction::Step;
 
 /// The row of an FTS5 table's `_data` that lists its segments, and counts its writes.
-const STRUCTURE_ROWID: i64 = 10;
+pub const STRUCTURE_ROWID: i64 = 10;
 
 /// A row that a statement is about to touch.
 pub struct SpatialRow {
@@ -72,11 +72,19 @@ pub fn probe_spatial_rows(
     ids.into_iter().map(read_row).collect()
 }
 
-/// Reports those of `rows` that have changed. The others only moved between nodes.
-pub fn record_spatial_changes(session: &mut Session, rows: Vec<SpatialRow>) -> Result<()> {
+/// Reports those of `rows` that were written. The others only moved between nodes.
+pub fn record_spatial_changes(
+    session: &mut Session,
+    step: &Step<'_>,
+    rows: Vec<SpatialRow>,
+) -> Result<()> {
     for SpatialRow { table, id, old_values } in rows {
         let new_values = read_values(session, &table, id)?;
-        if old_values != new_values {
+        let is_assigned = (session.handle.callbacks.tracker.borrow().statement.as_ref())
+            .is_some_and(|statement| statement.virtual_inputs.has_named_row(&table.name, id));
+        if old_values != new_values
+            || (is_assigned && old_values.is_some() && !step.uses_version2_rules())
+        {
             let [old, new] = [&old_values, &new_values].map(|values| {
                 Some(RowImage {
                     rowid: id,

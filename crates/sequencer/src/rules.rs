@@ -11,14 +11,20 @@ use lazypage_core::{
 
 use crate::Disposition;
 
-/// A write with no creation LSN counts as new up to this age by the device's clock. Outcome records
-/// are kept for 45 days or more, which leaves 38 days for that clock's error.
+/// A write with no creation LSN counts as new up to this age by the device's clock, and up to half
+/// of the time for which outcome records are kept. The rest of that time is for the clock's error.
 const MAX_UNDATED_AGE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 /// Dates an old write that was queued before its replica's first sync to LSN 0. It may have been
 /// sent before, so if any outcome record has expired, its outcome is unknown.
-pub fn bound_creation(reference: WriteRef, queued_at_ms: u64, now_ms: u64) -> WriteRef {
-    let is_old = Duration::from_millis(now_ms.saturating_sub(queued_at_ms)) > MAX_UNDATED_AGE;
+pub fn bound_creation(
+    reference: WriteRef,
+    queued_at_ms: u64,
+    now_ms: u64,
+    outcome_retention: Duration,
+) -> WriteRef {
+    let max_age = MAX_UNDATED_AGE.min(outcome_retention / 2);
+    let is_old = Duration::from_millis(now_ms.saturating_sub(queued_at_ms)) > max_age;
     WriteRef { created_lsn: reference.created_lsn.or(is_old.then_some(0)), ..reference }
 }
 
@@ -133,7 +139,9 @@ mod tests {
             (Some(9), limit_ms + 1, Some(9)),
         ] {
             let reference = WriteRef { created_lsn, ..WriteRef::default() };
-            assert_eq!(bound_creation(reference, 0, now_ms).created_lsn, expected);
+            assert_eq!(bound_creation(reference, 0, now_ms, Duration::MAX).created_lsn, expected);
+            let bounded = bound_creation(reference, 0, now_ms, MAX_UNDATED_AGE);
+            assert_eq!(bounded.created_lsn, created_lsn.or(Some(0)));
         }
     }
 }

@@ -133,11 +133,16 @@ impl Shard {
         self.lock_state().get_volume(volume_id).is_ok_and(|volume| volume.accepts_deltas())
     }
 
+    /// Returns how long outcome records are kept.
+    pub fn get_outcome_retention(&self) -> std::time::Duration {
+        self.config.min_outcome_retention.max(self.config.lease_duration)
+    }
+
     fn get_retention_periods(&self) -> RetentionPeriods {
         let config = &self.config;
         RetentionPeriods {
             snapshot_ms: convert_to_millis(config.snapshot_retention),
-            record_ms: convert_to_millis(config.min_outcome_retention.max(config.lease_duration)),
+            record_ms: convert_to_millis(self.get_outcome_retention()),
             hourly_ms: convert_to_millis(config.hourly_retention),
         }
     }

@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Rows;
+use crate::version2::Layout;
 
 /// A 16-bit hash of a column name. A re-execution compares only the columns that were recorded,
 /// so an added column causes no conflict. A collision can cause a conflict, but never hides one.
@@ -36,6 +37,12 @@ pub struct Expectation {
     /// In a partial expectation: all changes, as release 0.1.0 recorded them.
     #[serde(with = "crate::version2::added_field")]
     pub version1_digests: Option<crate::version1::TableDigests>,
+    /// Whether that failure kept the statement's earlier changes, as OR FAIL does.
+    #[serde(with = "crate::version2::added_field")]
+    pub keeps_failed_changes: bool,
+    /// The release whose rules computed `tables`. Those of 0.2.0 cover less.
+    #[serde(with = "crate::version2::added_field")]
+    pub layout: Layout,
 }
 
 impl Expectation {
@@ -91,6 +98,13 @@ pub struct ParentExpectation {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResultExpectation {
     pub columns: Vec<ColumnTag>,
+    /// The table that each column is read from. Empty if that is the same for all.
+    #[serde(with = "crate::version2::added_field")]
+    pub origins: Vec<ColumnTag>,
+    /// For each column up to the last one that has the keys of the transaction's new rows in a
+    /// sequential table: that table. Such keys are compared by their ordinals.
+    #[serde(with = "crate::version2::added_field")]
+    pub sequential_tables: Vec<Option<ColumnTag>>,
     #[serde(with = "postcard::fixint::le")]
     pub digest: u64,
     /// The first rows, to explain a conflict. Not uploaded.

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::rowids::get_slot_bits;
 use crate::Lsn;
 
 /// Beyond this, the history starts again.
@@ -43,6 +44,9 @@ struct TableChanges {
     table: TableHash,
     inserted: Option<Bounds>,
     deleted: Option<Bounds>,
+    /// The inserted rowids of the write's reservation, which have one slot.
+    #[serde(with = "crate::version2::added_field")]
+    reserved: Option<Bounds>,
 }
 
 /// The rowids that one commit inserted and deleted. The default means that they are unknown.
@@ -59,10 +63,17 @@ impl RowidChanges {
         Self { is_known: true, tables: Vec::new() }
     }
 
-    /// Adds a rowid that SQLite or the application chose. A reserved rowid is new, and is left out.
+    /// Adds a rowid that SQLite or the application chose.
     pub fn add_insert(&mut self, table: &str, rowid: i64) {
         if let Some(changes) = self.find_or_add_table(table) {
             changes.inserted = Some(Bounds(rowid, rowid).merge(changes.inserted));
+        }
+    }
+
+    /// Adds a rowid of the write's reservation.
+    pub fn add_reserved_insert(&mut self, table: &str, rowid: i64) {
+        if let Some(changes) = self.find_or_add_table(table) {
+            changes.reserved = Some(Bounds(rowid, rowid).merge(changes.reserved));
         }
     }
 
@@ -100,17 +111,24 @@ pub struct RowidHistory {
     /// Nothing is known about the commits up to this one.
     floor_lsn: Lsn,
     tables: BTreeMap<TableHash, TableHistory>,
+    /// The highest reserved rowid that each slot has committed. A higher one is new, but a restored
+    /// or cloned replica can reserve a lower one again.
+    #[serde(with = "crate::version2::added_field")]
+    highest_rowids: BTreeMap<u16, i64>,
 }
 
 impl RowidHistory {
     /// Returns a history that knows nothing about the commits up to `lsn`.
     pub fn starting_at(lsn: Lsn) -> Self {
-        Self { floor_lsn: lsn, tables: BTreeMap::new() }
+        Self { floor_lsn: lsn, ..Self::default() }
     }
 
     /// Adds the commit that made `lsn`. Call it for every commit, in order.
     pub fn apply_commit(&mut self, lsn: Lsn, changes: &RowidChanges) {
-        for &TableChanges { table, inserted, deleted } in &changes.tables {
+        for &TableChanges { table, inserted, deleted, reserved } in &changes.tables {
+            let repeated = reserved.filter(|Bounds(lowest, _)| {
+                self.highest_rowids.get(&get_slot_bits(*lowest)).is_none_or(|it| lowest <= it)
+            });
             if let Some(deleted) = deleted {
                 let history = self
                     .tables
@@ -118,8 +136,10 @@ impl RowidHistory {
                     .or_insert(TableHistory { deleted, reuses: Vec::new() });
                 history.deleted = history.deleted.merge(Some(deleted));
             }
-            if let Some(history) = self.tables.get_mut(&table)
-                && let Some(reused) = inserted.and_then(|it| it.intersect(history.deleted))
+            let Some(history) = self.tables.get_mut(&table) else { continue };
+            let deleted = history.deleted;
+            for reused in
+                inserted.into_iter().chain(repeated).filter_map(|it| it.intersect(deleted))
             {
                 history.reuses.push((lsn, reused));
                 if history.reuses.len() > MAX_REUSE_COUNT {
@@ -128,8 +148,12 @@ impl RowidHistory {
                 }
             }
         }
+        for Bounds(_, rowid) in changes.tables.iter().filter_map(|table| table.reserved) {
+            let highest = self.highest_rowids.entry(get_slot_bits(rowid)).or_default();
+            *highest = rowid.max(*highest);
+        }
         if !changes.is_known || self.tables.len() > MAX_TABLE_COUNT {
-            *self = Self::starting_at(lsn);
+            (self.floor_lsn, self.tables) = (lsn, BTreeMap::new());
         }
     }
 
@@ -251,6 +275,18 @@ mod tests {
                     prop_assert!(old.zip(*new).is_none() || old == new || reused.contains("job", rowid));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn reserved_rowid_is_reused_only_if_its_slot_has_passed_it() {
+        let mut history = RowidHistory::default();
+        for (lsn, block, expected) in [(1, 5, true), (2, 6, false), (3, 6, true)] {
+            let mut changes = RowidChanges::create_empty();
+            [1, i64::MAX].into_iter().for_each(|rowid| changes.add_delete("job", rowid));
+            changes.add_reserved_insert("job", block << 44);
+            history.apply_commit(lsn, &changes);
+            assert_eq!(history.find_reused_since(lsn - 1).contains("job", block << 44), expected);
         }
     }
 

@@ -57,6 +57,11 @@ pub(super) fn find_block_and_slot(integer: i64) -> Option<i64> {
     (CLOCK_BLOCKS.start..BLOCK_LIMIT).contains(&block).then_some(integer >> OFFSET_BITS)
 }
 
+/// Returns the slot bits of the allocated `rowid`.
+pub(super) fn get_slot_bits(rowid: i64) -> u16 {
+    (rowid >> OFFSET_BITS) as u16
+}
+
 fn convert_time_to_block(time_ms: u64) -> u64 {
     (time_ms.saturating_sub(EPOCH_MS) / TICK_MS).clamp(CLOCK_BLOCKS.start, CLOCK_BLOCKS.end)
 }

@@ -31,7 +31,10 @@ pub fn parse_pragma_boolean(text: &str) -> bool {
     let digit_count = text.bytes().take_while(u8::is_ascii_digit).count();
     let hexadecimal = text.strip_prefix("0x").or(text.strip_prefix("0X"));
     let number = match hexadecimal {
-        Some(digits) => i32::from_str_radix(digits, 16),
+        Some(digits) => {
+            let digit_count = digits.bytes().take_while(u8::is_ascii_hexdigit).count();
+            i32::from_str_radix(&digits[..digit_count], 16)
+        }
         None => text[..digit_count].parse(),
     };
     number.is_ok_and(|number| number != 0)
@@ -41,7 +44,8 @@ pub fn parse_pragma_boolean(text: &str) -> bool {
 /// One boolean setting. The variant order is part of the wire and stored formats: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Setting {
-    /// On by default. Unless it is specified, DROP TABLE does not delete the rows first.
+    /// On by default. Unless it is specified, DROP TABLE does not delete the rows first,
+    /// and its transaction fails if it leaves orphans.
     ForeignKeys,
     /// On by default. It has no pragma.
     Triggers,

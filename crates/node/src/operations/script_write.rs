@@ -143,9 +143,14 @@ impl Writer<'_> {
         } else {
             session.lease_worker().await?;
             session.replace_view(self.open_decided_head().await?);
-            result = Some(
-                session.run_in_worker(&run.script, &self.sequencer.complete_options(run)).await?,
-            );
+            result = match session
+                .run_in_worker(&run.script, &self.sequencer.complete_options(run))
+                .await
+            {
+                // Later commits have superseded the view. The head stays during the turn.
+                Err(Interruption::Fault(error)) if error.kind == ErrorKind::SnapshotExpired => None,
+                result => Some(result?),
+            };
         }
         let mut hold_time = *WORKER_HOLD_TIMES.start();
         let mut turn = loop {

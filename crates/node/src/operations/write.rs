@@ -9,8 +9,7 @@ use std::sync::{
 };
 
 use lazypage_core::{
-    Access, Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, count_memory_bytes,
-    error,
+    Digest, Error, ErrorKind, Lsn, Outcome, Result, VolumeId, bail, count_memory_bytes, error,
     script::Script,
     wire::{PageCommit, WriteRef},
 };
@@ -108,14 +107,16 @@ impl<'a> Writer<'a> {
     ) -> Result<Option<Decision>> {
         let Context { node, shard, claims, .. } = self.context;
         let mut reference = match intent {
-            Intent::Script { script, .. } => {
-                bound_creation(reference, script.time_ms, node.clock.read_time_ms())
-            }
+            Intent::Script { script, .. } => bound_creation(
+                reference,
+                script.time_ms,
+                node.clock.read_time_ms(),
+                shard.get_outcome_retention(),
+            ),
             _ => reference,
         };
         // The first write of a request is never refused for the memory of outcomes.
         self.context.memory.add_result_bytes(self.uncharged_bytes.swap(0, Relaxed))?;
-        let user_version = self.find_user_version(intent);
         loop {
             // The head is read before the lookup: if it is past a strict write's base and the
             // lookup finds nothing, another write holds base + 1 for good.
@@ -125,6 +126,7 @@ impl<'a> Writer<'a> {
                 let outcome = answer_duplicate(self.context.redact_record(record), digest);
                 return Ok(Some(self.count_decision(outcome.into())));
             }
+            let user_version = self.find_user_version(head, reference, intent).await?;
             let submission = Submission {
                 transaction_id: reference.id,
                 digest,
@@ -193,15 +195,38 @@ impl<'a> Writer<'a> {
     }
 
     /// Returns the version that the volume's minimum applies to, unless the write is exempt.
-    fn find_user_version(&self, intent: &Intent) -> Option<i32> {
-        match intent {
-            Intent::Script { script, .. } => {
-                let is_exempt = self.context.claims.access == Access::Admin;
-                script.user_version.or((!is_exempt).then_some(UNKNOWN_USER_VERSION))
-            }
-            Intent::Pages { commit, .. } => commit.user_version,
-            _ => None,
+    async fn find_user_version(
+        &self,
+        head: VolumeHead,
+        reference: WriteRef,
+        intent: &Intent,
+    ) -> Result<Option<i32>> {
+        let stated_version = match intent {
+            Intent::Script { script, .. } => script.user_version,
+            Intent::Pages { commit, .. } => return Ok(commit.user_version),
+            _ => return Ok(None),
+        };
+        // A device that lacks page 0 states none.
+        let (None, Some(_), Some(lsn)) =
+            (stated_version, head.minimum_user_version, reference.created_lsn)
+        else {
+            return Ok(stated_version.or(Some(UNKNOWN_USER_VERSION)));
+        };
+        match Box::pin(self.read_user_version(lsn)).await {
+            Err(error) if is_final_refusal(error.kind) => Ok(Some(UNKNOWN_USER_VERSION)),
+            version => version.map(Some),
         }
+    }
+
+    async fn read_user_version(&self, lsn: Lsn) -> Result<i32> {
+        const USER_VERSION_OFFSET: usize = 60;
+        let view = self.context.shard.open_snapshot(self.volume_id, lsn).await?;
+        if view.get_info().page_count == 0 {
+            return Ok(0);
+        }
+        let pages = view.read_raw_pages(&[0]).await?;
+        let field = pages[0].bytes.get(USER_VERSION_OFFSET..).and_then(|bytes| bytes.first_chunk());
+        Ok(field.map_or(0, |bytes| i32::from_be_bytes(*bytes)))
     }
 
     pub(super) async fn submit_action(

@@ -18,6 +18,10 @@ use crate::time_zone::LocalTime;
 /// Virtual machine instructions between two checks of the CPU time.
 const PROGRESS_PERIOD: c_int = 64;
 
+unsafe extern "C" {
+    fn lazypage_sqlite3_is_nested_compilation(db: *mut ffi::sqlite3) -> c_int;
+}
+
 #[derive(Default)]
 pub struct CallbackState {
     pub authorizer: RefCell<Authorizer>,
@@ -27,6 +31,10 @@ pub struct CallbackState {
     pub cpu_meter: RefCell<Option<CpuMeter>>,
     /// The state of the generator behind `random()` and `randomblob()`.
     pub random_state: Cell<u64>,
+    /// Whether the latest failed statement kept its earlier changes, as OR FAIL does.
+    pub keeps_failed_changes: Cell<bool>,
+    /// The connection, once the callbacks are installed.
+    db: Cell<*mut ffi::sqlite3>,
     pub local_time: RefCell<LocalTime>,
     /// Why a callback failed. SQLite reports only a code, or nothing.
     pub error: RefCell<Option<Error>>,
@@ -62,6 +70,7 @@ pub unsafe fn install_callbacks(
     is_sandboxed: bool,
 ) -> c_int {
     let data: *mut c_void = std::ptr::from_ref(state).cast_mut().cast();
+    state.db.set(db);
     // These replace the built-in functions whose results depend on the connection's history.
     let functions: [(&CStr, c_int, ffi::ScalarFunction); 2] =
         [(c"random", 0, compute_random), (c"randomblob", 1, compute_random_blob)];
@@ -114,6 +123,8 @@ unsafe extern "C" fn authorize_action(
         second: second.as_deref(),
         database: database.as_deref().unwrap_or_default(),
         context: context.as_deref(),
+        // SAFETY: the connection is compiling a statement.
+        is_nested: unsafe { lazypage_sqlite3_is_nested_compilation(state.db.get()) } != 0,
     };
     match state.authorizer.borrow_mut().authorize_action(&action) {
         Ok(code) => code,

@@ -54,6 +54,8 @@ unsafe extern "C" {
         context: *mut c_void,
         visit_row: unsafe extern "C" fn(*mut c_void, *const u8, u32, u32),
     ) -> c_int;
+    fn lazypage_sqlite3_expire_full_text_options(db: *mut ffi::sqlite3);
+    fn lazypage_sqlite3_set_cookie_offset(db: *mut ffi::sqlite3, offset: u32);
     fn lazypage_sqlite3_reset_vacuum_options(db: *mut ffi::sqlite3);
     fn lazypage_sqlite3_set_change_counts(db: *mut ffi::sqlite3, changes: i64, total_changes: i64);
 }
@@ -94,6 +96,19 @@ impl Handle {
         Ok(self.check_code(unsafe {
             lazypage_sqlite3_apply_settings(self.raw, values.as_ptr(), changes_like.into())
         })?)
+    }
+
+    /// Makes each FTS5 table load its options again. No transaction may be open.
+    pub fn expire_full_text_options(&self) {
+        // SAFETY: the connection is open.
+        unsafe { lazypage_sqlite3_expire_full_text_options(self.raw) }
+    }
+
+    /// Sets what the VFS adds to the schema cookie, which `PRAGMA schema_version` subtracts.
+    pub fn set_cookie_offset(&mut self, offset: u32) {
+        self.cookie_offset = offset;
+        // SAFETY: the connection is open.
+        unsafe { lazypage_sqlite3_set_cookie_offset(self.raw, offset) }
     }
 
     /// Forgets the `auto_vacuum` and `page_size` that pragmas have requested for the next VACUUM.

@@ -21,6 +21,7 @@ use super::{Failure, Handle, ValueRef, ffi, read_c_string};
 const MAX_VARIANT_BYTES: usize = 32 << 10;
 
 unsafe extern "C" {
+    fn lazypage_sqlite3_keeps_failed_changes(statement: *mut ffi::sqlite3_stmt) -> c_int;
     fn lazypage_sqlite3_get_small_integer_mask(statement: *mut ffi::sqlite3_stmt) -> c_uint;
     fn lazypage_sqlite3_visit_names(
         statement: *mut ffi::sqlite3_stmt,
@@ -233,7 +234,12 @@ impl CompiledStatement {
             match unsafe { ffi::step(raw) } {
                 SQLITE_ROW => {}
                 SQLITE_DONE => return handle.check_code(0),
-                code => return handle.check_code(code),
+                code => {
+                    // SAFETY: the statement is valid.
+                    let is_kept = unsafe { lazypage_sqlite3_keeps_failed_changes(raw) } != 0;
+                    handle.callbacks.keeps_failed_changes.set(is_kept);
+                    return handle.check_code(code);
+                }
             }
             for column in 0..self.columns.len() as c_int {
                 // SAFETY: the value is valid until the next step.

@@ -5,8 +5,9 @@ use lazypage_core::{Result, bail};
 
 use super::Transaction;
 use crate::RunMode;
-use crate::authorizer::check_table_permission;
+use crate::authorizer::{Accesses, check_table_permission};
 use crate::lexer::Verb;
+use crate::schema::Schema;
 use crate::session::{PreparedStatement, Session};
 
 /// The value of each setting that switches off a rule of the schema.
@@ -36,6 +37,39 @@ impl Transaction {
         Ok(())
     }
 
+    /// Refuses a write whose tables would not behave as their definitions say, or cannot be compared.
+    pub(super) fn check_written_tables(
+        &self,
+        settings: Settings,
+        schema: &Schema,
+        accesses: &Accesses,
+    ) -> Result<()> {
+        let mut names = accesses.written_tables.iter().chain(&accesses.contexts);
+        if self.deny_ddl
+            && settings.get(Setting::CaseSensitiveLike)
+            && let Some(name) =
+                names.find(|it| schema.like_tables.contains(&it.to_ascii_lowercase()))
+        {
+            bail!(
+                PermissionDenied,
+                "the schema of {name} uses LIKE, so case_sensitive_like needs `write` access"
+            );
+        }
+        // Its columns cannot be looked up by the converted name.
+        let mut tables =
+            accesses.written_tables.iter().filter_map(|it| schema.tables_by_storage.get(it));
+        if !self.is_local
+            && let Some(table) = tables.find(|it| it.columns.is_empty() && it.rowid_alias.is_none())
+        {
+            bail!(
+                Unsupported,
+                "the name of table {} is not UTF-8: write it in strict mode",
+                table.name
+            );
+        }
+        Ok(())
+    }
+
     /// Refuses a statement before it runs.
     pub(super) fn check_statement(
         &self,
@@ -46,11 +80,17 @@ impl Transaction {
         if self.deny_writes && prepared.is_write {
             bail!(PermissionDenied, "the transaction is read-only, but a statement writes");
         }
-        if self.deny_ddl && accesses.changes_schema {
+        let writes_statistics =
+            || accesses.written_tables.iter().any(|it| it.starts_with("sqlite_stat"));
+        if self.deny_ddl && (accesses.changes_schema || writes_statistics()) {
             bail!(PermissionDenied, "a schema change needs `write` access");
         }
         // SQLite then forgets the violations that it has deferred.
-        if self.deny_ddl && self.has_pending_work && accesses.defers_foreign_keys == Some(false) {
+        if self.deny_ddl
+            && self.has_pending_work
+            && accesses.defers_foreign_keys.is_some()
+            && session.handle.query_integer("PRAGMA defer_foreign_keys")? == 0
+        {
             bail!(
                 PermissionDenied,
                 "switching defer_foreign_keys off after a write needs `write` access"

@@ -42,6 +42,7 @@ impl Transaction {
         let settings = session.get_settings();
         session.run_unauthorized(|handle| {
             let version = handle.query_integer("PRAGMA schema_version")? as i32;
+            let version = version.wrapping_add_unsigned(handle.cookie_offset);
             handle.query_rows(&format!("PRAGMA schema_version = {}", version.wrapping_add(1)))?;
             handle.query_rows("PRAGMA writable_schema = RESET")
         })?;

@@ -4,6 +4,7 @@ use lazypage_core::script::write_set::check_placeholders;
 use lazypage_core::script::{
     ConflictKind, Expectation, Parents, RowidChanges, Rows, Setting, Statement, TokenQuery, Value,
 };
+use lazypage_core::version2::Layout;
 use lazypage_core::{Result, bail};
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
@@ -58,11 +59,11 @@ impl Transaction {
             remaining_output_bytes: self.remaining_output_bytes,
             digest: (step.computes_digests || is_token_query)
                 .then(|| create_result_digest(prepared, statement, step.keeps_samples)),
-            placeholder_columns: (self.mode == RunMode::RecordChecked
+            remaining_bound_bytes: self.variables.get_remaining_bytes(),
+            records_placeholders: self.mode == RunMode::RecordChecked
                 && !self.is_local
                 && step.expected.is_none()
-                && step.schema.as_ref().is_some_and(|schema| schema.has_sequential_table))
-            .then(Default::default),
+                && step.schema.as_ref().is_some_and(|schema| schema.has_sequential_table),
         };
         let leaves_transaction = !self.is_explicit
             && (prepared.verb == Verb::Vacuum || prepared.accesses.requires_autocommit);
@@ -71,6 +72,7 @@ impl Transaction {
         let suspends_foreign_keys =
             prepared.accesses.drops_table && !settings.is_specified(Setting::ForeignKeys);
         if suspends_foreign_keys {
+            self.count_initial_orphans(session, &prepared.accesses.discarded_tables)?;
             session.apply_settings(settings.with(Setting::ForeignKeys, false))?;
         }
         let effects = match leaves_transaction {
@@ -107,6 +109,9 @@ impl Transaction {
             false => prepared.is_write || self.mode == RunMode::RecordChecked,
         };
         let schema = needs_schema.then(|| session.load_schema()).transpose()?;
+        if let Some(schema) = schema.as_ref().filter(|_| prepared.is_write) {
+            self.check_written_tables(session.get_settings(), schema, &prepared.accesses)?;
+        }
         if prepared.accesses.has_insert && schema.as_ref().is_some_and(|it| it.has_sequential_table)
         {
             session.load_sequential_names()?;
@@ -211,6 +216,14 @@ impl Transaction {
         token_arguments: Option<Vec<Value>>,
     ) -> Result<StatementOutput> {
         let Step { statement, prepared, location, .. } = step;
+        // A recorded failure has left its transaction open, which this one has rolled back.
+        if step.expected.is_some_and(|it| it.error_code.is_some())
+            && !session.handle.is_in_transaction()
+        {
+            return Err(
+                location.describe_constraint_change(effects.sql_failure.as_ref().map(|it| &it.1))
+            );
+        }
         let expectation = match step.expected {
             Some(expected) => self.verify_effects(step, expected, &mut effects)?,
             None => self.describe_effects(step, &mut effects),
@@ -292,6 +305,12 @@ impl Transaction {
                 error => location.describe_constraint_change(error.as_ref()),
             });
         }
+        if effects.keeps_failed_changes != expected.keeps_failed_changes
+            && !effects.tables.is_empty()
+            && !step.uses_version2_rules()
+        {
+            return Err(location.describe_constraint_change(error.as_ref()));
+        }
         if let Some(digest) = effects.sink.digest.take() {
             let (kind, expected) = (ConflictKind::ResultChanged, expected.result.as_ref());
             verify_result(*location, kind, expected, digest, prepared)?;
@@ -329,6 +348,12 @@ impl Transaction {
             parents: effects.parents.as_mut().map(std::mem::take).unwrap_or_default(),
             is_partial: false,
             version1_digests: None,
+            keeps_failed_changes: effects.keeps_failed_changes,
+            layout: if step.prepared.compiled.is_read_only {
+                Layout::Version2
+            } else {
+                Layout::Version3
+            },
             error_code: effects.sql_failure.as_ref().map(|(code, _)| *code),
         };
         if self.sample_bytes > MAX_SCRIPT_SAMPLE_BYTES {

@@ -1,11 +1,14 @@
 //! The execution of one statement, and the collection of its rows and changes.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 
+use lazypage_core::limits::check_limit;
 use lazypage_core::script::{
     Conflict, ConflictKind, Expectation, Parents, Statement, TableExpectation, Value,
     is_placeholder,
 };
+use lazypage_core::version2::Layout;
 use lazypage_core::{Error, Result, bail};
 
 use super::charge_output_bytes;
@@ -20,6 +23,7 @@ use crate::schema::Schema;
 use crate::session::{PreparedStatement, Session};
 use crate::sqlite::{Failure, ValueRef};
 use crate::verification::Location;
+use crate::virtual_inputs::digest_full_text_inputs;
 use crate::virtual_tables::{digest_index_versions, probe_spatial_rows, record_spatial_changes};
 use crate::write_set::Target;
 
@@ -37,6 +41,13 @@ pub struct Step<'a> {
     pub seed: u64,
 }
 
+impl Step<'_> {
+    /// Returns whether its changes must be digested as in release 0.2.0, which recorded them.
+    pub fn uses_version2_rules(&self) -> bool {
+        self.expected.is_some_and(|expected| expected.layout == Layout::Version2)
+    }
+}
+
 /// Receives a statement's rows.
 pub struct RowSink<'a> {
     pub bind_names: &'a [String],
@@ -44,17 +55,21 @@ pub struct RowSink<'a> {
     pub rows: Option<Vec<Vec<Value>>>,
     pub remaining_output_bytes: usize,
     pub digest: Option<ResultDigest>,
-    /// Set if the rows are recorded and can have placeholders: the columns that are not compared.
-    pub placeholder_columns: Option<Vec<usize>>,
+    pub remaining_bound_bytes: usize,
+    /// Whether the rows are recorded and can have placeholders.
+    pub records_placeholders: bool,
 }
 
 impl RowSink<'_> {
     fn add_row(&mut self, row: &[ValueRef<'_>], session: &Session) -> Result<()> {
-        if self.placeholder_columns.is_some() {
-            self.exclude_placeholders(row, &session.handle.callbacks.tracker.borrow().rowids)?;
+        let rowids = &session.handle.callbacks.tracker.borrow().rowids;
+        if self.records_placeholders {
+            self.record_placeholders(row, rowids)?;
         }
         if self.bound_values.is_none() {
             let values = row.iter().take(self.bind_names.len());
+            let byte_count = values.clone().map(|value| value.get_byte_count()).sum();
+            check_limit("the size of the bound values", byte_count, self.remaining_bound_bytes)?;
             self.bound_values = Some(values.map(|value| value.to_value()).collect());
         }
         if let Some(rows) = &mut self.rows {
@@ -62,24 +77,40 @@ impl RowSink<'_> {
             charge_output_bytes(&mut self.remaining_output_bytes, byte_count)?;
             rows.push(row.iter().map(|value| value.to_value()).collect());
         }
-        self.digest.iter_mut().for_each(|digest| digest.add_row(row));
+        let Some(digest) = &mut self.digest else { return Ok(()) };
+        let labels =
+            Vec::from_iter(digest.iterate_sequential_columns().filter_map(|(index, table)| {
+                let ValueRef::Integer(rowid) = row[index] else { return None };
+                let (_, ordinal) =
+                    rowids.find_sequential_rows(rowid).find(|(other, _)| *other == table)?;
+                Some((index, format!("(new row {ordinal})")))
+            }));
+        let mut row = Cow::Borrowed(row);
+        for (index, label) in &labels {
+            row.to_mut()[*index] = ValueRef::Text(label.as_bytes());
+        }
+        digest.add_row(&row);
         Ok(())
     }
 
-    /// Leaves out the columns that have only keys of this transaction's rows in sequential tables.
-    fn exclude_placeholders(&mut self, row: &[ValueRef<'_>], rowids: &RowidAssigner) -> Result<()> {
-        let (Some(excluded), Some(digest)) = (&mut self.placeholder_columns, &mut self.digest)
-        else {
+    /// Notes the columns that have only keys of this transaction's rows in one sequential table.
+    fn record_placeholders(&mut self, row: &[ValueRef<'_>], rowids: &RowidAssigner) -> Result<()> {
+        let Some(ResultDigest { sequential_tables: tables, .. }) = &mut self.digest else {
             return Ok(());
         };
-        let is_own = |value: ValueRef<'_>| matches!(value, ValueRef::Integer(it) if is_placeholder(it) && rowids.is_own_placeholder(it));
+        let find_table = |value: &ValueRef<'_>| match *value {
+            ValueRef::Integer(rowid) if is_placeholder(rowid) => {
+                Some(rowids.find_sequential_rows(rowid).next()?.0)
+            }
+            _ => None,
+        };
         if self.bound_values.is_none() {
-            excluded.extend((0..row.len()).filter(|&index| is_own(row[index])));
-            digest.exclude_columns(excluded);
+            *tables = row.iter().map(find_table).collect();
+            tables.truncate(tables.iter().rposition(Option::is_some).map_or(0, |index| index + 1));
         }
-        for (index, &value) in row.iter().enumerate() {
-            if if excluded.contains(&index) { !is_own(value) } else { contains_placeholder(value) }
-            {
+        for (index, value) in row.iter().enumerate() {
+            let table = tables.get(index).copied().flatten();
+            if find_table(value) != table || (table.is_none() && contains_placeholder(*value)) {
                 bail!(
                     Unsupported,
                     "column {index} of the result has the placeholder of a sequential table's row, which a \
@@ -101,6 +132,8 @@ pub struct Effects<'a> {
     pub sample_bytes: usize,
     /// An error of the SQL itself, with its result code.
     pub sql_failure: Option<(i32, Error)>,
+    /// Whether `sql_failure` did not undo the statement.
+    pub keeps_failed_changes: bool,
     pub changed_row_count: u64,
     /// Whether it changed a row, or matched a row of a view.
     pub has_matched_row: bool,
@@ -139,7 +172,7 @@ pub fn run_step<'a>(
     let mut effects = result?;
     drop(tracker);
     effects.sample_bytes = digests.iter().map(|digest| digest.sample.get_byte_count()).sum();
-    effects.tables = digests.into_iter().map(TableDigest::into_expectation).collect();
+    effects.tables.splice(..0, digests.into_iter().map(TableDigest::into_expectation));
     if let Some(schema_change) = schema_change.filter(|_| effects.sql_failure.is_none()) {
         effects.tables.extend(schema_change.describe_effects(session, step)?);
     }
@@ -194,9 +227,10 @@ fn run_tracked_statement<'a>(
 ) -> Result<Effects<'a>> {
     let prepared = &step.prepared;
     let spatial_rows = probe_spatial_rows(session, step, arguments)?;
-    let initial_total_changes = session.handle.get_counters().total_changes;
     let result =
         prepared.compiled.run(&session.handle, arguments, |row| sink.add_row(row, session));
+    let keeps_failed_changes =
+        result.is_err() && session.handle.callbacks.keeps_failed_changes.get();
     let sql_failure = match result {
         Ok(()) => None,
         Err(Failure { error, sql_code: Some(code) }) => Some((code, error)),
@@ -205,24 +239,25 @@ fn run_tracked_statement<'a>(
     let counters = session.handle.get_counters();
     let is_row_write = matches!(prepared.verb, Verb::Insert | Verb::UpdateOrDelete);
     let changed_row_count = if is_row_write { counters.changes as u64 } else { 0 };
-    // The changes of an INSTEAD OF trigger count only in the total.
+    // The changes of an INSTEAD OF trigger are not counted.
     let has_changed_view = || {
         let mut views = step.schema.iter().flat_map(|schema| &schema.views);
-        counters.total_changes > initial_total_changes
+        (session.handle.callbacks.tracker.borrow().statement.iter()).any(|it| it.has_changed_row)
             && views.any(|view| prepared.accesses.written_tables.contains(view))
     };
     let has_matched_row = changed_row_count > 0 || has_changed_view();
-    record_spatial_changes(session, spatial_rows)?;
+    record_spatial_changes(session, step, spatial_rows)?;
     digest_index_versions(session)?;
     let is_applied =
         (sql_failure.is_none() || changed_row_count > 0) && session.handle.is_in_transaction();
     let parents = if is_applied { check_parents(session, step)? } else { Ok(Parents::None) };
-    let (tables, sample_bytes) = (Vec::new(), 0);
+    let tables = if is_applied { digest_full_text_inputs(session, step)? } else { Vec::new() };
     Ok(Effects {
         sink,
         tables,
         parents,
-        sample_bytes,
+        sample_bytes: 0,
+        keeps_failed_changes,
         sql_failure,
         changed_row_count,
         has_matched_row,

@@ -4,6 +4,7 @@ mod checked;
 mod columns;
 mod decoding;
 mod execution;
+mod inputs;
 mod nesting;
 mod parents;
 mod permissions;
