@@ -1,6 +1,6 @@
 //! What every step of a request needs.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use lazypage_core::{Access, Lsn, OutcomeRecord, Result, VolumeId, wire::Frame};
 use lazypage_shard::Shard;
@@ -17,7 +17,7 @@ pub struct Context<'a> {
     pub shard: &'a Shard,
     pub claims: &'a Claims,
     pub sink: &'a FrameSink,
-    pub memory: &'a Reservation,
+    pub memory: &'a Arc<Reservation>,
 }
 
 impl Context<'_> {

@@ -13,6 +13,7 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use lazypage_core::Result;
 use parking_lot::Mutex;
 
@@ -20,6 +21,7 @@ use crate::admission::create_overload_error;
 
 /// A reservation above this size is large.
 const SMALL_BYTES: usize = 256 << 10;
+const MAX_UNCHARGED_FRAME_BYTES: usize = 16 << 10;
 const MAX_UNCHARGED_RESULT_BYTES: usize = 1 << 10;
 
 /// The hash of a volume's name.
@@ -99,6 +101,15 @@ impl Reservation {
         Ok(())
     }
 
+    /// Returns `frames`, which stay charged until the transport drops them, also after the request.
+    pub fn charge_frames(self: &Arc<Self>, frames: Bytes) -> Result<Bytes> {
+        if frames.len() <= MAX_UNCHARGED_FRAME_BYTES {
+            return Ok(frames);
+        }
+        let byte_count = self.grow(frames.len())?;
+        Ok(Bytes::from_owner(ChargedFrames { frames, reservation: self.clone(), byte_count }))
+    }
+
     /// Returns the reserved bytes.
     pub fn get_bytes(&self) -> usize {
         *self.byte_count.lock()
@@ -142,6 +153,24 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let byte_count = *self.byte_count.get_mut();
         self.shrink(byte_count);
+    }
+}
+
+struct ChargedFrames {
+    frames: Bytes,
+    reservation: Arc<Reservation>,
+    byte_count: usize,
+}
+
+impl AsRef<[u8]> for ChargedFrames {
+    fn as_ref(&self) -> &[u8] {
+        &self.frames
+    }
+}
+
+impl Drop for ChargedFrames {
+    fn drop(&mut self) {
+        self.reservation.shrink(self.byte_count);
     }
 }
 

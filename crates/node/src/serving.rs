@@ -5,11 +5,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use lazypage_core::{
     Error, ErrorKind, Result, bail,
-    wire::{Frame, Request},
+    wire::{Frame, Operation, Request},
 };
 use lazypage_shard::Shard;
 use lazypage_transport::{server::FrameSink, token::Claims};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     context::Context,
@@ -27,7 +27,9 @@ pub async fn serve_request(
     request: AuthorizedRequest,
     sink: &FrameSink,
 ) {
-    let AuthorizedRequest { request, claims, memory, .. } = request;
+    let AuthorizedRequest { request, token, claims, memory, .. } = request;
+    let is_endless = matches!(request, Request::Volume { operation: Operation::Subscribe, .. });
+    let expiry = if is_endless { Expiry::Enforced } else { Expiry::Ignored };
     let (operation_name, started_at) = (get_operation_name(&request), Instant::now());
     let context = Context { node, shard, claims: &claims, sink, memory: &memory };
     let work = async {
@@ -41,7 +43,7 @@ pub async fn serve_request(
         }
         run_operation(&context, &volume, operation).boxed().await
     };
-    let result = keep_alive(node, &claims, sink, work).await;
+    let result = keep_alive(node, &token, &claims, expiry, sink, work).await;
     metrics::histogram!("lazypage_request_seconds", "operation" => operation_name)
         .record(started_at.elapsed());
     send_last_frame(sink, result).await;
@@ -61,10 +63,19 @@ pub async fn serve_request_for_peer(
     serve_request(node, shard, request, sink).await;
 }
 
-/// Runs `work` until it ends, the call is cancelled or the device is revoked.
+/// Whether the expiry of a token ends a call that has begun.
+#[derive(PartialEq)]
+pub enum Expiry {
+    Enforced,
+    Ignored,
+}
+
+/// Runs `work` until it ends, the call is cancelled or `token` is no longer valid.
 pub async fn keep_alive(
     node: &Node,
+    token: &str,
     claims: &Claims,
+    expiry: Expiry,
     sink: &FrameSink,
     work: impl Future<Output = Result<()>>,
 ) -> Result<()> {
@@ -72,7 +83,12 @@ pub async fn keep_alive(
         loop {
             sleep(KEEP_ALIVE_INTERVAL).await;
             check_claims(node, claims)?;
-            sink.send_frame(&Frame::KeepAlive).await?;
+            match node.token_verifier.verify_token(token, node.clock.read_time()) {
+                Err(error) if error.kind == ErrorKind::TokenExpired && expiry == Expiry::Ignored => {}
+                result => drop(result?),
+            }
+            // A device that does not read must not stop these checks.
+            timeout(KEEP_ALIVE_INTERVAL, sink.send_frame(&Frame::KeepAlive)).await.unwrap_or(Ok(()))?;
         }
     };
     tokio::select! {

@@ -12,7 +12,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::{
-    Access, CompressedPage, Error, ErrorKind, Lsn, Result, TransactionId, bail, error,
+    Access, CompressedPage, ContentDigest, Error, ErrorKind, Lsn, Result, TransactionId, bail, error,
     script::Script, wire::Chunk,
 };
 use lazypage_script::{RunMode, RunOptions, Sandbox};
@@ -34,6 +34,8 @@ const MAX_WARM_UP_COUNT: u32 = 8;
 const WORKER_HOLD_TIMES: RangeInclusive<Duration> =
     Duration::from_millis(250)..=Duration::from_secs(4);
 const CHUNKS_IN_FLIGHT: usize = 8;
+/// Only the owner of the turn stages a script's pages, so each upload can replace an interrupted one.
+const UPLOAD_ID: TransactionId = TransactionId(*b"lazypage-scripts");
 
 /// The limits of an administrator's script under a reservation, which may build an index on the
 /// largest volume.
@@ -210,17 +212,21 @@ impl Writer<'_> {
         Changes { page_count, pages, rowid_changes, .. }: Changes,
     ) -> Result<PageChange> {
         let (shard, volume_id) = (self.context.shard, self.volume_id);
-        // Two executions of one script may differ, so each uploads under its own id.
-        let (transaction_id, base_lsn) = (TransactionId(rand::random()), turn.head.snapshot.id.lsn);
+        let (transaction_id, base_lsn) = (UPLOAD_ID, turn.head.snapshot.id.lsn);
         let more_batches = stream::try_unfold(session, async |session| {
             let pages = session.read_more_pages().await?;
             Ok((!pages.is_empty()).then_some((pages, session)))
         });
+        let expected_content = parking_lot::Mutex::new(ContentDigest::default());
         let upload_batch = async |(index, pages): (usize, Result<PageList>)| {
             let compress =
                 |(index, page): (_, bytes::Bytes)| (index, CompressedPage::compress(&page));
-            let pages =
-                run_blocking(move || Ok(pages?.into_iter().map(compress).collect())).await?;
+            let (pages, content) = run_blocking(move || {
+                let (pages, mut content) = (pages?, ContentDigest::default());
+                pages.iter().for_each(|(index, page)| content.add_page(*index, page));
+                Ok((pages.into_iter().map(compress).collect(), content))
+            }).await?;
+            expected_content.lock().add_digest(content);
             let chunk = Chunk { transaction_id, base_lsn, index: index as u32, pages };
             shard.stage_chunk(volume_id, chunk).await
         };
@@ -234,6 +240,9 @@ impl Writer<'_> {
             |cause: Error| error!(Unavailable, "cannot stage the script's pages: {cause}");
         let staged = upload.await.map_err(describe)?;
         let content = staged.get_content_digest();
+        if content != *expected_content.lock() {
+            bail!(Unavailable, "another upload has replaced a chunk of the script's pages");
+        }
         Ok(PageChange {
             page_count,
             content,

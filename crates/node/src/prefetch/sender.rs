@@ -12,7 +12,8 @@ use crate::context::Context;
 
 /// Early frames are small, so that a wake cut off on a slow link keeps most of what it received.
 const MIN_FRAME_BYTES: usize = 32 << 10;
-const MAX_FRAME_BYTES: usize = 256 << 10;
+/// The transport sees the progress of a slow link only in whole frames.
+const MAX_FRAME_BYTES: usize = 64 << 10;
 /// More uncompressed bytes at once are a scan, whose rate recompression would limit.
 const MAX_RECOMPRESSED_BYTES: usize = 512 << 10;
 /// The uncompressed size of one read of a scan. A frame, which the device holds in memory, is no larger.
@@ -104,7 +105,7 @@ impl PageSender<'_> {
             let encode = if has_raw_page { encode_frame_of_raw_pages } else { encode_frame };
             let encoded = encode(&Frame::Pages(frame))?;
             self.sent_bytes += encoded.len();
-            self.context.sink.send_encoded(encoded).await?;
+            self.context.sink.send_encoded(self.context.memory.charge_frames(encoded)?).await?;
         }
         Ok(pages.peek().is_none())
     }

@@ -48,7 +48,7 @@ impl QuicStream {
         }
     }
 
-    pub fn get_connection(&self) -> &QuicConnection {
+    pub fn get_connection(&self) -> &Arc<QuicConnection> {
         &self.connection
     }
 

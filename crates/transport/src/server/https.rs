@@ -20,12 +20,14 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use lazypage_core::Result;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use super::http3::build_alternative_service;
 use super::request::{RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error};
 use super::session::Session;
+use super::stall_monitor::StallMonitor;
 use super::{FrameSink, RequestContext};
 use crate::listener::accept_connections;
 use crate::tls::REFUSAL_ALERT;
@@ -34,6 +36,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// HTTP/2 sends no keep-alive before the client's preface.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(80);
 const MAX_CONCURRENT_STREAMS: u32 = 64;
 /// A client sees the progress of an upload only through window updates, so the window is small
 /// enough for a slow link to finish half of it within a call's timeout.
@@ -73,7 +77,16 @@ async fn serve_connection(
     let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
     let session = Arc::<Session>::default();
+    let (stall, arrival) = <(Arc<Notify>, Arc<Notify>)>::default();
+    let (stall_notifier, arrival_notifier) = (stall.clone(), arrival.clone());
+    session.stall_monitor.get_or_init(|| StallMonitor::new(move || stall_notifier.notify_one()));
+    let abandonment = async {
+        timeout(FIRST_REQUEST_TIMEOUT, arrival.notified()).await?;
+        stall.notified().await;
+        Err(io::ErrorKind::TimedOut.into())
+    };
     let http_service = hyper::service::service_fn(move |request: Request<Incoming>| {
+        arrival_notifier.notify_one();
         let is_first_request = !session.is_served();
         let context = RequestContext { remote_address, is_first_request, rtt: None };
         let (service, session) = (service.clone(), session.clone());
@@ -87,7 +100,7 @@ async fn serve_connection(
             Ok::<_, Infallible>(response)
         }
     });
-    let result = if is_http2 {
+    let serve = async { if is_http2 {
         http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
@@ -101,8 +114,11 @@ async fn serve_connection(
     } else {
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), http_service).await
-    };
-    result.map_err(io::Error::other)
+    }};
+    tokio::select! {
+        result = serve => result.map_err(io::Error::other),
+        result = abandonment => result,
+    }
 }
 
 /// Sends a fatal TLS alert. Then reads until the client closes the connection, because closing it

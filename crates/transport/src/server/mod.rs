@@ -10,6 +10,7 @@ mod https;
 mod quic;
 mod request;
 mod session;
+mod stall_monitor;
 
 use std::io;
 use std::net::SocketAddr;

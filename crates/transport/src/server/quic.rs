@@ -15,6 +15,7 @@ use super::request::{
     FRAME_QUEUE_LENGTH, RequestBuffer, RequestService, UPLOAD_TIMEOUT, build_upload_error,
 };
 use super::session::Session;
+use super::stall_monitor::StallMonitor;
 use super::{DeviceServerConfig, FrameSink, RequestContext, http3};
 use crate::QuicTuning;
 use crate::batch::{Batch, spawn_task};
@@ -130,6 +131,10 @@ impl ConnectionHandler for ServedConnection {
 
     fn handle_stream(&mut self, stream: QuicStream) {
         let connection = stream.get_connection();
+        self.session.stall_monitor.get_or_init(|| {
+            let connection = Arc::downgrade(connection);
+            StallMonitor::new(move || connection.upgrade().iter().for_each(|it| it.close()))
+        });
         let context = RequestContext {
             remote_address: connection.get_remote_address(),
             is_first_request: !self.session.is_served(),

@@ -107,9 +107,12 @@ impl FrameSink {
     }
 
     /// Sends one or more whole frames, as `encode_frame` returned them.
-    pub async fn send_encoded(&self, frames: Bytes) -> Result<()> {
+    pub async fn send_encoded(&self, mut frames: Bytes) -> Result<()> {
         if let Some(session) = &self.session {
             session.observe_frames(&frames);
+            if let Some(monitor) = session.stall_monitor.get() {
+frames = monitor.track_frames(frames);
+}
         }
         crate::batch::yield_if_overdue().await;
         self.sender

@@ -16,6 +16,7 @@ pub(super) struct Session {
     is_served: AtomicBool,
     /// Set once, so that a request in flight can never get another token than its client meant.
     kept: OnceLock<(String, RequestDictionary)>,
+    pub stall_monitor: OnceLock<Arc<super::stall_monitor::StallMonitor>>,
 }
 
 impl Session {
