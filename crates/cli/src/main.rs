@@ -10,11 +10,12 @@ mod output;
 use std::process::ExitCode;
 
 use clap::Parser;
+use lazypage_node::LimitedAllocator;
 
 use crate::{commands::Command, context::GlobalArguments, output::UsageError};
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: LimitedAllocator<allocator::Allocator> = LimitedAllocator(allocator::Allocator);
 
 const AFTER_HELP: &str = "\
 Getting started:

@@ -35,6 +35,6 @@ pub use lazypage_placement::NodeAddress;
 pub use lazypage_transport::find_shard_id;
 pub use node::Node;
 pub use routing::serve_forwarded_request;
-pub use sandbox::{WORKER_COMMAND, run_sql_worker};
+pub use sandbox::{LimitedAllocator, WORKER_COMMAND, run_sql_worker};
 pub use server::{bootstrap_node, force_node, run_node};
 pub use test_hooks::{TEST_HOOKS_VARIABLE, TestHooks};

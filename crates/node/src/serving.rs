@@ -84,11 +84,14 @@ pub async fn keep_alive(
             sleep(KEEP_ALIVE_INTERVAL).await;
             check_claims(node, claims)?;
             match node.token_verifier.verify_token(token, node.clock.read_time()) {
-                Err(error) if error.kind == ErrorKind::TokenExpired && expiry == Expiry::Ignored => {}
+                Err(error)
+                    if error.kind == ErrorKind::TokenExpired && expiry == Expiry::Ignored => {}
                 result => drop(result?),
             }
             // A device that does not read must not stop these checks.
-            timeout(KEEP_ALIVE_INTERVAL, sink.send_frame(&Frame::KeepAlive)).await.unwrap_or(Ok(()))?;
+            timeout(KEEP_ALIVE_INTERVAL, sink.send_frame(&Frame::KeepAlive))
+                .await
+                .unwrap_or(Ok(()))?;
         }
     };
     tokio::select! {

@@ -215,7 +215,7 @@ impl Accesses {
     }
 
     fn record_action(&mut self, action: &Action<'_>) {
-        let Action { code, first, second, database, context } = *action;
+        let Action { code, first, second, database, context, .. } = *action;
         context.inspect(|context| add_name(&mut self.contexts, context));
         self.creates_temporary_object |= creates_temporary_object(action);
         match code {

@@ -211,6 +211,7 @@ impl ChangeTracker {
         }
         statement.has_changed_row = true;
         statement.virtual_inputs.add_change(&event, statement.is_direct_virtual_update);
+        let is_direct_virtual_update = statement.is_direct_virtual_update;
         let [old_rowid, new_rowid] = [&event.old, &event.new].map(|it| Some(it.as_ref()?.rowid));
         if event.is_direct && table.is_ordinary() && old_rowid.is_some() {
             // An upsert updates, and REPLACE deletes.
@@ -245,9 +246,10 @@ impl ChangeTracker {
             // The new version differs on the server. Under a trigger, the old one adds nothing to
             // the comparison of the row that fired it. FTS5 assigns a rowid by inserting a row
             // without a size, which it replaces at once.
-            let old = event.old.as_mut().filter(|old| {
-                !statement.is_direct_virtual_update || old.values[0] == ValueRef::Null
-            });
+            let old = event
+                .old
+                .as_mut()
+                .filter(|old| !is_direct_virtual_update || old.values[0] == ValueRef::Null);
             old.into_iter().chain(&mut event.new).for_each(|it| it.values[index] = ValueRef::Null);
         }
         if let Some(recorder) = &mut self.recorder {

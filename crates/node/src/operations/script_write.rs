@@ -12,8 +12,8 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazypage_core::{
-    Access, CompressedPage, ContentDigest, Error, ErrorKind, Lsn, Result, TransactionId, bail, error,
-    script::Script, wire::Chunk,
+    Access, CompressedPage, ContentDigest, Error, ErrorKind, Lsn, Result, TransactionId, bail,
+    error, script::Script, wire::Chunk,
 };
 use lazypage_script::{RunMode, RunOptions, Sandbox};
 use lazypage_sequencer::Submission;
@@ -225,7 +225,8 @@ impl Writer<'_> {
                 let (pages, mut content) = (pages?, ContentDigest::default());
                 pages.iter().for_each(|(index, page)| content.add_page(*index, page));
                 Ok((pages.into_iter().map(compress).collect(), content))
-            }).await?;
+            })
+            .await?;
             expected_content.lock().add_digest(content);
             let chunk = Chunk { transaction_id, base_lsn, index: index as u32, pages };
             shard.stage_chunk(volume_id, chunk).await

@@ -5,6 +5,7 @@
 //! is killed at the script's CPU limit, or when the request ends. Only a worker's limits refuse a
 //! script, so its result does not depend on where it ran. See `journal/sandbox.md`.
 
+mod heap_limit;
 mod inline;
 mod job;
 mod penalties;
@@ -23,6 +24,7 @@ use lazypage_core::{
 use lazypage_script::{Connection, Execution, PageSource, RunOptions};
 
 pub use self::{
+    heap_limit::LimitedAllocator,
     inline::{InlineRunner, Interruption},
     penalties::Penalties,
     session::SqlSession,

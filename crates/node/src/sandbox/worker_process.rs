@@ -11,7 +11,8 @@ use std::{
 };
 
 use lazypage_core::{
-    CompressedPage, PageIndex, PageSet, PageSize, Result, bail, limits::MAX_INLINE_COMMIT_BYTES,
+    CompressedPage, PageIndex, PageSet, PageSize, Result, bail, count_memory_bytes,
+    limits::MAX_INLINE_COMMIT_BYTES,
 };
 use lazypage_script::{
     ConnectionPool, DirtyPages, PageSource, RunOptions, Sandbox, SourceSnapshot, is_terminal_error,
@@ -21,10 +22,12 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use super::{
     Changes, PageList, ScriptOutput, ScriptResult,
+    heap_limit::limit_heap,
     protocol::{
         Job, LENGTH_BYTES, NodeMessage, WorkerEvent, WorkerMessage, decode_message, encode_message,
     },
     run_on_connection,
+    worker_pool::WORKER_BUFFER_BYTES,
 };
 
 /// The argument with which the node's executable must call [`run_sql_worker`].
@@ -167,11 +170,16 @@ impl WorkerProcess {
         let limits = options.sandbox.unwrap_or_default();
         let sandbox = Some(Sandbox { max_cpu_time: Duration::MAX, ..limits });
         let options = RunOptions { sandbox, ..options.into_owned() };
+        // A recording copies the script, and adds an expectation to each statement.
+        let max_heap_bytes =
+            limits.max_memory_bytes + 2 * WORKER_BUFFER_BYTES + 8 * count_memory_bytes(&script);
         self.unsent = None;
         replace_cpu_timer(max_cpu_time);
         let result =
             (self.connections.acquire_connection(volume_id, source)).and_then(|mut connection| {
-                run_on_connection(&mut connection, &script, &options, is_pinned)
+                limit_heap(max_heap_bytes, || {
+                    run_on_connection(&mut connection, &script, &options, is_pinned)
+                })
             });
         replace_cpu_timer(Duration::ZERO);
         let execution = match result {

@@ -72,7 +72,6 @@ impl Transaction {
         let suspends_foreign_keys =
             prepared.accesses.drops_table && !settings.is_specified(Setting::ForeignKeys);
         if suspends_foreign_keys {
-            self.count_initial_orphans(session, &prepared.accesses.discarded_tables)?;
             session.apply_settings(settings.with(Setting::ForeignKeys, false))?;
         }
         let effects = match leaves_transaction {
@@ -97,6 +96,11 @@ impl Transaction {
         let (column_count, bind_count) = (prepared.compiled.columns.len(), statement.bind.len());
         if bind_count > column_count {
             bail!(SqlError, "the statement has {column_count} columns for {bind_count} bind names");
+        }
+        if prepared.accesses.drops_table
+            && !session.get_settings().is_specified(Setting::ForeignKeys)
+        {
+            self.count_initial_orphans(session, &prepared.accesses.discarded_tables)?;
         }
         self.is_write |= prepared.is_write;
         self.has_pending_work |= prepared.is_write || prepared.accesses.savepoint.is_some();

@@ -48,7 +48,12 @@ impl QuicStream {
         }
     }
 
-    pub fn get_connection(&self) -> &Arc<QuicConnection> {
+    #[cfg(feature = "server")]
+    pub fn get_weak_connection(&self) -> std::sync::Weak<QuicConnection> {
+        Arc::downgrade(&self.connection)
+    }
+
+    pub fn get_connection(&self) -> &QuicConnection {
         &self.connection
     }
 

@@ -100,21 +100,26 @@ async fn serve_connection(
             Ok::<_, Infallible>(response)
         }
     });
-    let serve = async { if is_http2 {
-        http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .auto_date_header(false)
-            .serve_connection(TokioIo::new(stream), http_service)
-            .await
-    } else {
-        let mut builder = http1::Builder::new();
-        builder.timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), http_service).await
-    }};
+    let serve = async {
+        if is_http2 {
+            http2::Builder::new(TokioExecutor::new())
+                .timer(TokioTimer::new())
+                .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+                .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+                .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+                .initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                .auto_date_header(false)
+                .serve_connection(TokioIo::new(stream), http_service)
+                .await
+        } else {
+            let mut builder = http1::Builder::new();
+            builder
+                .timer(TokioTimer::new())
+                .serve_connection(TokioIo::new(stream), http_service)
+                .await
+        }
+    };
     tokio::select! {
         result = serve => result.map_err(io::Error::other),
         result = abandonment => result,

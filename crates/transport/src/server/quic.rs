@@ -132,7 +132,7 @@ impl ConnectionHandler for ServedConnection {
     fn handle_stream(&mut self, stream: QuicStream) {
         let connection = stream.get_connection();
         self.session.stall_monitor.get_or_init(|| {
-            let connection = Arc::downgrade(connection);
+            let connection = stream.get_weak_connection();
             StallMonitor::new(move || connection.upgrade().iter().for_each(|it| it.close()))
         });
         let context = RequestContext {

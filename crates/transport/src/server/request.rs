@@ -111,8 +111,8 @@ impl FrameSink {
         if let Some(session) = &self.session {
             session.observe_frames(&frames);
             if let Some(monitor) = session.stall_monitor.get() {
-frames = monitor.track_frames(frames);
-}
+                frames = monitor.track_frames(frames);
+            }
         }
         crate::batch::yield_if_overdue().await;
         self.sender

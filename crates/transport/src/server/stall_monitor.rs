@@ -47,7 +47,8 @@ impl Drop for TrackedFrames {
     fn drop(&mut self) {
         let mut state = self.1.state.lock();
         state.frame_count -= 1;
-        state.deadline = state.deadline.map(|deadline| deadline.max(Instant::now() + STALL_TIMEOUT));
+        state.deadline =
+            state.deadline.map(|deadline| deadline.max(Instant::now() + STALL_TIMEOUT));
     }
 }
 

@@ -1,0 +1,58 @@
+//! A limit on a worker's whole heap, which also covers what the runner allocates beside SQLite.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering::Relaxed};
+
+/// False in every process but a worker, whose allocations then write to no shared memory.
+static IS_LIMITED: AtomicBool = AtomicBool::new(false);
+static REMAINING_BYTES: AtomicIsize = AtomicIsize::new(0);
+
+/// Calls `operation`, and aborts the process if its heap grows by more than `max_bytes` meanwhile.
+pub fn limit_heap<T>(max_bytes: usize, operation: impl FnOnce() -> T) -> T {
+    REMAINING_BYTES.store(max_bytes.min(isize::MAX as usize / 2) as isize, Relaxed);
+    IS_LIMITED.store(true, Relaxed);
+    let result = operation();
+    IS_LIMITED.store(false, Relaxed);
+    result
+}
+
+#[inline]
+fn count_growth(byte_count: isize) {
+    if IS_LIMITED.load(Relaxed) && REMAINING_BYTES.fetch_sub(byte_count, Relaxed) < byte_count {
+        std::process::abort();
+    }
+}
+
+/// The global allocator of an executable that runs [`run_sql_worker`](super::run_sql_worker).
+pub struct LimitedAllocator<A>(pub A);
+
+// SAFETY: every call is passed on unchanged.
+unsafe impl<A: GlobalAlloc> GlobalAlloc for LimitedAllocator<A> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count_growth(layout.size() as isize);
+        // SAFETY: guaranteed by the caller.
+        unsafe { self.0.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count_growth(layout.size() as isize);
+        // SAFETY: guaranteed by the caller.
+        unsafe { self.0.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        count_growth(-(layout.size() as isize));
+        // SAFETY: guaranteed by the caller.
+        unsafe { self.0.dealloc(block, layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        count_growth(new_size as isize - layout.size() as isize);
+        // SAFETY: guaranteed by the caller.
+        unsafe { self.0.realloc(block, layout, new_size) }
+    }
+}
