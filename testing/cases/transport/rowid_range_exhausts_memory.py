@@ -13,7 +13,7 @@ import lazypage
 from support import Cluster, check_result, exit_with_status, wait_until
 from support_transport import (
     create_device_token,
-    encode_string,
+    encode_exchange,
     encode_varint,
     get_leader_name,
     read_memory_mib,
@@ -33,11 +33,9 @@ limit_mib = read_memory_mib(pid) + REQUEST_MEMORY_MIB
 
 def send_write(block_count):
     """Sends an Exchange with one script, which the node records on LSN 1."""
-    statement = encode_string("INSERT INTO job VALUES ('new')") + bytes(6)
     reservation = b"\1\0\1\0" + encode_varint(block_count) + b"\0"
-    script = b"\1" + statement + bytes(11) + reservation + bytes(6)
-    write = os.urandom(16) + b"\0\0" + os.urandom(16) + b"\0\0" + b"\1" + script
-    exchange = b"\0\1" + write + bytes(5) + b"\1\0" + b"\1\0\0"
+    sql, reference = "INSERT INTO job VALUES ('new')", os.urandom(16) + b"\0\0"
+    exchange = encode_exchange(sql, reference, rowids=reservation, record_lsn=1)
     return send_request(cluster, leader_name, token, volume, exchange).read()
 
 

@@ -13,7 +13,7 @@ import uuid
 from support import Cluster, check_result, exit_with_status, get_json
 from support_transport import (
     create_device_token,
-    encode_string,
+    encode_exchange,
     get_leader_name,
     read_frames,
     send_request,
@@ -37,12 +37,10 @@ def call_node(operation):
     return list(read_frames(send_request(cluster, leader_name, token, volume, operation)))
 
 
-def encode_exchange(known_snapshot, lsn=OLD_LSN, sql=QUERY):
+def encode_recording(known_snapshot, lsn=OLD_LSN, sql=QUERY):
     """Returns an Exchange with the script `sql`, which the node records on `lsn`."""
-    statement = encode_string(sql) + bytes(6)
-    script = b"\1" + statement + bytes(18)  # All other fields have their defaults.
-    write = os.urandom(16) + b"\0\0" + os.urandom(16) + b"\0\0" + b"\1" + script
-    return b"\0\1" + write + known_snapshot + bytes(4) + b"\1\0" + bytes([lsn]) + b"\0\0"
+    reference = os.urandom(16) + b"\0\0"
+    return encode_exchange(sql, reference, known_snapshot=known_snapshot, record_lsn=lsn)
 
 
 def find_snapshot_ids(lsn):
@@ -59,16 +57,16 @@ cases = [
     *(("with the hash", b"\1" + it) for it in snapshot_ids),
 ]
 for name, known_snapshot in cases:
-    reply = b"".join(call_node(encode_exchange(known_snapshot)))
+    reply = b"".join(call_node(encode_recording(known_snapshot)))
     check_result(
         f"{name}: recording on LSN {OLD_LSN}", ERASED_VALUE.encode() not in reply, reply[:90]
     )
 
-call_node(encode_exchange(b"\0", CURRENT_LSN, f"INSERT INTO note VALUES ('{CURRENT_VALUE}')"))
+call_node(encode_recording(b"\0", CURRENT_LSN, f"INSERT INTO note VALUES ('{CURRENT_VALUE}')"))
 rows = cluster.read_committed_rows(volume, "SELECT content FROM note")
 check_result("control: the device's write commits", rows == [(CURRENT_VALUE,)] * 2, rows)
 snapshot_id = b"".join(find_snapshot_ids(CURRENT_LSN + 1))
-reply = b"".join(call_node(encode_exchange(b"\1" + snapshot_id, CURRENT_LSN + 1)))
+reply = b"".join(call_node(encode_recording(b"\1" + snapshot_id, CURRENT_LSN + 1)))
 check_result(
     "control: recording on that commit with its hash", CURRENT_VALUE.encode() in reply, reply[:90]
 )

@@ -56,3 +56,28 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for LimitedAllocator<A> {
         unsafe { self.0.realloc(block, layout, new_size) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn only_growth_above_the_limit_aborts_the_process() {
+        const VARIABLE: &str = "LAZYPAGE_TEST_BLOCK_BYTES";
+        if let Ok(block_bytes) = std::env::var(VARIABLE) {
+            let layout = Layout::array::<u8>(block_bytes.parse().unwrap()).unwrap();
+            let allocator = LimitedAllocator(std::alloc::System);
+            // SAFETY: the block is freed with its layout, which is not empty.
+            let allocate_and_free =
+                |_| unsafe { allocator.dealloc(allocator.alloc(layout), layout) };
+            return limit_heap(1000, || (0..3).for_each(allocate_and_free));
+        }
+        for (block_bytes, expected) in [("1000", None), ("1001", Some(libc::SIGABRT))] {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            let output = command.arg("only_growth_above").env(VARIABLE, block_bytes).output();
+            assert_eq!(output.unwrap().status.signal(), expected);
+        }
+    }
+}

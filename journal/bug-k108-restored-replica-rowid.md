@@ -1,0 +1,15 @@
+# K108: a restored replica reuses a rowid undetected
+
+Status: fixed
+
+Found by a model tester of `checked` and `script` writes. An offline UPDATE changed the row that had received a deleted
+row's id.
+
+**Cause.** Reserved rowids were assumed to be new.
+
+**Fix.** The history keeps the highest committed rowid of each slot, and treats a reserved one that is not above it like
+any other insert.
+
+**Cost.** About 11 bytes for each slot of a volume, in checkpoint version 3.
+
+**Tests.** `sql/restored_replica_reuses_rowid_undetected`, `reserved_rowid_is_reused_only_if_its_slot_has_passed_it`.

@@ -1,0 +1,19 @@
+# K62: a queued child commits under another parent
+
+Status: fixed
+
+Found by a model tester of `checked` and `script` writes, and a model tester of histories. After a restore, VACUUM, DROP
+TABLE or extension commit, an offline note was filed under the job that had taken its parent's rowid.
+
+**Cause.** Parents were compared only if a reuse was listed, and those commits make the history unknown.
+
+**Fix.** `parents.rs` compares a parent whenever its rowid may have been reused. It compares values by column name, so a
+rebuilt or renamed table causes no conflict. A parent that the device could not read is recorded as unknown, which the
+server completes on the write's snapshot, and which otherwise conflicts with any possible reuse. Digests of 0.2.0 are
+still compared.
+
+**Cost.** After such a commit, a queued child conflicts with any edit of its parent. A recording has two more bytes for
+each column of a parent, and reads parents also with foreign keys off.
+
+**Tests.** `sql/child_commits_under_replaced_parent`,
+`history/queued_child_is_filed_under_another_parent_after_a_restore`, `crates/script/tests/runner/parents.rs`.
