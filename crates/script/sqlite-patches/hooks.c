@@ -54,13 +54,15 @@ static void lazypageReportVirtualUpdate(Vdbe *statement, VTable *instance, int a
                                         sqlite3_value **arguments, int on_conflict) {
   sqlite3 *db = statement->db;
   HashElem *element;
+  /* FTS3 sends itself commands in nested statements. */
+  int is_direct = statement->pFrame == 0 && db->nVdbeExec == 1;
   if (db->pLazypageHooks == 0) return;
   for (element = sqliteHashFirst(&db->aDb[0].pSchema->tblHash); element;
        element = sqliteHashNext(element)) {
     Table *table = sqliteHashData(element);
     if (IsVirtual(table) && sqlite3GetVTable(db, table) == instance) {
       db->pLazypageHooks->report_virtual_update(db->pPreUpdateArg, table->zName, argument_count,
-                                                arguments, statement->pFrame == 0,
+                                                arguments, is_direct,
                                                 on_conflict == OE_Replace);
       return;
     }

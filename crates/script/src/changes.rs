@@ -277,7 +277,7 @@ impl ChangeTracker {
         let is_insert = update.arguments.len() > 1 && update.arguments[0] == ValueRef::Null;
         let is_command = is_insert
             && update.arguments.get(command_index).is_some_and(|it| *it != ValueRef::Null);
-        statement.has_changed_row = true;
+        statement.has_changed_row |= !is_command;
         if statement.comparison.is_some() {
             statement.virtual_inputs.add_update(&update, full_text, is_command);
         }
