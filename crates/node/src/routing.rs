@@ -28,7 +28,9 @@ use crate::{
     node::Node,
     operations::cluster::run_cluster_operation,
     request::{AuthorizedRequest, authenticate_token, authorize_request, check_claims},
-    serving::{Expiry, count_error, keep_alive, send_last_frame, serve_request, serve_request_for_peer},
+    serving::{
+        Expiry, count_error, keep_alive, send_last_frame, serve_request, serve_request_for_peer,
+    },
 };
 
 /// How long a request waits for a leader before the device is told to try elsewhere.
@@ -93,7 +95,8 @@ impl RequestHandler for Node {
                 }
                 Request::Cluster(operation) => {
                     let work = run_cluster_operation(self, &request, operation, &sink);
-                    keep_alive(self, &request.token, &request.claims, Expiry::Ignored, &sink, work).await?;
+                    keep_alive(self, &request.token, &request.claims, Expiry::Ignored, &sink, work)
+                        .await?;
                     send_last_frame(&sink, Ok(())).await;
                     Ok(())
                 }

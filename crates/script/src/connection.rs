@@ -394,15 +394,14 @@ impl<S: PageSource + 'static> Connection<S> {
             self.session.handle.expire_full_text_options();
         }
         let cookie = self.get_database().load_schema_cookie(snapshot)?;
-        let stored_cookie = self.get_database().get_stored_schema_cookie().unwrap_or(0);
-        self.session.handle.set_cookie_offset(cookie.wrapping_sub(stored_cookie));
+        let stored_cookie = self.get_database().get_stored_schema_cookie();
+        self.session.handle.set_cookie_offset(cookie.wrapping_sub(stored_cookie.unwrap_or(0)));
         // SQLite ignores a failed read of its statistics, and would keep planning without them.
         self.session.synchronize_schema(cookie).inspect_err(|error| {
             if !is_terminal_error(error) {
                 self.invalidate_caches();
             }
         })?;
-        let stored_cookie = self.get_database().get_stored_schema_cookie();
         let transaction =
             Transaction::begin(&mut self.session, script, options, sandbox, explains_conflicts)?;
         if let Some(recorder) = &mut self.session.handle.callbacks.tracker.borrow_mut().recorder {

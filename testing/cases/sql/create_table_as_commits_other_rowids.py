@@ -4,7 +4,7 @@ Expected: the rows commit with the rowids that the device saw, or the write is r
 bb9feb3: the rows commit with swapped rowids, and the UPDATE marks the other customer as done.
 """
 
-from support import Cluster, exit_with_status
+from support import Cluster, check_result, exit_with_status
 from support_sql import check_committed_rows
 
 SETUP_SQL = (
@@ -21,5 +21,7 @@ cluster = Cluster()
 check_committed_rows(
     cluster, "control, same order", SETUP_SQL, WRITES, QUERY, CONCURRENT_SQL.format(0)
 )
-cluster.check_seen_rows("other order", SETUP_SQL, WRITES, QUERY, CONCURRENT_SQL.format(3))
+# After a refusal, the table does not exist.
+race = cluster.run_race(SETUP_SQL, WRITES, None, CONCURRENT_SQL.format(3))
+check_result("other order", race.refusals, race)
 exit_with_status()

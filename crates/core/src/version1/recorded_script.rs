@@ -179,7 +179,12 @@ impl From<ResultExpectation> for script::ResultExpectation {
             _ => u64::from_le_bytes(digest),
         };
         let columns = columns.into_iter().map(ColumnTag).collect();
-        Self { columns, digest, sample: sample.map(|rows| Box::new(rows.into())) }
+        Self {
+            columns,
+            digest,
+            sample: sample.map(|rows| Box::new(rows.into())),
+            ..Self::default()
+        }
     }
 }
 

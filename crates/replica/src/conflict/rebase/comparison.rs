@@ -238,6 +238,7 @@ impl Rebase<'_, '_> {
             .extend(get_result(&new[0]).filter(|_| !rows.is_empty()).map(|it| it.digest));
         if let (Some(old), Some(new), false) = (&old.expect, &mut new[0].expect, is_different) {
             new.tables.clone_from(&old.tables);
+            new.layout = old.layout;
         }
         rebased.rows.extend(rows);
         Ok(is_different)
