@@ -13,7 +13,7 @@ one without a changed row. With 20 MB of rows it failed with `LimitExceeded`.
 Those COMMITs were queued without a script, or with one that no server accepts.
 
 ## Fix
-An online COMMIT is derived up to the same 64 MiB as an offline one. A COMMIT without rows has a script too. The
+An online COMMIT is derived up to the same 64 MiB as an offline one, and fetches the pages that this needs. A COMMIT without rows has a script too. The
 script's size is checked at the COMMIT. For pages without a script, `mine` fails and says to discard the write.
 
 ## Cost

@@ -1,6 +1,6 @@
 # K219: `theirs` on an offline COMMIT commits the effects of the omitted row
 
-Status: fixed
+Status: partly fixed. Nothing is lost, but keeping theirs takes a discard, which also drops the COMMIT's other changes.
 
 ## Found by
 A model tester of the clients.

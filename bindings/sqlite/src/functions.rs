@@ -17,8 +17,10 @@ use serde_json::{Value as Json, json};
 use crate::HOST;
 use crate::connection::{find_unknown_counters, has_insert};
 use crate::host::Host;
+use crate::host_connection::HostConnection;
 use crate::registry::{SharedReplica, find_open_file, parse_boolean};
 use crate::row_changes::Renumbering;
+use crate::unreported::is_nested;
 use crate::update_hook::install_hook;
 
 const SQLITE_UTF8: c_int = 1;
@@ -30,6 +32,7 @@ const SQLITE_TRANSIENT: isize = -1;
 struct Call {
     /// The address of the main database's file name.
     name_address: usize,
+    connection: HostConnection,
     /// NULL is `None`.
     arguments: Vec<Option<String>>,
 }
@@ -86,11 +89,10 @@ impl Call {
     /// Runs `write` once no other connection has a write transaction open.
     fn run_locked(&self, write: impl FnOnce(&Replica) -> Result<Json>) -> Result<Json> {
         let (shared, connection) = find_open_file(self.name_address)?;
-        // SAFETY: SQLite is inside a function of this connection.
-        if unsafe { connection.get_host_connection() }.is_main_database_read_only() {
+        if self.connection.is_main_database_read_only() {
             bail!(SqlError, "attempt to write a readonly database");
         }
-        // SAFETY: as above.
+        // SAFETY: SQLite is inside a function of this connection.
         let timeout = unsafe { connection.read_busy_timeout() }?;
         let replica = self.configure_replica()?;
         let _guard = shared.write_lock.acquire(self.name_address, timeout)?;
@@ -127,7 +129,7 @@ struct Function {
     run: fn(&Call) -> Result<Json>,
 }
 
-static FUNCTIONS: [Function; 13] = [
+static FUNCTIONS: [Function; 14] = [
     Function { name: c"lazypage_sync", argument_counts: 0..=0, run: sync_replica },
     Function { name: c"lazypage_status", argument_counts: 0..=0, run: describe_status },
     Function { name: c"lazypage_submit", argument_counts: 1..=4, run: submit_script },
@@ -141,6 +143,7 @@ static FUNCTIONS: [Function; 13] = [
     Function { name: c"lazypage_discard", argument_counts: 1..=1, run: discard_write },
     Function { name: c"lazypage_set_offline", argument_counts: 1..=1, run: set_offline },
     Function { name: c"lazypage_last_error", argument_counts: 0..=0, run: describe_last_error },
+    Function { name: c"lazypage_is_nested", argument_counts: 0..=0, run: describe_nesting },
 ];
 
 fn sync_replica(call: &Call) -> Result<Json> {
@@ -243,6 +246,11 @@ fn set_offline(call: &Call) -> Result<Json> {
     describe_status(call)
 }
 
+/// For the extension's own use.
+fn describe_nesting(call: &Call) -> Result<Json> {
+    Ok(is_nested(call.connection).into())
+}
+
 fn describe_last_error(_call: &Call) -> Result<Json> {
     Ok(with_environment(|environment| environment.error.as_ref().map(json::convert_error)).into())
 }
@@ -299,7 +307,11 @@ unsafe extern "C" fn call_function(
         let function: &Function = &*(host.user_data)(context).cast();
         let run_function = || {
             let arguments = (0..argument_count as usize).map(read_argument);
-            (function.run)(&Call { name_address, arguments: arguments.collect::<Result<_>>()? })
+            (function.run)(&Call {
+                name_address,
+                connection: HostConnection::new(db),
+                arguments: arguments.collect::<Result<_>>()?,
+            })
         };
         let result = catch_unwind(AssertUnwindSafe(run_function))
             .unwrap_or_else(|_| Err(error!(Internal, "{:?} panicked", function.name)));

@@ -32,6 +32,7 @@ macro_rules! declare_host {
 
 declare_host! {
     auto_extension @ 192: unsafe extern "C" fn(EntryPoint) -> c_int;
+    column_count @ 22: unsafe extern "C" fn(*mut c_void) -> c_int;
     column_text @ 36: unsafe extern "C" fn(*mut c_void, c_int) -> *const c_char;
     context_db_handle @ 149: unsafe extern "C" fn(*mut c_void) -> *mut c_void;
     create_function @ 45: unsafe extern "C" fn(

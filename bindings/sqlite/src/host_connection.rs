@@ -61,6 +61,11 @@ impl RunningStatement {
         }
     }
 
+    pub fn has_result_columns(self) -> bool {
+        // SAFETY: the statement is valid.
+        unsafe { (HOST.wait().column_count)(self.0) > 0 }
+    }
+
     /// Returns its address, and how often it has been run.
     pub fn get_run_id(self) -> (usize, c_int) {
         // SAFETY: the statement is valid.

@@ -12,6 +12,7 @@ mod row_changes;
 mod row_log;
 mod running_query;
 mod source;
+mod unreported;
 mod update_hook;
 mod words;
 mod write_lock;

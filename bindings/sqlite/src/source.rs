@@ -22,6 +22,7 @@ use crate::registry::Registration;
 use crate::row_changes::{ChangedRecords, TransactionEvents, TransactionPages};
 use crate::row_log::RowLog;
 use crate::running_query::QueryFinder;
+use crate::unreported::{find_suspendable_write, find_unreported_write, keep_failed_write};
 use crate::write_lock::WriteGuard;
 
 const MAX_DERIVED_COMMIT_BYTES: usize = 64 << 20;
@@ -195,6 +196,10 @@ impl ReplicaSource {
         let write_lock = &self.registration.get_shared().write_lock;
         // SQLite's busy handler does the waiting.
         let write_guard = write_lock.acquire(self.registration.name_address, Duration::ZERO)?;
+        // The first step reports a stale snapshot, where the commit might not.
+        if find_suspendable_write(self.get_connection()).is_some() {
+            self.registration.get_shared().sync_implicitly()?;
+        }
         self.open_writer(base_version)?;
         self.write_guard = write_guard;
         self.is_locked_by_statement = !self.get_connection().is_autocommit();
@@ -202,7 +207,8 @@ impl ReplicaSource {
         Ok(())
     }
 
-    fn commit_pages(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
+    /// With `keeps_refusal`, a refused commit stays in the outbox.
+    fn commit_pages(&mut self, pages: DirtyPages, keeps_refusal: bool) -> Result<ContentVersion> {
         let attachments = self.read_attachments()?;
         attachments.check_single_database()?;
         if !pages.is_empty() {
@@ -228,7 +234,10 @@ impl ReplicaSource {
             let (index, page) = entry?;
             writer.write_page(index, &page)?;
         }
-        let result = writer.commit(&WriteOptions::default())?;
+        let result = match keeps_refusal && !shared.replica.get_status().is_offline {
+            true => writer.submit(&WriteOptions::default())?.wait_and_keep_refusal()?,
+            false => writer.commit(&WriteOptions::default())?,
+        };
         let next_reader = shared.replica.begin_pages();
 
         let is_result = |reader: &PageTransaction| match (result.status, reader.get_view()) {
@@ -324,6 +333,14 @@ impl PageSource for ReplicaSource {
     }
 
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
-        self.commit_pages(pages).inspect_err(|error| self.handle_error(error))
+        let unreported_write = find_unreported_write(self.get_connection());
+        self.commit_pages(pages, unreported_write.is_some()).map_err(|mut error| {
+            if let Some(statement) = unreported_write {
+                error =
+                    keep_failed_write(&self.registration.get_shared().replica, statement, error);
+            }
+            self.handle_error(&error);
+            error
+        })
     }
 }

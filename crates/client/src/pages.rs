@@ -147,7 +147,7 @@ impl PageTransaction {
     /// Stores `script`, which has the same effect as the written pages, with the commit. If the
     /// commit is refused, it can then be listed, retried and forced like a SQL write.
     ///
-    /// It runs `script` on the transaction's snapshot, without using the network.
+    /// It runs `script` on the transaction's snapshot, and fetches the pages that this needs.
     #[cfg(feature = "sql")]
     pub fn set_row_changes(&mut self, script: Script) -> Result<()> {
         let script = Script { user_version: self.user_version, ..script };

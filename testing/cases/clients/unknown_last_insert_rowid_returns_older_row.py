@@ -19,7 +19,7 @@ from support_connectors import JOBS_SQL
 TAG_SQL = "CREATE TABLE tag(name TEXT PRIMARY KEY) WITHOUT ROWID;"
 cluster = Cluster()
 for name, sql in (
-    ("control: an UPDATE in between", "UPDATE job SET status = 'done' WHERE id = 101"),
+    ("control: an UPDATE in between", "UPDATE tag SET name = upper(name)"),
     ("an INSERT without a rowid in between", "INSERT INTO tag VALUES ('urgent')"),
 ):
     volume = cluster.create_volume(JOBS_SQL + TAG_SQL + build_visits(3000))
@@ -28,7 +28,11 @@ for name, sql in (
     connection = lazypage.Connection(replica, isolation_level=None)
     connection.execute("INSERT INTO job(title) VALUES ('earlier')")
     replica.set_offline(True)
-    connection.execute("INSERT INTO job(title) SELECT 'new' FROM visit WHERE id = 1500")
+    # The DB-API queues a write without its pages only in a transaction in script mode.
+    connection.mode = "script"
+    insert_sql = "INSERT INTO job(title) SELECT 'new' FROM visit WHERE id = 1500"
+    connection.executescript(f"BEGIN; {insert_sql}; COMMIT")
+    connection.mode = None
     connection.execute(sql)
     note_sql = "INSERT INTO note(job_id) VALUES (last_insert_rowid())"
     _, error = capture_error(connection.execute, note_sql)

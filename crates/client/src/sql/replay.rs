@@ -340,7 +340,7 @@ fn create_replay_options(entry: &OutboxEntry) -> RunOptions {
 }
 
 impl Engine {
-    /// Records the `strict` write `script` on exactly `view`, without using the network.
+    /// Records the `strict` write `script` on exactly `view`.
     pub(crate) fn record_strict_script(
         self: &Arc<Self>,
         view: View,
@@ -349,7 +349,7 @@ impl Engine {
         let mut script = Script { rowids: RowidSource::Native, ..script.clone() };
         self.pin_time_and_seed(&mut script);
         lazypage_script::capture_time_zone(&mut script);
-        let (script, mut session) = (Arc::new(script), Session::open(self, view, false)?);
+        let (script, mut session) = (Arc::new(script), Session::open(self, view, true)?);
         let execution = session.run_script(&script, RunMode::RecordChecked.into())?;
         Ok(execution.script.expect("a recording mode returns the script"))
     }

@@ -1,0 +1,27 @@
+# K208: a stale write with RETURNING vanishes without an error
+
+Status: fixed
+
+## Found by
+A model tester of the clients.
+
+## Symptom
+`get()` of better-sqlite3 returned the new id. Nothing was committed, queued or reported.
+
+## Cause
+SQLite commits such a statement in `sqlite3_reset`, whose result the hosts ignore. The extension removed the refusal as
+reported.
+
+## Fix
+The statement syncs before it takes the write lock, so its first step finds any earlier commit, and SQLite's busy
+handler repeats it. If the commit still fails outside `sqlite3_step`, the write stays in the outbox, with its rows or
+else its SQL.
+
+Keeping every such refusal would apply it twice where the host did report it. `sqlite3_data_count` cannot tell a step
+from a reset in newer versions. A nested statement can, because `sqlite3_expanded_sql` marks it.
+
+## Cost
+One more round trip for a write with RETURNING outside BEGIN.
+
+## Tests
+`clients/stale_returning_write_vanishes_without_error`, and `test_unreported_commits.py`.
