@@ -1,0 +1,18 @@
+# K61: KeepTheirs discarded a later write's other changes
+
+Status: fixed
+
+**Found by:** A model tester of the device's replica and outbox, and a model tester who looked for siblings of known bugs.
+
+**How it showed.** A later write that shared one cell with a discarded write was discarded whole. After a kill or a full disk
+during a resolution, the last write stayed blocked, was listed as `Failed`, and the next KeepTheirs discarded it.
+
+**Cause.** A discard had its own path, which chose between whole writes. Each replacement was a journal record of its own.
+
+**Fix.** A discard is a rebase in which the discarded cells keep theirs, so a later write loses only its edits of those.
+`ReplicaState::commit_atomically` stores all replacements as one record, and a retry with its blocked writes too.
+
+**Cost.** Each resolution and retry encodes the outbox's entries once in memory, to undo a failure.
+
+**Tests.** The cases `device/keep_theirs_discards_unrelated_changes` and `siblings/interrupted_resolution_loses_other_changes`,
+and `discard_keeps_the_other_changes_of_a_later_edit_of_its_inserted_row`.
