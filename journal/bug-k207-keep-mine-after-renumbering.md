@@ -9,9 +9,13 @@ or deleted the row that had taken the rowid.
 
 **Cause.** A resolution names rows by their recorded key, and took a rowid for unchanged unless the server listed its reuse.
 
-**Fix.** A recording has the schema cookie, which VACUUM and each schema change increase. If it differs, and the server's history
-of rowids has a gap, each such row must still have the values that the device saw, or the choice must leave it out.
+**Fix.** A recording has the schema cookie, which VACUUM and each schema change increase. If it differs, each such row must still
+have all the values that the device saw, or the choice must leave it out. That is waived only if the server's history of rowids
+had no gap at the refusal, and the cookie has not changed since.
 
-**Cost.** Otherwise the resolution fails with `InvalidArgument`, also if the other device only edited another column of that row.
+**What failed.** The first version took equal unassigned columns as proof, and trusted the refusal's history also after a later
+VACUUM. An independent check broke both (`conflicts/keep_mine_changes_row_with_equal_other_values`).
+
+**Cost.** Otherwise the resolution fails with `InvalidArgument`, also if the other device only edited that row.
 
 **Test.** The case `clients/keep_mine_changes_other_row_after_rowids_shift`.

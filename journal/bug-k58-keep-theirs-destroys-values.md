@@ -21,6 +21,9 @@ If a trigger adds to their number what it added on the device, their contributio
 
 **Not done.** A statement that restores their value after the trigger would avoid the refusal, but breaks derived columns.
 
+**Found by the simulation's `resolutions` workload.** A choice for a whole row did not reach a later write. That write replaced a
+value of a row that both devices had inserted, or inserted a row again that was to stay deleted. Both follow the choice now.
+
 **Cost.** KeepTheirs for all rows fails if a kept change fires a trigger that stamps a listed column, such as `updated_at`.
 `PerRow` with KeepMine for that row succeeds.
 

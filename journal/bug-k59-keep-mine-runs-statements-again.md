@@ -21,6 +21,16 @@ and such a statement ran again unchecked.
   are matched by their values, so a shown rowid goes to the same row or to none.
 - An INSERT that fills a new table before a DROP still runs again, because a migration must copy the current rows.
 
+**Regressions of the first version,** which an independent check found:
+- After an ignored insert or an upsert, a later statement that looked the row up was pinned to the rowid that no row received.
+  Such a statement now runs again, and a resolution that would still store that rowid is refused.
+- An insert of `max(number) + 1` was pinned to a number that the other device had taken, and so was refused after each
+  resolution. The call now fails at once and advises force. Committing another number would misfile the rows that name it.
+- Inserts that 0.2.0 had recorded could not be pinned. Their values now come from the samples.
+
+**A changed listing.** For a recomputed value, `theirs` was what the SQL would compute now, which no one had committed and no
+choice stores. It is now the row's current value, as documented, and so NULL for a new row. The source row is not listed.
+
 **Rejected.** Positions in the rowid reservation cannot reproduce the ids once a statement is split and its triggers insert
 different numbers of rows into different tables.
 

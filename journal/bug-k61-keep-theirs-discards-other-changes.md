@@ -12,6 +12,9 @@ during a resolution, the last write stayed blocked, was listed as `Failed`, and 
 **Fix.** A discard is a rebase in which the discarded cells keep theirs, so a later write loses only its edits of those.
 `ReplicaState::commit_atomically` stores all replacements as one record, and a retry with its blocked writes too.
 
+**A regression of the first version,** which an independent check found: a later edit through a view or of a virtual table made
+the discard fail. Such a statement is now left out (`conflicts/keep_theirs_is_refused_after_second_edit`).
+
 **Cost.** Each resolution and retry encodes the outbox's entries once in memory, to undo a failure.
 
 **Tests.** The cases `device/keep_theirs_discards_unrelated_changes` and `siblings/interrupted_resolution_loses_other_changes`,

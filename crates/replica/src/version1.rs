@@ -6,12 +6,16 @@
 //! - Any other is recorded again with final rowids, and is refused unless that run reproduces its old
 //!   expectations.
 
-use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use lazypage_core::{
     Digest, LeaseId, Lsn, Result, SnapshotId, TransactionId, error,
     script::{self, TimeZone},
-    version1::{Error, RowidGuard, RowidRange, Script},
+    version1::{Error, RowidGuard, RowidRange, Script, Value},
     version2::Layout,
     wire::{SnapshotInfo, WriteRef},
 };
@@ -107,6 +111,8 @@ struct RowidUse {
     /// The provisional rowids of earlier writes that it names.
     guards: Vec<RowidGuard>,
     inserted_ranges: Vec<RowidRange>,
+    /// The committed rows among them. That release counted an update of a full-text row as an insert.
+    updated_rows: Vec<(String, i64)>,
 }
 
 type RowidUses = BTreeMap<TransactionId, RowidUse>;
@@ -119,6 +125,24 @@ fn contains_rowid(script: &script::Script, first_index: usize, ranges: &[RowidRa
     })
 }
 
+/// Returns the committed rows that an UPDATE of `script` has deleted and inserted again.
+fn list_updated_rows(script: &Script) -> Vec<(String, i64)> {
+    let is_update =
+        |sql| script::tokens::tokenize(sql).next().is_some_and(|it| it.is_keyword("UPDATE"));
+    let updates = script.statements.iter().filter(|statement| is_update(&statement.sql));
+    let mut updated_rows = Vec::new();
+    for table in updates.flat_map(|it| &it.expect).flat_map(|it| &it.tables) {
+        for row in table.sample.iter().flat_map(|sample| &sample.rows) {
+            if let [Value::Text(label), Value::Integer(rowid), ..] = &row[..]
+                && label == "deleted"
+            {
+                updated_rows.push((table.table.clone(), *rowid));
+            }
+        }
+    }
+    updated_rows
+}
+
 /// Marks each uncommitted entry that has shown a provisional rowid, or that may name one. It examines
 /// all earlier entries, since that release did not store a requirement that another one implied.
 fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
@@ -126,6 +150,7 @@ fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
     let scripts: Vec<_> =
         uncommitted.map(|it| (it.get_id(), it.new_script.clone(), it.pages.is_some())).collect();
     let (mut seen_ranges, mut inserted_ranges) = (Vec::new(), Vec::<&RowidRange>::new());
+    let mut updated_rows = BTreeSet::new();
     let (mut has_derived_values, mut has_raw_pages) = (false, false);
     for (id, script, has_pages) in scripts {
         let Some((script, own)) = script.zip(uses.get(&id)) else {
@@ -133,9 +158,10 @@ fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
             continue;
         };
         let is_provisional = |guard: &RowidGuard| {
-            inserted_ranges
-                .iter()
-                .any(|it| it.table == guard.table && (it.first..=it.last).contains(&guard.rowid))
+            !updated_rows.contains(&(guard.table.clone(), guard.rowid))
+                && inserted_ranges.iter().any(|it| {
+                    it.table == guard.table && (it.first..=it.last).contains(&guard.rowid)
+                })
         };
         // The first statement precedes every rowid that its own write has shown.
         let names_rowid = own.has_failing_guard
@@ -155,6 +181,7 @@ fn mark_void_rowids(content: &mut ledger::Content, uses: &RowidUses) {
             }
         });
         seen_ranges.extend(own.seen_ranges.iter().cloned());
+        updated_rows.extend(own.updated_rows.iter().cloned());
         inserted_ranges.extend(&own.inserted_ranges);
         has_derived_values |= own.has_derived_values;
     }
@@ -188,6 +215,7 @@ fn add_entry(content: &mut ledger::Content, uses: &mut RowidUses, entry: Entry) 
             has_failing_guard: script.has_failing_guard(),
             guards: script.statements.iter().flat_map(|it| it.rowid_guards.clone()).collect(),
             inserted_ranges: script.rowids.inserted.clone(),
+            updated_rows: list_updated_rows(&script),
         };
         uses.insert(entry.reference.id, rowid_use);
         converted.is_opaque = !script.rowids.inserted.is_empty() || !entry.is_recorded;

@@ -153,6 +153,8 @@ impl<S: PageSource + 'static> Connection<S> {
                 error.conflict.as_mut().filter(|_| options.mode == RunMode::Verify)
             {
                 conflict.reused_rowids = options.reused_rowids.abbreviate();
+                conflict.reused_rowids.schema_cookie =
+                    self.get_database().get_stored_schema_cookie();
             }
             error
         })

@@ -18,6 +18,9 @@ const MAX_TABLE_COUNT: usize = 256;
 /// Beyond this, the two oldest reuses of a table are merged.
 const MAX_REUSE_COUNT: usize = 16;
 
+/// A commit lists this many separate ranges of a table's inserts, and merges further ones.
+const MAX_INSERT_RANGE_COUNT: usize = 8;
+
 /// Identifies a table. Tables with the same hash share their history, which is safe.
 type TableHash = u32;
 
@@ -65,7 +68,24 @@ impl RowidChanges {
 
     /// Adds a rowid that SQLite or the application chose.
     pub fn add_insert(&mut self, table: &str, rowid: i64) {
-        if let Some(changes) = self.find_or_add_table(table) {
+        // A conflict takes each row within a range for a deleted one, so distant rowids stay apart.
+        // Only a table's first entry has its deletes, which therefore precede all its ranges.
+        let (hash, has_room) = (hash_table_name(table), self.tables.len() < MAX_TABLE_COUNT / 2);
+        let ranges =
+            self.tables.iter_mut().filter(|it| it.table == hash).flat_map(|it| &mut it.inserted);
+        let mut range_count = 0;
+        let get_distance = |range: &Bounds| rowid.abs_diff(rowid.clamp(range.0, range.1));
+        if let Some(nearest) =
+            ranges.inspect(|_| range_count += 1).min_by_key(|it| get_distance(it))
+        {
+            let inserted = Some(Bounds(rowid, rowid));
+            match get_distance(nearest) > 1 && range_count < MAX_INSERT_RANGE_COUNT && has_room {
+                true => {
+                    self.tables.push(TableChanges { table: hash, inserted, ..Default::default() })
+                }
+                false => *nearest = nearest.merge(inserted),
+            }
+        } else if let Some(changes) = self.find_or_add_table(table) {
             changes.inserted = Some(Bounds(rowid, rowid).merge(changes.inserted));
         }
     }
@@ -166,7 +186,7 @@ impl RowidHistory {
         ReusedRowids {
             is_complete: base_lsn >= self.floor_lsn,
             reuses: tables.collect(),
-            head_lsn: None,
+            ..ReusedRowids::default()
         }
     }
 }
@@ -182,6 +202,9 @@ pub struct ReusedRowids {
     /// The last commit that it covers. Release 0.2.0 did not state it, and neither does a device.
     #[serde(with = "crate::version2::added_field")]
     pub head_lsn: Option<Lsn>,
+    /// In a conflict: the stored schema cookie of the snapshot on which the write was refused.
+    #[serde(with = "crate::version2::added_field")]
+    pub schema_cookie: Option<u32>,
 }
 
 impl ReusedRowids {

@@ -115,10 +115,6 @@ impl<'a> Scratch<'a> {
         self.query_names("SELECT `from` FROM pragma_foreign_key_list(?)", table)
     }
 
-    pub fn has_table(&mut self, table: &str) -> Result<bool> {
-        Ok(!self.query_names("SELECT name FROM pragma_table_info(?)", table)?.is_empty())
-    }
-
     fn query_names(&mut self, sql: &str, table: &str) -> Result<Vec<String>> {
         let rows = self.query_rows(sql.to_owned(), vec![table.into()], Layer::Rebased)?;
         let get_name = |value| if let Value::Text(name) = value { Some(name) } else { None };

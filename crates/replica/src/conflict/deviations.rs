@@ -84,7 +84,7 @@ impl<'a> Deviation<'a> {
             let mut values = expected.key.iter().zip(&actual.key);
             (&expected.table, expected.kind) == (&actual.table, actual.kind)
                 && values.all(|(old, new)| old == new || moved.explains_value(&old.1, &new.1))
-                && has_expected_values(expected, actual, moved)
+                && (has_expected_values(expected, actual, moved) || moved.has_unused_key(expected))
         };
         if self.missing.len() == self.extra.len()
             && self.missing.iter().zip(&self.extra).all(is_same_row)

@@ -26,6 +26,8 @@ pub(super) struct EditedRow {
     pub may_be_renumbered: bool,
     /// Whether its key may be a rowid, and its values do not show that it is the row that the device saw.
     pub is_unproven: bool,
+    /// Whether the write inserts the row, and no other row has its key.
+    pub can_be_restored: bool,
     /// Its key is the one before the write.
     pub row: RowConflict,
     /// Its key after the write, if that is another.
@@ -83,6 +85,7 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
                 exists: false,
                 may_be_renumbered: false,
                 is_unproven: false,
+                can_be_restored: false,
                 row,
                 new_key: None,
                 ordinals: Vec::new(),
@@ -91,9 +94,11 @@ pub(super) fn merge_changes<'a>(changes: impl Iterator<Item = &'a RowChange>) ->
             let is_private = is_inserted && (!is_direct || has_assigned_key(change));
             rows.push((edited, None, is_private));
         }
-        let (EditedRow { is_inserted, row, new_key, ordinals, .. }, names, _) = &mut rows[index];
+        let (EditedRow { is_inserted, can_be_restored, row, new_key, ordinals, .. }, names, _) =
+            &mut rows[index];
         ordinals.push(change.ordinal);
         if is_direct {
+            *can_be_restored |= change.kind == RowChangeKind::Insert;
             row.is_deleted_by_me = change.kind == RowChangeKind::Delete;
             names.get_or_insert_default().extend(change.columns.iter().map(|cell| &cell.0));
         }
@@ -154,15 +159,15 @@ fn collect_first_images(recording: &Recording) -> Images<'_> {
 }
 
 /// Returns whether the columns of `edited` that the write does not assign are known to have the
-/// values that the device saw, or `None` if there are no such columns.
-fn compare_unassigned_values(
+/// values that the device saw.
+fn has_unassigned_values(
     scratch: &mut Scratch,
     images: &Images,
     edited: &RowConflict,
-) -> Result<Option<bool>> {
+) -> Result<bool> {
     let Some((sample, image)) = images.get(&encode_value(&(&edited.table, &edited.key[0].1)))
     else {
-        return Ok((!edited.is_deleted_by_me).then_some(false));
+        return Ok(edited.is_deleted_by_me);
     };
     let mut row = RowConflict::new(&edited.table, edited.key.clone(), RowCause::Read);
     let cells = sample.columns.iter().zip(*image).skip(2);
@@ -175,14 +180,11 @@ fn compare_unassigned_values(
         Err(error) if matches!(error.kind, ErrorKind::SqlError | ErrorKind::NotResident) => None,
         values => values?,
     };
-    let is_equal =
-        values.is_some_and(|it| row.columns.iter().zip(it).all(|(column, it)| column.base == it));
-    Ok((!row.columns.is_empty()).then_some(is_equal))
+    Ok(values.is_some_and(|it| row.columns.iter().zip(it).all(|(column, it)| column.base == it)))
 }
 
 /// Returns the rows that `recording` changes, with their current values. A row whose rowid is listed
-/// in `reuses` counts as deleted, unless its other values show that it is the same: the server
-/// knows only a range in which some rowids were reused.
+/// in `reuses` counts as deleted, unless all its values are those that the device saw.
 pub(super) fn read_edited_rows(
     scratch: &mut Scratch,
     recording: &Recording,
@@ -193,7 +195,10 @@ pub(super) fn read_edited_rows(
     let native_inserts = (recording.iterate_changes())
         .filter(|change| find_native_rowid(&recording.script, change).is_some());
     let native_keys: BTreeSet<_> = native_inserts.map(encode_key).collect();
-    let changes = recording.iterate_changes().filter(|it| !native_keys.contains(&encode_key(it)));
+    let changes = recording.iterate_changes().filter(|it| {
+        !native_keys.contains(&encode_key(it))
+            && !recording.has_created_table(&it.table, it.statement_index as usize)
+    });
     let (images, mut edited_rows) = (collect_first_images(recording), Vec::new());
     let (script, details) = (&recording.script, &recording.script.write_set.details);
     let is_old_resolution =
@@ -214,14 +219,14 @@ pub(super) fn read_edited_rows(
             [(_, Value::Integer(rowid))] if !edited.is_inserted => Some(rowid),
             _ => None,
         };
-        let is_same_row = match values.as_ref().filter(|_| rowid.is_some() && !was_unproven) {
-            Some(values) => {
-                compare_unassigned_values(scratch, &images, row)?.unwrap_or_else(|| {
-                    row.columns.iter().zip(values).all(|(column, value)| column.base == *value)
-                })
-            }
-            None => false,
-        };
+        let has_base_values = values.as_ref().is_some_and(|values| {
+            row.columns.iter().zip(values).all(|(column, value)| column.base == *value)
+        });
+        let is_same_row = rowid.is_some()
+            && !was_unproven
+            && has_base_values
+            && has_unassigned_values(scratch, &images, row)?;
+        edited.can_be_restored &= values.is_none();
         edited.is_unproven = rowid.is_some() && !is_same_row;
         edited.may_be_renumbered =
             edited.is_unproven && scratch.list_key_columns(&row.table)?.is_empty();

@@ -65,6 +65,8 @@ pub(super) struct Listing {
     pub run_ids: BTreeSet<TransactionId>,
     /// The writes that have a row in the conflict.
     pub differing_ids: BTreeSet<TransactionId>,
+    /// The keys of the absent rows that the writes insert.
+    pub restorable_keys: BTreeSet<Vec<u8>>,
     /// See [`RebasedWrite::destroyed_cells`].
     pub destroyed_cells: BTreeSet<u64>,
 }
@@ -277,9 +279,11 @@ fn describe_conflict(
 ) -> Result<Listing> {
     let (mut merged, mut digests) = (MergedRows::default(), Vec::new());
     let (mut run_ids, mut differing_ids) = (BTreeSet::new(), BTreeSet::new());
-    let mut destroyed_cells = BTreeSet::new();
+    let (mut destroyed_cells, mut restorable_keys) = (BTreeSet::new(), BTreeSet::new());
     for (write, rebased) in writes.iter().zip(rebased_writes) {
         destroyed_cells.extend(rebased.destroyed_cells);
+        let restorable = rebased.edited_rows.iter().filter(|edited| edited.can_be_restored);
+        restorable_keys.extend(restorable.map(|edited| edited.row.encode_identity()));
         run_ids.extend(rebased.has_run.then_some(write.id));
         differing_ids.extend((!rebased.rows.is_empty()).then_some(write.id));
         rebased.rows.into_iter().for_each(|row| merged.add_row(row));
@@ -306,7 +310,7 @@ fn describe_conflict(
         rows,
         blocked_ids: ids[1..].to_vec(),
     };
-    Ok(Listing { conflict, run_ids, differing_ids, destroyed_cells })
+    Ok(Listing { conflict, run_ids, differing_ids, restorable_keys, destroyed_cells })
 }
 
 /// Rebases `writes` as one conflict, and describes it.

@@ -1,13 +1,16 @@
 //! Runs failed writes again in order, and compares each new recording with the old one.
 
 mod comparison;
+mod discard;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Error, ErrorKind, Result, TransactionId, error,
-    script::{RowChangeKind, Script, Value, write_set::sort_keys},
+    script::{Script, Value, write_set::sort_keys},
 };
+
+use discard::is_discarded_value_changed;
 
 use super::{
     Layer, Resolution, RowCause, RowConflict,
@@ -86,13 +89,15 @@ pub(super) struct Rebase<'a, 'b> {
     renamed_keys: BTreeSet<Vec<u8>>,
     /// The rows that both devices have inserted. No value of theirs is one that this device saw.
     colliding_keys: BTreeSet<Vec<u8>>,
+    /// The allocated rowids of the inserts that were left out.
+    unused_rowids: BTreeSet<i64>,
     /// By row: the columns that discarded writes assigned, or `None` for an insert or delete.
     discarded_cells: BTreeMap<Vec<u8>, Option<BTreeSet<String>>>,
 }
 
 /// Returns whether `error` leaves open what a write would do, because pages are missing.
 fn is_page_miss(error: &Error) -> bool {
-    error.kind == ErrorKind::NotResident || error.kind.is_transient()
+    error.kind == ErrorKind::NotResident
 }
 
 impl<'a, 'b> Rebase<'a, 'b> {
@@ -110,6 +115,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             history,
             renamed_keys,
             colliding_keys: BTreeSet::new(),
+            unused_rowids: BTreeSet::new(),
             discarded_cells,
         })
     }
@@ -172,18 +178,6 @@ impl<'a, 'b> Rebase<'a, 'b> {
             }
         }
         Ok(rebased)
-    }
-
-    fn add_discarded_write(&mut self, recording: &Recording) {
-        self.history.add_recorded(&merge_listed_changes(recording.iterate_changes()));
-        for change in recording.iterate_changes().filter(|change| change.source.is_primary()) {
-            let key = encode_row_key(&change.table, &change.key);
-            let names = self.discarded_cells.entry(key).or_insert_with(|| Some(BTreeSet::new()));
-            names.take_if(|_| change.kind != RowChangeKind::Update);
-            names
-                .iter_mut()
-                .for_each(|it| it.extend(change.columns.iter().map(|cell| cell.0.clone())));
-        }
     }
 
     fn apply_last_write(&mut self) -> Result<()> {
@@ -252,6 +246,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
     ) -> Result<Option<Plan>> {
         let (mut plan, mut can_run) = (Plan::default(), true);
         plan.named_rowids.clone_from(&write.named_rowids);
+        plan.unused_rowids.clone_from(&self.unused_rowids);
         for edited in &rebased.edited_rows {
             let RowConflict { table, key, .. } = &edited.row;
             let identity = encode_row_key(table, key);
@@ -267,6 +262,15 @@ impl<'a, 'b> Rebase<'a, 'b> {
                 if discarded.is_some() { &Resolution::KeepTheirs } else { &Resolution::KeepMine };
             let resolution = listed.map_or(default, |it| it.1);
             let is_overridden = |name: &str| *resolution != Resolution::KeepMine && is_listed(name);
+            // The row stays deleted, although a later write inserts it again.
+            if let Some((row, Resolution::KeepTheirs)) = listed.filter(|it| it.0.is_deleted_by_them)
+                && edited.is_inserted
+                && !edited.exists
+            {
+                rebased.rows.push(row.clone());
+                plan.add_row(edited, row, resolution);
+                continue;
+            }
             let is_colliding = self.colliding_keys.contains(&identity);
             let Some(row) = edited.select_conflict(|name| is_colliding || is_overridden(name))
             else {
@@ -339,18 +343,22 @@ impl<'a, 'b> Rebase<'a, 'b> {
     ) -> Result<()> {
         let reuses = if write.is_unchecked() { &Reuses::default() } else { &self.reuses };
         rebased.edited_rows = read_edited_rows(self.scratch, original, reuses)?;
+        let is_unused = |(_, value): &(String, Value)| matches!(value, Value::Integer(it) if self.unused_rowids.contains(it));
+        rebased.edited_rows.retain(|edited| !edited.row.key.iter().any(is_unused));
         let Some(mut plan) = self.plan_rewriting(write, rebased)? else { return Ok(()) };
         let changes = original.iterate_changes().filter(|change| change.source.is_primary());
         let conditions = changes
             .map(|it| Ok((it.ordinal, self.scratch.format_key_condition(&it.table, &it.key)?)));
         plan.key_conditions = conditions.collect::<Result<BTreeMap<_, _>>>()?.into();
         let assigned_count = rebased.rows.len();
-        self.may_be_renumbered = !self.reuses.is_complete() && self.choice.is_some() && {
+        self.may_be_renumbered = self.choice.is_some() && {
             let current =
                 self.scratch.database.record_write(Script::default(), WriteMode::Checked)?;
-            current.write_set.details.schema_cookie
-                != original.script.write_set.details.schema_cookie
+            let cookie = current.write_set.details.schema_cookie;
+            cookie != original.script.write_set.details.schema_cookie
+                && !self.reuses.rules_out_renumbering(cookie)
         };
+        self.drop_discarded_indirect_changes(original, &mut plan);
         let mut planner = Planner::new(original, self.choice, plan);
         let result = self.run_write(write, original, &mut planner, rebased).and_then(|history| {
             let was_listed = self.choice.is_none_or(|it| it.listing.run_ids.contains(&write.id));
@@ -380,7 +388,11 @@ impl<'a, 'b> Rebase<'a, 'b> {
             {
                 error
             }
-            Err(error) if error.kind == ErrorKind::InvalidArgument && self.choice.is_some() => {
+            // After a discard, the server refuses such a write, and it has a conflict of its own.
+            Err(error)
+                if error.kind == ErrorKind::InvalidArgument
+                    && self.choice.is_some_and(|it| !it.is_discard()) =>
+            {
                 return Err(error);
             }
             Err(error) if is_script_failure(&error) => error,
@@ -390,13 +402,16 @@ impl<'a, 'b> Rebase<'a, 'b> {
         (rebased.digests, rebased.destroyed_cells, rebased.replacement) = Default::default();
         let has_expectations =
             !write.is_rewritten && original.script.write_set.details.unshown_cells.is_empty();
-        if self.choice.is_none() || (assigned_count == 0 && has_expectations) {
+        // Its SQL runs, but not with the values that it had on the device. Force would apply it.
+        let fails_by_pinning = !planner.original_runs.is_empty()
+            && error.kind == ErrorKind::SqlError
+            && write.error.is_some();
+        if self.choice.is_none() || (assigned_count == 0 && has_expectations && !fails_by_pinning) {
             return Ok(());
         }
         // No change of the data would let the rewritten SQL run, so the original has to stay.
-        if error.kind != ErrorKind::Conflict
-            && error.sqlite_code.is_none_or(|it| it & 0xFF != SQLITE_CONSTRAINT)
-        {
+        let is_constraint = error.sqlite_code.is_some_and(|it| it & 0xFF == SQLITE_CONSTRAINT);
+        if fails_by_pinning || (error.kind != ErrorKind::Conflict && !is_constraint) {
             let (id, cause) = (write.id, &error.message);
             let refusal = error!(
                 InvalidArgument,
@@ -419,16 +434,4 @@ enum Preparation {
     Recorded(Box<Recording>),
     /// The write has run as it is, and needs no rebase.
     Applied,
-}
-
-/// Returns whether `recording` has a later edit of one of `discarded_cells`.
-fn is_discarded_value_changed(
-    discarded_cells: &BTreeMap<Vec<u8>, Option<BTreeSet<String>>>,
-    recording: &Recording,
-) -> bool {
-    recording.iterate_changes().filter(|change| change.source.is_primary()).any(|change| {
-        discarded_cells.get(&encode_row_key(&change.table, &change.key)).is_some_and(|names| {
-            names.as_ref().is_none_or(|it| change.columns.iter().any(|cell| it.contains(&cell.0)))
-        })
-    })
 }

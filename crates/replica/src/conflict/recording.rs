@@ -48,6 +48,8 @@ pub(super) struct Recording {
     pub script: Script,
     /// One for each statement of `script`.
     pub statements: Vec<StatementChanges>,
+    /// The index of the statement that creates each table.
+    created_tables: BTreeMap<String, usize>,
 }
 
 pub(super) fn iterate_tables(statement: &Statement) -> impl Iterator<Item = &TableExpectation> {
@@ -64,6 +66,30 @@ pub(super) fn iterate_row_tables(
 /// Iterates over the tables whose rows a schema change has dropped or copied.
 pub(super) fn iterate_ddl_tables(statement: &Statement) -> impl Iterator<Item = &TableExpectation> {
     iterate_tables(statement).skip_while(|it| it.table != CATALOG_NAME).skip(1)
+}
+
+fn find_created_table(statement: &Statement) -> Option<String> {
+    let catalog = iterate_tables(statement).find(|it| it.table == CATALOG_NAME)?;
+    let is_creation = tokenize(&statement.sql).next()?.is_keyword("CREATE");
+    catalog.sample.as_ref()?.rows.iter().find_map(|row| match &row[..] {
+        [_, Value::Text(kind), Value::Text(name), ..] if is_creation && kind == "table" => {
+            Some(name.clone())
+        }
+        _ => None,
+    })
+}
+
+/// Takes the values of an insert that release 0.2.0 recorded without them from the sample of its
+/// `statement`, if that has them whole.
+fn restore_inserted_values(change: &mut RowChange, statement: &Statement) -> Option<()> {
+    let [(_, key @ Value::Integer(rowid))] = &change.key[..] else { return None };
+    let sample = iterate_tables(statement).find(|it| it.table == change.table)?.sample.as_ref()?;
+    let row = sample.rows.iter().find(|row| row.starts_with(&["inserted".into(), key.clone()]))?;
+    (!row.iter().any(Value::may_be_abbreviated)).then(|| {
+        let cells = sample.columns.iter().zip(row).skip(2);
+        change.columns = cells.map(|(name, it)| (name.clone(), Value::Null, it.clone())).collect();
+        change.assigned_rowid = Some(AssignedRowid { row_index: 0, rowid: *rowid });
+    })
 }
 
 /// Removes the unchanged columns that `sql` does not name. A recording also lists those that a
@@ -126,6 +152,12 @@ impl Recording {
                 {
                     remove_unassigned_columns(&mut change, &statement.sql);
                 }
+                if stored_record.is_none()
+                    && change.kind == RowChangeKind::Insert
+                    && change.columns.is_empty()
+                {
+                    restore_inserted_values(&mut change, statement);
+                }
                 // Release 0.2.0 did not record whether SQLite or the statement chose this rowid.
                 if let (None, Some(rowid)) = (stored_record, find_native_rowid(&script, &change)) {
                     change.assigned_rowid = Some(AssignedRowid { row_index: 0, rowid });
@@ -152,7 +184,16 @@ impl Recording {
                     || build_bind_statement(statement, &script).is_some());
             statements.push(StatementChanges { changes, record, syntax, is_pinnable });
         }
-        Self { script, statements }
+        let created_tables = script.statements.iter().enumerate().rev();
+        let created_tables = created_tables
+            .filter_map(|(index, it)| Some((find_created_table(it)?, index)))
+            .collect();
+        Self { script, statements, created_tables }
+    }
+
+    /// Returns whether a statement before `index` has created `table`.
+    pub fn has_created_table(&self, table: &str, index: usize) -> bool {
+        self.created_tables.get(table).is_some_and(|created_index| *created_index < index)
     }
 
     pub fn has_all_changes(&self) -> bool {

@@ -11,7 +11,7 @@ use super::{
     ColumnConflict, ConflictToken, FailedWrites, RowCause, RowConflict, ScratchDatabase,
     choice::Choice,
     database::{Scratch, is_script_failure},
-    listing::list_conflict,
+    listing::{Listing, list_conflict},
     rebase::{Rebase, Replacement},
 };
 use crate::{
@@ -54,7 +54,7 @@ impl Resolution {
     }
 
     /// Fails unless it is possible for `rows`.
-    fn check_rows(&self, rows: &[RowConflict]) -> Result<()> {
+    fn check_rows(&self, rows: &[RowConflict], listing: &Listing) -> Result<()> {
         let assigned_rows = rows.iter().filter(|row| row.cause == RowCause::Assigned);
         match self {
             Self::KeepTheirs => return Ok(()),
@@ -95,11 +95,14 @@ impl Resolution {
                 return resolutions
                     .iter()
                     .zip(rows.chunks(1))
-                    .try_for_each(|(it, row)| it.check_rows(row));
+                    .try_for_each(|(it, row)| it.check_rows(row, listing));
             }
         }
-        for RowConflict { table, is_deleted_by_me, is_deleted_by_them, .. } in assigned_rows {
-            if *is_deleted_by_them && !is_deleted_by_me {
+        for row @ RowConflict { table, is_deleted_by_me, is_deleted_by_them, .. } in assigned_rows {
+            if *is_deleted_by_them
+                && !is_deleted_by_me
+                && !listing.restorable_keys.contains(&row.encode_identity())
+            {
                 bail!(
                     InvalidArgument,
                     "the row of {table} was deleted: keep theirs, and insert it anew"
@@ -148,7 +151,7 @@ impl FailedWrites {
             let id = token.get_transaction_id();
             bail!(Conflict, "the rows of write {id} have changed: list the conflicts again");
         }
-        resolution.check_rows(&listing.conflict.rows)?;
+        resolution.check_rows(&listing.conflict.rows, listing)?;
         let (choice, first) = (Choice::new(listing, resolution), &self.0[0]);
         let is_stale = listing.conflict.error.kind == ErrorKind::StaleSnapshot;
         if first.is_raw && is_stale && !choice.is_discard() {

@@ -34,10 +34,13 @@ impl<'a> Reuses<'a> {
         self.reports.extend(report.filter(|report| self.reports.last() != Some(report)));
     }
 
-    /// Returns whether no rowid outside [`Self::is_listed`] was reused before the refusals.
-    pub fn is_complete(&self) -> bool {
+    /// Returns whether the reports rule out VACUUM and rebuilds of tables, up to the snapshot that has
+    /// `schema_cookie`.
+    pub fn rules_out_renumbering(&self, schema_cookie: Option<u32>) -> bool {
         !self.has_refusal_without_report
-            && self.reports.iter().all(|(base, it)| base.is_some() && it.is_complete())
+            && self.reports.iter().all(|(base, it)| {
+                base.is_some() && it.is_complete() && it.schema_cookie == schema_cookie
+            })
     }
 
     pub fn is_listed(&self, table: &str, rowid: i64) -> bool {

@@ -60,6 +60,8 @@ pub(super) struct Plan {
     pub rowids: BTreeMap<(usize, Option<u32>), Rowids>,
     /// The assigned rowids that a later statement or write may name.
     pub named_rowids: BTreeSet<i64>,
+    /// The recorded rowids that the earlier writes of the rebase have left unused.
+    pub unused_rowids: BTreeSet<i64>,
     /// For each primary change, the condition that selects its row.
     pub key_conditions: Rc<BTreeMap<u32, String>>,
 }
@@ -141,7 +143,7 @@ impl Plan {
     }
 
     pub fn has_rows(&self) -> bool {
-        !self.rows.is_empty()
+        !self.rows.is_empty() || !self.forms.is_empty()
     }
 
     /// Returns the part of the primary `change` that the resolution keeps, from the current values.

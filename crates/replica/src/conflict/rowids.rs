@@ -4,9 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lazypage_core::script::{AssignedRowid, RowChange, Script, Value};
+use lazypage_core::script::{
+    AssignedRowid, RowChange, RowChangeKind, RowidSource, Script, Value,
+    write_set::compute_rowid_key,
+};
 
-use super::{encode_value, rewrite::Rowids, run::StatementRun};
+use super::{edits::has_assigned_key, encode_value, rewrite::Rowids, run::StatementRun};
 use crate::retry::collect_integers;
 
 /// Iterates over the integers that `value` is or contains.
@@ -57,14 +60,56 @@ impl LaterReferences {
     }
 }
 
-/// The rowids that SQLite's own rule gives the inserts of a `strict` write in place of the recorded
-/// ones. Each recorded rowid has its tables and new rowids.
+/// The recorded rowids that the rebased inserts have not received.
 #[derive(Default)]
-pub(super) struct MovedRowids(BTreeMap<i64, Vec<(String, i64)>>);
+pub(super) struct MovedRowids {
+    /// For those of a `strict` write: each table, and the rowid that SQLite's own rule has chosen now.
+    moves: BTreeMap<i64, Vec<(String, i64)>>,
+    /// Those of the inserts that were left out, as when another row has their unique key. A statement
+    /// that looks such a row up must find that other row.
+    pub unused: BTreeSet<i64>,
+}
 
 impl MovedRowids {
-    /// Adds those of `run`, whose inserts correspond in order.
+    /// `unused` is from the earlier writes of the rebase.
+    pub fn new(unused: &BTreeSet<i64>) -> Self {
+        Self { moves: BTreeMap::new(), unused: unused.clone() }
+    }
+
     pub fn add_statement(&mut self, run: &StatementRun) {
+        if run.original.script.rowids == RowidSource::Native {
+            self.add_moves(run);
+        }
+        let inserts = run.iterate_new_changes().filter(|change| change.source.is_primary());
+        let used: BTreeSet<_> = inserts.filter_map(|it| Some(it.assigned_rowid?.rowid)).collect();
+        let recorded = run
+            .old_changes
+            .iterate_primary()
+            .filter(|it| has_assigned_key(it) && run.has_primary_changes());
+        let recorded = recorded.filter_map(|change| Some(change.assigned_rowid?.rowid));
+        self.unused
+            .extend(recorded.filter(|it| !used.contains(it) && !self.moves.contains_key(it)));
+    }
+
+    /// Returns whether `change` is of a row that was left out.
+    pub fn has_unused_key(&self, change: &RowChange) -> bool {
+        change.kind != RowChangeKind::Insert
+            && change.key.iter().any(|(_, it)| self.has_unused_rowid(it))
+    }
+
+    /// Returns whether the new `change` stores the rowid of a row that was left out.
+    pub fn stores_unused_rowid(&self, change: &RowChange) -> bool {
+        change.source.is_primary()
+            && change.columns.iter().any(|cell| self.has_unused_rowid(&cell.2))
+    }
+
+    /// Only an allocated rowid is too large to occur by chance.
+    fn has_unused_rowid(&self, value: &Value) -> bool {
+        find_integers(value).any(|it| self.unused.contains(&it) && compute_rowid_key(it).is_some())
+    }
+
+    /// The inserts of `run` correspond in order.
+    fn add_moves(&mut self, run: &StatementRun) {
         let mut recorded = BTreeMap::<_, VecDeque<_>>::new();
         for change in run.iterate_kept_changes() {
             recorded.entry(&change.table).or_default().extend(change.assigned_rowid);
@@ -74,20 +119,20 @@ impl MovedRowids {
                 && let Some(old) = recorded.get_mut(&change.table).and_then(VecDeque::pop_front)
                 && old.rowid != new.rowid
             {
-                self.0.entry(old.rowid).or_default().push((change.table.clone(), new.rowid));
+                self.moves.entry(old.rowid).or_default().push((change.table.clone(), new.rowid));
             }
         }
     }
 
     pub fn contains_any(&self, rowids: &BTreeSet<i64>) -> bool {
-        rowids.iter().any(|rowid| self.0.contains_key(rowid))
+        rowids.iter().any(|rowid| self.moves.contains_key(rowid))
     }
 
     /// Returns the key that the row of the recorded `change` has now.
     pub fn translate_key(&self, change: &RowChange) -> Vec<(String, Value)> {
         let mut key = change.key.clone();
         if let [(_, Value::Integer(rowid))] = &mut key[..] {
-            let mut moves = self.0.get(rowid).into_iter().flatten();
+            let mut moves = self.moves.get(rowid).into_iter().flatten();
             *rowid = moves.rfind(|(table, _)| *table == change.table).map_or(*rowid, |it| it.1);
         }
         key
@@ -95,13 +140,14 @@ impl MovedRowids {
 
     /// Returns whether `new` has the new rowid of a row whose old one is in `recorded`.
     pub fn explains_value(&self, recorded: &Value, new: &Value) -> bool {
-        let mut moves = find_integers(recorded).filter_map(|it| self.0.get(&it)).flatten();
+        let mut moves = find_integers(recorded).filter_map(|it| self.moves.get(&it)).flatten();
         moves.any(|(_, rowid)| find_integers(new).any(|integer| integer == *rowid))
+            || find_integers(recorded).any(|integer| self.unused.contains(&integer))
     }
 
     /// Returns whether the recorded `change` may name a row by a rowid that it no longer has.
     pub fn is_named_by(&self, change: &RowChange) -> bool {
-        let is_insert = change.kind == lazypage_core::script::RowChangeKind::Insert;
+        let is_insert = change.kind == RowChangeKind::Insert;
         let key = change
             .key
             .iter()
@@ -109,7 +155,8 @@ impl MovedRowids {
             .filter(|_| is_insert && change.assigned_rowid.is_none());
         let mut integers =
             change.columns.iter().map(|cell| &cell.2).chain(key).flat_map(find_integers);
-        integers.any(|integer| self.0.contains_key(&integer))
+        integers.any(|integer| self.moves.contains_key(&integer) || self.unused.contains(&integer))
+            || self.has_unused_key(change)
             || (!is_insert && self.translate_key(change) != change.key)
     }
 }

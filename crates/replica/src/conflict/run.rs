@@ -15,7 +15,7 @@ use super::{
     choice::Choice,
     database::{Scratch, is_script_failure},
     deviations::Deviation,
-    recording::{Recording, StatementChanges, iterate_ddl_tables},
+    recording::{Recording, StatementChanges, iterate_ddl_tables, iterate_tables},
     rewrite::{Form, Plan, Rewriting, RewrittenScript},
     rowids::{MovedRowids, correct_rowids},
     side_effects::{compare_changes, merge_samples},
@@ -73,19 +73,11 @@ impl<'a> StatementRun<'a> {
 
     /// Returns whether it fills a new table before its write drops another, as a migration does.
     /// It must then copy the current rows, and not those that the device had.
-    pub fn is_table_copy(&self, scratch: &mut Scratch) -> Result<bool> {
-        let is_insert = self.old_changes.syntax.is_some_and(|it| it.kind == RowChangeKind::Insert);
-        if !is_insert || !self.original.script.statements[self.index..].iter().any(drops_rows) {
-            return Ok(false);
-        }
-        for table in
-            self.new.iter().chain([self.old]).flat_map(|it| &it.expect).flat_map(|it| &it.tables)
-        {
-            if scratch.has_table(&table.table)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    pub fn is_table_copy(&self) -> bool {
+        let mut tables = self.new.iter().chain([self.old]).flat_map(iterate_tables);
+        self.old_changes.syntax.is_some_and(|it| it.kind == RowChangeKind::Insert)
+            && self.original.script.statements[self.index..].iter().any(drops_rows)
+            && tables.all(|table| self.original.has_created_table(&table.table, self.index))
     }
 }
 
@@ -175,7 +167,8 @@ impl<'a> Planner<'a> {
                 }
                 recorded => Recording::new(recorded?),
             };
-            let (run, mut moved) = (WriteRun { rewritten, recorded }, MovedRowids::default());
+            let (run, mut moved) =
+                (WriteRun { rewritten, recorded }, MovedRowids::new(&self.plan.unused_rowids));
             let mut is_adjusted = false;
             for statement in run.iterate_statements(self.original) {
                 is_adjusted |= self.adjust_statement(scratch, &statement, &mut moved)?;
@@ -214,14 +207,12 @@ impl<'a> Planner<'a> {
         moved: &mut MovedRowids,
     ) -> Result<bool> {
         let (index, is_native) = (run.index, self.original.script.rowids == RowidSource::Native);
-        if is_native {
-            moved.add_statement(run);
-        }
+        moved.add_statement(run);
         let deviation = Deviation::find(run, moved);
         if run.rewriting.form == Form::Original
             && run.old_changes.is_pinnable
             && !(deviation.is_empty() && run.has_primary_changes())
-            && !run.is_table_copy(scratch)?
+            && !run.is_table_copy()
         {
             let collisions = deviation.resembles_upsert().then(|| deviation.list_missing_inserts());
             self.original_runs
@@ -253,7 +244,7 @@ impl<'a> Planner<'a> {
             return Ok(true);
         }
         match self.choice {
-            Some(choice) => self.protect_listed_rows(scratch, choice, run, &deviation),
+            Some(choice) => self.protect_listed_rows(scratch, choice, run, &deviation, moved),
             None => Ok(false),
         }
     }
@@ -265,6 +256,7 @@ impl<'a> Planner<'a> {
         choice: &Choice,
         run: &StatementRun,
         deviation: &Deviation,
+        moved: &MovedRowids,
     ) -> Result<bool> {
         let form = run.rewriting.form;
         if run.old_changes.syntax.is_none() {
@@ -299,6 +291,8 @@ impl<'a> Planner<'a> {
                     return Ok(false);
                 }
                 self.plan.dropped_changes.extend(deviation.list_missing_inserts());
+                let redirected = expected.values().filter(|change| moved.has_unused_key(change));
+                self.plan.dropped_changes.extend(redirected.map(|change| change.ordinal));
                 self.plan.forms.insert(run.index, Form::Pinned);
                 return Ok(form != Form::Pinned);
             }

@@ -87,6 +87,8 @@ pub(super) struct ResolvedStatement<'a> {
     pub differences: &'a Differences,
     /// Whether its recorded changes have a rowid that may no longer be that of the same row.
     pub names_moved_rowid: bool,
+    /// Whether it now stores the rowid of an insert that was left out.
+    pub stores_unused_rowid: bool,
 }
 
 impl ResolvedStatement<'_> {
@@ -95,7 +97,7 @@ impl ResolvedStatement<'_> {
         error!(InvalidArgument, "statement {index} of write {id} {cause}").with_transaction_id(id)
     }
 
-    fn verify_primary_changes(&self, scratch: &mut Scratch, choice: &Choice) -> Result<()> {
+    fn verify_primary_changes(&self, choice: &Choice) -> Result<()> {
         let Self { run, deviation, differences, .. } = self;
         let is_reproduced = match run.rewriting.form {
             Form::Dropped | Form::Upsert => true,
@@ -128,7 +130,7 @@ impl ResolvedStatement<'_> {
         };
         if (is_reproduced && differences.unlisted_table.is_none())
             || run.rewriting.form == Form::Dropped
-            || run.is_table_copy(scratch)?
+            || run.is_table_copy()
         {
             return Ok(());
         }
@@ -143,13 +145,11 @@ impl ResolvedStatement<'_> {
 
     /// Fails with `InvalidArgument` if `choice` is impossible, and with `Conflict` if the write has to
     /// be listed again. `histories` cover the statements and writes before this one.
-    pub fn verify_changes(
-        &self,
-        scratch: &mut Scratch,
-        choice: &Choice,
-        histories: [&CellHistory; 2],
-    ) -> Result<()> {
-        self.verify_primary_changes(scratch, choice)?;
+    pub fn verify_changes(&self, choice: &Choice, histories: [&CellHistory; 2]) -> Result<()> {
+        if self.stores_unused_rowid {
+            return Err(self.describe_refusal("stores the rowid of a row that is no longer inserted: discard it, and write it anew"));
+        }
+        self.verify_primary_changes(choice)?;
         let [_, transitions] = &self.differences.transitions;
         if let Some(row) = transitions.values().find(|it| choice.is_violated_by(it)) {
             return Err(self.describe_refusal(&format!(

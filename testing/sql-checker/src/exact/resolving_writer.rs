@@ -55,7 +55,9 @@ impl Merge {
         }
     }
 
-    fn build_result(&self) -> Tables {
+    /// Returns the expected rows. If a delete is left out, the device's edits before it stay. No read
+    /// has shown those, so such a row's cells that the rival has not changed are taken from `found`.
+    fn build_result(&self, found: &Tables) -> Tables {
         let mut result = Tables::new();
         for key in self.mine.keys().chain(self.theirs.keys()).collect::<BTreeSet<_>>() {
             let [base, mine, theirs] = [&self.base, &self.mine, &self.theirs].map(|it| it.get(key));
@@ -71,6 +73,20 @@ impl Merge {
             };
             let row = match (mine.zip(theirs), self.listed_rows.get(key)) {
                 (Some((mine, _)), _) => Some((0..mine.len()).map(merge_cell).collect()),
+                (None, Some(true))
+                    if let (Some(base), Some(theirs), Some(found)) =
+                        (base, theirs, found.get(key)) =>
+                {
+                    let is_fixed = |index| {
+                        base[index] != theirs[index]
+                            || self.chosen_values.contains_key(&(key.clone(), index))
+                    };
+                    Some(
+                        (0..base.len())
+                            .map(|it| if is_fixed(it) { theirs } else { found }[it].clone())
+                            .collect(),
+                    )
+                }
                 (None, Some(keeps_theirs)) => if *keeps_theirs { theirs } else { mine }.cloned(),
                 (None, None) => {
                     assert!(
@@ -208,8 +224,8 @@ impl<M: Machine> ResolvingWriter<M> {
             self.device.count_event("merged_conflicts", true);
             self.device.count_event("merged_blocked_writes", conflict.blocked_ids.len() as u64);
         }
-        let differences =
-            format_differences(&Self::download_head(&mut self.rival), &merge.build_result());
+        let found = Self::download_head(&mut self.rival);
+        let differences = format_differences(&found, &merge.build_result(&found));
         assert!(differences.is_empty(), "P8: after the resolutions, {differences:?}");
         for (tag, rowid) in read_rowids(&self.rival) {
             assert!(

@@ -98,6 +98,55 @@ fn row_that_matches_only_now_is_listed_if_the_write_changed_nothing() {
 }
 
 #[test]
+fn row_that_they_deleted_and_a_write_inserts_again_follows_the_choice() {
+    let (delete_sql, insert_sql) =
+        ("DELETE FROM setting", "REPLACE INTO setting VALUES ('a', 'mine')");
+    for edits in [&[delete_sql, insert_sql][..], &[insert_sql]] {
+        check_results(
+            (&format!("{SCHEMA_SQL} INSERT INTO setting VALUES ('a', 'base')"), CHECKED),
+            (edits, delete_sql),
+            "SELECT coalesce(max(value), 'none') FROM setting",
+            &[(KeepMine, Some("mine")), (KeepTheirs, Some("none"))],
+        );
+    }
+}
+
+#[test]
+fn computed_value_that_the_other_device_has_taken_is_refused_at_once() {
+    let sql = "INSERT INTO invoice (number) SELECT count(*) FROM invoice";
+    let schema_sql = "CREATE TABLE invoice (id INTEGER PRIMARY KEY, number UNIQUE)";
+    check_results((schema_sql, CHECKED), (&[sql], sql), "", &[(KeepMine, None)]);
+}
+
+#[test]
+fn upsert_that_is_repeated_in_one_write_is_resolved() {
+    let sql = "INSERT INTO tag VALUES (NULL, 'a', 1) ON CONFLICT DO UPDATE SET count = count + 1";
+    check_results(
+        ("CREATE TABLE tag (id INTEGER PRIMARY KEY, name UNIQUE, count)", CHECKED),
+        (&[&format!("{sql}; {sql}")], "INSERT INTO tag VALUES (NULL, 'a', 10)"),
+        "SELECT group_concat(count) FROM tag",
+        &[(KeepMine, Some("12")), (KeepTheirs, Some("10"))],
+    );
+}
+
+#[test]
+fn keep_theirs_is_refused_if_a_kept_statement_overwrites_their_value_through_a_view() {
+    let schema_sql = format!(
+        "{SCHEMA_SQL} CREATE VIEW job_view AS SELECT * FROM job;
+         CREATE TRIGGER update_view INSTEAD OF UPDATE ON job_view BEGIN
+             UPDATE job SET hours = NEW.hours WHERE id = OLD.id; END"
+    );
+    let edit = "UPDATE job_view SET hours = 6 WHERE id = 1; UPDATE job SET note = 'n' WHERE id = 1";
+    let race = (&[edit][..], "UPDATE job SET hours = 9, note = 'x'");
+    check_results(
+        (&schema_sql, CHECKED),
+        race,
+        JOB_SQL,
+        &[(KeepTheirs, None), (KeepMine, Some("open,6,n"))],
+    );
+}
+
+#[test]
 fn ignored_insert_is_left_out_and_the_others_are_kept() {
     let schema_sql = "CREATE TABLE tag (id INTEGER PRIMARY KEY, name UNIQUE, author)";
     for edit in [
@@ -125,15 +174,19 @@ fn statement_without_a_column_list_commits_after_a_column_is_added() {
 
 #[test]
 fn rebuild_of_a_table_copies_the_rows_of_the_other_device() {
-    let edit =
+    for edit in [
         "CREATE TABLE copy (name TEXT PRIMARY KEY, value); INSERT INTO copy SELECT * FROM setting;
-                DROP TABLE setting; ALTER TABLE copy RENAME TO setting";
-    check_results(
-        (&format!("{SCHEMA_SQL} INSERT INTO setting VALUES ('a', 1)"), CHECKED),
-        (&[edit], "INSERT INTO setting VALUES ('b', 2)"),
-        "SELECT group_concat(name || value ORDER BY name) FROM setting",
-        &[(KeepMine, Some("a1,b2"))],
-    );
+         DROP TABLE setting; ALTER TABLE copy RENAME TO setting",
+        "ALTER TABLE setting RENAME TO old; CREATE TABLE setting (name TEXT PRIMARY KEY, value);
+         INSERT INTO setting SELECT * FROM old; DROP TABLE old",
+    ] {
+        check_results(
+            (&format!("{SCHEMA_SQL} INSERT INTO setting VALUES ('a', 1)"), CHECKED),
+            (&[edit], "INSERT INTO setting VALUES ('b', 2)"),
+            "SELECT group_concat(name || value ORDER BY name) FROM setting",
+            &[(KeepMine, Some("a1,b2"))],
+        );
+    }
 }
 
 #[test]

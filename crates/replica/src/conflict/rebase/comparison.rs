@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use lazypage_core::{
     Result, bail,
     script::{
-        ChangeSource, ConflictKind, Expectation, ResultExpectation, RowChangeKind, RowidSource,
-        Script, Statement, TokenQuery,
+        ChangeSource, ConflictKind, Expectation, ResultExpectation, RowChangeKind, Script,
+        Statement, TokenQuery, write_set::compute_rowid_key,
     },
 };
 
@@ -129,7 +129,8 @@ impl Rebase<'_, '_> {
         let stored_cells = script.write_set.details.unshown_cells.iter().copied();
         let (mut inherited_cells, unshown_cells): (BTreeSet<_>, _) =
             stored_cells.partition(|cell| self.history.written.contains(cell));
-        let (mut recorded, mut moved) = (write_run.recorded.script.clone(), MovedRowids::default());
+        let (mut recorded, mut moved) =
+            (write_run.recorded.script.clone(), MovedRowids::new(&self.unused_rowids));
         let mut is_changed =
             write.is_rewritten || !script.write_set.details.unshown_cells.is_empty();
         // The server may have lacked an offset of the time zone, or the values of a parent.
@@ -145,9 +146,9 @@ impl Rebase<'_, '_> {
                     && it.key[0].0 == "rowid";
                 moved.is_named_by(it) || (is_renumberable && self.may_be_renumbered)
             });
-            if script.rowids == RowidSource::Native {
-                moved.add_statement(&run);
-            }
+            let stores_unused_rowid =
+                run.iterate_new_changes().any(|it| moved.stores_unused_rowid(it));
+            moved.add_statement(&run);
             let deviation = &Deviation::find(&run, &moved);
             let differences = compare_changes(self.scratch, &run, &unshown_cells)?;
             if let Some(choice) = self.choice {
@@ -158,8 +159,9 @@ impl Rebase<'_, '_> {
                     deviation,
                     differences,
                     names_moved_rowid,
+                    stores_unused_rowid,
                 }
-                .verify_changes(self.scratch, choice, [&self.history, &history])?;
+                .verify_changes(choice, [&self.history, &history])?;
             }
             for row in &differences.overwritten {
                 let cells = row.columns.iter().filter(|column| column.base != column.theirs);
@@ -181,6 +183,8 @@ impl Rebase<'_, '_> {
         if moved.contains_any(&write.named_rowids) {
             bail!(Conflict, "another row has a rowid that a later statement or write may name");
         }
+        self.unused_rowids
+            .extend(moved.unused.into_iter().filter(|it| compute_rowid_key(*it).is_some()));
         if is_changed || !rebased.rows.is_empty() {
             recorded.write_set.details.unshown_cells = inherited_cells.into_iter().collect();
             recorded.write_set.details.unproven_rows = rebased.list_unproven_rows();
