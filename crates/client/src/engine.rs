@@ -86,6 +86,7 @@ impl Drop for WriterGuard {
     fn drop(&mut self) {
         self.0.update(|shared| {
             shared.is_writing = false;
+            shared.state.track_failures(false);
             shared.state.reclaim_spill_file();
         });
     }

@@ -1,6 +1,6 @@
 //! The application's view of the outbox: listing, outcomes, retrying and discarding.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use lazypage_core::{
     Error, ErrorKind, Outcome, Result, TransactionId,
@@ -64,7 +64,9 @@ pub struct OutboxWrite {
 /// Returns `None` for an entry that the application is done with.
 fn get_write_state(entry: &OutboxEntry) -> Option<WriteState> {
     Some(match &entry.state {
-        EntryState::Committed { .. } | EntryState::Discarding => return None,
+        EntryState::Committed { .. } | EntryState::Unchanged { .. } | EntryState::Discarding => {
+            return None;
+        }
         EntryState::Queued | EntryState::Cancelling(_) => WriteState::Queued,
         EntryState::Refused { error, .. } if error.kind == ErrorKind::Blocked => {
             WriteState::Blocked
@@ -100,13 +102,21 @@ impl Replica {
         let mut shared = self.engine.lock_current();
         shared.state.mark_outbox_reported();
         let state = &shared.state;
-        state.iterate_entries().filter_map(|entry| describe_entry(state, entry)).collect()
+        let is_listed =
+            |it: &&OutboxEntry| it.get_error().is_none() || !state.is_claimed(it.get_id());
+        state
+            .iterate_entries()
+            .filter(is_listed)
+            .filter_map(|entry| describe_entry(state, entry))
+            .collect()
     }
 
     /// Like [`Self::list_outbox`], for the writes that are not `Queued`.
     pub(crate) fn list_failed_writes(&self) -> Vec<OutboxWrite> {
         let mut shared = self.engine.lock_current();
-        shared.state.mark_failures_reported(|_| true);
+        let ids: HashSet<_> =
+            shared.state.iterate_failed_entries().map(OutboxEntry::get_id).collect();
+        shared.state.mark_failures_reported(|id| ids.contains(&id));
         let state = &shared.state;
         state.iterate_failed_entries().filter_map(|entry| describe_entry(state, entry)).collect()
     }

@@ -166,11 +166,15 @@ impl PageTransaction {
     /// only `transaction_id` applies.
     pub fn commit(self, options: &WriteOptions) -> Result<WriteResult> {
         let is_online = !self.reader.engine.lock().is_offline;
-        self.submit(options)?.wait_if_online(is_online)
+        self.submit_claimed(options)?.wait_if_online(is_online)
     }
 
     /// Like [`Self::commit`], but returns once the write is durable on the device.
-    pub fn submit(mut self, options: &WriteOptions) -> Result<PendingWrite> {
+    pub fn submit(self, options: &WriteOptions) -> Result<PendingWrite> {
+        self.submit_claimed(options).map(PendingWrite::release_claim)
+    }
+
+    fn submit_claimed(mut self, options: &WriteOptions) -> Result<PendingWrite> {
         if options.based_on.is_some() || options.mode.is_some_and(|mode| mode != WriteMode::Strict)
         {
             bail!(InvalidArgument, "raw pages are committed in strict mode, without `based_on`");
@@ -192,6 +196,7 @@ impl PageTransaction {
         }
         let submission = Submission {
             base_lsn: Some(self.reader.view.snapshot.id.lsn),
+            identity: self.reader.view.identity,
             is_online: !engine.lock().is_offline,
             start_statistics: self.start_statistics,
             ..Submission::default()

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Access, Digest, Error, Lsn, Outcome, Result, TransactionId, bail,
+    Access, Digest, Error, Lsn, Outcome, Result, SnapshotId, TransactionId, bail,
     script::{ReadToken, Rows},
     wire::WriteRef,
 };
-use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite};
+use lazypage_replica::{EntryState, OutboxEntry, Overlay, PageWrite, VolumeIdentity, WriteClaim};
 
 use crate::{
     Statistics, WriteOptions, WriteResult, WriteStatus,
@@ -22,8 +22,10 @@ pub struct PendingWrite {
     /// The result so far.
     local: WriteResult,
     watcher: Arc<Watcher>,
-    /// The server returns no rows for pages.
-    is_strict: bool,
+    /// For a `strict` write: the snapshot whose commit has the rows of `local`, and the LSN of its base.
+    own_commit: Option<(SnapshotId, Lsn)>,
+    /// Hides a refusal from other calls, until this handle has returned it.
+    claim: Option<WriteClaim>,
     /// A refusal that `wait` returns also removes the write.
     is_removed_on_refusal: bool,
 }
@@ -38,6 +40,8 @@ pub(crate) struct Submission {
     pub is_background: bool,
     /// The snapshot of the view that the write ran on, if it did.
     pub base_lsn: Option<Lsn>,
+    /// The history that the write was made on, if the replica had one.
+    pub identity: Option<VolumeIdentity>,
     /// The results of the script's `based_on` queries after the write.
     pub successor_token: Option<ReadToken>,
     pub rows: Rows,
@@ -94,10 +98,21 @@ impl Engine {
         // The server looks for reused rowids from this LSN on.
         let created_lsn = entry.reference.created_lsn.into_iter().chain(submission.base_lsn).min();
         entry.reference.created_lsn = created_lsn;
-        let (watcher, lsn) = self.update(|shared| {
+        let own_commit =
+            entry.derive_own_snapshot().zip(entry.pages.as_ref().map(|it| it.base.lsn));
+        if is_strict && entry.reference.is_supplied {
+            let mut rows = submission.rows.clone();
+            rows.bound_for_storage();
+            entry.rows = Some(Arc::new(rows));
+        }
+        let (watcher, claim, lsn) = self.update(|shared| {
+            if submission.identity.is_some_and(|it| Some(it) != shared.state.get_identity()) {
+                bail!(VolumeRecreated, "the replica was reset during this transaction");
+            }
             shared.state.enqueue_entry(entry)?;
             submission.ticket.into_iter().for_each(|ticket| shared.set_ticket(id, ticket));
-            Ok::<_, Error>((shared.watch_write(id), shared.state.get_lsn()))
+            let claim = submission.is_online.then(|| shared.state.claim_write(id));
+            Ok::<_, Error>((shared.watch_write(id), claim, shared.state.get_lsn()))
         })?;
         if submission.is_online {
             self.start_uploads();
@@ -106,7 +121,7 @@ impl Engine {
         local.rows = submission.rows;
         let is_removed_on_refusal = submission.is_online;
         let pending = PendingWrite::create_finished(self, local);
-        Ok(PendingWrite { watcher, is_strict, is_removed_on_refusal, ..pending })
+        Ok(PendingWrite { watcher, own_commit, claim, is_removed_on_refusal, ..pending })
     }
 }
 
@@ -129,19 +144,26 @@ impl PendingWrite {
     /// Returns a handle for a transaction whose result is already known.
     pub(crate) fn create_finished(engine: &Arc<Engine>, local: WriteResult) -> Self {
         let (engine, watcher) = (engine.clone(), Arc::default());
-        Self { engine, local, watcher, is_strict: false, is_removed_on_refusal: false }
+        Self { engine, local, watcher, own_commit: None, claim: None, is_removed_on_refusal: false }
     }
 
     pub(crate) fn attach(engine: &Arc<Engine>, id: TransactionId) -> Option<Self> {
         let statistics = engine.get_statistics();
         let mut shared = engine.lock_current();
         let mut local = WriteResult::create_queued(id, shared.state.get_lsn(), statistics);
-        let watcher = match shared.state.find_entry(id)?.state.clone() {
+        let entry = shared.state.find_entry(id)?;
+        let rows = entry.rows.as_deref().map_or_else(Rows::create_unknown, Rows::clone);
+        local.rows = Rows { effects: None, ..rows };
+        let watcher = match entry.state.clone() {
             EntryState::Queued | EntryState::Cancelling(_) | EntryState::Discarding => {
                 shared.watch_write(id)
             }
             EntryState::Committed { snapshot } => {
                 (local.status, local.lsn) = (WriteStatus::Committed(snapshot), snapshot.lsn);
+                Arc::default()
+            }
+            EntryState::Unchanged { lsn } => {
+                (local.status, local.lsn) = (WriteStatus::Unchanged, lsn);
                 Arc::default()
             }
             EntryState::Refused { error, .. } | EntryState::Unknown(error) => {
@@ -177,42 +199,40 @@ impl PendingWrite {
         let Some(id) = id else { return Ok(self.get_local_result()) };
         let outcome = self.wait_for_outcome(id)?;
         let mut result = self.get_local_result();
-        let rows = match outcome {
+        let (rows, is_local_run) = match outcome {
             Outcome::Committed { snapshot, rows } => {
                 (result.status, result.lsn) = (WriteStatus::Committed(*snapshot), snapshot.lsn);
-                rows
+                (rows, self.own_commit.is_some_and(|(own, _)| own == *snapshot))
             }
             Outcome::Unchanged { lsn, rows } => {
                 (result.status, result.lsn) = (WriteStatus::Unchanged, *lsn);
-                rows
+                (rows, self.own_commit.is_some_and(|(_, base_lsn)| base_lsn == *lsn))
             }
             Outcome::Refused(error) => {
                 self.finish_refusal(id);
                 return Err(error.clone());
             }
         };
-        result.rows = if self.is_strict { &self.local.rows } else { rows }.clone();
+        if !is_local_run {
+            result.rows = Rows { effects: None, ..rows.clone() };
+        }
         Ok(result)
     }
 
     /// Like [`Self::wait`], but a refusal that it returns also removes the write from the outbox,
     /// as for a write that was made online.
     pub fn wait_and_remove_if_refused(&mut self) -> Result<WriteResult> {
+        self.claim_refusal();
         self.is_removed_on_refusal = true;
-        self.wait_as_latest_attempt()
+        let result = self.wait_as_latest_attempt();
+        self.claim = None;
+        result
     }
 
-    /// Like [`Self::wait`], for a handle that the application does not have. A refusal that belongs
-    /// to an earlier write with the same supplied id is passed over, under the derived id.
-    pub(crate) fn wait_as_latest_attempt(&mut self) -> Result<WriteResult> {
-        self.follow_retries()?;
-        self.wait()
-    }
-
-    /// Like [`Self::wait_and_remove_if_refused`], for a caller that cannot pass a refusal on yet:
-    /// the write stays in the outbox, and does not count as reported.
+    /// Like [`Self::wait_and_remove_if_refused`], but a refused write stays in the outbox and does not
+    /// count as reported. No other call lists or retries it while this handle exists.
     pub fn wait_and_keep_refusal(&mut self) -> Result<WriteResult> {
-        self.is_removed_on_refusal = true;
+        self.claim_refusal();
         self.follow_retries()?;
         match self.watcher.get() {
             Some(Outcome::Refused(error)) => Err(error.clone()),
@@ -220,16 +240,36 @@ impl PendingWrite {
         }
     }
 
+    fn claim_refusal(&mut self) {
+        self.claim = self.local.transaction_id.map(|id| self.engine.lock().state.claim_write(id));
+    }
+
+    /// Returns the handle for the application, which need not wait for it.
+    pub(crate) fn release_claim(self) -> Self {
+        Self { claim: None, ..self }
+    }
+
+    /// Like [`Self::wait`], for a handle that the application does not have.
+    pub(crate) fn wait_as_latest_attempt(&mut self) -> Result<WriteResult> {
+        if self.is_removed_on_refusal {
+            self.follow_retries()?;
+        }
+        self.wait()
+    }
+
+    /// Waits for the outcome. A refusal that belongs to an earlier write with the same supplied id is
+    /// passed over, under the derived id.
     fn follow_retries(&mut self) -> Result<()> {
         while let Some(id) = self.local.transaction_id
             && self.local.status == WriteStatus::Queued
-            && self.is_removed_on_refusal
             && matches!(self.wait_for_outcome(id)?, Outcome::Refused(_))
         {
             // Watching before the lock is released ensures that the outcome is not missed.
             let retry = self.engine.update(|shared| {
-                let retry_id = shared.state.retry_if_refusal_is_obsolete(id)?;
-                Some((Some(retry_id), shared.watch_write(retry_id)))
+                drop(self.claim.take());
+                let retry_id = shared.state.retry_if_refusal_is_obsolete(id);
+                self.claim = Some(shared.state.claim_write(retry_id.unwrap_or(id)));
+                Some((retry_id, shared.watch_write(retry_id?)))
             });
             let Some(retry) = retry else { break };
             (self.local.transaction_id, self.watcher) = retry;
@@ -250,7 +290,7 @@ impl PendingWrite {
         let mut retry = Retry::new(&self.engine);
         self.engine.upload_until(&mut retry, None, |_| self.watcher.get()).map_err(|mut error| {
             error.message += "; the write stays queued";
-            error.with_transaction_id(id)
+            error.with_queued_write(id)
         })
     }
 

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use lazypage_core::{
-    Error, ErrorKind, Outcome, PageIndex, Result, SnapshotId, TransactionId,
+    Error, ErrorKind, Outcome, PageIndex, Result, SnapshotId, TransactionId, error,
     script::Script,
     wire::{Frame, Operation, QueryRows, SnapshotInfo},
 };
@@ -132,6 +132,7 @@ impl Replica {
 
     /// Uploads the outbox, moves to the latest snapshot and refreshes the working set, usually in
     /// one round trip. If it fails, the old snapshot stays usable and the progress is kept.
+    /// If the servers cannot decide a queued write, the replica still moves, and the sync fails.
     ///
     /// A sync recovers from `SnapshotExpired`. If the volume was re-created, one sync fails with
     /// `VolumeRecreated`, and the next starts afresh and marks the queued writes as unknown.
@@ -141,9 +142,29 @@ impl Replica {
 
     /// Like [`Self::sync`], and fetches the pages of `scripts` in the same round trip.
     pub fn sync_and_prefetch(&self, scripts: &[Script]) -> Result<SyncReport> {
-        let mut report = self.sync_before_write(scripts)?;
+        Ok(self.run_reported_sync(|device| device.request_sync(scripts.to_vec(), None))?.0)
+    }
+
+    /// Like [`Self::run_sync`], for a report that the application receives.
+    pub(crate) fn run_reported_sync(
+        &self,
+        request_sync: impl Fn(&mut Device) -> SyncId,
+    ) -> Result<(SyncReport, Option<Box<QueryRows>>)> {
+        let last_sequence =
+            self.engine.lock().state.iterate_undecided_entries().next_back().map(|it| it.sequence);
+        let (mut report, rows) = self.run_sync(request_sync)?;
+        // The replica moves without a write that the servers keep leaving undecided.
+        let shared = self.engine.lock();
+        let undecided = shared.state.iterate_undecided_entries().next();
+        if let Some(entry) = undecided.filter(|entry| Some(entry.sequence) <= last_sequence) {
+            let cause = shared.get_failure().map(|(_, error)| error.clone());
+            let mut error = cause.unwrap_or_else(|| error!(Unavailable, "a write has no outcome"));
+            error.message += &format!("; write {} stays queued", entry.get_id());
+            return Err(error);
+        }
+        drop(shared);
         report.refused = self.list_failed_writes();
-        Ok(report)
+        Ok((report, rows))
     }
 
     /// Like [`Self::sync_and_prefetch`], before a write that was composed earlier. That write is

@@ -58,6 +58,7 @@ impl Progress {
         let (digest, sequence) = (self.entry_digest.to_le_bytes(), entry.sequence.to_le_bytes());
         self.entry_digest = compute_checksum(&[&digest, &sequence, &entry.get_id().0[..]].concat());
         self.last_sequence = entry.sequence;
+        self.has_assumed_outcome |= entry.reference.is_supplied || !entry.has_exact_local_run();
         self.included_count += u32::from(is_included);
         self.missing_count += u32::from(!is_included);
     }
@@ -91,15 +92,6 @@ pub(crate) struct View {
     _hold: SnapshotHold,
 }
 
-/// Returns the number of committed entries whose effect may differ from that of a local run.
-fn count_inexact_commits(state: &ReplicaState) -> usize {
-    if !state.has_commit_without_local_run() {
-        return 0;
-    }
-    let is_inexact = |entry: &&OutboxEntry| !entry.is_queued() && !entry.has_exact_local_run();
-    state.iterate_live_entries().filter(is_inexact).count()
-}
-
 impl View {
     /// Returns the confirmed snapshot alone.
     pub fn create_confirmed(shared: &mut Shared) -> Result<Self> {
@@ -124,7 +116,7 @@ impl View {
             fetched_page_count: shared.fetched_page_count,
             has_unknown_page: false,
             outbox_version: shared.state.get_outbox_version(),
-            inexact_commit_count: count_inexact_commits(&shared.state),
+            inexact_commit_count: shared.state.count_inexact_commits(),
             _hold: shared.state.hold_snapshot(snapshot.id.lsn),
         }
     }
@@ -178,7 +170,7 @@ impl View {
             && state.get_outbox_version() == self.outbox_version
             && !self.replayed.as_ref().is_some_and(ReplayedPages::is_damaged)
             && (!self.progress.has_assumed_outcome
-                || count_inexact_commits(state) == self.inexact_commit_count)
+                || state.count_inexact_commits() == self.inexact_commit_count)
     }
 
     /// Returns whether pages have arrived since the view was created, in this process or another.
@@ -198,7 +190,6 @@ impl View {
             pages.apply_to(Arc::make_mut(&mut self.overlay));
             (self.base, self.version) = (Some(next), u128::from_le_bytes(next.hash.0));
             self.progress.add_entry(entry, true);
-            self.progress.has_assumed_outcome |= entry.reference.is_supplied;
         }
     }
 }

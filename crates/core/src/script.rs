@@ -4,8 +4,10 @@
 //! the server. Sample rows only explain a conflict, and stay in the device's outbox: see
 //! [`Script::to_wire`] and [`Script::explain_conflict`].
 
+mod accesses;
 mod conflict;
 mod derived;
+mod effects;
 mod expectation;
 mod read_token;
 mod row_change;
@@ -16,7 +18,12 @@ pub mod tokens;
 mod value;
 pub mod write_set;
 
+pub use accesses::{ScriptAccesses, TableAccess, TablePart};
 pub use conflict::{Conflict, ConflictKind};
+pub use effects::{
+    MAX_HASHED_ROW_COUNT, RowName, RunEffects, ShortHash, ShownInsert, ShownInserts, ShownRow,
+    TableEffects, hash_name,
+};
 pub use expectation::{
     ColumnTag, Expectation, ParentExpectation, Parents, ResultExpectation, TableExpectation,
 };
@@ -92,6 +99,9 @@ pub struct Script {
     pub reuse_check: ReuseCheck,
     #[serde(with = "crate::decoded_size::counted_box")]
     pub write_set: Box<WriteSet>,
+    /// Set by recording. It applies to the statements without expectations.
+    #[serde(with = "crate::version2::added_field")]
+    pub shown_inserts: ShownInserts,
 }
 
 impl Script {
@@ -104,6 +114,10 @@ impl Script {
             based_on: self.based_on.clone(),
             rowids: self.rowids.clone(),
             write_set: Box::default(),
+            shown_inserts: match self.is_recorded() {
+                true => ShownInserts::default(),
+                false => self.shown_inserts.clone(),
+            },
             ..*self
         };
         let queries = script.based_on.iter_mut().flat_map(|token| &mut token.queries);

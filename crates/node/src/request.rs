@@ -160,6 +160,7 @@ fn check_exchange(exchange: &Exchange) -> Result<()> {
     check_limit("the number of scripts", prelude_count, MAX_SCRIPTS_PER_REQUEST)?;
     let lease_count = exchange.released_leases.len();
     check_limit("the number of released leases", lease_count, MAX_RELEASED_LEASES)?;
+    check_limit("the number of guards", exchange.guards.len(), MAX_REQUIRED_WRITES)?;
     for write in &exchange.writes {
         check_limit("the number of required writes", write.requires.len(), MAX_REQUIRED_WRITES)?;
     }

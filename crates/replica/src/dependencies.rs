@@ -4,16 +4,20 @@
 //! the keys, from the cells and ids of a recording. Requirements are transitive, so a search stops
 //! at the first entry that depends on the rest.
 
+mod failures;
 mod graph;
+mod provisional;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use graph::Requirements;
 use lazypage_core::script::{
-    RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, tokens::tokenize,
-    write_set::VOLUME_KEY,
+    RowChange, RowChangeKind, RowidSource, Script, Value, WriteSet, write_set::VOLUME_KEY,
 };
+pub(crate) use provisional::PossibleWrites;
 use serde::{Deserialize, Serialize};
+
+use crate::read_tokens::iterate_token_keys;
 
 /// What later writes can depend on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +30,9 @@ pub(crate) struct Footprint {
     pub requires_all: bool,
     /// Whether it inserts a row of a sequential table, whose rowid only its commit decides.
     pub has_placeholder: bool,
+    /// Whether it and all earlier queued writes had their keys when its requirements were derived.
+    #[serde(with = "lazypage_core::version2::added_field")]
+    pub has_final_requirements: bool,
 }
 
 /// Returns the rowid that `change` inserts, if SQLite's own rule may have chosen it. Such a rowid
@@ -41,20 +48,6 @@ pub(crate) fn find_native_rowid(script: &Script, change: &RowChange) -> Option<i
     }
 }
 
-fn compute_name_key(name: &str) -> u64 {
-    let name = name.trim_matches(['"', '`', '[', ']']).to_ascii_lowercase();
-    xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), u64::MAX)
-}
-
-/// Returns a key for each word in the queries and subqueries of `script`. They name its tables.
-fn list_queried_names(script: &Script) -> Vec<u64> {
-    let token_queries = script.based_on.iter().flat_map(|token| &token.queries);
-    let statements = token_queries.map(|query| &query.statement).chain(&script.statements);
-    let queries =
-        statements.map(|it| tokenize(&it.sql).skip_while(|word| !word.is_keyword("SELECT")));
-    queries.flatten().map(|word| compute_name_key(word.text)).collect()
-}
-
 impl Footprint {
     /// Returns the footprint of `script`, and the keys that it uses.
     pub fn from_script(script: &Script, is_recorded: bool) -> (Self, Vec<u64>) {
@@ -63,8 +56,9 @@ impl Footprint {
         if !is_recorded {
             written_keys.extend(script.list_reserved_keys());
             used_keys.extend(script.list_named_keys());
-            used_keys.sort_unstable();
         }
+        used_keys.extend(script.based_on.iter().flat_map(iterate_token_keys));
+        used_keys.sort_unstable();
         let describe_key = |key| (key, used_keys.binary_search(&key).is_ok());
         let written_keys = written_keys.into_iter().map(describe_key).collect();
         let has_placeholder = script.write_set.has_placeholder;
@@ -72,17 +66,18 @@ impl Footprint {
     }
 
     /// Adds the writes of `script` that the runner's keys do not show.
-    pub fn add_unkeyed_writes(&mut self, script: &Script, is_background: bool) {
+    pub fn add_unkeyed_writes(&mut self, script: &Script, token_keys: &[u64]) {
         let WriteSet { row_changes, has_all_row_changes, .. } = &*script.write_set;
         // Rows that were derived from pages have explicit keys, although SQLite has chosen them.
         let has_native_rowid = row_changes.iter().any(|it| find_native_rowid(script, it).is_some())
             || (script.rowids == RowidSource::Native && !has_all_row_changes);
         self.written_keys.extend(has_native_rowid.then_some((VOLUME_KEY, true)));
-        // A query that overtook this write would not return what it returned on the device.
-        let tables =
-            row_changes.iter().filter(|_| is_background).map(|it| compute_name_key(&it.table));
-        self.written_keys
-            .extend(tables.collect::<BTreeSet<_>>().into_iter().map(|key| (key, false)));
+        self.written_keys.extend(token_keys.iter().map(|key| (*key, false)));
+    }
+
+    /// Returns whether the write has written one of `keys`, which are ascending.
+    fn has_written(&self, keys: &[u64]) -> bool {
+        self.written_keys.iter().any(|(key, _)| keys.binary_search(key).is_ok())
     }
 
     pub fn count_memory_bytes(&self) -> usize {

@@ -8,6 +8,7 @@
 //! Invariant: at most one call carries a write at a time, so an outcome always belongs to the
 //! attempt that is in the outbox.
 
+mod deferral;
 mod exchange;
 mod lookup;
 mod page_staging;
@@ -65,7 +66,8 @@ pub struct Call {
 #[derive(Debug)]
 pub enum Task {
     /// Run the live entries on the replica's snapshot, and record or cancel each that
-    /// [`OutboxEntry::needs_recording`]. Then call [`Device::handle_writes_recorded`].
+    /// [`OutboxEntry::needs_recording`]. If [`ReplicaState::has_deferred_refusal`], also record each
+    /// that [`OutboxEntry::needs_keys`]. Then call [`Device::handle_writes_recorded`].
     RecordWrites,
     /// Fetch `pages`, and run the pinned queries on `snapshot`, which the replica has not moved to.
     /// Then call [`Device::handle_pins_traced`].
@@ -116,6 +118,10 @@ pub struct Device {
     /// See [`UploadStatus`].
     isolated_sequence: u64,
     unrecordable_sequence: u64,
+    /// A task has tried to give the entries up to this sequence their keys.
+    keyed_sequence: u64,
+    /// Whether a refusal was deferred at the start of the running task.
+    is_task_keying: bool,
     needs_recording_task: bool,
     /// While a task runs, the sequence of the last entry at its start.
     task_sequence: Option<u64>,
@@ -161,6 +167,8 @@ impl Device {
             access: None,
             isolated_sequence: 0,
             unrecordable_sequence: 0,
+            keyed_sequence: 0,
+            is_task_keying: false,
             needs_recording_task: false,
             task_sequence: None,
             backoff: Backoff::default(),
@@ -206,6 +214,12 @@ impl Device {
 
     fn build_call(&mut self, platform: &dyn Platform) -> Result<Option<Call>> {
         self.needs_recording_task = false;
+        self.apply_deferred_refusals();
+        if self.state.has_deferred_refusal() {
+            let is_receiving = self.iterate_exchanges().any(ExchangeCall::is_delivering_outcomes);
+            self.needs_recording_task = !is_receiving;
+            return Ok(None);
+        }
         if let Some(call) = self.build_lookup() {
             return Ok(Some(call));
         }
@@ -277,6 +291,7 @@ impl Device {
             true => Task::RecordWrites,
             false => self.start_pin_trace()?,
         };
+        self.is_task_keying = self.state.has_deferred_refusal();
         self.task_sequence = Some(self.state.ledger.entries.get_next_sequence() - 1);
         Some(task)
     }
@@ -288,6 +303,10 @@ impl Device {
             Err(error) if error.kind != ErrorKind::SnapshotExpired => self.record_failure(error),
             _ => {
                 self.unrecordable_sequence = sequence;
+                if self.is_task_keying {
+                    self.keyed_sequence = sequence;
+                }
+                self.apply_deferred_refusals();
                 self.record_progress(1);
                 self.finish_syncs();
             }
@@ -388,6 +407,9 @@ impl Device {
     }
 
     fn abort_all(&mut self, error: &Error) {
+        // The server repeats them when the writes are sent again.
+        self.state.deferred_refusals.clear();
+        self.is_task_keying = false;
         self.syncs.fail_all(error);
         self.abort_calls(error, |_| true);
     }

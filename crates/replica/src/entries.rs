@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::{Lsn, TransactionId};
+use lazypage_core::{Lsn, TransactionId, script::ScriptAccesses};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ pub(crate) struct Entries {
     version: u64,
     #[serde(skip)]
     index: Index,
+    /// If set, receives each entry that stops being queued and fails.
+    #[serde(skip)]
+    pub ended_entries: Option<Vec<OutboxEntry>>,
 }
 
 #[derive(Default)]
@@ -27,7 +30,7 @@ pub(crate) struct Index {
     sequences: FxHashMap<TransactionId, u64>,
     pub live: BTreeSet<u64>,
     pub undecided: BTreeSet<u64>,
-    /// The committed entries, by the LSN that they made.
+    /// The entries that have succeeded, by [`OutboxEntry::get_applied_lsn`].
     pub committed: BTreeSet<(Lsn, u64)>,
     /// The committed entries that did not run on the device as they did on the server.
     pub committed_without_local_run: BTreeSet<u64>,
@@ -37,6 +40,14 @@ pub(crate) struct Index {
     pub unreported_collisions: BTreeSet<u64>,
     /// The queued entries that have pages.
     pub with_pages: BTreeSet<u64>,
+    /// The entries that are not live, until the application is told.
+    pub unreported: BTreeSet<u64>,
+    /// The entries for which [`OutboxEntry::needs_keys`].
+    pub keyless: BTreeSet<u64>,
+    /// The queued entries whose requirements may be incomplete.
+    pub provisional: BTreeSet<u64>,
+    /// The live entries that may change the schema.
+    pub schema_changes: BTreeSet<u64>,
     pub discarding: BTreeSet<u64>,
     /// The entries for which [`OutboxEntry::needs_recording`].
     pub unrecorded: BTreeSet<u64>,
@@ -61,7 +72,8 @@ impl Index {
     /// Adds or removes the parts that depend on the entry's state.
     fn account_state(&mut self, entry: &OutboxEntry, is_added: bool) {
         let sequence = entry.sequence;
-        let is_committed = entry.get_commit().is_some();
+        let is_committed = entry.get_applied_lsn().is_some();
+        let is_failure = !entry.is_live() && entry.state != EntryState::Discarding;
         let is_collision = entry.get_error().is_some_and(is_rowid_collision);
         for (set, is_member) in [
             (&mut self.live, entry.is_live()),
@@ -70,6 +82,13 @@ impl Index {
             (&mut self.failed, entry.get_error().is_some()),
             (&mut self.unreported_collisions, is_collision && !entry.is_reported),
             (&mut self.with_pages, entry.is_queued() && entry.pages.is_some()),
+            (&mut self.unreported, is_failure && !entry.is_reported),
+            (&mut self.keyless, entry.needs_keys()),
+            (&mut self.provisional, entry.is_queued() && !entry.footprint.has_final_requirements),
+            (
+                &mut self.schema_changes,
+                entry.is_live() && entry.accesses == ScriptAccesses::Unknown,
+            ),
             (&mut self.discarding, entry.state == EntryState::Discarding),
             (&mut self.unrecorded, entry.needs_recording()),
         ] {
@@ -77,8 +96,8 @@ impl Index {
                 set_membership(set, sequence, is_added);
             }
         }
-        if let Some(commit) = entry.get_commit() {
-            set_membership(&mut self.committed, (commit.lsn, sequence), is_added);
+        if let Some(lsn) = entry.get_applied_lsn() {
+            set_membership(&mut self.committed, (lsn, sequence), is_added);
         }
         if entry.get_staged_extent().is_some() {
             set_membership(&mut self.with_values, (entry.is_background, sequence), is_added);
@@ -173,6 +192,9 @@ impl Entries {
             self.index.account_entry(&previous, false);
             if previous.is_live() && !(entry.is_live() && sequence == entry.sequence) {
                 self.version = self.version.wrapping_add(1);
+                if let Some(ended) = &mut self.ended_entries {
+                    ended.push(OutboxEntry { state: entry.state.clone(), ..previous });
+                }
             }
         }
         self.index.account_entry(&entry, true);
@@ -211,6 +233,9 @@ impl Entries {
         self.index.account_state(entry, false);
         change(entry);
         self.index.account_state(entry, true);
+        if let Some(ended) = self.ended_entries.as_mut().filter(|_| was_live && !entry.is_live()) {
+            ended.push(entry.clone());
+        }
         self.version = self.version.wrapping_add((was_live != entry.is_live()).into());
     }
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, SnapshotId, TransactionId, error,
-    script::{ConflictKind, ReadToken, Script},
+    Digest, Error, ErrorKind, Lsn, SnapshotId, TransactionId, error,
+    script::{ConflictKind, ReadToken, Rows, RunEffects, Script, ScriptAccesses, ShownRow},
+    version2,
     wire::WriteRef,
 };
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,8 @@ pub enum EntryState {
     Cancelling(Error),
     /// Like `Cancelling`, by the application's choice. The entry leaves once it is refused.
     Discarding,
+    /// The write changed nothing in the snapshot `lsn`, which the replica has not reached.
+    Unchanged { lsn: Lsn },
 }
 
 /// How much of one write, or of several, the servers have stored.
@@ -107,6 +110,22 @@ pub struct OutboxEntry {
     pub(crate) is_rewritten: bool,
     /// The bytes that the servers have staged, as last acknowledged.
     pub(crate) staged_bytes: u64,
+    /// What its SQL can read and write.
+    #[serde(with = "version2::added_field")]
+    pub accesses: ScriptAccesses,
+    /// The result of its outcome, or before that of the local run of a `strict` write with a
+    /// supplied id. It answers a repetition.
+    #[serde(with = "version2::added_field")]
+    pub rows: Option<Arc<Rows>>,
+    /// The inserted rows of its runs on the device that later writes can name.
+    #[serde(with = "version2::added_field")]
+    pub(crate) shown_rows: Vec<ShownRow>,
+    /// The keys of the queries of its successor token.
+    #[serde(with = "version2::added_field")]
+    pub(crate) token_keys: Vec<u64>,
+    /// Whether a run on the device that was to find its keys has failed.
+    #[serde(with = "version2::added_field")]
+    pub(crate) has_failed_locally: bool,
     pub(crate) footprint: Footprint,
     pub(crate) stored_script: Option<StoredScript>,
     /// The script of an entry that is not stored yet.
@@ -153,6 +172,11 @@ impl OutboxEntry {
             may_be_cancelled: false,
             is_rewritten: false,
             staged_bytes: 0,
+            accesses: ScriptAccesses::Unknown,
+            rows: None,
+            shown_rows: Vec::new(),
+            token_keys: Vec::new(),
+            has_failed_locally: false,
             footprint: Footprint::default(),
             stored_script: None,
             new_script: None,
@@ -190,9 +214,38 @@ impl OutboxEntry {
         self.state == EntryState::Queued
     }
 
-    /// Returns whether reads should see it, because it is queued or committed.
+    /// Returns whether reads should see it, because it is queued or applied.
     pub fn is_live(&self) -> bool {
-        matches!(self.state, EntryState::Queued | EntryState::Committed { .. })
+        self.is_queued() || self.get_applied_lsn().is_some()
+    }
+
+    /// Returns the first snapshot that is known to include the entry, if it has succeeded.
+    pub fn get_applied_lsn(&self) -> Option<Lsn> {
+        match self.state {
+            EntryState::Committed { snapshot } => Some(snapshot.lsn),
+            EntryState::Unchanged { lsn } => Some(lsn),
+            _ => None,
+        }
+    }
+
+    /// Returns the changes of its run on the server, if it has succeeded and they are known.
+    pub fn get_committed_effects(&self) -> Option<&RunEffects> {
+        self.get_applied_lsn().and(self.rows.as_ref()?.effects.as_deref())
+    }
+
+    /// Returns the snapshot that its pages make, if it has any.
+    pub fn derive_own_snapshot(&self) -> Option<SnapshotId> {
+        Some(self.pages.as_ref()?.derive_snapshot(self.get_id()))
+    }
+
+    /// Returns whether its footprint has everything that it writes and uses.
+    pub(crate) fn has_keys(&self) -> bool {
+        self.is_recorded || self.pages.is_some()
+    }
+
+    /// Returns whether it is queued, and a run on the device could give it its keys.
+    pub fn needs_keys(&self) -> bool {
+        self.is_queued() && !self.has_keys() && !self.has_failed_locally
     }
 
     /// Returns the refusal that the server is asked to record, if the entry is being cancelled.
@@ -239,9 +292,11 @@ impl OutboxEntry {
     /// or that of a retry, may have been committed by another run.
     pub fn has_exact_local_run(&self) -> bool {
         match &self.pages {
-            Some(pages) => {
-                self.get_commit().is_none_or(|it| it == pages.derive_snapshot(self.get_id()))
-            }
+            Some(pages) => match self.state {
+                EntryState::Committed { snapshot } => Some(snapshot) == self.derive_own_snapshot(),
+                EntryState::Unchanged { lsn } => lsn == pages.base.lsn,
+                _ => true,
+            },
             None => {
                 self.mode == WriteMode::Checked
                     && self.is_recorded
@@ -280,9 +335,13 @@ impl OutboxEntry {
         self.is_queued() && self.pages.as_ref().is_some_and(|pages| pages.get_chunk_count() > 0)
     }
 
+    pub(crate) fn count_staged_value_bytes(&self) -> u64 {
+        self.get_staged_extent().map_or(0, Extent::count_value_bytes)
+    }
+
     /// Returns the bytes that it adds to an exchange.
     pub(crate) fn count_exchange_bytes(&self) -> usize {
-        let staged_bytes = self.get_staged_extent().map_or(0, Extent::count_value_bytes);
+        let staged_bytes = self.count_staged_value_bytes();
         let is_inline = self.is_queued() && !self.has_staged_pages();
         let body_bytes = if is_inline { self.byte_count } else { 0 };
         WRITE_HEADER_BYTES + body_bytes.saturating_sub(staged_bytes as usize)
@@ -295,7 +354,13 @@ impl OutboxEntry {
             _ => 0,
         };
         let page_bytes = self.pages.as_ref().map_or(0, |pages| pages.count_memory_bytes());
-        (size_of::<Self>() + script_bytes + page_bytes + self.footprint.count_memory_bytes()) as u64
+        let list_bytes =
+            lazypage_core::count_message_bytes(&(&self.accesses, &self.rows, &self.shown_rows));
+        (size_of::<Self>()
+            + list_bytes
+            + script_bytes
+            + page_bytes
+            + self.footprint.count_memory_bytes()) as u64
     }
 
     /// Stops the entry from being sent to another volume. Returns whether it stays.
@@ -305,7 +370,9 @@ impl OutboxEntry {
         self.reference.created_lsn = None;
         self.staged_bytes = 0;
         match self.state {
-            EntryState::Committed { .. } | EntryState::Discarding => return false,
+            EntryState::Committed { .. }
+            | EntryState::Unchanged { .. }
+            | EntryState::Discarding => return false,
             // Another copy may have sent it, and the new volume may have the old one's content.
             EntryState::Queued | EntryState::Cancelling(_) => {
                 self.state = EntryState::Unknown(error)

@@ -6,11 +6,15 @@
 
 mod batch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use lazypage_core::{
-    LeaseId, Lsn, Result, TransactionId, bail,
-    script::{RowidAllocator, Script},
+    LeaseId, Lsn, Result, SnapshotId, TransactionId, bail,
+    script::{RowidAllocator, Rows, Script},
+    version2,
     wire::SnapshotInfo,
 };
 use serde::{Deserialize, Serialize};
@@ -47,6 +51,9 @@ pub(crate) struct Content {
     pub pins: BTreeMap<String, Script>,
     pub rowid_slot: RowidSlot,
     pub token_successors: Successors,
+    /// The newest snapshot that an outcome or a sync has named.
+    #[serde(with = "version2::added_field")]
+    pub latest_seen_snapshot: Option<SnapshotId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -79,6 +86,9 @@ pub(crate) enum Change {
     TokenSucceeded(Successor),
     /// The entries with these sequences move to the end of the outbox.
     EntriesMoved(BTreeSet<u64>),
+    /// Like `EntryDecided`, with the result of the write.
+    EntrySucceeded(TransactionId, EntryState, Arc<Rows>),
+    SnapshotSeen(SnapshotId),
 }
 
 impl Content {
@@ -91,6 +101,7 @@ impl Content {
                 self.is_reset_due = false;
                 (self.identity, self.snapshot, self.lease_id) = (None, None, None);
                 self.other_leases.clear();
+                self.latest_seen_snapshot = None;
                 (self.rowid_slot.assignment, self.token_successors) = Default::default();
                 for mut entry in self.entries.iterate_entries().cloned().collect::<Vec<_>>() {
                     match entry.detach_from_volume() {
@@ -131,11 +142,23 @@ impl Content {
                 self.entries.update_entry(id, |entry| entry.stored_script = Some(script));
             }
             Change::EntryDecided(id, state) => {
-                if !matches!(state, EntryState::Committed { .. }) {
-                    self.token_successors.remove_write(id);
+                match state {
+                    EntryState::Committed { snapshot } => {
+                        self.apply_change(Change::SnapshotSeen(snapshot))
+                    }
+                    EntryState::Unchanged { .. } => {}
+                    _ => self.token_successors.remove_write(id),
                 }
                 self.entries.update_entry(id, |entry| entry.state = state);
                 self.remove_included_entries();
+            }
+            Change::EntrySucceeded(id, state, rows) => {
+                self.entries.update_entry(id, |entry| entry.rows = Some(rows));
+                self.apply_change(Change::EntryDecided(id, state));
+            }
+            Change::SnapshotSeen(snapshot) => {
+                let newer = self.latest_seen_snapshot.filter(|seen| seen.lsn >= snapshot.lsn);
+                self.latest_seen_snapshot = newer.or(Some(snapshot));
             }
             Change::EntryRemoved(id) => self.entries.remove_entry(id),
             Change::Pinned(name, Some(script)) => drop(self.pins.insert(name, *script)),
@@ -202,6 +225,11 @@ impl Ledger {
         // fails, the next change writes a checkpoint.
         let _ = journal.sync();
         Ok((Self { content, journal, batch: None }, is_converted))
+    }
+
+    /// Returns [`Entries::ended_entries`], which is not stored.
+    pub fn get_ended_entries(&mut self) -> &mut Option<Vec<OutboxEntry>> {
+        &mut self.content.entries.ended_entries
     }
 
     fn prepare_journal(&mut self) -> Result<()> {

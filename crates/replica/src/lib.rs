@@ -8,6 +8,7 @@
 
 mod backoff;
 mod cache;
+mod claims;
 mod conflict;
 mod dependencies;
 mod device;
@@ -18,6 +19,7 @@ mod journal;
 mod ledger;
 mod memory_store;
 mod outbox;
+mod outcomes;
 mod overlay;
 mod page_write;
 mod platform;
@@ -27,6 +29,7 @@ mod reply_size;
 mod retry;
 mod rowid_slot;
 mod script_file;
+mod shown_rows;
 mod state;
 mod store;
 mod sync;
@@ -38,6 +41,7 @@ mod working_set;
 
 pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};
+pub use claims::WriteClaim;
 pub use conflict::{
     ColumnConflict, ColumnOrigin, ConflictToken, FailedWrites, Layer, Resolution, ResolvedWrites,
     RowCause, RowConflict, ScratchDatabase, WriteConflict,

@@ -11,14 +11,15 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Outcome, Result, TransactionId, bail, error, limits::check_limit,
-    script::Script, wire::MAX_STAGED_SCRIPT_BYTES,
+    Error, Outcome, Result, TransactionId, bail, error,
+    limits::check_limit,
+    script::{Script, ShownRow},
+    wire::MAX_STAGED_SCRIPT_BYTES,
 };
 
 use crate::{
-    EntryState, OutboxEntry, PageWrite, ReplicaState, UploadProgress, WriteMode,
-    entry::is_rowid_collision, ledger::Change, read_tokens::list_successor_changes,
-    script_file::Extent,
+    EntryState, OutboxEntry, PageWrite, ReplicaState, UploadProgress, WriteMode, ledger::Change,
+    read_tokens::list_successor_changes, script_file::Extent,
 };
 
 const MAX_ENTRY_COUNT: usize = 250_000;
@@ -60,10 +61,12 @@ impl ReplicaState {
         entries.select_entries(entries.get_index().undecided.iter())
     }
 
-    /// Returns the entries that are refused or unknown, in order.
+    /// Returns the entries that are refused or unknown and not claimed, in order.
     pub fn iterate_failed_entries(&self) -> impl DoubleEndedIterator<Item = &OutboxEntry> {
         let entries = &self.ledger.entries;
-        entries.select_entries(entries.get_index().failed.iter())
+        entries
+            .select_entries(entries.get_index().failed.iter())
+            .filter(|it| !self.is_claimed(it.get_id()))
     }
 
     /// Returns a durable number that changes whenever the live entries change other than by an
@@ -107,6 +110,16 @@ impl ReplicaState {
     /// Returns whether only a sync can show some committed entry exactly.
     pub fn has_commit_without_local_run(&self) -> bool {
         !self.ledger.entries.get_index().committed_without_local_run.is_empty()
+    }
+
+    /// Returns whether the live entries may give the database another schema than the snapshot's.
+    pub fn may_change_schema(&self) -> bool {
+        !self.ledger.entries.get_index().schema_changes.is_empty()
+    }
+
+    /// Returns the number of committed entries whose effect may differ from that of a local run.
+    pub fn count_inexact_commits(&self) -> usize {
+        self.ledger.entries.get_index().committed_without_local_run.len()
     }
 
     /// Returns how much of the queued entries the servers have stored.
@@ -183,7 +196,7 @@ impl ReplicaState {
             script.check_placeholders()?;
         }
         entry.sequence = entries.get_next_sequence();
-        self.require_unreported_failures(&mut entry);
+        self.require_failed_entries(&mut entry)?;
         self.reserve_rowids(&mut entry)?;
         self.store_new_entry(entry, Vec::new())
     }
@@ -203,7 +216,10 @@ impl ReplicaState {
             if let Some((token, successor)) =
                 script.based_on.as_ref().zip(entry.successor_token.take())
             {
-                changes.extend(list_successor_changes(entry.reference.id, token, successor));
+                for (change, key) in list_successor_changes(entry.reference.id, token, successor) {
+                    changes.push(change);
+                    entry.token_keys.push(key);
+                }
             }
         }
         self.complete_entry(&mut entry, &[])?;
@@ -217,7 +233,17 @@ impl ReplicaState {
 
     /// Stores `script` as the first recording of `id`. Any later one is ignored.
     pub fn amend_script(&mut self, id: TransactionId, script: Script) {
-        self.store_first_recording(id, script, &[]);
+        self.store_first_recording(id, script, &[], Vec::new());
+    }
+
+    /// Like [`Self::amend_script`], for a run whose `shown_rows` a read can return.
+    pub fn store_shown_run(
+        &mut self,
+        id: TransactionId,
+        script: Script,
+        shown_rows: Vec<ShownRow>,
+    ) {
+        self.store_first_recording(id, script, &[], shown_rows);
     }
 
     /// Like [`Self::amend_script`], for the server's recording of the last request for `id`.
@@ -229,7 +255,7 @@ impl ReplicaState {
         seen_ids: &[TransactionId],
     ) {
         if self.find_entry(id).is_some_and(|entry| !entry.has_obsolete_request) {
-            self.store_first_recording(id, script, seen_ids);
+            self.store_first_recording(id, script, seen_ids, Vec::new());
         }
     }
 
@@ -238,10 +264,12 @@ impl ReplicaState {
         id: TransactionId,
         script: Script,
         seen_ids: &[TransactionId],
+        shown_rows: Vec<ShownRow>,
     ) {
         let is_amendable = |entry: &&OutboxEntry| !entry.is_recorded && entry.has_script();
         let Some(mut entry) = self.find_entry(id).filter(is_amendable).cloned() else { return };
-        entry.is_recorded = true;
+        (entry.is_recorded, self.has_new_keys) = (true, true);
+        entry.add_shown_rows(&script, shown_rows);
         entry.set_script(Arc::new(script));
         let is_sent = entry.is_sent;
         // On a full disk the entry stays unrecorded, and the server records it.
@@ -254,92 +282,6 @@ impl ReplicaState {
                 self.cancel_dependents(id);
             }
         }
-    }
-
-    /// Adds to the server's `error` what only the device knows.
-    fn explain_refusal(&self, entry: &OutboxEntry, error: Error) -> Error {
-        let error = match &entry.state {
-            // Any other refusal was recorded for another attempt, and has a cause of its own.
-            EntryState::Cancelling(cause)
-                if [cause.kind, ErrorKind::StaleSnapshot].contains(&error.kind) =>
-            {
-                cause.clone()
-            }
-            _ => match self.load_script_skeleton(entry) {
-                Ok(Some(script)) => script.explain_conflict(error),
-                _ => error,
-            },
-        };
-        error.with_transaction_id(entry.get_id())
-    }
-
-    /// Applies the server's final answer for `id`.
-    pub fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
-        let Some(entry) = self.find_entry(id).filter(|entry| entry.is_undecided()) else { return };
-        let outcome = match outcome {
-            Outcome::Committed { .. } | Outcome::Unchanged { .. } if entry.has_obsolete_request => {
-                return self.fail_entry(id, describe_other_resolution(id));
-            }
-            // A supplied id may belong to an unrelated write.
-            Outcome::Refused(error)
-                if error.kind == ErrorKind::TransactionIdReused
-                    && (entry.is_retry || !entry.reference.is_supplied) =>
-            {
-                if error.transaction_id.is_some() {
-                    return self.fail_entry(id, describe_other_resolution(id));
-                }
-                Outcome::Refused(error!(
-                    Blocked,
-                    "another attempt with the id {id} was refused first"
-                ))
-            }
-            outcome => outcome,
-        };
-        let (state, outcome) = match outcome {
-            Outcome::Committed { snapshot, ref rows } => {
-                self.get_rowid_allocator().advance_past_rowid(rows.last_insert_rowid);
-                let known = self.latest_commit.filter(|known| known.lsn > snapshot.lsn);
-                self.latest_commit = known.or(Some(snapshot));
-                (Some(EntryState::Committed { snapshot }), outcome)
-            }
-            Outcome::Unchanged { .. } => (None, outcome),
-            Outcome::Refused(error) => {
-                let is_recorded = error.kind != ErrorKind::StaleSnapshot;
-                let error = self.explain_refusal(entry, error);
-                let state = match error.kind {
-                    ErrorKind::OutcomeUnknown => EntryState::Unknown(error),
-                    _ => EntryState::Refused { error, is_recorded },
-                };
-                return self.fail_entry(id, state);
-            }
-        };
-        self.ledger.append_change(
-            state.map_or(Change::EntryRemoved(id), |state| Change::EntryDecided(id, state)),
-        );
-        self.outcomes.push((id, outcome));
-    }
-
-    /// Ends the undecided entry `id` in `state`, which is `Refused` or `Unknown`.
-    pub(crate) fn fail_entry(&mut self, id: TransactionId, state: EntryState) {
-        let (EntryState::Refused { error, .. } | EntryState::Unknown(error)) = &state else {
-            unreachable!("state {state:?} of write {id} is no failure");
-        };
-        let Some(entry) = self.find_entry(id) else { return };
-        let (error, is_discarded) = (error.clone(), entry.state == EntryState::Discarding);
-        if is_rowid_collision(&error) {
-            // Any later entry may name its rowids.
-            self.require_in_later_entries(id, |_| true);
-            self.ledger.append_change(Change::SlotOwnerChosen(None));
-        }
-        self.block_lost_recordings_after(id);
-        if !is_discarded {
-            self.ledger.append_change(Change::EntryDecided(id, state));
-        }
-        self.cancel_dependents(id);
-        if is_discarded {
-            self.ledger.append_change(Change::EntryRemoved(id));
-        }
-        self.outcomes.push((id, Outcome::Refused(error)));
     }
 
     /// Records that a read shows a run of `id`, if that entry has no recording yet.
@@ -356,21 +298,11 @@ impl ReplicaState {
         let _ = self.ledger.sync();
     }
 
-    /// Precedes the end of the live entry `id`, which a later unrecorded run may have seen.
-    fn block_lost_recordings_after(&mut self, id: TransactionId) {
-        let has_unrecorded = !self.ledger.entries.get_index().unrecorded.is_empty();
-        if has_unrecorded && self.find_entry(id).is_some_and(OutboxEntry::is_live) {
-            self.require_in_later_entries(id, |entry| {
-                entry.has_lost_recording && entry.needs_recording()
-            });
-        }
-    }
-
     /// Asks the server to refuse `id` with `error`. Returns `false` if `id` is not queued.
     pub fn cancel_entry(&mut self, id: TransactionId, error: Error) -> bool {
         let is_queued = self.find_entry(id).is_some_and(OutboxEntry::is_queued);
         if is_queued {
-            self.block_lost_recordings_after(id);
+            self.require_in_provisional_dependents(id, false);
             self.ledger.append_change(Change::EntryDecided(id, EntryState::Cancelling(error)));
             self.cancel_dependents(id);
         }
@@ -380,7 +312,9 @@ impl ReplicaState {
     /// Records that the application has been told of the failed entries for which `is_included`.
     /// It then knows that their rowids are void, so new writes no longer depend on them.
     pub fn mark_failures_reported(&mut self, is_included: impl Fn(TransactionId) -> bool) {
-        let unreported = self.iterate_failed_entries().filter(|entry| !entry.is_reported);
+        let entries = &self.ledger.entries;
+        let unreported = entries.select_entries(entries.get_index().unreported.iter());
+        let unreported = unreported.filter(|entry| entry.get_error().is_some());
         let ids = unreported.map(OutboxEntry::get_id).filter(|&id| is_included(id));
         for id in ids.collect::<Vec<_>>() {
             self.ledger.append_change(Change::EntryReported(id));
@@ -390,7 +324,8 @@ impl ReplicaState {
     /// Like [`Self::mark_failures_reported`], for all failed entries and those being cancelled.
     pub fn mark_outbox_reported(&mut self) {
         let unreported = self.iterate_entries().filter(|it| !it.is_live() && !it.is_reported);
-        for id in unreported.map(OutboxEntry::get_id).collect::<Vec<_>>() {
+        let ids = unreported.map(OutboxEntry::get_id).filter(|&id| !self.is_claimed(id));
+        for id in ids.collect::<Vec<_>>() {
             self.ledger.append_change(Change::EntryReported(id));
         }
     }
@@ -430,7 +365,7 @@ impl ReplicaState {
                 ..OutboxEntry::new(entry.reference, entry.digest, WriteMode::Script)
             })),
         };
-        self.block_lost_recordings_after(id);
+        self.require_in_provisional_dependents(id, true);
         self.withdraw_resolved_dependents(id)?;
         let mut changes = self.void_rowids_of(id)?;
         changes.push(change);
@@ -438,14 +373,4 @@ impl ReplicaState {
         self.cancel_dependents(id);
         Ok(())
     }
-}
-
-/// Returns the state of the write `id`, which another copy of the replica has applied with other
-/// values. A retry would apply it twice.
-fn describe_other_resolution(id: TransactionId) -> EntryState {
-    let error = error!(
-        TransactionIdReused,
-        "another copy of the replica has applied this write with another resolution: discard it"
-    );
-    EntryState::Unknown(error.with_transaction_id(id))
 }

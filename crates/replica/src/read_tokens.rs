@@ -51,12 +51,22 @@ fn compute_query_digest(query: &TokenQuery) -> Digest {
     )
 }
 
-/// Returns the changes that make `successor` replace `token`, once the write `id` is queued.
+fn convert_to_key(digest: Digest) -> u64 {
+    u128::from_le_bytes(digest.0) as u64
+}
+
+/// Returns the dependency key of each query of `token`. A write writes those of its successor.
+pub(crate) fn iterate_token_keys(token: &ReadToken) -> impl Iterator<Item = u64> {
+    token.queries.iter().map(compute_query_digest).map(convert_to_key)
+}
+
+/// Returns the changes that make `successor` replace `token`, once the write `id` is queued, each
+/// with the key of the new query.
 pub(crate) fn list_successor_changes(
     id: TransactionId,
     token: &ReadToken,
     successor: ReadToken,
-) -> impl Iterator<Item = Change> {
+) -> impl Iterator<Item = (Change, u64)> {
     /// Samples only explain a conflict.
     const MAX_SAMPLE_BYTES: usize = 1 << 10;
     token.queries.iter().zip(successor.queries).filter_map(move |(previous, next)| {
@@ -66,9 +76,9 @@ pub(crate) fn list_successor_changes(
         }
         let mut next = previous.clone();
         next.statement.expect = Some(expectation.clone());
-        let previous_digest = compute_query_digest(previous);
-        (previous_digest != compute_query_digest(&next))
-            .then_some(Change::TokenSucceeded(Successor { id, previous_digest, expectation }))
+        let [previous_digest, next_digest] = [previous, &next].map(compute_query_digest);
+        let change = Change::TokenSucceeded(Successor { id, previous_digest, expectation });
+        (previous_digest != next_digest).then_some((change, convert_to_key(next_digest)))
     })
 }
 

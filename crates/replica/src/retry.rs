@@ -3,15 +3,18 @@
 //! Invariants:
 //! - A retry keeps its id unless the server has recorded a refusal for it. Then the new id is derived
 //!   from the old one, so two copies of a replica that both retry apply the write once.
-//! - A retry keeps its digest only if it keeps its SQL. A copy that has resolved a conflict in another
-//!   way is therefore told neither that its own resolution has committed, nor that the write has not.
+//! - A retry keeps its digest only if it keeps its SQL and expectations. A copy that has resolved a
+//!   conflict in another way is therefore told neither that its own resolution has committed, nor that
+//!   the write has not.
 
 mod void_rowids;
 
 use std::sync::Arc;
 
 use lazypage_core::{
-    Error, ErrorKind, Result, TransactionId, bail, script::ReuseCheck, wire::WriteRef,
+    Digest, Error, ErrorKind, Result, TransactionId, bail,
+    script::{ReuseCheck, ScriptAccesses},
+    wire::WriteRef,
 };
 pub(crate) use void_rowids::{InsertedRows, VoidRowid, collect_integers};
 
@@ -57,6 +60,7 @@ impl ReplicaState {
             reference: self.derive_retry_reference(id, is_forced)?,
             state: EntryState::Queued,
             is_reported: false,
+            has_failed_locally: false,
             new_script: self.load_script(entry)?,
             ..entry.clone()
         };
@@ -69,6 +73,15 @@ impl ReplicaState {
             if self.names_reassignable_rowid(entry)? {
                 let cause = VoidRowid::Reassignable.describe_refusal().message;
                 return Err(Error::new(ErrorKind::InvalidArgument, cause).with_transaction_id(id));
+            }
+            if entry.mode != WriteMode::Script {
+                // Another copy of the replica may retry it with its expectations.
+                retry.digest = Digest::hash_bytes(&[b"force", &entry.digest.0[..]].concat());
+                // A statement that is not known to have matched a row need not match one now.
+                for statement in script.statements.iter_mut().filter(|it| it.bind.is_empty()) {
+                    statement.optional |=
+                        statement.expect.as_ref().is_none_or(|it| it.tables.is_empty());
+                }
             }
             // Without its expectations, a `strict` insert would get another rowid.
             match self.is_native_rowid_named(id, script)? {
@@ -106,6 +119,7 @@ impl ReplicaState {
         mut replacement: OutboxEntry,
         is_forced: bool,
     ) -> Result<()> {
+        self.check_unclaimed(id)?;
         let (previous, new_id) = (self.get_entry(id)?, replacement.get_id());
         assert!(
             self.iterate_live_entries_after(previous.sequence - 1).next().is_none(),
@@ -116,6 +130,9 @@ impl ReplicaState {
             false => |required| required.state != EntryState::Discarding,
         };
         self.inherit_requirements(&mut replacement, previous, is_kept);
+        if replacement.accesses == ScriptAccesses::Unknown {
+            replacement.accesses = previous.accesses.clone();
+        }
         // An earlier retry of a write with the same supplied id may still be in the outbox.
         let namesake = self.find_entry(new_id);
         if namesake.is_some_and(OutboxEntry::is_queued) {

@@ -32,8 +32,11 @@ pub struct ReplicaState {
     pub(crate) ledger: Ledger,
     pub(crate) cache: PageCache,
     pub(crate) outcomes: Vec<(TransactionId, Outcome)>,
-    /// The newest snapshot that an outcome has named since the replica was opened or reset.
-    pub(crate) latest_commit: Option<SnapshotId>,
+    /// Refusals that are applied once the writes that may depend on them have their keys.
+    pub(crate) deferred_refusals: Vec<(TransactionId, Outcome)>,
+    /// Whether an entry may have received its keys after a later one derived its requirements.
+    pub(crate) has_new_keys: bool,
+    pub(crate) claims: BTreeMap<TransactionId, Weak<()>>,
     /// The leases of the sync attempts in progress.
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
     /// See [`DeviceStore::get_instance_id`]. A lease's id on the wire is the stored one XOR this.
@@ -55,7 +58,9 @@ impl ReplicaState {
             cache: PageCache::open(store, ledger.identity, cache_bytes)?,
             ledger,
             outcomes: Vec::new(),
-            latest_commit: None,
+            deferred_refusals: Vec::new(),
+            has_new_keys: true,
+            claims: BTreeMap::new(),
             attempt_leases: Vec::new(),
             instance_id: store.get_instance_id(),
             script_file: ScriptFile::new(store.open_file("outbox")?)?,
@@ -89,10 +94,15 @@ impl ReplicaState {
         self.ledger.snapshot.map(|snapshot| snapshot.id.lsn)
     }
 
-    /// Returns the confirmed snapshot, or a later one that a write has made.
+    /// Returns the confirmed snapshot, or a later one that a write has made or a sync has announced.
     pub fn get_latest_known_snapshot(&self) -> Option<SnapshotId> {
-        let confirmed = self.ledger.snapshot?.id;
-        Some(self.latest_commit.filter(|commit| commit.lsn > confirmed.lsn).unwrap_or(confirmed))
+        let confirmed = self.ledger.snapshot.map(|snapshot| snapshot.id);
+        self.ledger.latest_seen_snapshot.into_iter().chain(confirmed).max_by_key(|it| it.lsn)
+    }
+
+    /// Returns whether [`crate::Task::RecordWrites`] must give every queued entry its keys.
+    pub fn has_deferred_refusal(&self) -> bool {
+        !self.deferred_refusals.is_empty()
     }
 
     /// Returns the history that the replica follows.
@@ -209,8 +219,7 @@ impl ReplicaState {
             return Ok(false);
         }
         self.ledger.commit_changes(vec![Change::Reset])?;
-        self.latest_commit = None;
-        let failures = self.iterate_failed_entries().filter_map(|entry| {
+        let failures = self.iterate_entries().filter_map(|entry| {
             Some((entry.get_id(), Outcome::Refused(entry.get_error()?.clone())))
         });
         self.outcomes.extend(failures.collect::<Vec<_>>());

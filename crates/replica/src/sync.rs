@@ -214,6 +214,10 @@ impl ReplicaState {
             bail!(VolumeRecreated, "the head {head} does not follow the replica's snapshot {own}");
         }
         self.cache.set_identity(Some(identity))?;
+        if self.get_latest_known_snapshot().is_none_or(|known| known.lsn < id.lsn) {
+            // The cache keeps its pages even if this sync is cut off.
+            self.ledger.append_change(Change::SnapshotSeen(id));
+        }
         attempt.transfer.identity = Some(identity);
         attempt.transfer.snapshot = Some(snapshot);
         let undecided = self.iterate_undecided_entries().filter(|entry| entry.is_sent);

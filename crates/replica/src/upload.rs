@@ -1,19 +1,22 @@
 //! Decides what to send next, so that entries take effect in outbox order with many in flight.
 //!
-//! Only a background entry is overtaken, while its values are being staged.
+//! Only a background entry is overtaken, while its values are being staged, and only by an entry
+//! with which it commutes.
 
 use std::{collections::HashSet, sync::Arc};
 
 use lazypage_core::{
     Lsn, Result, TransactionId, limits,
-    script::Script,
-    wire::{Write, WriteBody, WriteRef},
+    script::{Script, ScriptAccesses},
+    wire::{Write, WriteBody, WriteGuard, WriteRef},
 };
 
 use crate::{OutboxEntry, PageWrite, ReplicaState, ledger::Change};
 
 /// A request is useless until it has arrived whole, so a batch must fit a short wake.
 const MAX_BATCH_BYTES: usize = 64 << 10;
+/// A node loads all staged values of an exchange, once for each write that names them.
+const MAX_BATCH_VALUE_BYTES: u64 = 32 << 20;
 /// More would only share the uplink with the batches that must finish first.
 const MAX_IN_FLIGHT_BYTES: usize = 256 << 10;
 /// A write names only requirements that are in flight or in its batch, so this bounds their number.
@@ -56,6 +59,8 @@ pub(crate) struct Batch {
     pub record_prelude: Prelude,
     /// The write in flight that the first one waits for.
     pub after: Option<WriteRef>,
+    /// The earlier writes in flight.
+    pub in_flight_ids: Vec<TransactionId>,
 }
 
 /// What the plan needs to know about the calls in progress.
@@ -74,7 +79,8 @@ impl ReplicaState {
     /// Returns the next step.
     pub(crate) fn plan_upload(&self, status: &UploadStatus) -> UploadStep {
         let (mut earlier, mut batch) = (Vec::new(), Vec::<&OutboxEntry>::new());
-        let mut overtaken = HashSet::new();
+        let (mut overtaken, mut overtaken_accesses) = (HashSet::new(), ScriptAccesses::EMPTY);
+        let mut value_bytes = 0;
         let (mut byte_count, mut obstacle) = (0, None);
         for entry in self.iterate_undecided_entries() {
             if status.in_flight.contains(&entry.get_id()) {
@@ -85,15 +91,17 @@ impl ReplicaState {
                 continue;
             }
             let lacks_values = entry.get_staged_extent().is_some() && !(status.has_values)(entry);
-            let is_waiting = lacks_values
-                || (entry.is_queued()
-                    && entry.requirements.iterate_sequences().any(|it| overtaken.contains(&it)));
-            if is_waiting {
+            let is_dependent = || {
+                entry.requirements.iterate_sequences().any(|it| overtaken.contains(&it))
+                    || !entry.accesses.commutes_with(&overtaken_accesses)
+            };
+            if lacks_values || (entry.is_queued() && !overtaken.is_empty() && is_dependent()) {
                 obstacle = Some(UploadStep::WaitForValues);
                 if !entry.is_background {
                     break;
                 }
                 overtaken.insert(entry.sequence);
+                overtaken_accesses.add_accesses(&entry.accesses);
                 continue;
             }
             if let Some(pages) = entry.pages.clone().filter(|_| entry.has_staged_pages())
@@ -106,9 +114,11 @@ impl ReplicaState {
                 break;
             }
             byte_count += entry.count_exchange_bytes();
+            value_bytes += entry.count_staged_value_bytes();
             let is_full = batch.first().is_some_and(|first| {
                 first.sequence <= status.isolated_sequence
                     || byte_count > MAX_BATCH_BYTES
+                    || value_bytes > MAX_BATCH_VALUE_BYTES
                     || batch.len() == limits::MAX_WRITES_PER_EXCHANGE
             });
             if is_full {
@@ -125,9 +135,16 @@ impl ReplicaState {
             return obstacle.unwrap_or(UploadStep::Done);
         }
         let in_flight_bytes: usize = earlier.iter().map(|it| it.count_exchange_bytes()).sum();
-        // `StaleSnapshot` leaves no record that a later request could wait for, and the record of an
-        // old cancellation does not say that the writes before it are decided.
+        // Another copy of the replica sends the same retries, but not the same new writes before them.
+        let may_have_old_record = |last: &OutboxEntry| {
+            last.reference.is_supplied || (last.is_retry && earlier.iter().any(|it| !it.is_retry))
+        };
+        // `StaleSnapshot` leaves no record that a later request could wait for. The old record of a
+        // cancellation or of a repeated id does not say that the writes before it are decided.
         if earlier.iter().any(|entry| entry.pages.is_some() || entry.may_be_cancelled)
+            || matches!(earlier[..], [_, .., last] if may_have_old_record(last))
+            || earlier.iter().map(|it| it.count_staged_value_bytes()).sum::<u64>()
+                > MAX_BATCH_VALUE_BYTES
             || in_flight_bytes > MAX_IN_FLIGHT_BYTES
             || earlier.len() + batch.len() > MAX_IN_FLIGHT_WRITE_COUNT
         {
@@ -140,6 +157,7 @@ impl ReplicaState {
             record_indexes,
             record_prelude,
             after: earlier.last().map(|entry| entry.reference),
+            in_flight_ids: earlier.iter().map(|entry| entry.get_id()).collect(),
         })
     }
 
@@ -199,6 +217,17 @@ impl ReplicaState {
         let mut prelude = self.iterate_live_entries().take(batch.record_prelude.len());
         prelude.try_fold(self.get_lsn()?, |lsn, entry| {
             entry.get_commit().map(|commit| commit.lsn).filter(|&next_lsn| next_lsn == lsn + 1)
+        })
+    }
+
+    /// Returns the guards of `batch`.
+    pub(crate) fn build_guards(&mut self, batch: &Batch) -> Vec<WriteGuard> {
+        self.refresh_requirements();
+        let [in_flight, entries] = [&batch.in_flight_ids, &batch.ids]
+            .map(|ids| Vec::from_iter(ids.iter().filter_map(|&id| self.find_entry(id))));
+        self.list_guards(&in_flight, &entries, |index, earlier| {
+            batch.record_indexes.contains(&index)
+                && (!batch.record_prelude.is_empty() || batch.ids.contains(&earlier.get_id()))
         })
     }
 

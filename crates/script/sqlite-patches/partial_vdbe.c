@@ -102,6 +102,13 @@ static int lazypage_forget_program(sqlite3 *db, const Op *aOp, int nOp, Lazypage
         rc = lazypage_forget_program(db, pOp->p4.pProgram->aOp, pOp->p4.pProgram->nOp, pVisited);
         break;
       }
+      case OP_Function: {
+        /* The statement's later random values depend on how many this program would have taken. */
+        if( sqlite3StrNICmp(pOp->p4.pCtx->pFunc->zName, "random", 6)==0 ){
+          lazypage_control_file(pBt, LAZYPAGE_FCNTL_SKIP_RANDOM, 0);
+        }
+        break;
+      }
       case OP_FkCounter: pBt->hasSkippedForeignKey = 1; break;
       /* These change the schema or the header, which every statement reads. */
       case OP_Clear: case OP_Destroy: case OP_SetCookie: case OP_ParseSchema: case OP_Vacuum: {

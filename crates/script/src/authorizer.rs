@@ -67,7 +67,11 @@ pub struct Action<'a> {
 #[derive(Debug, Default)]
 pub struct Accesses {
     pub read_tables: BTreeSet<String>,
+    /// Each with its table. The name is empty if only the table's rows are counted.
+    pub read_columns: BTreeSet<(String, String)>,
     pub written_tables: BTreeSet<String>,
+    /// The tables that it inserts into or deletes from.
+    pub resized_tables: BTreeSet<String>,
     /// The table or view that an INSERT, UPDATE or DELETE names.
     pub target: Option<(TableAction, String)>,
     /// By table.
@@ -231,7 +235,10 @@ impl Accesses {
         }
         match code {
             SQLITE_SELECT => self.has_select = true,
-            SQLITE_READ => add_name(&mut self.read_tables, first),
+            SQLITE_READ => {
+                add_name(&mut self.read_tables, first);
+                self.read_columns.insert((first.into(), second.unwrap_or_default().into()));
+            }
             SQLITE_INSERT => self.record_write(TableAction::Insert, first),
             SQLITE_DELETE => self.record_write(TableAction::Delete, first),
             SQLITE_UPDATE => {
@@ -256,6 +263,9 @@ impl Accesses {
     fn record_write(&mut self, action: TableAction, table: &str) {
         self.has_insert |= action == TableAction::Insert;
         add_name(&mut self.written_tables, table);
+        if action != TableAction::Update {
+            add_name(&mut self.resized_tables, table);
+        }
         // SQLite reports a statement's own table before those of its triggers and cascades.
         self.target.get_or_insert_with(|| (action, table.to_owned()));
     }

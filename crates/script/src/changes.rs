@@ -11,6 +11,7 @@ use lazypage_core::{Result, TableAction, TablePermissions, bail};
 
 use crate::authorizer::{Accesses, check_table_permission};
 use crate::comparison::{ComparedRowids, Comparison, TableDigest};
+use crate::effects::EffectTracker;
 use crate::parents::ParentRowids;
 use crate::rowids::RowidAssigner;
 use crate::schema::{Schema, Table};
@@ -122,6 +123,7 @@ pub struct ChangeTracker {
     pub statement: Option<TrackedStatement>,
     pub rowids: RowidAssigner,
     pub rowid_changes: RowidChanges,
+    pub effects: Option<EffectTracker>,
     /// Set in the recording modes.
     pub recorder: Option<WriteSetRecorder>,
     /// Set for a write that release 0.1.0 recorded.
@@ -145,6 +147,7 @@ impl ChangeTracker {
             refuses_placeholders: options.mode == RunMode::RecordChecked && !rowids.is_native(),
             rowids,
             rowid_changes: RowidChanges::create_empty(),
+            effects: EffectTracker::new(script, options),
             recorder: options
                 .mode
                 .is_recording()
@@ -172,13 +175,17 @@ impl ChangeTracker {
         is_taken: impl FnMut(i64) -> Result<bool>,
     ) -> Result<Option<i64>> {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
-        table.map_or(Ok(None), |table| self.rowids.choose_rowid(table, is_taken))
+        let Some(table) = table else { return Ok(None) };
+        let is_avoided =
+            |rowid| self.effects.as_ref().is_some_and(|it| it.is_rowid_avoided(table, rowid));
+        self.rowids.choose_rowid(table, is_taken, is_avoided)
     }
 
     pub fn record_native_rowid(&mut self, root_page: u32, rowid: i64) {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
         let Some(table) = table else { return };
         self.rowids.record_assignment(table, rowid);
+        self.effects.iter_mut().for_each(|effects| effects.add_native_rowid(root_page, rowid));
         if let Some(recorder) = self.recorder.as_mut().filter(|_| table.key_column_count == 0) {
             recorder.add_native_rowid(root_page, rowid);
         }
@@ -198,7 +205,7 @@ impl ChangeTracker {
 
     /// Returns whether [`RowImage::values`] must be filled in.
     pub fn needs_values(&self) -> bool {
-        self.recorder.is_some() || self.statement.as_ref().is_some_and(|it| it.comparison.is_some())
+        self.effects.is_some() || self.statement.as_ref().is_some_and(|it| it.comparison.is_some())
     }
 
     pub fn record_change(&mut self, event: RowEvent<'_>) -> Result<()> {
@@ -263,6 +270,7 @@ impl ChangeTracker {
         {
             statement.parents.add_change(&event);
         }
+        self.effects.iter_mut().for_each(|effects| effects.add_change(&event, candidate));
         self.compare_change(&event)
     }
 

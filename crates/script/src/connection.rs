@@ -13,6 +13,7 @@ use lazypage_vfs::{
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
 use crate::budget::CpuMeter;
+use crate::effects::KeptRowids;
 use crate::overlay::LayeredSource;
 use crate::session::Session;
 use crate::sqlite::{Handle, ValueRef, allocator, stack};
@@ -22,6 +23,8 @@ use crate::{
 };
 
 mod device;
+
+pub use device::may_change_schema;
 
 /// An error message is truncated to this length.
 const MAX_MESSAGE_BYTES: usize = 8 << 10;
@@ -106,16 +109,30 @@ impl<S: PageSource + 'static> Connection<S> {
     }
 
     /// Runs `script` as one transaction. After a conflict it runs again, to collect the differing rows.
+    /// It also does if a row has received a rowid that the device has shown for another.
     pub fn run_script(&mut self, script: &Script, options: &RunOptions) -> Result<Execution> {
         use ConflictKind::{ReadTokenChanged, ResultChanged, RowsChanged};
         self.check_no_transaction()?;
         let lacks_rows =
             |it: &Conflict| matches!(it.kind, ResultChanged | RowsChanged | ReadTokenChanged);
-        match self.run_script_once(script, options, false) {
-            Err(error) if error.conflict.as_deref().is_some_and(lacks_rows) => {
-                self.run_script_once(script, options, true)
+        let mut kept_rowids = KeptRowids::new();
+        loop {
+            let execution = match self.run_script_once(script, options, false, &kept_rowids) {
+                Err(error) if error.conflict.as_deref().is_some_and(lacks_rows) => {
+                    self.run_script_once(script, options, true, &kept_rowids)
+                }
+                result => result,
+            }?;
+            if execution.kept_rowids.len() == kept_rowids.len() {
+                return Ok(execution);
             }
-            result => result,
+            // A substitute changes the rows that copy it. The third run avoids every rowid that
+            // could move in turn, so it is the last.
+            let is_second_run = !kept_rowids.is_empty();
+            kept_rowids = execution.kept_rowids;
+            for shown in script.shown_inserts.0.iter().filter(|_| is_second_run) {
+                kept_rowids.entry(shown.location).or_default();
+            }
         }
     }
 
@@ -124,10 +141,16 @@ impl<S: PageSource + 'static> Connection<S> {
         script: &Script,
         options: &RunOptions,
         explains_conflicts: bool,
+        kept_rowids: &KeptRowids,
     ) -> Result<Execution> {
         self.run_in_environment(|connection| {
             let mut transaction =
                 connection.start_transaction(script, options, explains_conflicts)?;
+            if let Some(effects) =
+                &mut connection.session.handle.callbacks.tracker.borrow_mut().effects
+            {
+                effects.kept_rowids.clone_from(kept_rowids);
+            }
             let mut results = Vec::new();
             for (index, statement) in script.statements.iter().enumerate() {
                 let is_last = index + 1 == script.statements.len();
@@ -143,9 +166,9 @@ impl<S: PageSource + 'static> Connection<S> {
                 results.extend(is_returned.then_some(output.rows));
             }
             let mut execution = connection.finish_transaction(transaction)?;
-            let Rows { last_insert_rowid, sequential_rowids, .. } = execution.rows;
+            let Rows { last_insert_rowid, sequential_rowids, effects, .. } = execution.rows;
             let last_rows = results.pop().unwrap_or_default();
-            execution.rows = Rows { last_insert_rowid, sequential_rowids, ..last_rows };
+            execution.rows = Rows { last_insert_rowid, sequential_rowids, effects, ..last_rows };
             Ok(Execution { earlier_rows: results, ..execution })
         })
         .map_err(|mut error| {

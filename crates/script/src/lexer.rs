@@ -69,6 +69,15 @@ impl Verb {
     }
 }
 
+/// Returns whether `sql` has a SELECT outside all parentheses.
+pub fn has_outer_select(sql: &str) -> bool {
+    let mut depth = 0;
+    tokenize(sql).any(|token| {
+        depth += i32::from(token.text == "(") - i32::from(token.text == ")");
+        depth == 0 && token.is_keyword("SELECT")
+    })
+}
+
 /// Classifies one valid statement.
 pub fn find_verb(sql: &str) -> Verb {
     let has_keyword = |keyword| tokenize(sql).any(|token| token.is_keyword(keyword));

@@ -10,6 +10,7 @@ mod changes;
 mod comparison;
 mod connection;
 mod digest;
+mod effects;
 mod lexer;
 mod options;
 mod overlay;
@@ -29,7 +30,7 @@ mod virtual_tables;
 mod write_set;
 
 pub use budget::attempt_short_run;
-pub use connection::Connection;
+pub use connection::{Connection, may_change_schema};
 pub use lazypage_vfs::{
     ContentVersion, DirtyPages, MemorySource, Omission, PageSource, PartialState, SourceSnapshot,
 };

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lazypage_core::script::{
-    ReadToken, ReusedRowids, RowidAllocator, RowidChanges, Rows, Script, Settings,
+    ReadToken, ReusedRowids, RowidAllocator, RowidChanges, Rows, Script, Settings, ShownRow,
 };
 use lazypage_core::{Error, ErrorKind, TablePermissions, limits::MAX_OUTCOME_ROWS_BYTES};
 use lazypage_vfs::DirtyPages;
@@ -179,14 +179,18 @@ pub struct Execution {
     pub settings: Settings,
     /// Must be committed together with `changes`.
     pub rowid_changes: RowidChanges,
+    /// In the two recording modes: the inserted rows that a later write can name.
+    pub shown_rows: Vec<ShownRow>,
+    pub(crate) kept_rowids: crate::effects::KeptRowids,
 }
 
 /// Returns whether `error` is the script's own result on this snapshot, and so a final outcome.
 /// Any other error came from the page source or the machine, and the script can be run again.
 pub fn is_terminal_error(error: &Error) -> bool {
     use ErrorKind::*;
-    matches!(
-        error.kind,
-        SqlError | Conflict | LimitExceeded | PermissionDenied | InvalidArgument | Unsupported
-    )
+    !error.is_from_page_source
+        && matches!(
+            error.kind,
+            SqlError | Conflict | LimitExceeded | PermissionDenied | InvalidArgument | Unsupported
+        )
 }

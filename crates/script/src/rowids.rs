@@ -1,8 +1,8 @@
 //! Chooses the rowids that SQLite would assign in a `checked` or `script` write.
 //!
 //! Invariant: the id of a row depends only on the script, on its statement, and on how many rows
-//! that statement has inserted into the same table before. Only ids in the surplus lane and numbers
-//! of sequential tables depend on the data.
+//! that statement has inserted into the same table before. Only substitutes, ids in the surplus lane
+//! and numbers of sequential tables depend on the data.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -132,11 +132,13 @@ impl RowidAssigner {
     /// Returns the rowid of a new row of `table`, or `None` for SQLite's rule.
     ///
     /// SQLite inserts it without a uniqueness check, which would replace a row and corrupt its
-    /// indexes. So `is_taken` has been false for it.
+    /// indexes. So `is_taken` has been false for it. `is_avoided` selects the reserved ids that the
+    /// device has shown for other rows.
     pub fn choose_rowid(
         &mut self,
         table: &Table,
         mut is_taken: impl FnMut(i64) -> Result<bool>,
+        is_avoided: impl Fn(i64) -> bool,
     ) -> Result<Option<i64>> {
         let is_sequential = self.is_sequential(table);
         let Some(sequence) = &mut self.sequence else { return Ok(None) };
@@ -195,7 +197,12 @@ impl RowidAssigner {
             }
             reserved_rowid = None;
         }
-        let rowid = match reserved_rowid {
+        let avoided_rowid = reserved_rowid.take_if(|rowid| is_avoided(*rowid));
+        let substitute = match avoided_rowid.map(|rowid| sequence.get_substitute_rowid(rowid)) {
+            Some(rowid) if !is_taken(rowid)? => Some(rowid),
+            _ => None,
+        };
+        let rowid = match reserved_rowid.or(substitute) {
             Some(rowid) => rowid,
             None => {
                 let get_rowid = |position| sequence.get_surplus_rowid(position).map(convert_rowid);

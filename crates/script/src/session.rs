@@ -10,7 +10,9 @@ use lazypage_core::Result;
 use lazypage_core::script::{ColumnTag, Setting, Settings, Value};
 
 use crate::authorizer::Accesses;
-use crate::lexer::{Verb, find_conditional_name, find_verb, has_order_by, may_write};
+use crate::lexer::{
+    Verb, find_conditional_name, find_verb, has_order_by, has_outer_select, may_write,
+};
 use crate::rowids::SEQUENTIAL_TABLE;
 use crate::schema::Schema;
 use crate::sqlite::{CompiledStatement, Failure, Handle};
@@ -35,6 +37,8 @@ pub struct PreparedStatement {
     /// Whether it reads a view that names the modifier `localtime` or `utc`.
     pub reads_local_time_view: bool,
     pub is_write: bool,
+    /// Whether it is an INSERT whose rows are those of a VALUES clause.
+    pub inserts_values_clause: bool,
     /// The name in `CREATE ... IF NOT EXISTS name`.
     pub conditional_name: Option<String>,
 }
@@ -271,6 +275,7 @@ impl Session {
             has_order_by,
             reads_local_time_view: views.iter().any(|sql| names_zone_modifier(sql)),
             is_write,
+            inserts_values_clause: verb == Verb::Insert && !has_outer_select(sql),
             conditional_name: find_conditional_name(sql),
         });
         // A pragma can take effect while it is compiled.

@@ -12,6 +12,7 @@ use lazypage_vfs::with_environment;
 use libsqlite3_sys::SQLITE_CONSTRAINT;
 
 use crate::changes::ChangeTracker;
+use crate::effects::EffectTracker;
 use crate::session::Session;
 use crate::time_zone::LocalTime;
 use crate::variables::Variables;
@@ -155,7 +156,9 @@ impl Transaction {
             self.commit_sqlite_transaction(session)?;
         }
         let tracker = session.handle.callbacks.tracker.take();
+        let tracked = tracker.effects.map(EffectTracker::into_effects).unwrap_or_default();
         if let Some((script, recorder)) = self.recorded_script.as_mut().zip(tracker.recorder) {
+            script.shown_inserts.0 = tracked.shown_inserts;
             script.rowids = tracker.rowids.get_source();
             script.time_zone = session.handle.callbacks.local_time.borrow_mut().complete_zone();
             let has_placeholder = tracker.rowids.has_sequential_rowid();
@@ -169,6 +172,7 @@ impl Transaction {
             rows: Rows {
                 last_insert_rowid: settings.counters.last_insert_rowid,
                 sequential_rowids: tracker.rowids.sequential_ranges,
+                effects: tracked.effects.filter(|_| self.is_write),
                 ..Rows::default()
             },
             earlier_rows: Vec::new(),
@@ -178,6 +182,8 @@ impl Transaction {
             read_token: self.read_token.filter(|_| !self.is_write),
             settings,
             rowid_changes: tracker.rowid_changes,
+            shown_rows: tracked.shown_rows,
+            kept_rowids: tracked.kept_rowids,
         })
     }
 

@@ -46,7 +46,7 @@ fn compute_cell_key(row_key: u64, column: &str) -> u64 {
 }
 
 /// Returns the key by which a row can name another whose key has `value`.
-fn compute_value_key(value: ValueRef<'_>) -> Option<u64> {
+pub fn compute_value_key(value: ValueRef<'_>) -> Option<u64> {
     match value {
         ValueRef::Null => None,
         ValueRef::Integer(integer) => Some(compute_number_key(integer as f64)),

@@ -44,7 +44,7 @@ pub fn answer_duplicate(record: OutcomeRecord, digest: Digest) -> Outcome {
 pub fn remove_rows(mut record: OutcomeRecord) -> OutcomeRecord {
     match &mut record.outcome {
         Outcome::Committed { rows, .. } | Outcome::Unchanged { rows, .. } => {
-            *rows = Rows::default()
+            *rows = Rows { effects: rows.effects.take(), ..Rows::create_unknown() }
         }
         Outcome::Refused(error) => {
             *error = Error::new(error.kind, "another device sent this write, and it was refused");

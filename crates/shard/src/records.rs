@@ -1,25 +1,11 @@
 //! Bounds the size of an outcome record, which is stored for 45 days only to answer a retry.
 
 use lazypage_core::{Outcome, script::Rows};
-use serde::Serialize;
 
 /// Larger result rows are in the first reply only. A retry gets none, and `Rows::is_truncated`.
-pub const MAX_RECORDED_ROWS_BYTES: usize = 8 << 10;
+pub const MAX_RECORDED_ROWS_BYTES: usize = Rows::MAX_STORED_BYTES;
 /// The limit on each text of a recorded refusal.
 const MAX_RECORDED_TEXT_BYTES: usize = 2 << 10;
-
-fn exceeds_limit(value: &impl Serialize) -> bool {
-    !postcard::experimental::serialized_size(value).is_ok_and(|it| it <= MAX_RECORDED_ROWS_BYTES)
-}
-
-fn bound_rows(rows: &mut Rows) {
-    if exceeds_limit(rows) {
-        (rows.rows, rows.is_truncated) = (Vec::new(), true);
-        if exceeds_limit(rows) {
-            (rows.columns, rows.sequential_rowids) = Default::default();
-        }
-    }
-}
 
 fn bound_text(text: &mut String) {
     if text.len() > MAX_RECORDED_TEXT_BYTES {
@@ -31,12 +17,16 @@ fn bound_text(text: &mut String) {
 /// Removes the rows and the ends of texts that are too large to record.
 pub(crate) fn bound_outcome(outcome: &mut Outcome) {
     match outcome {
-        Outcome::Committed { rows, .. } | Outcome::Unchanged { rows, .. } => bound_rows(rows),
+        Outcome::Committed { rows, .. } | Outcome::Unchanged { rows, .. } => {
+            rows.bound_for_storage()
+        }
         Outcome::Refused(error) => {
             bound_text(&mut error.message);
             if let Some(conflict) = &mut error.conflict {
                 conflict.table.iter_mut().chain([&mut conflict.sql]).for_each(bound_text);
-                [&mut conflict.expected, &mut conflict.found].into_iter().for_each(bound_rows);
+                [&mut conflict.expected, &mut conflict.found]
+                    .into_iter()
+                    .for_each(Rows::bound_for_storage);
             }
         }
     }
@@ -68,7 +58,7 @@ mod tests {
         let (sql, found) = ("€".repeat(100_000), create_rows(900_000));
         let mut outcome = Outcome::Refused(Conflict { sql, found, ..Conflict::default() }.into());
         bound_outcome(&mut outcome);
-        assert!(!exceeds_limit(&outcome));
+        assert!(postcard::to_stdvec(&outcome).unwrap().len() <= MAX_RECORDED_ROWS_BYTES);
         assert!(matches!(outcome, Outcome::Refused(error) if error.conflict.is_some()));
     }
 }

@@ -22,6 +22,8 @@ pub struct Environment {
     pub max_dirty_page_count: u64,
     /// The first failure of a page source or a temporary file. SQLite reports only a code.
     pub error: Option<Error>,
+    /// Whether the running statement has skipped a trigger that takes random values.
+    pub has_skipped_random: bool,
 }
 
 impl Default for Environment {
@@ -33,6 +35,7 @@ impl Default for Environment {
             remaining_temporary_bytes: u64::MAX,
             max_dirty_page_count: u64::MAX,
             error: None,
+            has_skipped_random: false,
         }
     }
 }

@@ -14,6 +14,7 @@ const FCNTL_HAS_MISS: c_int = 0x4C_5A02;
 const FCNTL_ACCEPT_MISS: c_int = 0x4C_5A03;
 const FCNTL_OBSERVE_ROW: c_int = 0x4C_5A04;
 const FCNTL_SKIP_TABLE: c_int = 0x4C_5A05;
+const FCNTL_SKIP_RANDOM: c_int = 0x4C_5A06;
 
 const MAX_OBSERVED_ROW_COUNT: usize = 4096;
 
@@ -113,6 +114,7 @@ pub(crate) unsafe fn control_partial_writes(
             let name = unsafe { CStr::from_ptr(argument.cast()) };
             state.skipped_tables.insert(name.to_string_lossy().into_owned());
         }
+        FCNTL_SKIP_RANDOM => with_environment(|environment| environment.has_skipped_random = true),
         FCNTL_OBSERVE_ROW => {
             // SAFETY: guaranteed by the caller. A record has `record_size` readable bytes.
             let (row, record) = unsafe {

@@ -98,7 +98,7 @@ impl SqlArguments {
         if !self.no_sync && !self.offline {
             // A script-mode write runs on the server and needs no pages.
             let script = script.filter(|_| self.mode != Some(WriteMode::Script));
-            replica.sync_and_prefetch(script.map(std::slice::from_ref).unwrap_or_default())?;
+            replica.sync_before_write(script.map(std::slice::from_ref).unwrap_or_default())?;
         }
         Ok(())
     }

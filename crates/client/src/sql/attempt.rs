@@ -4,13 +4,16 @@ use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
-    script::{Conflict, ConflictKind, ReadToken, RowidSource, Rows, Script, Statement, TokenQuery},
+    script::{
+        Conflict, ConflictKind, ReadToken, RowidSource, Rows, Script, ScriptAccesses, Statement,
+        TokenQuery,
+    },
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
 use lazypage_script::{
     Execution, Omission, RunMode, RunOptions, Verb, capture_time_zone, find_verb,
-    is_terminal_error, may_write,
+    is_terminal_error, may_change_schema, may_write,
 };
 
 use super::{ReadOptions, read::create_read_options, session::Session};
@@ -108,6 +111,8 @@ impl Replica {
             // Without an LSN, a resend after its outcome record has expired would apply again.
             engine.ensure_snapshot(&[])?;
         }
+        let identity = engine.lock().state.get_identity();
+        engine.lock().state.track_failures(true);
         let mut script = self.prepare_script(script, attempt);
         if attempt.allows_no_change {
             let based_on = script.based_on.take();
@@ -136,8 +141,24 @@ impl Replica {
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         let mut script = Arc::unwrap_or_clone(script);
         script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
+        entry.accesses = self.list_accesses(&script);
         entry.set_script(Arc::new(script));
-        engine.submit_entry(entry, attempt.create_submission())
+        let rows = Rows::create_unknown();
+        engine.submit_entry(entry, Submission { identity, rows, ..attempt.create_submission() })
+    }
+
+    /// Returns the accesses of a write that has not run, if the schema's pages are on the device.
+    fn list_accesses(&self, script: &Script) -> ScriptAccesses {
+        let mut shared = self.engine.lock();
+        let confirmed =
+            (!shared.state.may_change_schema()).then(|| View::create_confirmed(&mut shared));
+        drop(shared);
+        let view = confirmed.unwrap_or_else(|| self.engine.open_view());
+        match view.and_then(|view| Session::open(&self.engine, view, false)) {
+            Ok(mut session) => session.list_accesses(script),
+            Err(_) if may_change_schema(script) => ScriptAccesses::Unknown,
+            Err(_) => ScriptAccesses::AnyRows,
+        }
     }
 
     /// Returns the snapshot's `user_version`, if the database header is on the device.
@@ -172,15 +193,18 @@ impl Replica {
         attempt: &Attempt,
     ) -> Result<Option<(Session, Execution)>> {
         if attempt.mode == WriteMode::Script && attempt.is_online {
-            // Only a run gives the token that a correction on the same screen is based on. The
-            // server decides whether the write fails.
+            // Only a run gives the token that a correction on the same screen is based on, and shows
+            // whether the write uses the rows of a failed one. The server decides whether it fails.
+            let needs_run =
+                script.based_on.is_some() || self.engine.lock().state.has_unreported_failure();
             let run_script = |view| {
-                let mut session = self.open_write_session(view, attempt, false)?;
+                let mut session = self.open_write_session(view, attempt, true)?;
                 let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
                 Ok((session, execution))
             };
-            let token = script.based_on.as_ref();
-            return Ok(token.and_then(|_| self.engine.open_view().and_then(run_script).ok()));
+            return Ok(needs_run
+                .then(|| self.engine.open_view().and_then(run_script).ok())
+                .flatten());
         }
         self.prepare_snapshot(Some(script), attempt)?;
         // The server can record a checked write in the exchange that commits it, which saves the
@@ -318,6 +342,16 @@ impl Replica {
             ) => return Err(error.with_transaction_id(id)),
             _ => return Err(error),
         };
+        // No entry stands for this write, so only the snapshot can show it to a read.
+        if self.engine.lock().state.get_lsn() < Some(lsn) {
+            self.sync_before_write(&[])?;
+        }
+        // The outcome of pages has no rows.
+        let rows = if rows == Rows::default() {
+            Rows::create_unknown()
+        } else {
+            Rows { effects: None, ..rows }
+        };
         let queued = WriteResult::create_queued(id, Some(lsn), attempt.start_statistics);
         Ok(PendingWrite::create_finished(&self.engine, WriteResult { status, rows, ..queued }))
     }
@@ -353,6 +387,7 @@ impl Replica {
         let is_strict = attempt.mode == WriteMode::Strict;
         let (lsn, mut rows) =
             (session.get_view().snapshot.id.lsn, std::mem::take(&mut execution.rows));
+        rows.effects = None;
         if is_strict || !execution.is_write {
             session.add_to_working_set(&script, execution.is_write);
         }
@@ -361,7 +396,7 @@ impl Replica {
         }
         // The rows of a script that is sent at once come from the server.
         if attempt.is_online && !is_strict {
-            rows = Rows { sequential_rowids: rows.sequential_rowids, ..Rows::default() };
+            rows = Rows { sequential_rowids: rows.sequential_rowids, ..Rows::create_unknown() };
         }
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         if is_strict {
@@ -388,10 +423,15 @@ impl Replica {
         let token = script.based_on.as_ref().filter(|_| is_applied);
         let successor_token = token.and_then(|token| session.repeat_queries(token));
         if keeps_script {
+            let skipped_tables = session.list_skipped_tables();
+            execution.shown_rows.retain(|row| !skipped_tables.contains(&row.table));
+            entry.add_shown_rows(&script, execution.shown_rows);
+            entry.accesses = session.list_accesses(&script);
             entry.set_script(script);
         }
         let submission = Submission {
             base_lsn: Some(lsn),
+            identity: session.get_view().identity,
             successor_token,
             rows,
             ..attempt.create_submission()
@@ -425,6 +465,13 @@ fn limit_expectations(script: &mut Script, skipped_tables: &BTreeSet<String>) {
 }
 
 impl Session {
+    fn list_accesses(&mut self, script: &Script) -> ScriptAccesses {
+        if may_change_schema(script) {
+            return ScriptAccesses::Unknown;
+        }
+        self.get_connection().list_accesses(script).unwrap_or(ScriptAccesses::AnyRows)
+    }
+
     fn build_page_write(&mut self, execution: &Execution) -> Result<PageWrite> {
         let reader = self.get_reader();
         let mut overlay = reader.view.create_changes();

@@ -92,8 +92,7 @@ impl Replica {
     ) -> Result<(SyncReport, Result<QueryResult>)> {
         let (replica, script) = self.extract_settings(script)?;
         let script = Arc::new(replica.pin_script_environment(&script));
-        let (mut report, rows) = self.run_sync(replica.plan_sync_for_read(&script))?;
-        report.refused = self.list_failed_writes();
+        let (report, rows) = self.run_reported_sync(replica.plan_sync_for_read(&script))?;
         let early_result = rows.map(|rows| (report.snapshot, rows));
         let start = self.engine.get_statistics();
         Ok((report, replica.run_query(&script, options, early_result, start)))

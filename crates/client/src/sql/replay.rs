@@ -1,9 +1,10 @@
 //! Builds the view with the device's unconfirmed writes, by running them on the snapshot.
 //!
 //! A replay uses only resident pages, and leaves out what it can do without
-//! (`journal/partial-writes.md`). If a write cannot run, or its expectations do not hold, the tables
-//! that it may change become unreadable. A transaction that needs such a part fails with `NotResident`, and asks for a
-//! complete view. Only [`Engine::record_outbox`] records or cancels an entry.
+//! (`journal/partial-writes.md`). If a write cannot run, its expectations do not hold, or it has
+//! committed with other changes, the tables that it may change become unreadable. A transaction that
+//! needs such a part fails with `NotResident`, and asks for a complete view. Only
+//! [`Engine::record_outbox`] gives an entry expectations or cancels it.
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use lazypage_core::{
     script::{RowidSource, Script},
 };
 use lazypage_replica::{OutboxEntry, ReplicaState, WriteMode};
-use lazypage_script::{DirtyPages, Omission, RunMode, RunOptions, is_terminal_error};
+use lazypage_script::{DirtyPages, Execution, Omission, RunMode, RunOptions, is_terminal_error};
 
 use super::session::Session;
 use crate::{
@@ -136,7 +137,12 @@ impl Engine {
                 shared.cached_view = (view.progress.last_sequence > 0).then(|| view.clone());
             }
             let mut entries = shared.state.iterate_live_entries().rev();
-            let last = entries.find(|entry| purpose != Purpose::Record || entry.needs_recording());
+            let needs_keys = shared.state.has_deferred_refusal();
+            let last = entries.find(|entry| {
+                purpose != Purpose::Record
+                    || entry.needs_recording()
+                    || (needs_keys && entry.needs_keys())
+            });
             drop(entries);
             let end_sequence = last.map_or(0, |entry| entry.sequence);
             let mut batch = load_batch(&shared.state, &view, end_sequence)?;
@@ -147,7 +153,8 @@ impl Engine {
             drop(shared);
             let mut session = Session::open(self, view, may_fetch)?;
             while !batch.is_empty() {
-                let has_unrecorded = batch.iter().any(|(entry, _)| entry.needs_recording());
+                let has_unrecorded =
+                    batch.iter().any(|(entry, _)| entry.is_queued() && !entry.is_recorded);
                 for (entry, script) in batch {
                     session.replay_entry(&entry, script, purpose)?;
                 }
@@ -234,22 +241,12 @@ impl Session {
         if !entry.is_opaque {
             self.allow_partial_writes();
             match self.run_script(&script, create_replay_options(entry)) {
-                Ok(execution) => {
-                    // A partial recording verifies only the tables that its run did not skip.
-                    let has_never_run = || script.statements.iter().all(|it| it.expect.is_none());
-                    if entry.needs_recording()
-                        && (self.get_omission() < Omission::Writes || has_never_run())
-                    {
-                        self.get_reader()
-                            .engine
-                            .lock()
-                            .state
-                            .mark_shown_without_recording(entry.get_id());
-                    }
+                Ok(mut execution) if self.is_run_showable(entry, &script, &execution) => {
+                    self.record_shown_run(entry, &script, &mut execution);
                     return self.apply_changes(execution.changes.as_ref()).map(|()| true);
                 }
+                Ok(_) => {}
                 Err(error) if error.kind == ErrorKind::Conflict && is_queued_script(entry) => {
-                    self.get_reader().view.progress.has_assumed_outcome = true;
                     return Ok(false);
                 }
                 Err(error) if error.kind == ErrorKind::NotResident || is_terminal_error(&error) => {
@@ -258,6 +255,54 @@ impl Session {
             }
         }
         self.forget_writes_of(Some(&script)).map(|()| false)
+    }
+
+    /// Returns whether reads may show `execution`, which is a replay of `entry` on this session.
+    fn is_run_showable(
+        &mut self,
+        entry: &OutboxEntry,
+        script: &Script,
+        execution: &Execution,
+    ) -> bool {
+        if !entry.is_queued() {
+            let effects = entry.get_committed_effects().zip(execution.rows.effects.as_deref());
+            let skipped_tables = self.list_skipped_tables();
+            return entry.has_exact_local_run()
+                || effects
+                    .is_some_and(|(commit, own)| commit.has_same_changes(own, &skipped_tables));
+        }
+        // Without recorded counts, the inserts of a skipped trigger shift the rowids of later statements.
+        let has_shiftable_rowids = self.get_omission() >= Omission::Writes
+            && script.statements.iter().skip(1).any(|statement| statement.rowid_count.is_none())
+            && execution
+                .rows
+                .effects
+                .iter()
+                .flat_map(|it| &it.tables)
+                .any(|it| !it.insert_hashes.is_empty());
+        !has_shiftable_rowids || (entry.mode == WriteMode::Script && !entry.is_sent)
+    }
+
+    /// Stores what later writes can build on, if `execution` is the first run of `entry` that is shown.
+    fn record_shown_run(
+        &mut self,
+        entry: &OutboxEntry,
+        script: &Script,
+        execution: &mut Execution,
+    ) {
+        let (engine, id) = (self.get_reader().engine.clone(), entry.get_id());
+        // A partial recording verifies only the tables that its run did not skip.
+        let has_never_run = || script.statements.iter().all(|it| it.expect.is_none());
+        if let Some(recorded) = execution.script.take() {
+            let (mut rows, skipped_tables) =
+                (std::mem::take(&mut execution.shown_rows), self.list_skipped_tables());
+            rows.retain(|row| !skipped_tables.contains(&row.table));
+            engine.lock().state.store_shown_run(id, recorded, rows);
+        } else if entry.needs_recording()
+            && (self.get_omission() < Omission::Writes || has_never_run())
+        {
+            engine.lock().state.mark_shown_without_recording(id);
+        }
     }
 
     /// Returns whether the write has run. Without one that fails, later ones can only conflict.
@@ -272,14 +317,18 @@ impl Session {
         };
         match result {
             Ok(execution) => {
-                if let Some(script) = execution.script.filter(|_| entry.needs_recording()) {
-                    engine.update(|shared| shared.state.amend_script(id, script));
+                if let Some(script) = execution.script {
+                    engine.update(|shared| {
+                        shared.state.store_shown_run(id, script, execution.shown_rows)
+                    });
                 }
                 self.apply_changes(execution.changes.as_ref()).map(|()| true)
             }
             Err(error) if is_terminal_error(&error) => {
                 if entry.needs_recording() {
                     engine.update(|shared| shared.state.cancel_entry(id, error));
+                } else {
+                    engine.lock().state.mark_failed_locally(id);
                 }
                 Ok(false)
             }
@@ -336,7 +385,9 @@ fn is_queued_script(entry: &OutboxEntry) -> bool {
 
 fn create_replay_options(entry: &OutboxEntry) -> RunOptions {
     let skip_row_guards = entry.mode != WriteMode::Script;
-    RunOptions { skip_row_guards, discard_rows: true, ..RunMode::Replay.into() }
+    let is_first_run = is_queued_script(entry) && !entry.is_recorded;
+    let mode = if is_first_run { RunMode::RecordScript } else { RunMode::Replay };
+    RunOptions { skip_row_guards, discard_rows: true, ..mode.into() }
 }
 
 impl Engine {

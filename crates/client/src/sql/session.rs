@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    PageIndex, PageSize, Result, SnapshotId, bail, error,
-    script::{Counters, Script, Statement, tokens::tokenize},
+    Error, PageIndex, PageSize, Result, SnapshotId, bail, error,
+    script::{Counters, Script, ShortHash, Statement, hash_name, tokens::tokenize},
 };
 use lazypage_replica::MAX_LEARNED_PAGE_COUNT;
 use lazypage_script::{
@@ -56,7 +56,8 @@ impl PageSource for Source {
     }
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
-        self.get_reader()?.read_page(index, page)
+        let result = self.get_reader()?.read_page(index, page);
+        result.map_err(|error| Error { is_from_page_source: true, ..error })
     }
 }
 
@@ -194,6 +195,12 @@ impl Session {
     /// Returns what has been left out since [`Self::allow_partial_writes`].
     pub fn get_omission(&mut self) -> Omission {
         self.get_connection().get_partial_state().omission
+    }
+
+    /// Returns the tables that have lacked some changes since [`Self::allow_partial_writes`].
+    pub fn list_skipped_tables(&mut self) -> Vec<ShortHash> {
+        let names = &self.get_connection().get_partial_state().skipped_tables;
+        names.iter().map(|name| hash_name(name)).collect()
     }
 
     /// Fails if the view is partial and one of `statements` examines its pages. Also fails for

@@ -128,6 +128,7 @@ impl Replica {
             self.check_portable_reads(options.based_on.as_ref(), attempt.is_online)?;
         }
         self.prepare_snapshot(None, &attempt)?;
+        self.engine.lock().state.track_failures(true);
         let session = self.open_write_session(
             self.engine.open_complete_view()?,
             &attempt,
@@ -301,7 +302,7 @@ impl WriteTransaction {
     /// is only queued.
     pub fn commit_with_numbers(self) -> Result<(WriteResult, Vec<AssignedNumber>)> {
         let is_online = self.is_online && !self.replica.engine.lock().is_offline;
-        let pending = self.submit()?;
+        let pending = self.submit_claimed()?;
         let local_rows = pending.get_local_result().rows;
         let result = pending.wait_if_online(is_online)?;
         let numbers = match_numbers(&local_rows, &result.rows);
@@ -310,6 +311,10 @@ impl WriteTransaction {
 
     /// Commits as [`Replica::submit_script`] does.
     pub fn submit(self) -> Result<PendingWrite> {
+        self.submit_claimed().map(PendingWrite::release_claim)
+    }
+
+    fn submit_claimed(self) -> Result<PendingWrite> {
         let OpenTransaction { mut session, script } = self.open;
         let execution = session.get_connection().commit_transaction()?;
         let attempt = Attempt::new(&self.replica, &self.options, self.is_online);

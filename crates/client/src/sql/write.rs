@@ -55,6 +55,7 @@ impl Replica {
     /// its way, so that many can be in flight. They take effect in the order of these calls.
     pub fn submit_script(&self, script: &Script, options: &WriteOptions) -> Result<PendingWrite> {
         self.start_write(script, &Attempt::new(self, options, true))
+            .map(PendingWrite::release_claim)
     }
 
     /// Puts the write in the outbox without using the network, even if pages that it needs are not

@@ -7,7 +7,8 @@
 //! - The slot's bits are reversed, so that a volume with few slots has a large distance between
 //!   them. A `strict` writer's max + 1 falls into that distance.
 //! - Offsets 0 to 7 belong to the replica that holds the slot. Offsets 8 to 11 are the *surplus
-//!   lane*, for rows beyond a reservation and for replicas without a slot. Offsets 12 to 15 are unused.
+//!   lane*, for rows beyond a reservation and for replicas without a slot.
+//! - A row that must not take its reserved id gets the *substitute* at the same index after that lane.
 //!
 //! Queued scripts depend on this layout: it must never change.
 
@@ -151,6 +152,11 @@ impl RowidSequence {
         self.reservation.blocks.iter().any(|range| range.contains(&block))
             && (first_offset..first_offset + count).contains(&offset)
             && self.compose_rowid(block, offset) == Some(rowid)
+    }
+
+    /// Returns the substitute of the reserved `rowid`.
+    pub fn get_substitute_rowid(&self, rowid: i64) -> i64 {
+        rowid + self.reservation.get_lane().1 as i64
     }
 
     /// Returns the id at `position` of the surplus lane. These are above all reserved ids.

@@ -64,13 +64,43 @@ pub struct Rows {
     pub rows: Vec<Vec<Value>>,
     /// In the result of a whole script: `last_insert_rowid()` at its end.
     pub last_insert_rowid: i64,
-    /// Whether `rows` was left out, because the outcome record that answered a retry is bounded.
+    /// Whether `rows` are unknown: the write has not run on the device, or the outcome record that
+    /// answered a retry lacks them. `last_insert_rowid` is then 0 if it is unknown too.
     pub is_truncated: bool,
     /// In the result of a whole script: the rowids that it assigned in sequential tables. Each table's
     /// are in the order of their assignment. They are placeholders unless the script has committed.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub sequential_rowids: Vec<(String, Range<i64>)>,
+    /// In the result of a whole script that was not run as plain SQL: its changes, if they are known.
+    #[serde(with = "crate::version2::added_field")]
+    pub effects: Option<Box<super::RunEffects>>,
     /// The declared type of each column. Empty if a server ran the statement as part of a write.
     #[serde(skip)]
     pub declared_types: Vec<Option<String>>,
+}
+
+impl Rows {
+    /// The size up to which the rows of a write are stored, to answer a repetition.
+    pub const MAX_STORED_BYTES: usize = 8 << 10;
+
+    /// Returns the result of a write whose rows are not known.
+    pub fn create_unknown() -> Self {
+        Self { is_truncated: true, ..Self::default() }
+    }
+
+    /// Removes the parts that exceed [`Self::MAX_STORED_BYTES`]. `effects` has that limit by itself.
+    pub fn bound_for_storage(&mut self) {
+        fn exceeds_limit(value: &impl Serialize) -> bool {
+            let byte_count = postcard::experimental::serialized_size(value);
+            !byte_count.is_ok_and(|it| it <= Rows::MAX_STORED_BYTES)
+        }
+        let effects = self.effects.take().filter(|effects| !exceeds_limit(effects));
+        if exceeds_limit(self) {
+            (self.rows, self.is_truncated) = (Vec::new(), true);
+            if exceeds_limit(self) {
+                (self.columns, self.sequential_rowids) = Default::default();
+            }
+        }
+        self.effects = effects;
+    }
 }

@@ -1,12 +1,14 @@
 //! Requests. Each one is idempotent.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdminOperation};
 use crate::{
-    CompressedPage, ContentDigest, Digest, LeaseId, Lsn, PageContent, PageIndex, PageSet,
+    CompressedPage, ContentDigest, Digest, LeaseId, Lsn, Outcome, PageContent, PageIndex, PageSet,
     SnapshotHash, SnapshotId, TransactionId, VolumeId,
-    script::{RowidChanges, Script},
+    script::{RowidChanges, Script, ShortHash},
 };
 
 /// A request and its authorization.
@@ -83,8 +85,8 @@ pub struct Exchange {
     /// Decided in order. Those after an undecided one are undecided too.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub writes: Vec<Write>,
-    /// The newest snapshot that the device knows. If it is not in the volume's history, no write is
-    /// decided, and the exchange fails with `VolumeRecreated`.
+    /// The newest snapshot that the device knows. If it is not in the volume's history, nothing is
+    /// done, and the exchange fails with `VolumeRecreated`.
     pub known_snapshot: Option<SnapshotId>,
     /// The writes, and the request in `reserve`, belong to this reservation ticket.
     pub ticket: Option<u64>,
@@ -107,6 +109,36 @@ pub struct Exchange {
     /// The snapshot whose content is that of `record_lsn` with `record_prelude` applied. While it is
     /// the head, a write needs no separate recording.
     pub record_equivalent_lsn: Option<Lsn>,
+    /// At most one for each earlier write.
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub guards: Vec<WriteGuard>,
+}
+
+/// Leaves the writes from `first_index` on undecided with `Blocked`, unless `earlier` has succeeded
+/// with the given rows. The device then finds out which of them depend on it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteGuard {
+    pub first_index: u16,
+    pub earlier: WriteRef,
+    /// A `strict` write that has made this snapshot has all its rows.
+    pub snapshot: Option<SnapshotId>,
+    /// The [`ShownRow::hashes`](crate::script::ShownRow::hashes) of each row.
+    pub row_hashes: Vec<[ShortHash; 2]>,
+}
+
+impl WriteGuard {
+    /// Returns whether the guard holds if its earlier write has `outcome`.
+    pub fn is_satisfied_by(&self, outcome: &Outcome) -> bool {
+        match outcome {
+            Outcome::Committed { snapshot, .. } if self.snapshot == Some(*snapshot) => true,
+            Outcome::Committed { rows, .. } | Outcome::Unchanged { rows, .. } => {
+                let tables = rows.effects.iter().flat_map(|effects| &effects.tables);
+                let inserted = BTreeSet::from_iter(tables.flat_map(|table| &table.insert_hashes));
+                self.row_hashes.iter().all(|hashes| hashes.iter().any(|it| inserted.contains(it)))
+            }
+            Outcome::Refused(_) => false,
+        }
+    }
 }
 
 /// Queues `Exchange::ticket` for a reservation, which delays all other writers of the volume.

@@ -13,6 +13,7 @@ use lazypage_shard::{LeaseRequest, SnapshotView};
 pub use super::outbox::send_outcomes;
 use super::{
     Context,
+    guards::Guards,
     outbox::{decide_writes, load_write},
     recording::{RecordingBase, Recordings, commit_without_recording, record_writes},
     write::Writer,
@@ -41,6 +42,7 @@ pub async fn run_exchange(
         record_lsn,
         record_prelude,
         record_equivalent_lsn,
+        guards,
     } = exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
@@ -67,9 +69,16 @@ pub async fn run_exchange(
                 prelude: record_prelude,
                 equivalent_lsn: record_equivalent_lsn,
             };
-            decisions =
-                commit_without_recording(&writer, &loaded_writes, &record_indexes, &base, ticket)
-                    .await;
+            if guards.iter().all(|guard| !record_indexes.contains(&guard.first_index)) {
+                decisions = commit_without_recording(
+                    &writer,
+                    &loaded_writes,
+                    &record_indexes,
+                    &base,
+                    ticket,
+                )
+                .await;
+            }
             record_indexes.retain(|index| usize::from(*index) >= decisions.len());
             if !record_indexes.is_empty() {
                 let record = record_writes(&writer, &mut loaded_writes, &record_indexes, base);
@@ -77,7 +86,9 @@ pub async fn run_exchange(
             }
             loaded_writes.drain(..decisions.len());
         }
-        decisions = decide_writes(context, &writer, decisions, loaded_writes, ticket).await;
+        decisions =
+            decide_writes(context, &writer, decisions, loaded_writes, Guards::new(guards), ticket)
+                .await;
         has_refusal = (decisions.iter().flat_map(|(_, decision)| decision))
             .any(|decision| matches!(decision.outcome, Outcome::Refused(_)));
         if let Some((ticket, reserve)) = reservation {
@@ -104,6 +115,9 @@ pub async fn run_exchange(
     match sync.zip(lease) {
         Some((sync, lease)) => {
             let (view, slot) = lease.await?;
+            if let Some(known) = known_snapshot.filter(|known| Some(*known) != sync.from) {
+                check_ancestor(&view, known).await?;
+            }
             send_sync(context, &view, slot, sync).await
         }
         None => Ok(()),

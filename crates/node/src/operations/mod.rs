@@ -3,6 +3,7 @@
 mod admin;
 pub mod cluster;
 mod exchange;
+mod guards;
 mod outbox;
 mod pages;
 mod recording;

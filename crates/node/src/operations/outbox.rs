@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::{
     Context,
+    guards::Guards,
     recording::Recordings,
     staged_script::{assemble_script, release_values_after},
     write::{Intent, Writer},
@@ -66,6 +67,7 @@ pub async fn decide_writes(
     writer: &Writer<'_>,
     mut decisions: Decisions,
     writes: Vec<LoadedWrite>,
+    mut guards: Guards,
     ticket: Option<u64>,
 ) -> Decisions {
     let get_disposition = |decision: &Result<Decision>| {
@@ -73,6 +75,9 @@ pub async fn decide_writes(
     };
     let mut dispositions =
         Vec::from_iter(decisions.iter().map(|(id, it)| (*id, get_disposition(it))));
+    for (id, decision) in &decisions {
+        guards.record_outcome(*id, decision.as_ref().ok().map(|it| &it.outcome));
+    }
     let (write_count, mut send_time) = (writes.len(), Instant::now() + OUTCOME_INTERVAL);
     for (index, write) in writes.into_iter().enumerate() {
         // On a busy volume each write queues anew, and a device that hears nothing sends all again.
@@ -92,11 +97,12 @@ pub async fn decide_writes(
                     if error.kind.is_transient() { error.kind } else { ErrorKind::Unavailable };
                 Err(Error { kind, ..error.clone() })
             }
-            _ => decide_write(writer, write, ticket, &dispositions).await,
+            _ => decide_write(writer, write, ticket, &dispositions, &mut guards).await,
         };
         if context.sink.is_cancelled() {
             break;
         }
+        guards.record_outcome(id, decision.as_ref().ok().map(|it| &it.outcome));
         dispositions.push((id, get_disposition(&decision)));
         decisions.push((id, decision));
     }
@@ -121,6 +127,7 @@ async fn decide_write(
     write: LoadedWrite,
     ticket: Option<TicketUse>,
     earlier_dispositions: &[(TransactionId, Disposition)],
+    guards: &mut Guards,
 ) -> Result<Decision> {
     let LoadedWrite { reference, digest, after, requires, mut intent, value_digests } = write;
     let mut predecessors = Vec::from_iter(
@@ -146,6 +153,8 @@ async fn decide_write(
     // A refusal for a taken rowid must reach the later writes.
     if let Some(error) = refusals.max_by_key(|error| error.conflict.is_some()) {
         intent = Intent::Refused(error);
+    } else if let Some(error) = guards.find_failure(writer, earlier_dispositions.len()).await? {
+        intent = Intent::Undecided(error);
     }
     if let Intent::Pages { follows_refusal, .. } = &mut intent {
         *follows_refusal = has_refusal;

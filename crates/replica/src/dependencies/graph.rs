@@ -1,4 +1,4 @@
-//! The graph of requirements between entries. Only this module adds an edge.
+//! The graph of requirements between entries.
 //!
 //! Invariant: an entry requires only entries with a lower sequence, so the graph has no cycle. An
 //! edge names a sequence and not an id, because a later write may have the id of a removed one. A
@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazypage_core::{Error, TransactionId, error, script::Script};
 use serde::{Deserialize, Serialize};
 
-use super::{Footprint, list_queried_names};
+use super::Footprint;
 use crate::{EntryState, OutboxEntry, ReplicaState, ledger::Change};
 
 /// The sequences of the entries that one entry requires, ascending. Some may have left the outbox.
@@ -48,7 +48,7 @@ impl Requirements {
 }
 
 impl OutboxEntry {
-    fn add_requirements(&mut self, sequences: impl IntoIterator<Item = u64>) {
+    pub(super) fn add_requirements(&mut self, sequences: impl IntoIterator<Item = u64>) {
         self.requirements.add_sequences(self.sequence, sequences);
     }
 }
@@ -72,18 +72,16 @@ impl ReplicaState {
         seen_ids: &[TransactionId],
     ) {
         let footprint = script.map(|script| Footprint::from_script(script, entry.is_recorded));
-        let mut used_keys;
+        let used_keys;
         (entry.footprint, used_keys) = footprint.unwrap_or_default();
         entry.footprint.is_unbounded |= entry.pages.is_some() && !entry.is_recorded;
         entry.footprint.requires_all |= entry.requires_earlier_writes || entry.pages.is_some();
         let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
         if let Some(script) = script {
-            let has_background_upload = index.with_values.range((true, 0)..).next().is_some();
-            used_keys.extend(
-                has_background_upload.then(|| list_queried_names(script)).into_iter().flatten(),
-            );
-            entry.footprint.add_unkeyed_writes(script, entry.is_background);
+            entry.footprint.add_unkeyed_writes(script, &entry.token_keys);
         }
+        entry.footprint.has_final_requirements = entry.footprint.requires_all
+            || (entry.has_keys() && index.keyless.range(..entry.sequence).next().is_none());
         let is_visible = |sequence| {
             let earlier = entries.get_entry(sequence);
             earlier.is_queued() || seen_ids.contains(&earlier.get_id())
@@ -91,23 +89,6 @@ impl ReplicaState {
         let footprint = (&entry.footprint, &used_keys[..]);
         let required = index.dependencies.find_requirements(entry.sequence, footprint, is_visible);
         entry.add_requirements(required);
-    }
-
-    /// Makes the new `entry` require the failed entries whose rowids it may name. Until the
-    /// application is told that an insert has failed, it takes the rowid to be valid.
-    pub(crate) fn require_unreported_failures(&self, entry: &mut OutboxEntry) {
-        let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
-        entry.add_requirements(index.unreported_collisions.iter().copied());
-        if index.live.len() < entries.get_count() {
-            let is_unreported = |sequence| {
-                let earlier = entries.get_entry(sequence);
-                !earlier.is_live() && !earlier.is_reported
-            };
-            let named_keys =
-                entry.new_script.as_deref().map(Script::list_named_keys).unwrap_or_default();
-            let writers = index.dependencies.find_writers(u64::MAX, &named_keys, is_unreported);
-            entry.add_requirements(writers);
-        }
     }
 
     /// Gives `replacement` the sequence of `previous`, and its requirements for which `is_kept`.
@@ -126,7 +107,7 @@ impl ReplicaState {
     pub(crate) fn require_in_later_entries(
         &mut self,
         id: TransactionId,
-        is_included: fn(&OutboxEntry) -> bool,
+        is_included: impl Fn(&OutboxEntry) -> bool,
     ) {
         let Some(sequence) = self.find_entry(id).map(|entry| entry.sequence) else { return };
         let later =
@@ -204,6 +185,6 @@ impl ReplicaState {
     }
 }
 
-fn describe_blocking(cause: TransactionId) -> Error {
+pub(super) fn describe_blocking(cause: TransactionId) -> Error {
     error!(Blocked, "this write depends on write {cause}, which did not succeed")
 }

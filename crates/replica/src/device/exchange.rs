@@ -68,6 +68,11 @@ impl ExchangeCall {
         !self.undecided_ids.is_empty()
     }
 
+    /// Returns whether some of its outcomes have arrived, and others are about to.
+    pub fn is_delivering_outcomes(&self) -> bool {
+        self.has_outcome && self.has_undecided_write()
+    }
+
     pub fn carries_sync(&self, id: SyncId) -> bool {
         self.sync.as_ref().is_some_and(|sync| sync.kind == SyncKind::Requested(id))
     }
@@ -188,6 +193,7 @@ impl Device {
         batch: &Batch,
         sync_kind: Option<SyncKind>,
     ) -> Result<Call> {
+        let guards = self.state.build_guards(batch);
         let writes = self.state.build_writes(batch)?;
         let queued = writes.iter().filter(|write| !matches!(write.body, WriteBody::Cancel(_)));
         let prelude = batch.record_prelude.iter();
@@ -204,8 +210,12 @@ impl Device {
         self.read_pattern.has_read_since_sync &=
             request.as_ref().is_none_or(|it| it.only_if_refused);
         let is_recording = !batch.record_indexes.is_empty();
+        let known_snapshot = self.state.get_latest_known_snapshot();
         let exchange = Exchange {
-            known_snapshot: self.state.get_latest_known_snapshot().filter(|_| !writes.is_empty()),
+            // A sync names the replica's own snapshot anyway.
+            known_snapshot: known_snapshot
+                .filter(|it| !writes.is_empty() || Some(it.lsn) != self.state.get_lsn()),
+            guards,
             writes,
             ticket: ticket_number,
             reserve: ticket.and_then(|ticket| ticket.reserve),
@@ -251,7 +261,7 @@ impl Device {
                     call.has_outcome = true;
                     call.has_refusal |= matches!(outcome, Outcome::Refused(_));
                     call.may_wait_for_grant |= call.reserves_on_refusal && call.has_refusal;
-                    self.apply_outcome(id, outcome);
+                    self.apply_or_defer_outcome(id, outcome);
                 }
                 if call.undecided_ids.is_empty() && !call.has_refusal && !call.has_undecided_frame {
                     self.drop_conditional_sync(call);
@@ -321,6 +331,8 @@ impl Device {
             is_rejection(&error) || matches!(error.kind, Internal | PermissionDenied);
         match error.kind {
             OutcomeUnknown => self.apply_outcome(id, Outcome::Refused(error)),
+            // A guard has failed. The outcome of the earlier write shows whether this one may be sent.
+            Blocked => {}
             NotResident => self.restage_values(id, error),
             _ if is_permanent && self.state.cancel_entry(id, error.clone()) => {}
             // A later write has the failure of the first one.

@@ -31,6 +31,7 @@ impl ReplicaState {
             let mut content: Content =
                 postcard::from_bytes(&previous_bytes).expect("the state was just encoded");
             content.entries.rebuild_index();
+            content.entries.ended_entries = self.ledger.get_ended_entries().take();
             self.ledger.content = content;
         }
         result

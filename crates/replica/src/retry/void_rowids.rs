@@ -124,7 +124,7 @@ impl ReplicaState {
     /// Returns the changes that must accompany the removal of the unapplied entry `id`. They keep a
     /// retry from applying a dependent that names a row which `id` inserts.
     pub(crate) fn void_rowids_of(&self, id: TransactionId) -> Result<Vec<Change>> {
-        let dependents = self.collect_dependents(&[id], |entry| entry.get_commit().is_none());
+        let dependents = self.collect_dependents(&[id], |entry| entry.get_applied_lsn().is_none());
         let Some(entry) = self.find_entry(id).filter(|_| !dependents.is_empty()) else {
             return Ok(Vec::new());
         };

@@ -122,13 +122,21 @@ fn discarded_entry_stays_until_the_server_has_refused_it() {
 }
 
 #[test]
-fn new_entry_does_not_require_one_that_is_being_cancelled() {
-    let mut state = create_driver(&MemoryStore::default()).device.state;
-    refuse_entry(&mut state, create_id(1));
-    let mut entry = create_entry(4, 10);
-    entry.requires_earlier_writes = true;
-    state.enqueue_entry(entry).unwrap();
-    assert_eq!(list_requirements(&state, 4), [create_id(2)]);
+fn new_entry_requires_failed_ones_only_until_they_are_reported() {
+    for (is_reported, expected) in [(true, &[2][..]), (false, &[1, 2, 3])] {
+        let mut state = create_driver(&MemoryStore::default()).device.state;
+        refuse_entry(&mut state, create_id(1));
+        if is_reported {
+            state.mark_outbox_reported();
+        }
+        let mut entry = create_entry(4, 10);
+        entry.requires_earlier_writes = true;
+        state.enqueue_entry(entry).unwrap();
+        assert_eq!(
+            list_requirements(&state, 4),
+            Vec::from_iter(expected.iter().copied().map(create_id))
+        );
+    }
 }
 
 #[test]

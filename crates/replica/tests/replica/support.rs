@@ -90,7 +90,7 @@ pub fn create_script(key: u64) -> Script {
 pub fn create_script_entry(number: u8, script: Script) -> OutboxEntry {
     let reference = WriteRef { id: create_id(number), created_lsn: Some(1), is_supplied: false };
     let mut entry = OutboxEntry::new(reference, Digest([number; 16]), WriteMode::Checked);
-    entry.is_recorded = true;
+    (entry.is_recorded, entry.accesses) = (true, lazypage_core::script::ScriptAccesses::EMPTY);
     entry.set_script(Arc::new(script));
     entry
 }

@@ -1,5 +1,6 @@
 //! The calls of a [`Connection`] that serve a device's local database.
 
+mod accesses;
 mod pins;
 
 use std::ffi::c_int;
@@ -9,6 +10,7 @@ use lazypage_core::{Result, bail};
 use lazypage_vfs::{DirtyPages, PageSource, PartialState, with_environment};
 use libsqlite3_sys::{SQLITE_OK, sqlite3};
 
+pub use self::accesses::may_change_schema;
 use super::Connection;
 use crate::{RunOptions, UserDefinitions, Verb, find_verb, may_write};
 

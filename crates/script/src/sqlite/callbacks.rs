@@ -52,6 +52,12 @@ impl CallbackState {
 
     /// SplitMix64. Queued scripts depend on this function: it must never change.
     fn generate_random(&self) -> u64 {
+        if lazypage_vfs::with_environment(|environment| environment.has_skipped_random) {
+            self.record_error(error!(
+                NotResident,
+                "a random value follows those of a trigger that needs a page which is not on the device"
+            ));
+        }
         let mut bits = self.random_state.get().wrapping_add(0x9E37_79B9_7F4A_7C15);
         self.random_state.set(bits);
         bits = (bits ^ (bits >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);

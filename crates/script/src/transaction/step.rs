@@ -153,6 +153,7 @@ pub fn run_step<'a>(
         false => None,
     };
     callbacks.random_state.set(step.seed);
+    lazypage_vfs::with_environment(|environment| environment.has_skipped_random = false);
     if let Some(counters) = step.statement.origin.as_ref().and_then(|origin| origin.counters) {
         session.handle.set_counters(counters);
     }
@@ -160,6 +161,8 @@ pub fn run_step<'a>(
     let result = run_tracked_statement(session, step, arguments, sink);
     let mut tracker = callbacks.tracker.borrow_mut();
     let digests = tracker.statement.take().map(|statement| statement.digests).unwrap_or_default();
+    let has_used_random = callbacks.random_state.get() != step.seed;
+    tracker.effects.iter_mut().for_each(|effects| effects.end_statement(step, has_used_random));
     if let Some(recorder) = &mut tracker.recorder {
         match (&result, &step.prepared.accesses.savepoint) {
             (Err(_) | Ok(Effects { sql_failure: Some(_), changed_row_count: 0, .. }), _) => {
@@ -210,6 +213,7 @@ fn begin_tracking(session: &Session, step: &Step<'_>, arguments: &[&Value]) {
         let counters = accesses.reads_counters().then(|| session.handle.get_counters());
         recorder.row_changes.begin_statement(step.location.index, target, counters);
     }
+    tracker.effects.iter_mut().for_each(|effects| effects.begin_statement(step));
     let keeps_large_samples = tracker.keeps_large_samples;
     tracker.statement = step.schema.clone().filter(|_| step.prepared.is_write).map(|schema| {
         let comparison =

@@ -314,10 +314,12 @@ fn skipped_trigger_cannot_change_the_values_that_the_device_saw() {
     let device = create_offline_device(&volume);
     let previous = device.read_value(JOBS_QUERY);
     device.queue_sql("UPDATE job SET status = random() WHERE technician = 7", WriteMode::Checked);
-    let seen = device.read_value(JOBS_QUERY);
+    assert_eq!(device.query(JOBS_QUERY, &[]).unwrap_err().kind, ErrorKind::NotResident);
     device.set_offline(false);
-    let is_refused = !device.sync().unwrap().refused.is_empty();
-    assert_eq!(volume.read_verified(JOBS_QUERY), if is_refused { previous } else { seen });
+    let seen = device.read_value(JOBS_QUERY);
+    assert_ne!(seen, previous);
+    assert_eq!(device.sync().unwrap().refused, []);
+    assert_eq!(volume.read_verified(JOBS_QUERY), seen);
 }
 
 /// The extension gives these pages to its host's SQLite, which lacks the patch.

@@ -44,7 +44,11 @@ fn new_device_reads_no_earlier_snapshot_and_no_rows_of_another_device() {
     for operation in [Operation::FindOutcome(exchange.writes[0].reference, None), write] {
         let frame = block_on(reader.start_call(operation).next()).unwrap().unwrap();
         let Frame::Outcome { outcome, .. } = frame else { panic!("{frame:?}") };
-        assert_eq!(outcome, Outcome::Committed { snapshot, rows: Default::default() });
+        let Outcome::Committed { snapshot: found, mut rows } = outcome else {
+            panic!("{outcome:?}")
+        };
+        rows.effects = None;
+        assert_eq!((found, rows), (snapshot, lazypage_core::script::Rows::create_unknown()));
     }
 }
 

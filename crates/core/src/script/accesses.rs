@@ -1,0 +1,88 @@
+//! The columns that a write can read and change, as SQLite reports them when it compiles the SQL.
+
+use serde::{Deserialize, Serialize};
+
+use super::ShortHash;
+
+/// The part of a table that is read or written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TablePart {
+    /// Every column, and which rows exist.
+    All,
+    /// Only which rows exist.
+    Rows,
+    Column(ShortHash),
+}
+
+/// A table, by [`hash_name`](super::hash_name), and a part of it.
+pub type TableAccess = (ShortHash, TablePart);
+
+/// The accesses of a write, including those of its views, triggers, foreign keys and read token.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum ScriptAccesses {
+    /// It may access anything and change the schema, so later writes must be compiled on top of it.
+    #[default]
+    Unknown,
+    /// It may access any row, and does not change the schema.
+    AnyRows,
+    /// Both lists are ascending.
+    Listed { read: Vec<TableAccess>, written: Vec<TableAccess> },
+}
+
+fn has_overlap(left: &[TableAccess], right: &[TableAccess]) -> bool {
+    left.iter().any(|(table, part)| {
+        let mut parts = right.iter().filter(|other| other.0 == *table).map(|other| other.1);
+        parts.any(|other| other == *part || other == TablePart::All || *part == TablePart::All)
+    })
+}
+
+impl ScriptAccesses {
+    /// The accesses of a write without statements.
+    pub const EMPTY: Self = Self::Listed { read: Vec::new(), written: Vec::new() };
+
+    /// Returns whether this write can read or overwrite something that `other` writes.
+    pub fn may_use_writes_of(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Listed { read, written }, Self::Listed { written: other_written, .. }) => {
+                has_overlap(read, other_written) || has_overlap(written, other_written)
+            }
+            (_, Self::Listed { written, .. }) => !written.is_empty(),
+            _ => true,
+        }
+    }
+
+    /// Returns whether the two writes have the same results in either order.
+    pub fn commutes_with(&self, other: &Self) -> bool {
+        !self.may_use_writes_of(other) && !other.may_use_writes_of(self)
+    }
+
+    /// Returns whether it can read or write `table`.
+    pub fn may_access_table(&self, table: ShortHash) -> bool {
+        let Self::Listed { read, written } = self else { return true };
+        read.iter().chain(written).any(|access| access.0 == table)
+    }
+
+    /// Returns whether it can give a row a new key, which any later write can store.
+    pub fn may_create_key(&self) -> bool {
+        let Self::Listed { written, .. } = self else { return true };
+        written.iter().any(|access| access.1 == TablePart::All)
+    }
+
+    /// Adds the accesses of `other`.
+    pub fn add_accesses(&mut self, other: &Self) {
+        let (
+            Self::Listed { read, written },
+            Self::Listed { read: more_read, written: more_written },
+        ) = (&mut *self, other)
+        else {
+            return *self = Self::Unknown;
+        };
+        for (list, added) in [(read, more_read), (written, more_written)] {
+            for access in added {
+                if let Err(index) = list.binary_search(access) {
+                    list.insert(index, *access);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Digests of what one run of a write changed, by which a device compares its own run with the commit.
+//!
+//! The two differ if a `script` write finds other data on the server, or if the transaction id was
+//! committed by an earlier run.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The rows of one table that have a hash of their own. Further ones share a digest.
+pub const MAX_HASHED_ROW_COUNT: usize = 64;
+
+/// A 32-bit hash.
+pub type ShortHash = [u8; 4];
+
+/// Hashes the name of a table or column, ignoring ASCII case as SQLite does.
+pub fn hash_name(name: &str) -> ShortHash {
+    (xxh3_64(name.to_ascii_lowercase().as_bytes()) as u32).to_le_bytes()
+}
+
+/// The row changes of one run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunEffects {
+    /// In ascending order of [`TableEffects::table`].
+    #[serde(with = "crate::decoded_size::counted_list")]
+    pub tables: Vec<TableEffects>,
+    /// The highest rowid that it took from the surplus lane, or 0.
+    pub highest_surplus_rowid: i64,
+}
+
+/// The changes of one run in one table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableEffects {
+    pub table: ShortHash,
+    /// Covers the key of each changed row, and each value that was inserted or assigned, in order.
+    #[serde(with = "postcard::fixint::le")]
+    pub change_digest: u64,
+    /// The [`ShownRow::hashes`] of its inserts.
+    pub insert_hashes: Vec<ShortHash>,
+}
+
+impl RunEffects {
+    /// Returns whether the run has inserted the row with these [`ShownRow::hashes`].
+    pub fn contains_row(&self, hashes: &[ShortHash; 2]) -> bool {
+        self.tables.iter().flat_map(|table| &table.insert_hashes).any(|hash| hashes.contains(hash))
+    }
+
+    /// Returns whether `other` has the same changes, apart from those of `ignored_tables`.
+    pub fn has_same_changes(&self, other: &Self, ignored_tables: &[ShortHash]) -> bool {
+        let [left, right] = [self, other].map(|effects| {
+            let tables = effects.tables.iter().filter(|it| !ignored_tables.contains(&it.table));
+            tables.map(|it| (it.table, it.change_digest))
+        });
+        left.eq(right)
+    }
+}
+
+/// A value that a run has chosen for an inserted row, and by which a later write can name that row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RowName {
+    /// The rowids from the first to the second, which the write has left to SQLite.
+    AssignedRowids(i64, i64),
+    /// A rowid that the statement has stated or computed.
+    ExplicitRowid(i64),
+    /// The [value key](super::write_set) of a primary key that may be random.
+    RandomKey(u64),
+    /// Any of the random keys that are not listed.
+    UnlistedRandomKeys,
+}
+
+/// An inserted row that a run on the device has shown, or all rows of a table past the hashed ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShownRow {
+    pub name: RowName,
+    pub table: ShortHash,
+    /// Whether the statement itself inserts it, and not a trigger.
+    pub is_direct: bool,
+    /// Another run has inserted the same row if it has one of these. A row of a VALUES clause, and
+    /// the only row of a statement, are identified by their keys. Any other is by all its values.
+    pub hashes: [ShortHash; 2],
+}
+
+/// The rows that received reserved rowids from one statement in one table, other than those of a
+/// VALUES clause. A run on other data gives none of those rowids to another row.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShownInsert {
+    /// Covers the statement's index and SQL, and the table.
+    pub location: ShortHash,
+    /// The hashes of the first rows, each with its rowid and values.
+    pub row_hashes: Vec<ShortHash>,
+    /// Covers all rows.
+    pub digest: ShortHash,
+}
+
+/// The [`ShownInsert`]s of a script.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShownInserts(#[serde(with = "crate::decoded_size::counted_list")] pub Vec<ShownInsert>);

@@ -1,0 +1,80 @@
+//! Dependencies of a new write on writes that have already failed.
+//!
+//! A write is built on a failed one if the application has not been told of the failure, or if the
+//! write's transaction began before it.
+
+use lazypage_core::{Result, script::Script};
+
+use super::{Footprint, graph::describe_blocking, provisional::PossibleWrites};
+use crate::{EntryState, OutboxEntry, ReplicaState, shown_rows::NamedValues};
+
+impl ReplicaState {
+    /// Starts or stops collecting the writes that fail. The next new entry is built on them.
+    pub fn track_failures(&mut self, is_enabled: bool) {
+        *self.ledger.get_ended_entries() = is_enabled.then(Vec::new);
+    }
+
+    /// Returns whether a new write needs its keys to tell if it depends on a failed one.
+    pub fn has_unreported_failure(&self) -> bool {
+        let entries = &self.ledger.entries;
+        let mut unreported = entries.select_entries(entries.get_index().unreported.iter());
+        self.has_deferred_refusal() || unreported.any(|entry| !self.is_claimed(entry.get_id()))
+    }
+
+    /// Makes the new `entry` require the failed entries that it is built on. Fails with `Blocked` if
+    /// one of them is no longer in the outbox as such.
+    pub(crate) fn require_failed_entries(&mut self, entry: &mut OutboxEntry) -> Result<()> {
+        let ended_entries = self.ledger.get_ended_entries().take().unwrap_or_default();
+        let (entries, index) = (&self.ledger.entries, self.ledger.entries.get_index());
+        if index.live.len() == entries.get_count() && ended_entries.is_empty() {
+            return Ok(());
+        }
+        let script = entry.new_script.clone();
+        let named_keys = script.as_deref().map(Script::list_named_keys).unwrap_or_default();
+        let footprint = script.as_deref().map(|it| Footprint::from_script(it, entry.is_recorded));
+        let (_, used_keys) = footprint.unwrap_or_default();
+
+        entry.add_requirements(index.unreported_collisions.iter().copied());
+        let is_unreported = |sequence| index.unreported.contains(&sequence);
+        entry.add_requirements(index.dependencies.find_writers(
+            u64::MAX,
+            &named_keys,
+            is_unreported,
+        ));
+        // No call has returned a claimed write as accepted.
+        let is_accepted = |sequence| {
+            is_unreported(sequence) && !self.is_claimed(entries.get_entry(sequence).get_id())
+        };
+        entry.add_requirements(index.dependencies.find_writers(u64::MAX, &used_keys, is_accepted));
+        if entry.requires_earlier_writes {
+            entry.add_requirements(index.unreported.iter().copied());
+        }
+
+        let has_run = script.as_ref().is_some_and(|it| !it.write_set.used_keys.is_empty());
+        for ended in ended_entries {
+            let is_dependency = match &script {
+                // It has committed without some of the rows that it showed.
+                Some(script) if ended.is_live() => {
+                    NamedValues::new(script).names_void_row(&ended, entry)
+                }
+                _ => {
+                    entry.requires_earlier_writes
+                        || (has_run && ended.footprint.is_unbounded)
+                        || (has_run && PossibleWrites::from_entry(&ended).may_affect(entry))
+                        || [&used_keys, &named_keys]
+                            .iter()
+                            .any(|it| ended.footprint.has_written(it))
+                }
+            };
+            let is_failed = |it: &&OutboxEntry| it.sequence == ended.sequence && !it.is_live();
+            match self.find_entry(ended.get_id()).filter(is_failed) {
+                _ if !is_dependency => {}
+                Some(failed) if failed.state != EntryState::Discarding => {
+                    entry.add_requirements([failed.sequence])
+                }
+                _ => return Err(describe_blocking(ended.get_id())),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Applies the server's answers to the outbox.
+//!
+//! Invariant: the rows and rowids of a local run are used after the outcome only if the outcome
+//! shows that the commit has them too.
+
+use std::sync::Arc;
+
+use lazypage_core::{Error, ErrorKind, Outcome, TransactionId, error, script::Rows};
+
+use crate::{EntryState, OutboxEntry, ReplicaState, entry::is_rowid_collision, ledger::Change};
+
+impl ReplicaState {
+    /// Adds to the server's `error` what only the device knows.
+    fn explain_refusal(&self, entry: &OutboxEntry, error: Error) -> Error {
+        let error = match &entry.state {
+            // Any other refusal was recorded for another attempt, and has a cause of its own.
+            EntryState::Cancelling(cause)
+                if [cause.kind, ErrorKind::StaleSnapshot].contains(&error.kind) =>
+            {
+                cause.clone()
+            }
+            _ => match self.load_script_skeleton(entry) {
+                Ok(Some(script)) => script.explain_conflict(error),
+                _ => error,
+            },
+        };
+        error.with_transaction_id(entry.get_id())
+    }
+
+    /// Applies the server's final answer for `id`.
+    pub fn apply_outcome(&mut self, id: TransactionId, outcome: Outcome) {
+        let Some(entry) = self.find_entry(id).filter(|entry| entry.is_undecided()) else { return };
+        let mut outcome = match outcome {
+            Outcome::Committed { .. } | Outcome::Unchanged { .. } if entry.has_obsolete_request => {
+                return self.fail_entry(id, describe_other_resolution(id));
+            }
+            Outcome::Refused(error) if error.kind == ErrorKind::TransactionIdReused => {
+                // A supplied id may belong to an unrelated write. Only a caller that is still waiting
+                // is told so, since that removes the entry. One that stays could be retried.
+                let may_be_unrelated = entry.reference.is_supplied && !entry.is_retry;
+                if error.transaction_id.is_some() && !(may_be_unrelated && self.is_claimed(id)) {
+                    return self.fail_entry(id, describe_other_resolution(id));
+                }
+                Outcome::Refused(match may_be_unrelated {
+                    true => error,
+                    false => error!(Blocked, "another attempt with the id {id} was refused first"),
+                })
+            }
+            outcome => outcome,
+        };
+        let (state, rows) = match &mut outcome {
+            Outcome::Committed { snapshot, rows } => {
+                (EntryState::Committed { snapshot: *snapshot }, rows)
+            }
+            Outcome::Unchanged { lsn, rows } => (EntryState::Unchanged { lsn: *lsn }, rows),
+            Outcome::Refused(error) => {
+                let is_recorded = error.kind != ErrorKind::StaleSnapshot;
+                let error = self.explain_refusal(entry, error.clone());
+                let state = match error.kind {
+                    ErrorKind::OutcomeUnknown => EntryState::Unknown(error),
+                    _ => EntryState::Refused { error, is_recorded },
+                };
+                return self.fail_entry(id, state);
+            }
+        };
+        let mut applied = OutboxEntry { state, ..entry.clone() };
+        if *rows == Rows::default() {
+            // Pages have committed, for which the server has no rows.
+            let local_rows = applied.rows.as_deref().filter(|_| applied.has_exact_local_run());
+            *rows = local_rows.map_or_else(Rows::create_unknown, Rows::clone);
+        }
+        let surplus_rowid = rows.effects.as_ref().map(|effects| effects.highest_surplus_rowid);
+        self.get_rowid_allocator()
+            .advance_past_rowid(surplus_rowid.unwrap_or(rows.last_insert_rowid));
+        let mut stored_rows = rows.clone();
+        stored_rows.bound_for_storage();
+        let stored_rows = applied.rows.insert(Arc::new(stored_rows)).clone();
+        self.block_users_of_void_rows(&applied);
+        self.ledger.append_change(match applied.state {
+            EntryState::Unchanged { .. } if applied.has_exact_local_run() => {
+                Change::EntryRemoved(id)
+            }
+            state => Change::EntrySucceeded(id, state, stored_rows),
+        });
+        self.outcomes.push((id, outcome));
+    }
+
+    /// Ends the undecided entry `id` in `state`, which is `Refused` or `Unknown`.
+    pub(crate) fn fail_entry(&mut self, id: TransactionId, state: EntryState) {
+        let (EntryState::Refused { error, .. } | EntryState::Unknown(error)) = &state else {
+            unreachable!("state {state:?} of write {id} is no failure");
+        };
+        let Some(entry) = self.find_entry(id) else { return };
+        let (error, is_discarded) = (error.clone(), entry.state == EntryState::Discarding);
+        if is_rowid_collision(&error) {
+            // Any later entry may name its rowids.
+            self.require_in_later_entries(id, |_| true);
+            self.ledger.append_change(Change::SlotOwnerChosen(None));
+        }
+        self.require_in_provisional_dependents(id, false);
+        if !is_discarded {
+            self.ledger.append_change(Change::EntryDecided(id, state));
+        }
+        self.cancel_dependents(id);
+        if is_discarded {
+            self.ledger.append_change(Change::EntryRemoved(id));
+        }
+        self.outcomes.push((id, Outcome::Refused(error)));
+    }
+}
+
+/// Returns the state of the write `id`, which another copy of the replica has applied with other
+/// values. A retry would apply it twice.
+fn describe_other_resolution(id: TransactionId) -> EntryState {
+    let error = error!(
+        TransactionIdReused,
+        "a different write has been applied with this id, such as another resolution in a copy of the \
+         replica: check the data, and discard it"
+    );
+    EntryState::Unknown(error.with_transaction_id(id))
+}

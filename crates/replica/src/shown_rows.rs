@@ -1,0 +1,170 @@
+//! Keeps a write that names a row of a local run from being applied if that row did not commit.
+//!
+//! A `script` write can insert other rows on the server, and a supplied id may have been committed by
+//! another run. Until the outcome is known, a [`WriteGuard`] makes the server compare the rows.
+
+use std::collections::BTreeSet;
+
+use lazypage_core::{
+    TransactionId, error,
+    script::{RowName, Script, ShownRow, tokens::tokenize},
+    wire::WriteGuard,
+};
+
+use crate::{
+    OutboxEntry, ReplicaState,
+    dependencies::PossibleWrites,
+    ledger::Change,
+    retry::{VoidRowid, collect_integers},
+};
+
+/// The literals and parameters of a write.
+pub(crate) struct NamedValues {
+    integers: BTreeSet<i64>,
+    keys: Vec<u64>,
+}
+
+impl NamedValues {
+    pub fn new(script: &Script) -> Self {
+        let mut integers = collect_integers(script, 0);
+        let mut tokens = script.statements.iter().flat_map(|statement| tokenize(&statement.sql));
+        if tokens.any(|token| token.is_keyword("last_insert_rowid")) {
+            integers.insert(script.settings.counters.last_insert_rowid);
+        }
+        Self { integers, keys: script.list_named_keys() }
+    }
+
+    /// Returns the rows of `earlier` that `later`, which has these values, may name.
+    fn iterate_named_rows<'a>(
+        &'a self,
+        earlier: &'a OutboxEntry,
+        later: &'a OutboxEntry,
+    ) -> impl Iterator<Item = &'a ShownRow> {
+        earlier.shown_rows.iter().filter(|row| {
+            let is_named = match row.name {
+                RowName::AssignedRowids(first, last) => {
+                    self.integers.range(first..).next().is_some_and(|it| *it <= last)
+                }
+                RowName::ExplicitRowid(rowid) => self.integers.contains(&rowid),
+                RowName::RandomKey(key) => self.keys.binary_search(&key).is_ok(),
+                RowName::UnlistedRandomKeys => return true,
+            };
+            // The row of a trigger often has the same rowid as the row that fired it.
+            let is_ambiguous =
+                || earlier.shown_rows.iter().any(|it| it.is_direct && it.name == row.name);
+            is_named
+                && (row.is_direct || later.accesses.may_access_table(row.table) || !is_ambiguous())
+        })
+    }
+
+    /// Returns whether `later` may name a row that the applied entry `earlier` has not inserted.
+    pub fn names_void_row(&self, earlier: &OutboxEntry, later: &OutboxEntry) -> bool {
+        self.iterate_named_rows(earlier, later).any(|row| earlier.is_row_void(row))
+    }
+}
+
+impl OutboxEntry {
+    /// Adds the inserted `rows` of a run of `script` that the application can see.
+    pub fn add_shown_rows(&mut self, script: &Script, mut rows: Vec<ShownRow>) {
+        // A rowid that the application has stated means the same in every run.
+        let integers = std::cell::LazyCell::new(|| collect_integers(script, 0));
+        rows.retain(
+            |row| !matches!(row.name, RowName::ExplicitRowid(it) if integers.contains(&it)),
+        );
+        self.shown_rows.extend(rows);
+        self.shown_rows.sort_unstable();
+        self.shown_rows.dedup();
+        self.shown_rows.shrink_to_fit();
+    }
+
+    /// Returns whether the entry, which has been applied, may not have inserted `row`.
+    fn is_row_void(&self, row: &ShownRow) -> bool {
+        !self.has_exact_local_run()
+            && !self.get_committed_effects().is_some_and(|it| it.contains_row(&row.hashes))
+    }
+}
+
+impl ReplicaState {
+    /// Returns the guards of the writes `batch`, which follow those `in_flight`. `is_recorded_on`
+    /// says whether the server derives the requirements of the write at an index on an earlier one.
+    pub(crate) fn list_guards(
+        &self,
+        in_flight: &[&OutboxEntry],
+        batch: &[&OutboxEntry],
+        is_recorded_on: impl Fn(u16, &OutboxEntry) -> bool,
+    ) -> Vec<WriteGuard> {
+        let is_candidate = |entry: &OutboxEntry| entry.is_queued();
+        let has_provisional = batch.iter().any(|it| !it.footprint.has_final_requirements);
+        let named_values = Vec::from_iter(batch.iter().map(|later| {
+            std::cell::LazyCell::new(|| {
+                NamedValues::new(
+                    &self.load_script_skeleton(later).ok().flatten().unwrap_or_default(),
+                )
+            })
+        }));
+        let mut guards = Vec::new();
+        for earlier in in_flight.iter().chain(batch).filter(|entry| is_candidate(entry)) {
+            let may_differ = earlier.reference.is_supplied || !earlier.has_exact_local_run();
+            let has_unsure_rows = may_differ && !earlier.shown_rows.is_empty();
+            if !has_unsure_rows && !has_provisional {
+                continue;
+            }
+            let (writes, mut guard) = (PossibleWrites::from_entry(earlier), None);
+            for ((index, later), values) in (0..).zip(batch).zip(&named_values) {
+                if later.sequence <= earlier.sequence || !is_candidate(later) {
+                    continue;
+                }
+                let mut required = later.requirements.iterate_sequences().peekable();
+                let rows: Vec<_> = match has_unsure_rows && required.peek().is_some() {
+                    true => values.iterate_named_rows(earlier, later).collect(),
+                    false => Vec::new(),
+                };
+                let is_provisional = !later.footprint.has_final_requirements
+                    && writes.may_be_required_by(later)
+                    && !required.any(|sequence| sequence == earlier.sequence)
+                    && !is_recorded_on(index, earlier);
+                if is_provisional || !rows.is_empty() {
+                    let guard = guard.get_or_insert_with(|| WriteGuard {
+                        first_index: index,
+                        earlier: earlier.reference,
+                        snapshot: earlier.derive_own_snapshot(),
+                        row_hashes: Vec::new(),
+                    });
+                    guard.row_hashes.extend(rows.iter().map(|row| row.hashes));
+                    guard.row_hashes.sort_unstable();
+                    guard.row_hashes.dedup();
+                    if !has_unsure_rows {
+                        break;
+                    }
+                }
+            }
+            guards.extend(guard);
+        }
+        guards
+    }
+
+    /// Blocks the dependents of `applied` that name a row which it has shown and not inserted.
+    /// `applied` has its outcome, which is not stored yet.
+    pub(crate) fn block_users_of_void_rows(&mut self, applied: &OutboxEntry) {
+        if !applied.shown_rows.iter().any(|row| applied.is_row_void(row)) {
+            return;
+        }
+        let id: TransactionId = applied.get_id();
+        self.ledger.get_ended_entries().iter_mut().for_each(|it| it.push(applied.clone()));
+        let names_void_row = |later: &&OutboxEntry| match self.load_script(later) {
+            Ok(Some(script)) => NamedValues::new(&script).names_void_row(applied, later),
+            _ => true,
+        };
+        let dependents = self.collect_dependents(&[id], |entry| entry.get_applied_lsn().is_none());
+        for user in dependents.into_iter().filter(names_void_row).cloned().collect::<Vec<_>>() {
+            let user_id = user.get_id();
+            let voided = OutboxEntry { void_rowid: Some(VoidRowid::Reassignable), ..user };
+            self.ledger.append_change(Change::EntryStored(Box::new(voided)));
+            let cause = "has inserted on the device, but not on the servers";
+            self.cancel_entry(
+                user_id,
+                error!(Blocked, "this write names a row that write {id} {cause}"),
+            );
+        }
+    }
+}

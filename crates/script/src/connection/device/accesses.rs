@@ -1,0 +1,101 @@
+//! Derives the [`ScriptAccesses`] of a write by compiling it, which needs only the schema's pages.
+
+use std::collections::BTreeSet;
+
+use lazypage_core::Result;
+use lazypage_core::script::tokens::tokenize;
+use lazypage_core::script::{Script, ScriptAccesses, Setting, TableAccess, TablePart, hash_name};
+use lazypage_vfs::PageSource;
+
+use crate::schema::Schema;
+use crate::session::Session;
+use crate::{Connection, RunOptions, Verb, find_verb, may_write};
+
+/// Returns whether a statement of `script` may change something other than rows.
+pub fn may_change_schema(script: &Script) -> bool {
+    script.statements.iter().any(|statement| match find_verb(&statement.sql) {
+        Verb::Vacuum | Verb::Rename => true,
+        Verb::Pragma => {
+            may_write(&statement.sql)
+                || tokenize(&statement.sql).any(|token| token.is_keyword("writable_schema"))
+        }
+        _ => tokenize(&statement.sql).find(|token| token.text != ";").is_some_and(|token| {
+            ["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX"].iter().any(|it| token.is_keyword(it))
+        }),
+    })
+}
+
+/// Returns the part of `table` that a read or an assignment of `column` concerns.
+fn find_part(schema: &Schema, table: &str, column: &str, is_assigned: bool) -> TablePart {
+    let Some(table) = schema.tables_by_storage.get(table).filter(|it| it.is_ordinary()) else {
+        return TablePart::All;
+    };
+    let is_rowid = ["", "ROWID"].contains(&column) || table.rowid_alias.as_deref() == Some(column);
+    match table.columns.iter().find(|it| it.name == column) {
+        Some(stored) if !(is_assigned && stored.is_primary_key) => {
+            TablePart::Column(hash_name(column))
+        }
+        None if is_rowid && !is_assigned => TablePart::Rows,
+        // A generated column depends on other columns.
+        _ => TablePart::All,
+    }
+}
+
+/// Returns `None` if the tables that a statement reads are not known.
+fn collect_accesses<'a>(
+    session: &mut Session,
+    statements: impl Iterator<Item = &'a str>,
+) -> Result<Option<[BTreeSet<TableAccess>; 2]>> {
+    let schema = session.load_schema()?;
+    let hash_table = |name: &str| {
+        let shadow = schema.tables_by_storage.get(name).or(schema.spatial_tables.get(name));
+        hash_name(shadow.map_or(name, |table| &table.owner))
+    };
+    let (mut read, mut written) = (BTreeSet::new(), BTreeSet::new());
+    for sql in statements {
+        let prepared = session.prepare_statement(sql)?;
+        let accesses = &prepared.accesses;
+        for (table, column) in &accesses.read_columns {
+            // Its own statements read its content table, and are compiled only when it runs.
+            let full_text = schema.full_text_tables.get(table);
+            let has_external_content = full_text.is_some_and(|it| it.argument_table.is_some());
+            if has_external_content && !accesses.written_tables.contains(table) {
+                return Ok(None);
+            }
+            read.insert((hash_table(table), find_part(&schema, table, column, false)));
+        }
+        let may_replace = tokenize(sql).take(3).any(|token| token.is_keyword("REPLACE"));
+        for (table, columns) in &accesses.assigned_columns {
+            let parts = columns.iter().map(|column| find_part(&schema, table, column, true));
+            let parts = parts.chain(may_replace.then_some(TablePart::All));
+            written.extend(parts.map(|part| (hash_table(table), part)));
+        }
+        written.extend(accesses.resized_tables.iter().map(|it| (hash_table(it), TablePart::All)));
+    }
+    Ok(Some([read, written]))
+}
+
+impl<S: PageSource + 'static> Connection<S> {
+    /// Returns what `script` and its read token can access. It must not change the schema.
+    pub fn list_accesses(&mut self, script: &Script) -> Result<ScriptAccesses> {
+        let queries = script.based_on.iter().flat_map(|token| &token.queries);
+        let statements = queries.map(|query| &query.statement).chain(&script.statements);
+        let (pragmas, statements): (BTreeSet<_>, BTreeSet<_>) =
+            statements.map(|it| it.sql.as_str()).partition(|sql| find_verb(sql) == Verb::Pragma);
+        let mut settings = script.settings;
+        // The pragmas are not run, so everything that they could enable is.
+        if !pragmas.is_empty() {
+            settings =
+                settings.with(Setting::ForeignKeys, true).with(Setting::RecursiveTriggers, true);
+        }
+        self.begin_transaction(&Script { settings, ..Script::default() }, &RunOptions::default())?;
+        let accesses = self.run_in_environment(|connection| {
+            collect_accesses(&mut connection.session, statements.into_iter())
+        });
+        self.rollback_transaction();
+        Ok(accesses?.map_or(ScriptAccesses::AnyRows, |sets| {
+            let [read, written] = sets.map(Vec::from_iter);
+            ScriptAccesses::Listed { read, written }
+        }))
+    }
+}

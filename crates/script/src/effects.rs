@@ -1,0 +1,257 @@
+//! Computes the [`RunEffects`] of a transaction, and finds the rows that would take a rowid which the
+//! device has shown for another row.
+
+use std::collections::BTreeMap;
+
+use lazypage_core::script::{
+    MAX_HASHED_ROW_COUNT, RowName, RunEffects, Script, ShortHash, ShownInsert, ShownRow,
+    TableEffects, hash_name, is_placeholder,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::changes::{RowEvent, RowImage};
+use crate::schema::Table;
+use crate::sqlite::ValueRef;
+use crate::transaction::Step;
+use crate::write_set::compute_value_key;
+use crate::{RunMode, RunOptions};
+
+/// By [`ShownInsert::location`]: the reserved rowids that stay in use there. All others are avoided.
+pub type KeptRowids = BTreeMap<ShortHash, Vec<i64>>;
+
+fn shorten_hash(hash: u64) -> ShortHash {
+    (hash as u32).to_le_bytes()
+}
+
+struct InsertedRow {
+    rowid: i64,
+    rowid_name: Option<RowName>,
+    value_keys: Vec<u64>,
+    key_hash: u64,
+    value_hash: u64,
+    is_direct: bool,
+}
+
+/// Rows that one statement has inserted into one table.
+#[derive(Default)]
+struct InsertGroup {
+    first_rows: Vec<InsertedRow>,
+    row_count: usize,
+    digest: u64,
+    has_reserved_rowid: bool,
+}
+
+#[derive(Default)]
+struct TableState {
+    effects: TableEffects,
+    has_primary_key: bool,
+    insert_count: usize,
+    insert_digest: u64,
+    /// The lowest and highest assigned rowid of the rows without a hash.
+    unhashed_rowids: Option<(i64, i64)>,
+}
+
+/// The state of one transaction.
+#[derive(Default)]
+pub struct EffectTracker {
+    tables: BTreeMap<ShortHash, TableState>,
+    /// The inserts of the running statement, by table and by whether they are of its VALUES clause.
+    groups: BTreeMap<(ShortHash, bool), InsertGroup>,
+    /// The table into which the running statement inserts its VALUES clause.
+    values_table: Option<ShortHash>,
+    statement_hash: u64,
+    highest_surplus_rowid: i64,
+    has_used_random: bool,
+    /// Set by CREATE TABLE AS, whose rows no hook reports.
+    has_unreported_rows: bool,
+    is_recording: bool,
+    /// By root page: the last rowid that SQLite's own rule has chosen.
+    native_rowids: BTreeMap<u32, i64>,
+    shown_rows: Vec<ShownRow>,
+    shown_inserts: BTreeMap<ShortHash, ShownInsert>,
+    pub kept_rowids: KeptRowids,
+}
+
+/// What an [`EffectTracker`] has found.
+#[derive(Debug, Default)]
+pub struct TrackedEffects {
+    pub effects: Option<Box<RunEffects>>,
+    pub shown_rows: Vec<ShownRow>,
+    pub shown_inserts: Vec<ShownInsert>,
+    /// If it has more locations than the run began with, the run must be repeated.
+    pub kept_rowids: KeptRowids,
+}
+
+fn hash_row_key(table: &Table, image: &RowImage<'_>, seed: u64) -> u64 {
+    let rowid = if table.has_rowid { image.rowid } else { 0 };
+    let seed = ValueRef::Integer(rowid).compute_hash(seed);
+    table.iterate_key(&image.values).fold(seed, |hash, (_, value)| value.compute_hash(hash))
+}
+
+impl EffectTracker {
+    /// Returns `None` for a run that no commit is compared with.
+    pub fn new(script: &Script, options: &RunOptions) -> Option<Self> {
+        // The rowids of a `checked` write are part of its expectations.
+        let shown =
+            script.shown_inserts.0.iter().filter(|_| options.mode != RunMode::RecordChecked);
+        (options.mode != RunMode::Plain).then(|| Self {
+            is_recording: options.mode.is_recording(),
+            shown_inserts: shown.map(|insert| (insert.location, insert.clone())).collect(),
+            ..Self::default()
+        })
+    }
+
+    pub fn begin_statement(&mut self, step: &Step<'_>) {
+        let (prepared, accesses) = (&step.prepared, &step.prepared.accesses);
+        self.groups.clear();
+        self.has_unreported_rows |= accesses.has_select && !accesses.created_tables.is_empty();
+        let target = accesses.target.as_ref().filter(|_| prepared.inserts_values_clause);
+        self.values_table = target.map(|(_, name)| hash_name(name));
+        self.statement_hash =
+            xxh3_64_with_seed(step.statement.sql.as_bytes(), step.location.index as u64);
+    }
+
+    fn locate_insert(&self, table: ShortHash) -> ShortHash {
+        shorten_hash(xxh3_64_with_seed(&table, self.statement_hash))
+    }
+
+    /// Returns whether the next row of `table` must not receive the reserved `rowid`.
+    pub fn is_rowid_avoided(&self, table: &Table, rowid: i64) -> bool {
+        !self.kept_rowids.is_empty()
+            && (self.kept_rowids.get(&self.locate_insert(hash_name(&table.name))))
+                .is_some_and(|kept| !kept.contains(&rowid))
+    }
+
+    pub fn add_native_rowid(&mut self, root_page: u32, rowid: i64) {
+        self.native_rowids.insert(root_page, rowid);
+    }
+
+    /// `is_reserved` is set if the new row's id is from the script's allocator.
+    pub fn add_change(&mut self, event: &RowEvent<'_>, is_reserved: Option<bool>) {
+        let (table, table_hash) = (event.table, hash_name(&event.table.name));
+        let state = self.tables.entry(table_hash).or_default();
+        let seed = u32::from_le_bytes(table_hash).into();
+        let [old_key_hash, key_hash] = [&event.old, &event.new]
+            .map(|image| image.as_ref().map_or(0, |image| hash_row_key(table, image, seed)));
+        let mut value_hash = key_hash;
+        for (index, value) in event.new.iter().flat_map(|new| &new.values).enumerate() {
+            // An added column does not change the hash of a row that has no value in it.
+            if event.is_assigned(index) && (event.old.is_some() || *value != ValueRef::Null) {
+                value_hash = value.compute_hash(value_hash.wrapping_add(index as u64));
+            }
+        }
+        let hashes = [old_key_hash, value_hash].map(u64::to_le_bytes);
+        state.effects.change_digest =
+            xxh3_64_with_seed(hashes.as_flattened(), state.effects.change_digest);
+        let (None, Some(new)) = (&event.old, &event.new) else { return };
+
+        let (rowid, is_direct) = (new.rowid, event.is_direct);
+        let is_assigned =
+            is_reserved.is_some() || self.native_rowids.get(&table.root_page) == Some(&rowid);
+        let has_final_rowid = table.has_rowid && !is_placeholder(rowid);
+        if is_reserved == Some(false) {
+            self.highest_surplus_rowid = self.highest_surplus_rowid.max(rowid);
+        }
+        let is_of_values_clause =
+            is_direct && self.values_table.is_some_and(|it| it == hash_name(&table.owner));
+        let value_hash = if is_of_values_clause { key_hash } else { !value_hash };
+        let group = self.groups.entry((table_hash, is_of_values_clause)).or_default();
+        group.row_count += 1;
+        group.digest = group.digest.wrapping_add(value_hash);
+        group.has_reserved_rowid |= is_reserved == Some(true) && has_final_rowid;
+        state.has_primary_key = table.key_column_count > 0;
+        if state.insert_count + group.row_count > MAX_HASHED_ROW_COUNT
+            && is_assigned
+            && has_final_rowid
+        {
+            let (lowest, highest) = state.unhashed_rowids.unwrap_or((rowid, rowid));
+            state.unhashed_rowids = Some((lowest.min(rowid), highest.max(rowid)));
+        }
+        if group.row_count <= MAX_HASHED_ROW_COUNT {
+            let rowid_name = match is_assigned {
+                true => Some(RowName::AssignedRowids(rowid, rowid)),
+                false => is_of_values_clause.then_some(RowName::ExplicitRowid(rowid)),
+            };
+            let key = table.iterate_key(&new.values).filter(|_| self.is_recording);
+            group.first_rows.push(InsertedRow {
+                rowid,
+                rowid_name: rowid_name.filter(|_| has_final_rowid),
+                value_keys: key.filter_map(|(_, value)| compute_value_key(value)).collect(),
+                key_hash,
+                value_hash,
+                is_direct,
+            });
+        }
+    }
+
+    pub fn end_statement(&mut self, step: &Step<'_>, has_used_random: bool) {
+        self.has_used_random |= has_used_random;
+        for ((table, is_of_values_clause), group) in std::mem::take(&mut self.groups) {
+            if !is_of_values_clause && group.has_reserved_rowid {
+                self.compare_shown_insert(table, &group, step.expected.is_some());
+            }
+            let state = self.tables.entry(table).or_default();
+            let hashed_count = MAX_HASHED_ROW_COUNT.saturating_sub(state.insert_count);
+            state.insert_count += group.row_count;
+            state.insert_digest = state.insert_digest.wrapping_add(group.digest);
+            for row in group.first_rows.into_iter().take(hashed_count) {
+                let first_hash = if group.row_count == 1 { row.key_hash } else { row.value_hash };
+                let hashes = [first_hash, row.value_hash].map(shorten_hash);
+                state.effects.insert_hashes.extend(hashes);
+                let keys = row.value_keys.into_iter().filter(|_| self.has_used_random);
+                let names = keys.map(RowName::RandomKey).chain(row.rowid_name);
+                let describe_row =
+                    |name| ShownRow { name, table, is_direct: row.is_direct, hashes };
+                self.shown_rows.extend(names.filter(|_| self.is_recording).map(describe_row));
+            }
+        }
+    }
+
+    /// Records `group`, or else compares it with the recorded one.
+    fn compare_shown_insert(&mut self, table: ShortHash, group: &InsertGroup, is_verified: bool) {
+        let (location, digest) = (self.locate_insert(table), shorten_hash(group.digest));
+        let rows = group.first_rows.iter().map(|row| (row.rowid, shorten_hash(row.value_hash)));
+        let Some(shown) = self.shown_inserts.get(&location) else {
+            if self.is_recording {
+                let row_hashes = rows.map(|(_, hash)| hash).collect();
+                self.shown_inserts.insert(location, ShownInsert { location, row_hashes, digest });
+            }
+            return;
+        };
+        let is_only_row = group.row_count == 1 && shown.row_hashes.len() == 1;
+        if is_verified || is_only_row || shown.digest == digest {
+            return;
+        }
+        let kept = rows.filter(|(_, hash)| shown.row_hashes.contains(hash));
+        let kept: Vec<_> = kept.map(|(rowid, _)| rowid).collect();
+        // If one run has only lost or gained rows at its end, no rowid has moved.
+        let common_count = group.first_rows.len().min(shown.row_hashes.len());
+        if kept.len() < common_count || common_count == MAX_HASHED_ROW_COUNT {
+            self.kept_rowids.entry(location).or_insert(kept);
+        }
+    }
+
+    pub fn into_effects(mut self) -> TrackedEffects {
+        let mut tables = Vec::with_capacity(self.tables.len());
+        for (table, mut state) in self.tables {
+            if state.insert_count > MAX_HASHED_ROW_COUNT {
+                let hashes = [shorten_hash(state.insert_digest); 2];
+                state.effects.insert_hashes.extend(hashes);
+                let has_random_keys = self.has_used_random && state.has_primary_key;
+                let rowids = state.unhashed_rowids.map(|it| RowName::AssignedRowids(it.0, it.1));
+                let keys = has_random_keys.then_some(RowName::UnlistedRandomKeys);
+                let describe_rows = |name| ShownRow { name, table, is_direct: false, hashes };
+                self.shown_rows.extend(rowids.into_iter().chain(keys).map(describe_rows));
+            }
+            state.effects.insert_hashes.dedup();
+            tables.push(TableEffects { table, ..state.effects });
+        }
+        let effects = RunEffects { tables, highest_surplus_rowid: self.highest_surplus_rowid };
+        TrackedEffects {
+            effects: (!self.has_unreported_rows).then(|| Box::new(effects)),
+            shown_rows: self.shown_rows,
+            shown_inserts: self.shown_inserts.into_values().collect(),
+            kept_rowids: self.kept_rowids,
+        }
+    }
+}
