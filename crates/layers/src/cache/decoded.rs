@@ -1,9 +1,11 @@
 //! The cache of decoded values, keyed by the immutable object position that they came from.
 
 use std::any::Any;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
+use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 
@@ -31,15 +33,63 @@ impl Weighter<DecodedKey, Entry> for EntryWeighter {
     }
 }
 
-pub(crate) struct DecodedCache(Cache<DecodedKey, Entry, EntryWeighter, FixedState>);
+/// The values that are never evicted, each with the number of its pins.
+#[derive(Default)]
+struct PinnedValues {
+    entries: HashMap<DecodedKey, (Entry, usize), FixedState>,
+    byte_count: u64,
+}
+
+pub(crate) struct DecodedCache {
+    values: Cache<DecodedKey, Entry, EntryWeighter, FixedState>,
+    pinned: RwLock<PinnedValues>,
+    max_pinned_bytes: u64,
+}
 
 impl DecodedCache {
+    /// A quarter of `byte_limit` is for pinned values.
     pub fn new(byte_limit: u64) -> Self {
-        Self(build_cache(byte_limit, 4096, EntryWeighter, DefaultLifecycle::default()))
+        let max_pinned_bytes = byte_limit / 4;
+        let values = build_cache(
+            byte_limit - max_pinned_bytes,
+            4096,
+            EntryWeighter,
+            DefaultLifecycle::default(),
+        );
+        Self { values, pinned: RwLock::default(), max_pinned_bytes }
     }
 
     pub fn get_value<T: Send + Sync + 'static>(&self, key: DecodedKey) -> Option<Arc<T>> {
-        self.0.get(&key)?.value.downcast().ok()
+        let find_pinned = || Some(self.pinned.read().entries.get(&key)?.0.clone());
+        self.values.get(&key).or_else(find_pinned)?.value.downcast().ok()
+    }
+
+    /// Keeps `value` until [`Self::unpin_value`]. Returns false if it does not fit.
+    pub fn pin_value(
+        &self,
+        key: DecodedKey,
+        value: Arc<dyn Any + Send + Sync>,
+        memory_bytes: usize,
+    ) -> bool {
+        let PinnedValues { entries, byte_count } = &mut *self.pinned.write();
+        let weight = (memory_bytes + ENTRY_OVERHEAD_BYTES) as u64;
+        if let Some((_, pin_count)) = entries.get_mut(&key) {
+            *pin_count += 1;
+        } else if *byte_count + weight <= self.max_pinned_bytes {
+            *byte_count += weight;
+            entries.insert(key, (Entry { value, weight }, 1));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub fn unpin_value(&self, key: DecodedKey) {
+        let PinnedValues { entries, byte_count } = &mut *self.pinned.write();
+        match entries.remove(&key).expect("the value is pinned") {
+            (entry, 1) => *byte_count -= entry.weight,
+            (entry, pin_count) => _ = entries.insert(key, (entry, pin_count - 1)),
+        }
     }
 
     pub fn insert_value<T: Send + Sync + 'static>(
@@ -48,14 +98,15 @@ impl DecodedCache {
         value: Arc<T>,
         memory_bytes: usize,
     ) {
-        self.0.insert(key, Entry { value, weight: (memory_bytes + ENTRY_OVERHEAD_BYTES) as u64 });
+        self.values
+            .insert(key, Entry { value, weight: (memory_bytes + ENTRY_OVERHEAD_BYTES) as u64 });
     }
 
     pub fn evict_objects(&self, is_evicted: impl Fn(ObjectId) -> bool) {
-        self.0.retain(|(object, _), _| !is_evicted(*object));
+        self.values.retain(|(object, _), _| !is_evicted(*object));
     }
 
     pub fn get_memory_bytes(&self) -> u64 {
-        self.0.weight()
+        self.values.weight() + self.pinned.read().byte_count
     }
 }

@@ -7,6 +7,7 @@
 mod checkpoints;
 mod compaction;
 mod flush;
+mod pinning;
 mod schedule;
 mod shared_step;
 mod sweep;
@@ -165,6 +166,7 @@ impl Shard {
                     self.run_checkpoint_loop(term),
                     self.run_sweep_loop(),
                     self.run_hot_page_loop(term),
+                    self.run_pinning_loop(),
                 )
             };
             let term_end = async {

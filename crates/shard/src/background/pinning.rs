@@ -1,0 +1,44 @@
+//! Pins the layer metadata of the leader's volumes, for the case that object storage fails.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lazypage_core::VolumeId;
+use lazypage_layers::{Manifest, MetadataPin};
+use tokio::time::{Instant, sleep};
+
+use crate::Shard;
+
+const PIN_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+struct PinnedVolume {
+    manifest: Manifest,
+    pin: Option<MetadataPin>,
+    retry_time: Option<Instant>,
+}
+
+impl Shard {
+    pub(super) async fn run_pinning_loop(&self) {
+        let mut volumes = BTreeMap::<VolumeId, PinnedVolume>::new();
+        loop {
+            sleep(PIN_INTERVAL).await;
+            let manifests: BTreeMap<_, _> = (self.lock_state().iter_volumes())
+                .filter(|volume| volume.deletion.is_none())
+                .map(|volume| (volume.head.snapshot.volume_id, volume.manifest.clone()))
+                .collect();
+            volumes.retain(|volume_id, _| manifests.contains_key(volume_id));
+            for (volume_id, manifest) in manifests {
+                let volume = volumes.entry(volume_id).or_default();
+                if volume.manifest == manifest || volume.retry_time > Some(Instant::now()) {
+                    continue;
+                }
+                match self.layer_store.pin_metadata(&manifest).await {
+                    Ok(pin) => (volume.manifest, volume.pin) = (manifest, Some(pin)),
+                    // The reads that need the metadata report the failure.
+                    Err(_) => volume.retry_time = Some(Instant::now() + RETRY_DELAY),
+                }
+            }
+        }
+    }
+}
