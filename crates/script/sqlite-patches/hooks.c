@@ -260,3 +260,20 @@ void lazypage_sqlite3_expire_full_text_options(sqlite3 *db) {
 void lazypage_sqlite3_set_cookie_offset(sqlite3 *db, u32 offset) {
   db->lazypageCookieOffset = offset;
 }
+
+/*
+** Passes visit_value what a column holds in the rows that precede it, unless its default is no
+** constant. `position` counts all declared columns.
+*/
+int lazypage_sqlite3_visit_default(sqlite3 *db, const char *table_name, int position, void *context,
+                                   void (*visit_value)(void *, sqlite3_value *)) {
+  Table *table = sqlite3FindTable(db, table_name, "main");
+  sqlite3_value *value = 0;
+  int code;
+  if (table == 0 || !IsOrdinaryTable(table) || position >= table->nCol) return SQLITE_OK;
+  code = sqlite3ValueFromExpr(db, sqlite3ColumnExpr(table, &table->aCol[position]), ENC(db),
+                              table->aCol[position].affinity, &value);
+  if (value) visit_value(context, value);
+  sqlite3ValueFree(value);
+  return sqlite3ApiExit(db, code);
+}

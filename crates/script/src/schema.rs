@@ -29,13 +29,13 @@ pub struct Column {
     pub has_real_affinity: bool,
     /// Whether a foreign key references it.
     pub is_referenced: bool,
-    /// The text of the DEFAULT clause, or `NULL`.
-    default_sql: String,
+    /// Absent if the default is no constant.
+    default_value: Option<Value>,
 }
 
 impl Column {
     fn new(name: &str, position: c_int) -> Self {
-        let (tag, default_sql) = (ColumnTag::from_name(name), "NULL".to_owned());
+        let (tag, default_value) = (ColumnTag::from_name(name), Some(Value::Null));
         Self {
             name: name.to_owned(),
             tag,
@@ -44,32 +44,17 @@ impl Column {
             key_position: 0,
             has_real_affinity: false,
             is_referenced: false,
-            default_sql,
+            default_value,
         }
     }
 
     /// Returns whether `value` is the column's default, after any conversion by its affinity.
-    /// ADD COLUMN permits only a literal.
     pub fn is_default(&self, value: ValueRef<'_>) -> bool {
-        let sql = self.default_sql.trim_start_matches('(').trim_end_matches(')').trim();
-        let text = match sql.to_ascii_uppercase().as_str() {
-            "NULL" => return value == ValueRef::Null,
-            "FALSE" => "0".to_owned(),
-            "TRUE" => "1".to_owned(),
-            _ => unquote_token(sql),
-        };
-        match value {
-            ValueRef::Null => false,
-            ValueRef::Integer(integer) => match text.trim().parse::<i64>() {
-                Ok(default) => default == integer,
-                Err(_) => text.trim().parse() == Ok(integer as f64),
-            },
-            ValueRef::Real(real) => text.trim().parse() == Ok(real),
-            ValueRef::Text(bytes) => bytes == text.as_bytes(),
-            ValueRef::Blob(bytes) => {
-                sql.len() == 2 * bytes.len() + 3
-                    && value.to_value().to_string().eq_ignore_ascii_case(sql)
+        match (&self.default_value, value) {
+            (Some(Value::Integer(default)), ValueRef::Real(real)) => {
+                self.has_real_affinity && *default as f64 == real
             }
+            (default, _) => default.as_ref().is_some_and(|it| ValueRef::from(it) == value),
         }
     }
 }
@@ -422,7 +407,7 @@ impl Loader<'_> {
     fn load_table(&self, name: &str) -> Result<Table> {
         use Value::{Integer, Text};
         let CatalogEntry { ref kind, has_rowid, root_page, .. } = self.entries[name];
-        let mut columns = Vec::new();
+        let (table_name, mut columns) = (name, Vec::new());
         let mut has_integer_key = false;
         let sql = format!("PRAGMA main.table_xinfo({})", quote_identifier(name));
         for (position, row) in (0..).zip(self.handle.query_rows(&sql)?) {
@@ -438,8 +423,8 @@ impl Loader<'_> {
                 };
                 column.has_real_affinity = kind == "table" && has_real_affinity(declared_type);
                 has_integer_key |= *key > 0 && declared_type.eq_ignore_ascii_case("INTEGER");
-                if let Text(sql) = default {
-                    column.default_sql.clone_from(sql);
+                if *default != Value::Null {
+                    column.default_value = self.handle.find_default_value(table_name, position)?;
                 }
                 columns.push(column);
             }

@@ -1,8 +1,8 @@
 //! The Rust side of `sqlite-patches/hooks.c`.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
-use lazypage_core::script::{Counters, Setting, Settings};
+use lazypage_core::script::{Counters, Setting, Settings, Value};
 use lazypage_core::{Result, error};
 
 use super::{CallbackState, Handle, ValueRef, ffi};
@@ -56,6 +56,13 @@ unsafe extern "C" {
     ) -> c_int;
     fn lazypage_sqlite3_expire_full_text_options(db: *mut ffi::sqlite3);
     fn lazypage_sqlite3_set_cookie_offset(db: *mut ffi::sqlite3, offset: u32);
+    fn lazypage_sqlite3_visit_default(
+        db: *mut ffi::sqlite3,
+        table: *const c_char,
+        position: c_int,
+        context: *mut c_void,
+        visit_value: unsafe extern "C" fn(*mut c_void, *mut ffi::sqlite3_value),
+    ) -> c_int;
     fn lazypage_sqlite3_reset_vacuum_options(db: *mut ffi::sqlite3);
     fn lazypage_sqlite3_set_change_counts(db: *mut ffi::sqlite3, changes: i64, total_changes: i64);
 }
@@ -96,6 +103,21 @@ impl Handle {
         Ok(self.check_code(unsafe {
             lazypage_sqlite3_apply_settings(self.raw, values.as_ptr(), changes_like.into())
         })?)
+    }
+
+    /// Returns the value of a column's DEFAULT clause with its affinity, if that is a constant.
+    pub fn find_default_value(&self, table: &str, position: c_int) -> Result<Option<Value>> {
+        unsafe extern "C" fn copy_value(output: *mut c_void, value: *mut ffi::sqlite3_value) {
+            // SAFETY: `output` is the variable below, and `value` is valid during the call.
+            unsafe { *output.cast() = ValueRef::from_raw(value).map(ValueRef::to_value) };
+        }
+        let (table, mut value) = (CString::new(table).unwrap_or_default(), None::<Value>);
+        let context = (&raw mut value).cast();
+        // SAFETY: the connection is open, its schema is loaded, and `position` is not negative.
+        self.check_code(unsafe {
+            lazypage_sqlite3_visit_default(self.raw, table.as_ptr(), position, context, copy_value)
+        })?;
+        Ok(value)
     }
 
     /// Makes each FTS5 table load its options again. No transaction may be open.

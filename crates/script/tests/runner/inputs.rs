@@ -71,3 +71,24 @@ fn dropped_table_may_be_replaced_but_leaves_no_new_orphan() {
     );
     volume.query("DROP TABLE job; DROP TABLE visit");
 }
+
+#[test]
+fn default_of_an_added_column_is_evaluated_by_sqlite() {
+    for (definition, other_value) in [
+        ("DEFAULT '007'", "7"),
+        ("DEFAULT 0x10", "1"),
+        ("TEXT DEFAULT 1.50", "'2'"),
+        ("REAL DEFAULT 1_000", "1"),
+    ] {
+        for assigned_value in ["added", other_value] {
+            let mut server = Volume::create_server("CREATE TABLE job AS SELECT 1 AS status");
+            let mut device = server.create_device();
+            device.queue_write("DELETE FROM job", RunMode::RecordChecked);
+            server.query(&format!(
+                "ALTER TABLE job ADD added {definition}; UPDATE job SET added = {assigned_value}"
+            ));
+            let is_committed = device.upload_outbox(&mut server)[0].is_ok();
+            assert_eq!(is_committed, assigned_value == "added", "{definition}: {assigned_value}");
+        }
+    }
+}
