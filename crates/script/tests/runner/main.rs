@@ -1,5 +1,6 @@
 //! The runner and recorder, on volumes in memory.
 
+mod allocation_failures;
 mod checked;
 mod columns;
 mod decoding;
