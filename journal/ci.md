@@ -32,3 +32,9 @@ From a clean clone of `08a660d`, on 26 cores that other work also used, with the
 These times include waiting for the shared build. In that run `s3` failed: under the compilers' load, a request exceeded the
 5 s timeout that the test had set for its outage step. The other steps now use the default timeout. A run on two cores, and one
 that installs every tool, were not timed.
+
+## A hang at exit under Wine
+
+On a loaded machine, `wake_cycle.exe` once printed its last line and never exited. Only its main thread was left, waiting in
+`pthread_mutex_lock` within Wine's `ntdll.so`. We infer that `ExitProcess` had ended a network thread that held this mutex.
+The example now closes its replicas and client before it prints, and the check waits for that line instead of the exit.

@@ -27,6 +27,7 @@ fn main() -> Result<()> {
     admin.import_file("jobs.db".as_ref(), "copy", |_| {})?;
     let copy = client.open_replica("copy", "copy")?;
     assert_eq!(copy.query(READ_STATUS, &[])?.rows.rows, [params!["done"]]);
+    drop((copy, replica, admin, client));
     println!("the offline write has committed");
     Ok(())
 }
