@@ -10,7 +10,8 @@ Status: fixed
 
 **Fix.** `bindings/browser/build` sets them.
 
-**Cost.** The module grew from 995,720 to 1,042,791 bytes after gzip, together with the fixes of K78 to K80. That is
-past the target of 1 MB, so the limit in CI was raised.
+**Cost.** After gzip, the module of 0.2.0 had 994,085 bytes. FTS3 and FTS4 added 47 KB, together with the fixes of K78 to
+K80, and K120 added 63 KB. With the fixes of the client and the script runner it had 1,241,475 bytes. That misses the
+target of 1 MB, and the limit in CI rose from 1,000,000 to 1,250,000.
 
 **Tests.** `browser/browser_lacks_fts4`.

@@ -124,8 +124,10 @@ impl WriteCall<'_> {
             return if is_stored { error.with_queued_write(*id) } else { error };
         }
         if replica.store_refused_write(script, options, error.clone()).is_ok()
-            && let Some(pending) = replica.watch_write(*id)
+            && let Some(mut pending) = replica.watch_write(*id)
         {
+            // This hides the refusal from other calls. The resent call reads the outcome.
+            _ = pending.wait_and_keep_refusal();
             self.keep_refusal(pending);
         }
         error

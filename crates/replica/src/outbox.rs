@@ -196,9 +196,24 @@ impl ReplicaState {
             script.check_placeholders()?;
         }
         entry.sequence = entries.get_next_sequence();
+        self.mark_base_stale_if_failed(&mut entry);
         self.require_failed_entries(&mut entry)?;
         self.reserve_rowids(&mut entry)?;
         self.store_new_entry(entry, Vec::new())
+    }
+
+    /// Handles pages that were built on writes that have failed since. To a server, their base may be
+    /// past the head. With the snapshot's LSN and its own hash, it is refused as stale.
+    fn mark_base_stale_if_failed(&self, entry: &mut OutboxEntry) {
+        if let Some((pages, lsn)) = entry.pages.as_mut().and_then(Arc::get_mut).zip(self.get_lsn())
+            && pages.base.lsn > lsn
+            && !self
+                .iterate_live_entries()
+                .rev()
+                .any(|it| it.derive_own_snapshot() == Some(pages.base))
+        {
+            pages.base.lsn = lsn;
+        }
     }
 
     /// Stores `entry`, which has its sequence, durably and together with `changes`.
@@ -356,9 +371,12 @@ impl ReplicaState {
         if entry.is_sent && entry.is_live() {
             bail!(InvalidArgument, "write {id} has been sent: sync to learn its outcome");
         }
+        // The application may supply the id again, and only the server's record would refuse that.
+        let needs_record = entry.reference.is_supplied
+            && matches!(entry.state, EntryState::Refused { is_recorded: false, .. });
         let change = match entry.get_error() {
-            Some(_) => Change::EntryRemoved(id),
-            None => Change::EntryStored(Box::new(OutboxEntry {
+            Some(_) if !needs_record => Change::EntryRemoved(id),
+            _ => Change::EntryStored(Box::new(OutboxEntry {
                 sequence: entry.sequence,
                 is_sent: entry.is_sent,
                 state: EntryState::Discarding,

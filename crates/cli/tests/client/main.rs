@@ -1,6 +1,7 @@
 //! The Rust client against a running cluster, with faults injected between the two.
 
 mod admin_duplicates;
+mod concurrent_writes;
 mod conflicts;
 mod copies;
 mod faults;

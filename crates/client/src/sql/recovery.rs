@@ -97,6 +97,7 @@ impl Replica {
         }
         let mut script = replica.prepare_script(&script, &attempt);
         script.user_version = script.user_version.or_else(|| self.read_resident_user_version());
+        entry.accesses = replica.list_accesses(&script);
         entry.set_script(Arc::new(script));
         self.engine.submit_entry(entry, attempt.create_submission()).map(drop)
     }
