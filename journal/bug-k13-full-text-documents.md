@@ -20,3 +20,6 @@ shadow tables. A write that 0.2.0 recorded keeps the old rule (`Expectation::lay
 **Remaining.** That limit of P8.2 has no general fix: a commit of pages that deletes a row and inserts an equal one has
 the pages of a commit that left it alone. Refusing every possible reuse would refuse each queued UPDATE after any
 extension commit.
+
+`runner/equal_child_of_replaced_parent_is_changed` shows this limit for a child whose parent was replaced too. Recording
+the parents of every updated row would detect that case. It was not tried.

@@ -21,3 +21,6 @@ one). Short scripts still run in the node's process.
 
 **Rejected.** A limit of a quarter of the stack refused an ordinary expression of 900 terms on a thread of 1 MiB.
 Running SQLite on a separate stack was not built, since the callbacks of Python and Java expect their thread's own.
+
+**Follow-up.** The test of further shapes later overflowed a stack of 1 MiB in name resolution, whose frames are larger
+than those of the expansion before it. Resolution and code generation now check the stack themselves.

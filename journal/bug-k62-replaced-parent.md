@@ -17,3 +17,10 @@ each column of a parent, and reads parents also with foreign keys off.
 
 **Tests.** `sql/child_commits_under_replaced_parent`,
 `history/queued_child_is_filed_under_another_parent_after_a_restore`, `crates/script/tests/runner/parents.rs`.
+
+**Review.** A model tester of this fix found two false refusals. A parent above 16 KiB stayed unknown when the device
+completed the recording; it is now read then, and whenever it is resident (`runner/child_of_large_parent_is_refused`). A
+dropped or renamed column of the parent refused every child; digests of single columns, 4 bytes each, now decide that
+(`runner/migration_of_parent_refuses_children`). A replacement that differs only in a dropped column is then missed.
+Left as they are: a foreign key that was added after the write, or that references a generated column, is not checked;
+and a child that 0.2.0 queued conflicts with any possible reuse if its parent has overflow pages.

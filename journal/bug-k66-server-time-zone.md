@@ -13,3 +13,6 @@ names a modifier. Without an offset there, the write conflicts.
 
 **Tests.** `sql/read_token_checked_in_server_time_zone`, `siblings/distant_date_is_checked_in_server_time_zone`,
 `read_token_is_never_checked_in_the_time_zone_of_the_server`.
+
+**Remaining cost.** If the modifier comes from a column and the query meets its first such row on the server, the write
+conflicts although its read may be unchanged.

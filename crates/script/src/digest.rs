@@ -188,6 +188,8 @@ impl ResultDigest {
         };
         if let Some(recorded) =
             recorded.filter(|it| it.columns != present && it.origins.len() == it.columns.len())
+            // After a rename of a table, only the names remain.
+            && recorded.origins.iter().all(|origin| origins.contains(origin))
         {
             let recorded = qualify_tags(&recorded.columns, &recorded.origins);
             self.projection =

@@ -38,6 +38,7 @@ pub use lexer::{Verb, find_verb, is_complete_sql, may_write, split_statements};
 pub use options::{
     ConnectionOptions, Execution, RunMode, RunOptions, Sandbox, StatementOutput, is_terminal_error,
 };
+pub use parents::is_read_optional;
 pub use pool::{AttachedSource, ConnectionPool, PooledConnection};
 pub use sqlite::functions::{Aggregate, Collation, UserDefinitions, UserFunction};
 pub use sqlite::get_sqlite_version;

@@ -5,6 +5,7 @@
 //! Invariant: each such rowid is known not to be reused, or its row has the recorded values, or the
 //! write conflicts.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -21,11 +22,20 @@ use crate::session::Session;
 use crate::sqlite::ValueRef;
 use crate::transaction::Step;
 
-/// A device leaves a larger parent to the server, so that a new child does not download it.
-const MAX_DEVICE_ROW_BYTES: u32 = 16 << 10;
+/// A first run reads a larger parent only if it is resident, so that a new child does not download it.
+const MAX_FETCHED_ROW_BYTES: u32 = 16 << 10;
 /// Larger parents, or more overflow pages of one foreign key, could exceed the sandbox's limits.
 const MAX_ROW_BYTES: u32 = 8 << 20;
 const MAX_OVERFLOW_BYTES: u64 = 64 << 20;
+
+thread_local! {
+    static IS_READ_OPTIONAL: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether a page source should answer its current read with `NotResident` rather than fetch.
+pub fn is_read_optional() -> bool {
+    IS_READ_OPTIONAL.get()
+}
 
 /// The rowids that one statement has stored in foreign keys.
 #[derive(Default)]
@@ -194,21 +204,60 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
         }
         let expected_rows = expected.and_then(|parent| parent.rows.as_ref());
         if is_recording {
-            let rows = match expected_rows {
-                Some(rows) => Some(rows.clone()),
-                None => digest_parents(session, table, rowids, None)?,
-            };
-            let (reference, table) = (ColumnTag(tag), table.name.clone());
-            parents.push(ParentExpectation { reference, table, rows });
+            let (reference, name) = (ColumnTag(tag), table.name.clone());
+            parents.push(match expected.filter(|_| expected_rows.is_some()) {
+                Some(expected) => ParentExpectation { table: name, ..expected.clone() },
+                None => {
+                    let is_first_run = step.expected.is_none();
+                    let (rows, columns) =
+                        digest_parents(session, table, rowids, None, is_first_run)?.unzip();
+                    let column_digests = columns.into_iter().flatten().map(|it| it.1).collect();
+                    ParentExpectation { reference, table: name, rows, column_digests }
+                }
+            });
         } else if has_reuse(session, &schema, table, rowids)? {
-            let rows = digest_parents(session, table, rowids, expected_rows)?;
-            if rows.as_ref().zip(expected_rows).is_none_or(|(it, other)| it.digest != other.digest)
-            {
+            let (rows, columns) =
+                digest_parents(session, table, rowids, expected_rows, false)?.unzip();
+            let is_equal = rows
+                .as_ref()
+                .zip(expected_rows)
+                .is_some_and(|(it, other)| it.digest == other.digest);
+            let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
+            let is_migrated =
+                !rowids.iter().any(|rowid| reused_rowids.is_listed(&table.name, *rowid))
+                    && expected
+                        .zip(columns)
+                        .is_some_and(|(expected, found)| differs_only_in_layout(expected, found));
+            if !is_equal && !is_migrated {
                 return Ok(Err(create_conflict(table, rows)));
             }
         }
     }
     Ok(Ok(if parents.is_empty() { Parents::None } else { Parents::Values(parents) }))
+}
+
+/// The name and the digest of each column of some rows.
+type ColumnDigests = Vec<(ColumnTag, [u8; 4])>;
+
+/// Returns whether `found` is `expected` with some columns renamed or dropped. A column counts as
+/// dropped only if no new one can be its successor, and if another besides the rowid remains.
+fn differs_only_in_layout(expected: &ParentExpectation, mut found: ColumnDigests) -> bool {
+    let tags = expected.rows.iter().flat_map(|rows| &rows.columns);
+    let mut missing_digests = Vec::new();
+    for (tag, digest) in tags.zip(&expected.column_digests) {
+        match found.iter().position(|(other, _)| other == tag) {
+            Some(index) if found[index].1 != *digest => return false,
+            Some(index) => _ = found.remove(index),
+            None => missing_digests.push(*digest),
+        }
+    }
+    let has_missing_column = !missing_digests.is_empty();
+    missing_digests.retain(|digest| {
+        let index = found.iter().position(|(_, other)| other == digest);
+        index.map(|index| found.remove(index)).is_none()
+    });
+    let compared_count = expected.column_digests.len() - missing_digests.len();
+    has_missing_column && (missing_digests.is_empty() || (found.is_empty() && compared_count > 1))
 }
 
 /// Digests the `recorded` columns of the rows `rowids`, or else all. Returns `None` if it cannot.
@@ -217,8 +266,9 @@ fn digest_parents(
     table: &Table,
     rowids: &BTreeSet<i64>,
     recorded: Option<&ResultExpectation>,
-) -> Result<Option<ResultExpectation>> {
-    if !can_read_rows(session, table, rowids)? {
+    is_first_run: bool,
+) -> Result<Option<(ResultExpectation, ColumnDigests)>> {
+    if !can_read_rows(session, table, rowids, is_first_run)? {
         return Ok(None);
     }
     let [name, key] = [&table.name, table.get_rowid_name()].map(quote_identifier);
@@ -233,27 +283,49 @@ fn digest_parents(
     };
     let tags = Vec::from_iter(prepared.compiled.columns.iter().map(|it| ColumnTag::from_name(it)));
     let mut digest = ResultDigest::new(&tags, recorded, false, true);
-    for rowid in rowids {
-        session.digest_rows(&prepared, &[&Value::Integer(*rowid)], &mut digest)?;
+    let mut sums = vec![0_u32; tags.len()];
+    for &rowid in rowids {
+        session.check_cpu_time()?;
+        prepared.compiled.run(&session.handle, &[&Value::Integer(rowid)], |row| {
+            digest.add_row(row);
+            for (sum, value) in sums.iter_mut().zip(row) {
+                *sum = sum.wrapping_add(value.compute_hash(rowid as u64) as u32);
+            }
+            Ok(())
+        })?;
     }
-    Ok(Some(digest.into_expectation(&prepared.compiled.columns)))
+    let columns = tags.into_iter().zip(sums.into_iter().map(u32::to_le_bytes)).collect();
+    Ok(Some((digest.into_expectation(&prepared.compiled.columns), columns)))
 }
 
 /// Returns whether the rows `rowids` are small enough, and have all their pages.
-fn can_read_rows(session: &Session, table: &Table, rowids: &BTreeSet<i64>) -> Result<bool> {
-    let callbacks = &session.handle.callbacks;
-    let reads_large_rows = callbacks.authorizer.borrow().is_sandboxed
-        || callbacks.tracker.borrow().keeps_large_samples;
-    let max_bytes = if reads_large_rows { MAX_ROW_BYTES } else { MAX_DEVICE_ROW_BYTES };
+fn can_read_rows(
+    session: &Session,
+    table: &Table,
+    rowids: &BTreeSet<i64>,
+    is_first_run: bool,
+) -> Result<bool> {
+    let fetches_large_rows =
+        !is_first_run || session.handle.callbacks.tracker.borrow().keeps_large_samples;
+    let read_row = |rowid| {
+        let row = session.handle.find_stored_row(table.root_page, rowid, MAX_FETCHED_ROW_BYTES)?;
+        if row.is_none_or(|row| row.byte_count <= MAX_FETCHED_ROW_BYTES) {
+            return Ok(row);
+        }
+        IS_READ_OPTIONAL.set(!fetches_large_rows);
+        let row = session.handle.find_stored_row(table.root_page, rowid, MAX_ROW_BYTES);
+        IS_READ_OPTIONAL.set(false);
+        row
+    };
     let mut overflow_bytes = 0;
     for rowid in rowids {
         session.check_cpu_time()?;
-        let row = match session.handle.find_stored_row(table.root_page, *rowid, max_bytes) {
+        let row = match read_row(*rowid) {
             Err(error) if error.kind == ErrorKind::NotResident => return Ok(false),
             row => row?.unwrap_or_default(),
         };
         overflow_bytes += u64::from(row.overflow_bytes);
-        if (row.overflow_bytes > 0 && row.byte_count > max_bytes)
+        if (row.overflow_bytes > 0 && row.byte_count > MAX_ROW_BYTES)
             || overflow_bytes > MAX_OVERFLOW_BYTES
         {
             return Ok(false);

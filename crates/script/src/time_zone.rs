@@ -73,7 +73,9 @@ impl LocalTime {
 
 /// Returns whether `sql` has the literal `'localtime'` or `'utc'`.
 pub fn names_zone_modifier(sql: &str) -> bool {
-    tokenize(sql).any(|token| token.is_keyword("'localtime'") || token.is_keyword("'utc'"))
+    tokenize(sql).any(|token| {
+        ["'localtime'", "'utc'", "\"localtime\"", "\"utc\""].iter().any(|it| token.is_keyword(it))
+    })
 }
 
 /// Stores this machine's time zone in `script`, unless it has one. Call it after setting `time_ms`

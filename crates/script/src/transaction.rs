@@ -65,7 +65,7 @@ pub struct Transaction {
     /// The statement that a failed COMMIT is attributed to, if it was recorded as successful.
     last_recorded_write: Option<(usize, String)>,
     /// For each table that was dropped without its foreign keys: its orphans before that.
-    orphan_counts: BTreeMap<String, i64>,
+    initial_orphans: BTreeMap<String, orphans::InitialOrphans>,
     /// In the recording modes.
     recorded_script: Option<Script>,
     read_token: Option<ReadToken>,
@@ -112,7 +112,7 @@ impl Transaction {
             has_pending_work: false,
             has_edited_schema: false,
             last_recorded_write: None,
-            orphan_counts: BTreeMap::new(),
+            initial_orphans: BTreeMap::new(),
             recorded_script: None,
             read_token: options.create_read_token.then(ReadToken::default),
             sample_bytes: 0,

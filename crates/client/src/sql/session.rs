@@ -56,7 +56,11 @@ impl PageSource for Source {
     }
 
     fn read_page(&mut self, index: PageIndex, page: &mut [u8]) -> Result<()> {
-        let result = self.get_reader()?.read_page(index, page);
+        let reader = self.get_reader()?;
+        let may_fetch = reader.may_fetch;
+        reader.may_fetch &= !lazypage_script::is_read_optional();
+        let result = reader.read_page(index, page);
+        reader.may_fetch = may_fetch;
         result.map_err(|error| Error { is_from_page_source: true, ..error })
     }
 }

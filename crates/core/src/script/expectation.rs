@@ -32,20 +32,21 @@ pub struct Expectation {
     /// Whether the device skipped the writes to tables that `tables` does not list. A recording then
     /// adds them.
     pub is_partial: bool,
-    /// The SQLite result code, if the statement failed and the application continued.
+    /// The SQLite result code, if the statement failed and the application continued. It has
+    /// [`Self::KEPT_CHANGES_FLAG`] if the failure did not undo its changes, as with OR FAIL.
     pub error_code: Option<i32>,
     /// In a partial expectation: all changes, as release 0.1.0 recorded them.
     #[serde(with = "crate::version2::added_field")]
     pub version1_digests: Option<crate::version1::TableDigests>,
-    /// Whether that failure kept the statement's earlier changes, as OR FAIL does.
-    #[serde(with = "crate::version2::added_field")]
-    pub keeps_failed_changes: bool,
     /// The release whose rules computed `tables`. Those of 0.2.0 cover less.
     #[serde(with = "crate::version2::added_field")]
     pub layout: Layout,
 }
 
 impl Expectation {
+    /// See [`Self::error_code`].
+    pub const KEPT_CHANGES_FLAG: i32 = 1 << 8;
+
     /// Drops the sample rows. The digests stay.
     pub fn clear_samples(&mut self) {
         self.result.iter_mut().for_each(|result| result.sample = None);
@@ -92,6 +93,8 @@ pub struct ParentExpectation {
     /// All their columns, of which the rowid's is first. Absent if they were not read, because they
     /// are large or their pages are missing: any possible reuse is then a conflict.
     pub rows: Option<ResultExpectation>,
+    /// One for each column of `rows`. They are compared instead if a column is missing by now.
+    pub column_digests: Vec<[u8; 4]>,
 }
 
 /// The rows that a statement returned.

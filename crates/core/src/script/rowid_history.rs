@@ -135,6 +135,9 @@ pub struct RowidHistory {
     /// or cloned replica can reserve a lower one again.
     #[serde(with = "crate::version2::added_field")]
     highest_rowids: BTreeMap<u16, i64>,
+    /// Whether `highest_rowids` covers every commit of the volume.
+    #[serde(with = "crate::version2::added_field")]
+    has_all_slots: bool,
 }
 
 impl RowidHistory {
@@ -145,9 +148,12 @@ impl RowidHistory {
 
     /// Adds the commit that made `lsn`. Call it for every commit, in order.
     pub fn apply_commit(&mut self, lsn: Lsn, changes: &RowidChanges) {
+        self.has_all_slots |= lsn == 1;
         for &TableChanges { table, inserted, deleted, reserved } in &changes.tables {
             let repeated = reserved.filter(|Bounds(lowest, _)| {
-                self.highest_rowids.get(&get_slot_bits(*lowest)).is_none_or(|it| lowest <= it)
+                self.highest_rowids
+                    .get(&get_slot_bits(*lowest))
+                    .map_or(!self.has_all_slots, |it| lowest <= it)
             });
             if let Some(deleted) = deleted {
                 let history = self
@@ -304,7 +310,7 @@ mod tests {
     #[test]
     fn reserved_rowid_is_reused_only_if_its_slot_has_passed_it() {
         let mut history = RowidHistory::default();
-        for (lsn, block, expected) in [(1, 5, true), (2, 6, false), (3, 6, true)] {
+        for (lsn, block, expected) in [(1, 5, false), (2, 6, false), (3, 6, true)] {
             let mut changes = RowidChanges::create_empty();
             [1, i64::MAX].into_iter().for_each(|rowid| changes.add_delete("job", rowid));
             changes.add_reserved_insert("job", block << 44);

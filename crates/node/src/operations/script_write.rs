@@ -144,6 +144,7 @@ impl Writer<'_> {
             session.start_dedicated_worker()?;
         } else {
             session.lease_worker().await?;
+            self.context.node.sequencers.postpone_balancing(self.context.shard);
             session.replace_view(self.open_decided_head().await?);
             result = match session
                 .run_in_worker(&run.script, &self.sequencer.complete_options(run))

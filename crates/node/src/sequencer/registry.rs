@@ -17,6 +17,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// From this rate on, a volume keeps its SQLite connection. So the node's rate bounds their number.
 const HOT_WRITES_PER_S: u64 = 50;
 
+/// Long scripts postpone leader balancing by this much, at most once in each interval.
+const BALANCING_DELAY: Duration = Duration::from_secs(10);
+const BALANCING_DELAY_INTERVAL: Duration = Duration::from_secs(60);
+
 struct Entry {
     sequencer: Arc<Sequencer>,
     used_at: Instant,
@@ -25,9 +29,9 @@ struct Entry {
     writes_per_s: u64,
 }
 
-/// The sequencers of a node.
+/// The sequencers of a node, and when one of their scripts last postponed leader balancing.
 #[derive(Default)]
-pub struct Sequencers(Mutex<HashMap<VolumeId, Entry>>);
+pub struct Sequencers(Mutex<HashMap<VolumeId, Entry>>, Mutex<Option<Instant>>);
 
 impl Sequencers {
     /// Returns the volume's sequencer for the current term, starting one if necessary.
@@ -57,6 +61,15 @@ impl Sequencers {
         };
         entries.insert(volume_id, entry).inspect(|replaced| replaced.sequencer.check_term());
         Ok(sequencer)
+    }
+
+    /// Keeps the leadership of `shard` for a long script, which a transfer would make run again.
+    pub fn postpone_balancing(&self, shard: &Shard) {
+        let mut postponed_at = self.1.lock();
+        if postponed_at.is_none_or(|time| time.elapsed() >= BALANCING_DELAY_INTERVAL) {
+            *postponed_at = Some(Instant::now());
+            shard.postpone_balancing(BALANCING_DELAY);
+        }
     }
 
     /// Samples write rates, and drops the sequencers that are unused and have nothing pending. Call

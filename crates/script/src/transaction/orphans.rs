@@ -10,18 +10,34 @@ use lazypage_core::{Error, ErrorKind, Result, error};
 use libsqlite3_sys::SQLITE_CONSTRAINT_FOREIGNKEY;
 
 use super::Transaction;
+use crate::RunMode;
 use crate::session::Session;
 use crate::verification::Location;
 
-/// Counts the rows that reference no row of `parent`. Returns `None` if a foreign key is malformed.
-fn count_orphans(session: &Session, parent: &str) -> Result<Option<i64>> {
-    let parent = Value::from(parent);
+/// The orphans of the children of one dropped table, before the drop.
+pub struct InitialOrphans {
+    /// The children's names, as a list of SQL literals.
+    child_names: String,
+    count: i64,
+}
+
+/// Returns a query for the names of the tables that reference `parent`.
+fn build_children_query(parent: &str) -> String {
+    format!(
+        r#"SELECT entry.name FROM main.sqlite_schema entry CROSS JOIN pragma_foreign_key_list(entry.name)
+        WHERE entry.type = 'table' AND "table" = {} COLLATE NOCASE"#,
+        Value::from(parent)
+    )
+}
+
+/// Counts the orphans of the children of `parent`, and of `child_names`, whose references a rename
+/// may have changed. Returns `None` if one of their foreign keys has no parent key.
+fn count_orphans(session: &Session, parent: &str, child_names: &str) -> Result<Option<i64>> {
     let sql = format!(
-        r#"WITH child AS MATERIALIZED (
-            SELECT DISTINCT entry.name FROM main.sqlite_schema entry CROSS JOIN pragma_foreign_key_list(entry.name)
-            WHERE entry.type = 'table' AND "table" = {parent} COLLATE NOCASE)
-        SELECT count(*) FROM child CROSS JOIN pragma_foreign_key_check(child.name)
-        WHERE parent = {parent} COLLATE NOCASE"#
+        "WITH child AS MATERIALIZED ({} UNION
+            SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name IN ({child_names}))
+        SELECT count(*) FROM child CROSS JOIN pragma_foreign_key_check(child.name)",
+        build_children_query(parent)
     );
     match session.handle.query_integer(&sql) {
         Err(error) if error.kind == ErrorKind::SqlError => Ok(None),
@@ -36,17 +52,24 @@ impl Transaction {
         session: &Session,
         tables: &BTreeSet<String>,
     ) -> Result<()> {
-        for table in tables {
-            if let Some(count) = count_orphans(session, table)? {
-                self.orphan_counts.entry(table.clone()).or_insert(count);
+        // The server checks its own run, so a device needs no page of the children.
+        for table in tables.iter().filter(|_| self.is_local || self.mode == RunMode::Verify) {
+            let children = session.handle.query_rows(&build_children_query(table))?.concat();
+            let child_names = Vec::from_iter(children.iter().map(Value::to_string)).join(", ");
+            if let Some(count) = count_orphans(session, table, &child_names)? {
+                self.initial_orphans
+                    .entry(table.clone())
+                    .or_insert(InitialOrphans { child_names, count });
             }
         }
         Ok(())
     }
 
     pub(super) fn check_orphans(&self, session: &Session) -> Result<()> {
-        for (table, initial_count) in &self.orphan_counts {
-            if count_orphans(session, table)? > Some(*initial_count) {
+        for (table, initial) in &self.initial_orphans {
+            if count_orphans(session, table, &initial.child_names)?
+                .is_none_or(|it| it > initial.count)
+            {
                 let error = error!(
                     SqlError,
                     "FOREIGN KEY constraint failed: rows still reference the dropped table {table}; \

@@ -228,6 +228,15 @@ impl Transaction {
                 location.describe_constraint_change(effects.sql_failure.as_ref().map(|it| &it.1))
             );
         }
+        if let Some((code, _)) = &mut effects.sql_failure
+            && effects.keeps_failed_changes
+            && !effects.tables.is_empty()
+            && step
+                .expected
+                .is_none_or(|it| it.error_code.is_some() && it.layout != Layout::Version2)
+        {
+            *code |= Expectation::KEPT_CHANGES_FLAG;
+        }
         let expectation = match step.expected {
             Some(expected) => self.verify_effects(step, expected, &mut effects)?,
             None => self.describe_effects(step, &mut effects),
@@ -309,12 +318,6 @@ impl Transaction {
                 error => location.describe_constraint_change(error.as_ref()),
             });
         }
-        if effects.keeps_failed_changes != expected.keeps_failed_changes
-            && !effects.tables.is_empty()
-            && !step.uses_version2_rules()
-        {
-            return Err(location.describe_constraint_change(error.as_ref()));
-        }
         if let Some(digest) = effects.sink.digest.take() {
             let (kind, expected) = (ConflictKind::ResultChanged, expected.result.as_ref());
             verify_result(*location, kind, expected, digest, prepared)?;
@@ -352,7 +355,6 @@ impl Transaction {
             parents: effects.parents.as_mut().map(std::mem::take).unwrap_or_default(),
             is_partial: false,
             version1_digests: None,
-            keeps_failed_changes: effects.keeps_failed_changes,
             layout: if step.prepared.compiled.is_read_only {
                 Layout::Version2
             } else {

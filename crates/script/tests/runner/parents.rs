@@ -46,6 +46,13 @@ fn parent_is_compared_by_value_whenever_its_rowid_may_be_reused() {
             (RESET_SQL, false),
             ("ALTER TABLE job RENAME TO task", false),
             (rebuild_sql, false),
+            (&format!("ALTER TABLE job DROP form; {RESET_SQL}"), false),
+            (&format!("ALTER TABLE job RENAME customer TO client; {RESET_SQL}"), false),
+            (&format!("{REPLACE_SQL}; ALTER TABLE job DROP form; {RESET_SQL}"), true),
+            (
+                &format!("{REPLACE_SQL}; ALTER TABLE job RENAME customer TO client; {RESET_SQL}"),
+                true,
+            ),
             ("UPDATE job SET customer = 'Baker'", false),
         ] {
             assert_eq!(is_refused(queue_child(form_bytes, child), sql), expected, "{child}: {sql}");
@@ -55,7 +62,15 @@ fn parent_is_compared_by_value_whenever_its_rowid_may_be_reused() {
 
 #[test]
 fn unread_parent_conflicts_with_any_possible_reuse_until_a_server_has_recorded_it() {
-    let queue_large_child = || queue_child(100_000, "(job_id REFERENCES job)");
+    let queue_large_child = || {
+        let (server, mut device) = queue_child(100_000, "(job_id REFERENCES job)");
+        let expectation = device.outbox[0].statements[0].expect.as_mut().unwrap();
+        let Parents::Values(parents) = &mut expectation.parents else {
+            panic!("no parent is recorded")
+        };
+        assert!(parents[0].rows.take().is_some(), "a resident parent is read");
+        (server, device)
+    };
     assert!(!is_refused(queue_large_child(), "UPDATE job SET customer = 'Baker'"));
     assert!(is_refused(queue_large_child(), RESET_SQL));
     for (sql, expected) in [(RESET_SQL, false), (REPLACE_SQL, true)] {

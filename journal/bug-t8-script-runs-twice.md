@@ -1,0 +1,14 @@
+# T8: a script with a limit of 2 s uses 4.5 s of CPU time
+
+Status: fixed
+
+Found when `servers/snippet_cpu_limit` failed 2 of 5 runs on a loaded machine.
+
+**Cause.** In 1 of 6 further runs, with 4.8 s, `lazypage_worker_scripts_total` showed one run on each of two nodes: the
+leader had changed meanwhile. That a new cluster's leader balancing did this is inferred.
+
+**Fix.** A long script postpones balancing by 10 s, at most once a minute on each node. A failover still repeats it.
+
+**Cost.** Balancing can be that much later.
+
+**Tests.** `servers/snippet_cpu_limit`, unchanged.
