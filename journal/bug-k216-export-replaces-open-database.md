@@ -13,3 +13,5 @@ Found by a model tester of the operator's tools. The file was malformed after th
 **Independent check.** A model tester showed that exclusive locking mode has no `-shm` file
 (`stores/export_replaces_wal_database_without_index`). The check now uses the database's own lock. A connection that has
 not read yet holds no lock, and cannot be detected.
+A second tester showed that an unlinked database needs the `-shm` lock after all
+(`followup/export_ignores_open_wal_of_deleted_database`), so both are tested.

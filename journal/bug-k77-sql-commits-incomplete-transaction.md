@@ -19,3 +19,5 @@ promises to continue.
 **Independent check.** A model tester showed that the END of a malformed trigger counted as COMMIT, that other errors
 than syntax errors hide a BEGIN, and that the fix took the COMMIT of a SAVEPOINT for unmatched
 (`stores/shell_takes_end_of_trigger_for_commit`). All three are fixed.
+A second tester showed that recognizing such a trigger by its keywords refused a valid table and missed a misspelling
+(`followup/sql_command_misjudges_trigger_boundaries`). Now any failed or skipped statement with a BEGIN in it counts as one.

@@ -211,8 +211,13 @@ impl SqliteFile {
 /// Returns a side file of `path` that SQLite would apply to a file written there.
 pub fn find_side_file(path: &Path) -> Option<PathBuf> {
     // The log of an open database may be empty for now.
+    let is_locked = |suffix, test_lock: fn(&File) -> io::Result<bool>| {
+        SharedFile::open(&build_side_file_path(path, suffix))
+            .is_ok_and(|file| test_lock(&file).unwrap_or(true))
+    };
+    // Exclusive locking mode has no `-shm` file, and the database itself may have been unlinked.
     if build_side_file_path(path, "-wal").exists()
-        && SharedFile::open(path).is_ok_and(|file| locks::has_shared_lock(&file).unwrap_or(true))
+        && (is_locked("", locks::has_shared_lock) || is_locked("-shm", locks::is_wal_index_in_use))
     {
         return Some(build_side_file_path(path, "-wal"));
     }

@@ -32,20 +32,19 @@ impl TransactionBoundaries {
                 self.savepoints
                     .truncate(find_savepoint(name).map_or(usize::MAX, |index| index + 1));
             }
-            _ if find_verb(sql) == Verb::Begin => self.has_begin = true,
-            _ => {
-                let mut tokens = tokenize(sql);
-                let has_keywords = ["CREATE", "TRIGGER", "BEGIN"]
-                    .iter()
-                    .all(|keyword| tokens.any(|token| token.is_keyword(keyword)));
-                self.is_in_trigger |= has_keywords && !ends_with_end();
-            }
+            _ => self.has_begin |= find_verb(sql) == Verb::Begin,
         }
+    }
+
+    /// Notes that the last statement, `sql`, has not run, and so may be the start of a malformed trigger.
+    pub fn mark_statement_failed(&mut self, sql: &str) {
+        self.is_in_trigger |= tokenize(sql).skip(1).any(|token| token.is_keyword("BEGIN"))
+            && tokenize(sql).all(|token| token.text != ";");
     }
 
     /// Returns whether the next statement is within a transaction.
     pub fn is_open(&self) -> bool {
-        self.has_begin || self.is_in_trigger || !self.savepoints.is_empty()
+        self.has_begin || !self.savepoints.is_empty()
     }
 
     /// Fails if the statements so far end within a transaction, as truncated input does.

@@ -52,7 +52,10 @@ impl Shell<'_> {
                 let error = anyhow!("the transaction has failed; nothing was committed");
                 return Ok(self.print_outcome(Err(error))?);
             }
-            Phase::Failed => return Ok(()),
+            Phase::Failed => {
+                self.pipe.boundaries.mark_statement_failed(text);
+                return Ok(());
+            }
             Phase::Undecided { commands, byte_count } => {
                 let is_read = match &command {
                     Command::Statement(sql) => {
@@ -75,6 +78,7 @@ impl Shell<'_> {
         if let Err(error) = &result {
             if self.pipe.boundaries.is_open() {
                 self.connection.rollback();
+                self.pipe.boundaries.mark_statement_failed(text);
                 self.pipe.phase = Phase::Failed;
             } else if !self.pipe.is_running_deferred && may_hide_begin(text, error) {
                 self.pipe.boundaries.push_statement("BEGIN");

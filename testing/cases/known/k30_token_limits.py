@@ -1,0 +1,32 @@
+"""K30. docs/security.md states both limits.
+Input: (a) an insert-only token fires a trigger that deletes a row. (b) A `read` token exports a volume
+from which a large row was deleted before its first use.
+Expected: the token deletes nothing (A6), and the export lacks the deleted text (A3).
+bb9feb3: the trigger deletes the row, and the text is in a free page.
+"""
+
+from support import Cluster, capture_error, check_result, exit_with_status
+from support_sql import create_client
+
+SETUP_SQL = """
+    CREATE TABLE job(name); INSERT INTO job VALUES ('pump');
+    CREATE TABLE note(body); INSERT INTO note VALUES (replace(hex(zeroblob(5000)), '00', 'secret'));
+    CREATE TRIGGER close_job AFTER INSERT ON note BEGIN DELETE FROM job; END;"""
+
+cluster = Cluster("--shards", 1)
+volume = cluster.create_volume(SETUP_SQL)
+device = cluster.open_replica(volume, create_client(volume, "submit", "--allow-insert", "note"))
+for name, sql in (
+    ("control: DELETE", "DELETE FROM job"),
+    ("(a) trigger", "INSERT INTO note VALUES (1)"),
+):
+    capture_error(device.execute, sql, mode="script")
+    rows = cluster.read_committed_rows(volume, "SELECT * FROM job")
+    check_result(name, rows == [("pump",)], rows)
+
+volume = cluster.create_volume(SETUP_SQL)
+cluster.open_replica(volume).execute("DELETE FROM note")
+create_client(volume, "read").export_file(volume, path := cluster.create_path())
+match_count = path.read_bytes().count(b"secretsecret")
+check_result("(b) free pages", match_count == 0, match_count)
+exit_with_status()
