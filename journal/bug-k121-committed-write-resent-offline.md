@@ -17,3 +17,6 @@ been applied.
 **Cost.** A new file `started-writes` of at most 64 KiB, with two small writes without a flush for each write call.
 
 **Tests.** `browser/browser_committed_write_resent_offline`. No test covers the resent resolution.
+
+**Independent check.** A model tester showed that a resent `retry` write now threw `StaleSnapshot`
+(`browser/browser_retry_write_is_stale_after_takeover`). It now runs again.

@@ -1,6 +1,6 @@
 # K167: queueing a write waited for the network
 
-Status: fixed
+Status: partly fixed. In the native client, `queue_script` still waits for another thread's `strict` write.
 
 **Found by.** A model tester of the browser package, at release 0.2.0.
 
@@ -10,12 +10,12 @@ Status: fixed
 **Cause.** The tab marked the call as resent, and the owner asked the servers first. The other thread held the writer
 lock across the network.
 
-**Fix.** The owner knows which calls have started (K121). A queued write takes the writer lock from an online `execute`
-after 2 s, which then runs again behind it (`engine/writer.rs`). It still waits for an interactive transaction, a
-`reserve` write or a resolution.
+**Fix.** In the browser, the owner knows which calls have started (K121).
 
-**Cost.** A preempted write repeats its local run, also one that was only slow. After three preemptions it keeps the
-lock. A write that is queued beside a `retry` write can now be blocked by its stale attempt.
+**Failed attempt.** In commit 063d084, a queued write took the writer lock from an online `execute` after 2 s, which then ran
+again behind it. A model tester showed that this reverses two edits of one device, so the newer value is silently lost, and
+that it blocks writes beside a `retry` write. The old bug is only a delay, so that part was undone. A fix must keep the call
+order: it could store the queued write behind a placeholder for the waiting one.
 
-**Tests.** `browser/browser_queue_waits_for_network_after_resume`, `browser/queue_script_waits_for_network`, and
-`queued_write_precedes_a_strict_write_that_waits_for_pages`.
+**Tests.** `browser/browser_queue_waits_for_network_after_resume` passes, and `browser/queue_script_waits_for_network` is
+expected to fail. `tabs/preemption_reverses_edits` and `tabs/preemption_blocks_retry_write` guard the next attempt.

@@ -167,6 +167,12 @@ impl WriteCall<'_> {
         if self.is_queued && !has_local_error {
             return Ok(pending.get_local_result());
         }
+        // `StaleSnapshot` is final only for its base, so the id is still applied at most once.
+        let is_stale = |error: Error| error.kind == ErrorKind::StaleSnapshot;
+        if self.options.retry && pending.wait_and_keep_refusal().is_err_and(is_stale) {
+            _ = pending.wait_and_remove_if_refused();
+            return self.start_write();
+        }
         self.wait_for_outcome(pending)
     }
 

@@ -14,8 +14,6 @@ mod sync;
 mod trailing;
 mod upload;
 mod watcher;
-#[cfg_attr(not(feature = "sql"), allow(dead_code, reason = "only SQL writes are preempted"))]
-mod writer;
 
 use std::{
     collections::HashMap,
@@ -27,7 +25,7 @@ use std::{
 
 use futures::StreamExt;
 use lazypage_core::{
-    Result, TransactionId,
+    Result, TransactionId, error,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
@@ -35,8 +33,8 @@ pub(crate) use lazypage_replica::Ticket;
 use lazypage_replica::{CallId, Device, DeviceStore, ReplicaState, describe_offline};
 use parking_lot::{Mutex, MutexGuard};
 
-pub(crate) use self::{retry::Retry, watcher::Watcher, writer::WriterGuard};
-use self::{signal::Signal, writer::WriterLock};
+use self::signal::Signal;
+pub(crate) use self::{retry::Retry, watcher::Watcher};
 use crate::{Client, ReplicaOptions, view::View};
 
 pub(crate) struct Engine {
@@ -59,7 +57,8 @@ pub(crate) struct Shared {
     /// The replies to the device's calls.
     streams: Vec<(CallId, FrameStream)>,
     watchers: HashMap<TransactionId, Weak<Watcher>>,
-    writer_lock: WriterLock,
+    /// A thread holds the [`WriterGuard`].
+    is_writing: bool,
     /// Kept until a write uses it, so that a call that timed out does not lose its position.
     ticket_number: Option<u64>,
     /// The last strict retry could not have committed without a reservation.
@@ -80,6 +79,19 @@ impl DerefMut for Shared {
     }
 }
 
+/// Orders local writes: each is built on the view that the previous one left.
+pub(crate) struct WriterGuard(Arc<Engine>);
+
+impl Drop for WriterGuard {
+    fn drop(&mut self) {
+        self.0.update(|shared| {
+            shared.is_writing = false;
+            shared.state.track_failures(false);
+            shared.state.reclaim_spill_file();
+        });
+    }
+}
+
 impl Engine {
     pub fn open(
         client: Client,
@@ -96,7 +108,7 @@ impl Engine {
             cached_view: None,
             streams: Vec::new(),
             watchers: HashMap::new(),
-            writer_lock: WriterLock::default(),
+            is_writing: false,
             ticket_number: None,
             is_contended: false,
         };
@@ -157,6 +169,15 @@ impl Engine {
 
     pub fn get_time(&self) -> Duration {
         self.client.platform.get_monotonic_time()
+    }
+
+    pub fn acquire_writer(self: &Arc<Self>) -> Result<WriterGuard> {
+        let deadline = self.get_time().saturating_add(self.client.timeout);
+        let acquire = |shared: &mut Shared, _: &mut Context| {
+            (!std::mem::replace(&mut shared.is_writing, true)).then(|| WriterGuard(self.clone()))
+        };
+        self.wait_until(deadline, acquire)
+            .ok_or_else(|| error!(Unavailable, "another write transaction is open on this replica"))
     }
 
     /// Starts a call that belongs to the caller.

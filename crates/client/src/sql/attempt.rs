@@ -18,10 +18,8 @@ use lazypage_script::{
 
 use super::{ReadOptions, read::create_read_options, session::Session};
 use crate::{
-    PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus,
-    engine::{Ticket, WriterGuard},
-    pending_write::Submission,
-    view::View,
+    PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
+    pending_write::Submission, view::View,
 };
 
 /// The runs of one attempt whose rowids are taken. Without a slot, that is improbable.
@@ -86,29 +84,17 @@ impl<'a> Attempt<'a> {
 }
 
 impl Replica {
-    /// Runs `script` on the device as far as its mode requires, and puts it in the outbox. It runs
-    /// again if a queued write preempts `writer` meanwhile.
-    pub(super) fn run_attempt(
-        &self,
-        script: &Script,
-        attempt: &Attempt,
-        writer: &mut WriterGuard,
-    ) -> Result<PendingWrite> {
+    /// Runs `script` on the device as far as its mode requires, and puts it in the outbox. The
+    /// caller holds the writer guard.
+    pub(super) fn run_attempt(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {
         let (replica, script) = self.extract_settings(script)?;
-        replica.run_statements(&script, attempt, writer)
+        replica.run_statements(&script, attempt)
     }
 
-    fn run_statements(
-        &self,
-        script: &Script,
-        attempt: &Attempt,
-        writer: &mut WriterGuard,
-    ) -> Result<PendingWrite> {
-        let (engine, original_script) = (&self.engine, script);
-        writer.reacquire_if_preempted()?;
+    fn run_statements(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {
+        let engine = &self.engine;
         if !script.statements.iter().any(|statement| may_write(&statement.sql)) {
-            let query =
-                writer.run_preemptibly(|| self.query_script(script, ReadOptions::default()))?;
+            let query = self.query_script(script, ReadOptions::default())?;
             let lsn = query.view.snapshot.id.lsn;
             return Ok(self.finish_read(lsn, query.rows, Some(query.read_token), attempt));
         }
@@ -123,8 +109,7 @@ impl Replica {
         }
         if attempt.is_online && attempt.mode == WriteMode::Script {
             // Without an LSN, a resend after its outcome record has expired would apply again.
-            writer.run_preemptibly(|| engine.ensure_snapshot(&[]))?;
-            writer.reacquire_if_preempted()?;
+            engine.ensure_snapshot(&[])?;
         }
         let identity = engine.lock().state.get_identity();
         engine.lock().state.track_failures(true);
@@ -136,15 +121,7 @@ impl Replica {
             script.statements.iter_mut().for_each(|each| each.optional |= each.bind.is_empty());
         }
         let script = Arc::new(script);
-        let run = match attempt.is_online && !attempt.options.reserve {
-            true => writer.run_preemptibly(|| self.run_locally(&script, attempt)),
-            false => self.run_locally(&script, attempt),
-        };
-        let error = match run {
-            Ok(run) if writer.is_preempted() => {
-                drop(run);
-                None
-            }
+        let error = match self.run_locally(&script, attempt) {
             Ok(Some((session, execution))) => {
                 return self.submit_execution(session, execution, script, digest, attempt);
             }
@@ -159,13 +136,7 @@ impl Replica {
                 if matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {}
             (Some(error), WriteMode::Checked)
                 if error.kind == ErrorKind::NotResident && has_snapshot => {}
-            (Some(error), _) => {
-                return writer
-                    .run_preemptibly(|| self.find_earlier_success(attempt, digest, error));
-            }
-        }
-        if writer.is_preempted() {
-            return self.run_statements(original_script, attempt, writer);
+            (Some(error), _) => return self.find_earlier_success(attempt, digest, error),
         }
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
         let mut script = Arc::unwrap_or_clone(script);
@@ -494,7 +465,7 @@ fn limit_expectations(script: &mut Script, skipped_tables: &BTreeSet<String>) {
 }
 
 impl Session {
-    fn list_accesses(&mut self, script: &Script) -> ScriptAccesses {
+    pub(super) fn list_accesses(&mut self, script: &Script) -> ScriptAccesses {
         if may_change_schema(script) {
             return ScriptAccesses::Unknown;
         }

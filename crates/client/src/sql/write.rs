@@ -38,10 +38,10 @@ impl Replica {
         match attempt.mode {
             _ if !attempt.is_online => self.start_write(script, &attempt)?.wait_if_online(false),
             _ if options.reserve => {
-                let mut writer = self.engine.acquire_writer()?;
+                let _writer = self.engine.acquire_writer()?;
                 self.engine.run_reserved(|ticket| {
                     attempt.ticket = Some(ticket);
-                    self.run_attempt(script, &attempt, &mut writer)?.wait_as_latest_attempt()
+                    self.run_attempt(script, &attempt)?.wait_as_latest_attempt()
                 })
             }
             WriteMode::Strict if options.retry => self.retry_under_reservation(script, attempt),
@@ -65,11 +65,8 @@ impl Replica {
     }
 
     fn start_write(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {
-        let mut writer = match attempt.is_online {
-            true => self.engine.acquire_writer()?,
-            false => self.engine.preempt_writer()?,
-        };
-        self.run_attempt(script, attempt, &mut writer)
+        let _writer = self.engine.acquire_writer()?;
+        self.run_attempt(script, attempt)
     }
 
     /// Runs a strict write until its base is the head, queueing for a reservation when it is not.
@@ -78,24 +75,25 @@ impl Replica {
         script: &Script,
         mut attempt: Attempt,
     ) -> Result<WriteResult> {
-        let mut writer = self.engine.acquire_writer()?;
-        let prefetch = list_prefetch_scripts(Some(script)).pop().unwrap_or_default();
-        let is_reserved = writer.run_preemptibly(|| self.engine.reserve_if_contended(prefetch))?;
+        let _writer = self.engine.acquire_writer()?;
+        let is_reserved = self
+            .engine
+            .reserve_if_contended(list_prefetch_scripts(Some(script)).pop().unwrap_or_default())?;
         attempt.ticket = Some(self.engine.create_retry_ticket());
         let mut attempt_count = 1;
         loop {
-            let mut pending = match self.run_attempt(script, &attempt, &mut writer) {
+            let mut pending = match self.run_attempt(script, &attempt) {
                 Err(error) if error.kind == ErrorKind::SnapshotExpired => {
-                    writer.run_preemptibly(|| self.sync_before_write(&[]))?;
+                    self.sync_before_write(&[])?;
                     continue;
                 }
                 result => result
                     .inspect_err(|_| self.engine.retire_ticket(is_reserved || attempt_count > 1))?,
             };
-            match writer.run_preemptibly(|| pending.wait_and_remove_if_refused()) {
+            match pending.wait_and_remove_if_refused() {
                 Err(error) if error.kind == ErrorKind::StaleSnapshot => {
                     attempt_count += 1;
-                    writer.run_preemptibly(|| self.engine.wait_for_grant())?;
+                    self.engine.wait_for_grant()?;
                 }
                 Err(error) if error.kind.is_transient() => return Err(error),
                 result => {
