@@ -20,3 +20,8 @@ A program that relied on `rollback` after such a RELEASE must set `connection.au
 
 ## Tests
 `test_write_results.py` and `test_sqlalchemy.py`.
+
+## Follow-up
+The first fix had a regression. A RELEASE that committed nothing discarded the earlier reads, so a later write was not
+based on them. They now stay, unless the RELEASE commits a write, which ends them as `commit` does. The case is
+`extension/release_discards_earlier_reads`.

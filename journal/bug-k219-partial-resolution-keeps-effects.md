@@ -21,3 +21,9 @@ For such a COMMIT, `theirs` and values are refused, and the application discards
 
 ## Tests
 `clients/extension_keep_theirs_commits_side_effects`, and `test_rows_of_a_cascade_are_kept_or_discarded_together`.
+
+## Follow-up
+The DELETE of a reused rowid (K73) is listed as a side effect, so `theirs` discarded the whole COMMIT without an error.
+That regression is now refused too. The mark was also missing for a view's trigger, for an INSERT trigger of REPLACE,
+and for a row that REPLACE deleted without inserting a key. The cases are
+`extension/keep_theirs_drops_commit_with_reused_rowid` and `keep_theirs_commits_unmarked_side_effects`.

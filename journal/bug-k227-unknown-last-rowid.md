@@ -20,3 +20,8 @@ None.
 ## Tests
 `test_an_insert_without_a_rowid_leaves_the_last_rowid_unknown`, and
 `clients/unknown_last_insert_rowid_returns_older_row`.
+
+## Follow-up
+The first fix missed an INSERT that runs at the commit, so 0 was stored. The device cannot know whether it sets the
+rowid. The script now has a guard before the statement that reads the counter. The case is
+`extension/unknown_last_insert_rowid_commits_zero`.

@@ -20,3 +20,7 @@ Each run of a write expands its SQL once. Without the hook (see K70), and for a 
 
 ## Tests
 `clients/extension_renumbers_key_that_application_chose`, and `test_only_a_key_that_is_left_to_sqlite_is_renumbered`.
+
+## Follow-up
+The first fix missed a key that an UPDATE assigned. A new rowid that has events, but no INSERT, now counts as supplied.
+The case is `extension/updated_key_is_renumbered`.

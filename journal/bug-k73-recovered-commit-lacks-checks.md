@@ -29,3 +29,9 @@ discarded. SQLite cannot run some triggers and skip others.
 ## Tests
 `connectors/extension_merges_deleted_and_inserted_row`, `extension_attaches_child_to_replaced_parent`,
 `extension_recovery_skips_new_triggers_and_foreign_keys`, and `test_recovery_checks.py` of the extension.
+
+## Follow-up
+The first fix had a regression. A DELETE that failed or was rolled back left its event, so `mine` deleted the row and
+inserted its old values. A rowid now counts as reused only after an INSERT, or after a DELETE and an assignment of the
+key. A rolled-back pair of DELETE and INSERT still does. The case is
+`extension/rolled_back_statement_is_recovered_as_write`.

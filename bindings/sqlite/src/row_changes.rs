@@ -143,8 +143,9 @@ impl ChangedRecords {
             let table = read_table(replica, name)?;
             check_overridden_functions(replica, name, events.connection)?;
             add_default_values(replica, &table, &mut changes)?;
-            let rowids = events.tables.get(name).into_iter().flat_map(BTreeMap::keys);
-            add_unchanged_rows(replica, &table, rowids.copied(), &mut changes)?;
+            let rows = events.tables.get(name).into_iter().flatten();
+            let rowids = rows.filter(|(_, it)| !it.is_only_deleted()).map(|(rowid, _)| *rowid);
+            add_unchanged_rows(replica, &table, rowids, &mut changes)?;
             tables.push((table, changes));
         }
         build_script(replica, &tables, &counters, events)
@@ -168,8 +169,11 @@ fn build_script(
     for ((table, changes), deltas) in tables.iter().zip(&all_deltas) {
         let (last_table, last_events) = &events.unobserved.last_statement;
         let last_events = Some(last_events).filter(|_| table.name.eq_ignore_ascii_case(last_table));
+        let mut insert_count = deltas.inserted.len();
         for row in &deltas.updated {
-            let update = table.build_update(row.old, row.new, row.events.or(last_events));
+            let row_events = row.events.or(last_events);
+            insert_count += usize::from(row_events.is_some_and(|it| it.is_replaced));
+            let update = table.build_update(row.old, row.new, row_events);
             if update.is_none() || (row.events.is_none() && has_hidden_change) {
                 guards.push(table.build_row_query(row.new));
             }
@@ -185,14 +189,16 @@ fn build_script(
             guards.extend(foreign_key.build_guards(table, changes)?);
             guards.extend(foreign_key.build_child_queries(replica, table, &deltas.reused)?);
         }
-        let row_counts = [deltas.deleted.len(), deltas.updated.len(), deltas.inserted.len()];
+        let row_counts = [deltas.deleted.len(), deltas.updated.len(), insert_count];
         let keywords = ["DELETE", "UPDATE", "INSERT"].into_iter().zip(row_counts);
         change_kinds.extend(keywords.filter(|it| it.1 > 0).map(|it| (&*table.name, it.0)));
     }
     let table_names = tables.iter().map(|(table, _)| &*table.name);
     guards.extend(checks_keys.then(|| build_new_key_guard(table_names, &foreign_keys)));
     let trigger_guard = build_trigger_guard(replica, &change_kinds)?;
+    let mut all_events = events.tables.values().flat_map(BTreeMap::values);
     let has_dependent_rows = trigger_guard.is_some()
+        || (all_events.clone().count() > 1 && all_events.any(|it| it.is_indirect))
         || all_deltas.iter().any(|it| it.has_replaced_row)
         || foreign_keys.iter().any(|key| key.may_have_cascaded(tables));
     let settings = Settings::default()

@@ -21,10 +21,14 @@ const COMPARED_SQL_BYTES: usize = 4096;
 /// The events of one rowid.
 #[derive(Default)]
 pub struct RowEvents {
-    /// Whether a row that had the rowid before the transaction is not the one that has it now.
-    pub is_reused: bool,
+    /// Whether a DELETE was reported, which may have been rolled back.
+    pub is_deleted: bool,
+    /// Whether an INSERT other than REPLACE was reported.
+    is_inserted: bool,
     /// Whether REPLACE has assigned every column.
-    is_replaced: bool,
+    pub is_replaced: bool,
+    /// Whether a statement on another table or on a view has changed it.
+    pub is_indirect: bool,
     /// The statements that have updated it. A trigger or a cascade adds none.
     updates: BTreeSet<Arc<WriteStatement>>,
     /// The statement that has inserted it, unless a trigger has.
@@ -32,9 +36,21 @@ pub struct RowEvents {
 }
 
 impl RowEvents {
-    /// Returns whether its INSERT is known to have supplied `column`, which has `index` in its table.
+    /// For a rowid that exists before and after the transaction: returns whether it is another row.
+    pub fn is_reused(&self, is_key_assigned: bool) -> bool {
+        self.is_inserted || (self.is_deleted && is_key_assigned)
+    }
+
+    /// Returns whether the row can only exist because its DELETE was rolled back.
+    pub fn is_only_deleted(&self) -> bool {
+        self.is_deleted && !self.is_inserted && !self.is_replaced && self.updates.is_empty()
+    }
+
+    /// Returns whether the key `column` of a new row, which has `index` in its table, is known to come
+    /// from its INSERT or from an UPDATE.
     pub fn is_supplied(&self, index: usize, column: &str) -> bool {
-        self.insert.as_ref().is_some_and(|insert| insert.supplies_column(index, column))
+        !(self.is_inserted || self.is_replaced)
+            || self.insert.as_ref().is_some_and(|insert| insert.supplies_column(index, column))
     }
 
     /// Returns whether a statement is known to have assigned `column`.
@@ -86,6 +102,7 @@ impl RowLog {
             let rows = self.tables.entry(table.to_owned()).or_default();
             self.row_count += usize::from(!rows.contains_key(&rowid));
             let events = rows.entry(rowid).or_default();
+            events.is_indirect |= statement.is_none();
             if operation == SQLITE_INSERT {
                 events.insert.clone_from(&statement);
             }
@@ -93,7 +110,8 @@ impl RowLog {
                 SQLITE_INSERT if statement.as_ref().is_some_and(|it| it.is_replace) => {
                     events.is_replaced = true;
                 }
-                SQLITE_INSERT | SQLITE_DELETE => events.is_reused = true,
+                SQLITE_INSERT => events.is_inserted = true,
+                SQLITE_DELETE => events.is_deleted = true,
                 _ => events.updates.extend(statement),
             }
         }

@@ -1,4 +1,4 @@
-//! Reads from the SQL of an INSERT or UPDATE what it does to each of its rows.
+//! Reads from the SQL of an INSERT, UPDATE or DELETE what it does to each of its rows.
 
 use std::collections::BTreeSet;
 
@@ -10,6 +10,7 @@ pub struct WriteStatement {
     pub table: String,
     pub assigned_columns: BTreeSet<String>,
     pub is_replace: bool,
+    is_insert: bool,
     /// Empty if an INSERT has no column list.
     inserted_columns: Vec<String>,
     /// The positions at which a row of an INSERT may have NULL, or a rowid that SQLite chose.
@@ -24,7 +25,7 @@ impl WriteStatement {
             [] => Some(index).filter(|_| !self.has_default_values),
             names => names.iter().position(|name| name.eq_ignore_ascii_case(column)),
         };
-        position.is_some_and(|position| !self.null_positions.contains(&position))
+        self.is_insert && position.is_some_and(|position| !self.null_positions.contains(&position))
     }
 
     /// Parses `words`, which follow the table of an INSERT.
@@ -32,6 +33,7 @@ impl WriteStatement {
         // `value_depth` is the depth of the commas between the values of a row.
         let (mut depth, mut value_depth, mut position) = (0, None, 0);
         let mut is_in_header = true;
+        self.is_insert = true;
         for (text, is_quoted) in words {
             match if *is_quoted { "" } else { &**text } {
                 "(" => depth += 1,
@@ -70,8 +72,10 @@ impl WriteStatement {
                 _ if depth > 0 => {}
                 "set" => (is_in_set, is_before_value) = (true, true),
                 "from" if previous == "distinct" => {}
-                "from" | "where" | "returning" | "on" | "order" => is_in_set = false,
-                keyword @ ("into" | "update") if statement.table.is_empty() => {
+                "from" | "where" | "returning" | "on" | "order" if previous != "delete" => {
+                    is_in_set = false
+                }
+                keyword @ ("into" | "update" | "from") if statement.table.is_empty() => {
                     statement.is_replace = keyword == "into" && previous == "replace";
                     let index = index + if get_keyword(index + 1) == "or" { 3 } else { 1 };
                     let index = index + if get_keyword(index + 1) == "." { 2 } else { 0 };

@@ -93,6 +93,10 @@ struct Transaction {
     savepoints: Vec<String>,
     is_synced: bool,
     has_changed_rows: bool,
+    /// Whether an INSERT will run at the commit.
+    has_buffered_insert: bool,
+    /// The number of `savepoints` that precede the first write that was not rolled back.
+    first_write_depth: Option<usize>,
     reads: ReadSet,
     /// The replica's data version before the first of `reads`.
     first_data_version: Option<u128>,
@@ -173,7 +177,9 @@ impl Connection {
             ref all => bail!(InvalidArgument, "expected one statement, found {}", all.len()),
         };
         let kind = classify_statement(sql)?;
-        self.unknown_counters.check_statement(sql)?;
+        let mut unknown_counters = self.unknown_counters;
+        unknown_counters.is_rowid_unknown &= !self.transaction.has_buffered_insert;
+        unknown_counters.check_statement(sql)?;
         let parameters = parameters.into_positional(sql)?;
         let statement = Statement { parameters, ..Statement::new(sql) };
         let result = self.run_statement(kind, statement);
@@ -256,7 +262,10 @@ impl Connection {
             }
             Commit => return Ok(StatementResult { commit: self.commit()?, ..Default::default() }),
             Release(name) if self.is_committing_savepoint(&name) => {
-                return self.run_statement(Commit, statement);
+                return Ok(StatementResult {
+                    commit: self.commit_savepoint()?,
+                    ..Default::default()
+                });
             }
             Rollback => self.rollback(),
             _ if matches!(self.transaction.phase, Phase::Failed) => {
@@ -284,11 +293,14 @@ impl Connection {
                 let index = self.find_savepoint(&name)?;
                 self.forward_statement(statement)?;
                 self.transaction.savepoints.truncate(index);
+                let depth = &mut self.transaction.first_write_depth;
+                *depth = depth.map(|depth| depth.min(index));
             }
             RollbackTo(name) => {
                 let index = self.find_savepoint(&name)?;
                 self.forward_statement(statement)?;
                 self.transaction.savepoints.truncate(index + 1);
+                self.transaction.first_write_depth.take_if(|depth| *depth > index);
             }
             Vacuum | SetAutoVacuum if self.is_in_transaction() => {
                 bail!(SqlError, "cannot run {} from within a transaction", statement.sql)
@@ -316,6 +328,18 @@ impl Connection {
     /// Returns whether `name` is the savepoint that began the transaction.
     fn is_committing_savepoint(&self, name: &str) -> bool {
         self.transaction.opening == Some(Opening::Savepoint) && self.find_savepoint(name) == Ok(0)
+    }
+
+    /// Commits at a RELEASE. If that commits no write, the reads of an implicit transaction stay.
+    fn commit_savepoint(&mut self) -> Result<Option<WriteResult>> {
+        if !self.options.begins_implicitly || self.transaction.first_write_depth.is_some() {
+            return self.commit();
+        }
+        let reads = std::mem::take(&mut self.transaction.reads);
+        let first_data_version = self.transaction.first_data_version;
+        let result = self.commit()?;
+        self.transaction = Transaction { reads, first_data_version, ..Transaction::default() };
+        Ok(result)
     }
 
     fn set_last_insert_rowid(&mut self, last_insert_rowid: i64) {

@@ -19,7 +19,7 @@ from support_connectors import JOBS_SQL
 TAG_SQL = "CREATE TABLE tag(name TEXT PRIMARY KEY) WITHOUT ROWID;"
 cluster = Cluster()
 for name, sql in (
-    ("control: an UPDATE in between", "UPDATE tag SET name = upper(name)"),
+    ("control: a query in between", "SELECT 1"),
     ("an INSERT without a rowid in between", "INSERT INTO tag VALUES ('urgent')"),
 ):
     volume = cluster.create_volume(JOBS_SQL + TAG_SQL + build_visits(3000))

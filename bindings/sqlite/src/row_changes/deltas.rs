@@ -28,7 +28,7 @@ pub struct RowDeltas<'a> {
     pub reused: Vec<&'a Record>,
     /// The number of inserted and updated rows without an event.
     pub unobserved_count: usize,
-    /// Whether an insert may replace a deleted row: it has its key, or no DELETE was reported for it.
+    /// Whether a row may replace a deleted one: it has its key, or no DELETE was reported for that.
     pub has_replaced_row: bool,
 }
 
@@ -41,7 +41,7 @@ impl<'a> RowDeltas<'a> {
             let events = new.rowid.and_then(|rowid| events.tables.get(&table.name)?.get(&rowid));
             deltas.unobserved_count += usize::from(events.is_none());
             match old_by_key.remove(&table.format_key(new)) {
-                Some(old) if events.is_none_or(|it| !it.is_reused) => {
+                Some(old) if events.is_none_or(|it| !it.is_reused(table.is_key_assigned(it))) => {
                     deltas.updated.push(UpdatedRow { old, new, events });
                 }
                 old => {
@@ -52,10 +52,10 @@ impl<'a> RowDeltas<'a> {
         }
         let has_delete_event = |old: &&Record| {
             let rows = events.tables.get(&table.name);
-            old.rowid.and_then(|rowid| rows?.get(&rowid)).is_some_and(|it| it.is_reused)
+            old.rowid.and_then(|rowid| rows?.get(&rowid)).is_some_and(|it| it.is_deleted)
         };
         deltas.has_replaced_row = !deltas.reused.is_empty()
-            || !(deltas.inserted.is_empty() || old_by_key.values().all(has_delete_event));
+            || !(changes.new_records.is_empty() || old_by_key.values().all(has_delete_event));
         deltas.deleted = old_by_key.into_values().chain(deltas.reused.iter().copied()).collect();
         deltas
     }

@@ -139,6 +139,12 @@ impl Table {
         parameters.into_statement(format!("SELECT {columns} FROM {table} WHERE {condition}"))
     }
 
+    /// Returns whether a statement of `events` may have moved another row to their key.
+    pub fn is_key_assigned(&self, events: &RowEvents) -> bool {
+        self.columns.iter().any(|it| it.is_in_primary_key && events.is_assigned(&it.name))
+            || ROWID_NAMES.into_iter().any(|name| events.is_assigned(name))
+    }
+
     /// Assigns the columns that have changed, or that `events` has assigned. Returns `None` without any.
     pub fn build_update(
         &self,
@@ -147,10 +153,7 @@ impl Table {
         events: Option<&RowEvents>,
     ) -> Option<Statement> {
         let is_assigned = |name: &str| events.is_some_and(|events| events.is_assigned(name));
-        // Such a statement may have moved another row to this key.
-        let is_key_assigned =
-            self.columns.iter().any(|it| it.is_in_primary_key && is_assigned(&it.name))
-                || ROWID_NAMES.into_iter().any(is_assigned);
+        let is_key_assigned = events.is_some_and(|events| self.is_key_assigned(events));
         let mut parameters = Parameters::default();
         let mut assignments = Vec::new();
         for column in self.columns.iter().filter(|column| !column.is_in_primary_key) {

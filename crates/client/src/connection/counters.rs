@@ -3,7 +3,7 @@
 
 use lazypage_core::{
     Result, bail,
-    script::{Script, tokens::tokenize},
+    script::{Script, Statement, tokens::tokenize},
 };
 use lazypage_script::{Verb, find_verb};
 
@@ -69,5 +69,14 @@ impl UnknownCounters {
             }
         }
         Ok(())
+    }
+}
+
+/// Makes `script` fail at its current end unless one of its INSERTs has set the unknown rowid, which is 0.
+pub(super) fn add_rowid_guard(script: &mut Script) {
+    const GUARD_SQL: &str = "SELECT 1 WHERE last_insert_rowid() <> 0";
+    if script.statements.iter().all(|statement| statement.sql != GUARD_SQL) {
+        let bind = vec!["has_last_insert_rowid".into()];
+        script.statements.push(Statement { bind, ..Statement::new(GUARD_SQL) });
     }
 }

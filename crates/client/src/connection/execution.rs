@@ -5,8 +5,9 @@ use lazypage_core::{
     script::{Rows, Script, Statement},
 };
 
+use super::counters::add_rowid_guard;
 use super::syntax::{StatementKind, has_returning_clause};
-use super::{Connection, Phase, StatementResult};
+use super::{Connection, Opening, Phase, StatementResult};
 use crate::{ReadOptions, sql::DEFER_FOREIGN_KEYS};
 
 const DEFERRAL_QUERY: &str = "PRAGMA defer_foreign_keys";
@@ -101,7 +102,10 @@ impl Connection {
                 .first_data_version
                 .get_or_insert_with(|| self.replica.get_data_version());
         }
-        if self.transaction.opening.is_some() && matches!(self.transaction.phase, Phase::Idle) {
+        // The reads of an implicit transaction can outlive a savepoint, so they stay replaceable.
+        let is_explicit = (self.transaction.opening)
+            .is_some_and(|opening| opening == Opening::Begin || !self.options.begins_implicitly);
+        if is_explicit && matches!(self.transaction.phase, Phase::Idle) {
             self.transaction.view_data_version = Some(self.replica.get_data_version());
             let reading = self.replica.begin_read(ReadOptions::default())?;
             self.transaction.phase = Phase::Reading(Box::new(reading));
@@ -135,6 +139,11 @@ impl Connection {
             return self.run_single_write(kind, statement);
         }
         let returns_rows = has_returning_clause(&statement.sql);
+        if let Phase::Buffering(script) = &mut self.transaction.phase
+            && self.unknown_counters.check_statement(&statement.sql).is_err()
+        {
+            add_rowid_guard(script);
+        }
         let result = if self.has_written() {
             self.forward_statement(statement)
         } else {
@@ -161,6 +170,7 @@ impl Connection {
         let changes_rows = *kind != StatementKind::OtherWrite;
         self.transaction.has_changed_rows |= changes_rows;
         result.is_insert = *kind == StatementKind::Insert;
+        self.transaction.first_write_depth.get_or_insert(self.transaction.savepoints.len());
         let previous = std::mem::replace(&mut self.unknown_counters, unknown_counters);
         if let Phase::Writing(writing) = &mut self.transaction.phase {
             // An INSERT of no row, or into a WITHOUT ROWID table, leaves the counter as it is.
@@ -168,6 +178,9 @@ impl Connection {
                 previous.is_rowid_unknown && writing.get_last_insert_rowid() == 0;
             result.changed_row_count = changes_rows.then(|| writing.get_changed_row_count());
             result.last_insert_rowid = result.is_insert.then(|| writing.get_last_insert_rowid());
+        } else {
+            self.unknown_counters.is_rowid_unknown = previous.is_rowid_unknown;
+            self.transaction.has_buffered_insert |= result.is_insert;
         }
         result.rows.is_truncated = returns_rows && self.is_buffered();
         if is_autocommit {

@@ -140,7 +140,13 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let mut rebased = RebasedWrite::default();
         self.reuses.add_write(write);
         let original = Recording::new(self.scratch.database.load_script(write.id)?);
-        if self.choice.is_some_and(|choice| choice.discards_write(write)) {
+        if let Some(choice) = self.choice.filter(|choice| choice.discards_write(write)) {
+            // A derived script's DELETE of a reused rowid is listed as a side effect.
+            if original.script.has_dependent_rows()
+                && choice.listing.conflict.rows.iter().any(|row| row.cause == RowCause::SideEffect)
+            {
+                return Err(build_dependent_rows_error(write));
+            }
             self.add_discarded_write(&original);
             return Ok(RebasedWrite { replacement: Replacement::Nothing, ..rebased });
         }
@@ -325,12 +331,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             row.cause == RowCause::Assigned && listed.is_none_or(|it| *it.1 != Resolution::KeepMine)
         };
         if rebased.rows.iter().any(is_edited) {
-            let refusal = error!(
-                InvalidArgument,
-                "the rows of write {} include the effects of a trigger, a cascade or a changed key: keep mine, or discard the write",
-                write.id
-            );
-            return Err(refusal.with_transaction_id(write.id));
+            return Err(build_dependent_rows_error(write));
         }
         Ok(())
     }
@@ -425,6 +426,15 @@ impl<'a, 'b> Rebase<'a, 'b> {
         rebased.replacement = Replacement::Failure(Box::new(script), error);
         Ok(())
     }
+}
+
+fn build_dependent_rows_error(write: &FailedWrite) -> Error {
+    let refusal = error!(
+        InvalidArgument,
+        "the rows of write {} include the effects of a trigger, a cascade or a changed key: keep mine, or discard the write",
+        write.id
+    );
+    refusal.with_transaction_id(write.id)
 }
 
 /// The result of [`Rebase::prepare_recording`].
