@@ -1,6 +1,6 @@
 # K208: a stale write with RETURNING vanishes without an error
 
-Status: fixed
+Status: partly fixed. See the follow-up for the writes that are not kept whole.
 
 ## Found by
 A model tester of the clients.
@@ -25,3 +25,11 @@ One more round trip for a write with RETURNING outside BEGIN.
 
 ## Tests
 `clients/stale_returning_write_vanishes_without_error`, and `test_unreported_commits.py`.
+
+## Follow-up
+The first fix kept only one statement's SQL if the commit failed before it was queued. That lost a blob write and any
+second statement, and rounded REAL parameters. The row changes are now kept. The case is
+`extension/unreported_commit_is_not_kept_whole`.
+
+The SQL is still used, with the last two defects, if the token has only `submit` access or the rows cannot be queued, as
+for a virtual table. A blob write whose rows cannot be derived is not kept.

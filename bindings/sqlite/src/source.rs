@@ -22,7 +22,9 @@ use crate::registry::Registration;
 use crate::row_changes::{ChangedRecords, TransactionEvents, TransactionPages};
 use crate::row_log::RowLog;
 use crate::running_query::QueryFinder;
-use crate::unreported::{find_suspendable_write, find_unreported_write, keep_failed_write};
+use crate::unreported::{
+    UnreportedWrite, find_suspendable_write, find_unreported_write, keep_failed_write,
+};
 use crate::write_lock::WriteGuard;
 
 const MAX_DERIVED_COMMIT_BYTES: usize = 64 << 20;
@@ -83,6 +85,7 @@ fn attach_row_changes(
     read_pages: &PageSet,
     dirty_pages: &DirtyPages,
     events: &TransactionEvents,
+    unreported_write: Option<&mut UnreportedWrite>,
 ) -> Result<()> {
     let is_offline = replica.get_status().is_offline;
     let byte_count = dirty_pages.len().saturating_mul(writer.get_page_size());
@@ -94,7 +97,13 @@ fn attach_row_changes(
         ChangedRecords::find(replica, pages)
     });
     records.iter().try_for_each(ChangedRecords::check_placeholders)?;
-    let result = records.and_then(|it| writer.set_row_changes(it.derive_script(replica, events)?));
+    let result = records.and_then(|records| {
+        let script = records.derive_script(replica, events)?;
+        let Some(write) = unreported_write else { return writer.set_row_changes(script) };
+        let result = writer.set_row_changes(script.clone());
+        write.set_row_changes(script, result.is_ok());
+        result
+    });
     match result {
         Err(mut error) if is_offline => {
             error.message = format!(
@@ -207,8 +216,13 @@ impl ReplicaSource {
         Ok(())
     }
 
-    /// With `keeps_refusal`, a refused commit stays in the outbox.
-    fn commit_pages(&mut self, pages: DirtyPages, keeps_refusal: bool) -> Result<ContentVersion> {
+    /// With `unreported_write`, a refused commit stays in the outbox.
+    fn commit_pages(
+        &mut self,
+        pages: DirtyPages,
+        unreported_write: Option<&mut UnreportedWrite>,
+    ) -> Result<ContentVersion> {
+        let keeps_refusal = unreported_write.is_some();
         let attachments = self.read_attachments()?;
         attachments.check_single_database()?;
         if !pages.is_empty() {
@@ -228,7 +242,14 @@ impl ReplicaSource {
             // SAFETY: only the VFS commits.
             enforces_foreign_keys: unsafe { connection.enforces_foreign_keys() },
         };
-        attach_row_changes(&shared.replica, &mut writer, &self.read_pages, &pages, &events)?;
+        attach_row_changes(
+            &shared.replica,
+            &mut writer,
+            &self.read_pages,
+            &pages,
+            &events,
+            unreported_write,
+        )?;
         writer.set_page_count(pages.get_page_count());
         for entry in pages.iter() {
             let (index, page) = entry?;
@@ -333,11 +354,10 @@ impl PageSource for ReplicaSource {
     }
 
     fn commit(&mut self, pages: DirtyPages) -> Result<ContentVersion> {
-        let unreported_write = find_unreported_write(self.get_connection());
-        self.commit_pages(pages, unreported_write.is_some()).map_err(|mut error| {
-            if let Some(statement) = unreported_write {
-                error =
-                    keep_failed_write(&self.registration.get_shared().replica, statement, error);
+        let mut unreported_write = find_unreported_write(self.get_connection());
+        self.commit_pages(pages, unreported_write.as_mut()).map_err(|mut error| {
+            if let Some(write) = unreported_write {
+                error = keep_failed_write(&self.registration.get_shared().replica, write, error);
             }
             self.handle_error(&error);
             error

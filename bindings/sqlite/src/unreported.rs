@@ -4,10 +4,25 @@
 //! a blob handle when it is closed. Many hosts ignore the results of those calls.
 
 use lazypage_client::{Platform, SystemPlatform};
-use lazypage_client::{Replica, TransactionId, WriteOptions, parse_script};
+use lazypage_client::{Replica, Script, TransactionId, WriteOptions, parse_script};
 use lazypage_core::Error;
 
 use crate::host_connection::{HostConnection, RunningStatement};
+
+/// A write whose commit error the application may not see.
+pub struct UnreportedWrite {
+    statement: RunningStatement,
+    row_changes: Option<Script>,
+}
+
+impl UnreportedWrite {
+    /// Keeps `script` in place of the SQL, which lacks other statements and rounds REAL parameters.
+    /// Unless `is_accepted` by the replica, it only replaces the empty SQL of a blob handle.
+    pub fn set_row_changes(&mut self, script: Script, is_accepted: bool) {
+        let is_blob_write = self.statement.iterate_sql().next().is_none();
+        self.row_changes = (is_accepted || is_blob_write).then_some(script);
+    }
+}
 
 /// Returns the running write, if the application can end it before its last step.
 pub fn find_suspendable_write(connection: HostConnection) -> Option<RunningStatement> {
@@ -16,10 +31,11 @@ pub fn find_suspendable_write(connection: HostConnection) -> Option<RunningState
 }
 
 /// Returns the write that is committing, unless that happens within `sqlite3_step`.
-pub fn find_unreported_write(connection: HostConnection) -> Option<RunningStatement> {
+pub fn find_unreported_write(connection: HostConnection) -> Option<UnreportedWrite> {
     let is_stepping =
         || connection.query_text("SELECT lazypage_is_nested()").is_ok_and(|it| it == "true");
-    find_suspendable_write(connection).filter(|_| !is_stepping())
+    let statement = find_suspendable_write(connection).filter(|_| !is_stepping())?;
+    Some(UnreportedWrite { statement, row_changes: None })
 }
 
 /// Within a SQL function: returns whether its statement runs within the step of another. SQLite tells
@@ -29,17 +45,19 @@ pub fn is_nested(connection: HostConnection) -> bool {
     statement.and_then(RunningStatement::expand_sql).is_some_and(|sql| sql.starts_with(b"-- "))
 }
 
-/// Makes sure that the outbox lists `statement`, whose commit has failed with `error`.
-pub fn keep_failed_write(replica: &Replica, statement: RunningStatement, error: Error) -> Error {
+/// Makes sure that the outbox lists `write`, whose commit has failed with `error`.
+pub fn keep_failed_write(replica: &Replica, write: UnreportedWrite, error: Error) -> Error {
     if let Some(id) = error.transaction_id {
         return error.with_queued_write(id);
     }
-    let sql = statement.expand_sql().unwrap_or_default();
     let id = TransactionId(SystemPlatform::default().generate_random_bytes());
     let options = WriteOptions { transaction_id: Some(id), ..WriteOptions::default() };
-    let script = parse_script(&String::from_utf8_lossy(&sql), &[]);
+    let script = write.row_changes.unwrap_or_else(|| {
+        let sql = write.statement.expand_sql().unwrap_or_default();
+        parse_script(&String::from_utf8_lossy(&sql), &[])
+    });
     match replica.store_refused_write(&script, &options, error.clone()) {
-        Ok(()) => error.with_queued_write(id),
-        Err(_) => error,
+        Ok(()) if replica.has_write(id) => error.with_queued_write(id),
+        _ => error,
     }
 }
