@@ -24,3 +24,7 @@ Each run of a write expands its SQL once. Without the hook (see K70), and for a 
 ## Follow-up
 The first fix missed a key that an UPDATE assigned. A new rowid that has events, but no INSERT, now counts as supplied.
 The case is `extension/updated_key_is_renumbered`.
+
+Two more keys count as supplied, so a collision of them is refused where 0.2.0 renumbered it: a NULL that
+`INSERT ... SELECT` reads from a column, and an earlier rowid that the application binds as the key of a table without
+a foreign key.

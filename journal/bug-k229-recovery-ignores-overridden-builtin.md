@@ -20,3 +20,7 @@ One query per changed table. SQLite does not tell whether a built-in collation w
 
 ## Tests
 `clients/extension_recovery_ignores_overridden_builtin`.
+
+## Follow-up
+`PRAGMA case_sensitive_like` also overrides a built-in function. After it, an offline COMMIT fails on a table whose
+partial index uses LIKE. 0.2.0 queued it.

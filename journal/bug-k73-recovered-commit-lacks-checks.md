@@ -35,3 +35,5 @@ The first fix had a regression. A DELETE that failed or was rolled back left its
 inserted its old values. A rowid now counts as reused only after an INSERT, or after a DELETE and an assignment of the
 key. A rolled-back pair of DELETE and INSERT still does. The case is
 `extension/rolled_back_statement_is_recovered_as_write`.
+
+The events of a rolled-back write of a virtual table also failed an offline COMMIT. They are now ignored.

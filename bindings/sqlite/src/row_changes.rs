@@ -127,7 +127,8 @@ impl ChangedRecords {
             .filter(|(name, changes)| {
                 !changes.old_records.is_empty()
                     || !changes.new_records.is_empty()
-                    || events.tables.contains_key(*name)
+                    || (events.tables.contains_key(*name)
+                        && self.schema.find_virtual_table(name).is_none())
             })
             .collect();
         check_autoincrement_counters(&changed_tables)?;

@@ -61,7 +61,7 @@ class RecoveryTest(OfflineTest):
             ["(status, id INTEGER PRIMARY KEY)", "(status, id PRIMARY KEY) WITHOUT ROWID"]
         ):
             schema = f"""CREATE TABLE job {key}; INSERT INTO job VALUES ('open', 1);
-                ALTER TABLE job ADD hours DEFAULT 2; ALTER TABLE job ADD owner"""
+                ALTER TABLE job ADD hours REAL DEFAULT 2; ALTER TABLE job ADD owner"""
             theirs = "UPDATE job SET hours = 3.5, owner = 'Ann'"
             connection = self.run_race(index, "UPDATE job SET status = 'done'", theirs, schema)
             self.assertEqual(self.list_rows(connection), [])
@@ -164,6 +164,16 @@ class RecoveryTest(OfflineTest):
         call_function(connection, "sync")
         self.assert_rows("SELECT status FROM job UNION ALL SELECT 1 FROM note", [["x"], ["closed"]])
 
+    def test_rolled_back_insert_into_a_virtual_table_is_ignored(self) -> None:
+        mine = """BEGIN; SAVEPOINT attempt; INSERT INTO search VALUES ('a'); ROLLBACK TO attempt;
+            UPDATE job SET status = 'closed' WHERE id = 102; COMMIT"""
+        schema = f"{JOBS_SQL} CREATE VIRTUAL TABLE search USING fts5 (body)"
+        connection = self.run_race("", mine, "UPDATE job SET status = 'x' WHERE id = 101", schema)
+        self.resolve_all(connection)
+        self.assert_rows(
+            "SELECT status FROM job UNION ALL SELECT * FROM search", [["x"], ["closed"]]
+        )
+
     def test_only_a_key_that_is_left_to_sqlite_is_renumbered(self) -> None:
         inserts: list[tuple[str, list[object], bool]] = [
             ("VALUES (?, 'a', iif(1, 2, 3))", [None], True),
@@ -206,6 +216,14 @@ class RecoveryTest(OfflineTest):
         self.resolve_all(self.run_race(0, mine, insert_both.format("theirs", "theirs"), schema))
         self.assert_rows(query, [["theirs", "theirs"], ["mine", "mine"]])
         self.assert_unresolvable(self.run_race(1, mine, INSERT_JOB.format("theirs"), schema))
+        self.assert_rows(query, [])
+
+        # A key that the application has supplied is not renumbered.
+        mine = mine.replace("last_insert_rowid()", "1")
+        theirs = insert_both.format("theirs", "theirs")
+        self.assert_unresolvable(self.run_race(2, mine, theirs, schema))
+        self.assert_rows(query, [["theirs", "theirs"]])
+        self.assert_unresolvable(self.run_race(3, mine, INSERT_JOB.format("theirs"), schema))
         self.assert_rows(query, [])
 
     def test_new_trigger_is_never_skipped(self) -> None:
