@@ -31,18 +31,28 @@ pub struct Admin {
     transport: Arc<dyn Transport>,
     token: String,
     timeout: Duration,
+    /// If set, its token and token refresher replace `token`.
+    client: Option<crate::Client>,
 }
 
 impl Admin {
     /// Creates a handle whose calls fail with `Unavailable` after `timeout` without progress.
     pub fn new(transport: Arc<dyn Transport>, token: String, timeout: Duration) -> Self {
-        Self { transport, token, timeout }
+        Self { transport, token, timeout, client: None }
+    }
+
+    pub(crate) fn from_client(client: &crate::Client) -> Self {
+        let admin =
+            Self::new(client.transport.clone(), client.get_token().to_string(), client.timeout);
+        Self { client: Some(client.clone()), ..admin }
     }
 
     /// Sends `request` and returns its whole reply. A transient failure is retried with backoff
     /// until the timeout; every request is idempotent.
     fn send_request(&self, request: Request, is_bulk: bool) -> Result<Vec<Frame>> {
-        let envelope = Envelope { token: self.token.clone(), request };
+        let token = self.client.as_ref().map(|client| client.get_token().to_string());
+        let mut envelope = Envelope { token: token.unwrap_or_else(|| self.token.clone()), request };
+        let mut refreshing_client = self.client.as_ref();
         let mut deadline = self.transport.sleep(self.timeout);
         let mut backoff = Backoff::default();
         loop {
@@ -51,6 +61,15 @@ impl Admin {
             let result = frames.map(|frame| frame.and_then(reject_undecided)).collect();
             let error: Error = match result {
                 Err(error) if ErrorKind::is_transient(error.kind) => error,
+                Err(error) if error.kind == ErrorKind::TokenExpired => {
+                    match refreshing_client.take() {
+                        Some(client) if client.refresh_token(&envelope.token)? => {
+                            envelope.token = client.get_token().to_string();
+                            continue;
+                        }
+                        _ => return Err(error),
+                    }
+                }
                 result => return result,
             };
             let delay = self.transport.sleep(backoff.choose_delay(&error, rand::random()));

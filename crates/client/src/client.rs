@@ -69,9 +69,9 @@ impl Client {
         self.open_replica_in(volume, store, ReplicaOptions::default())
     }
 
-    /// Returns a handle for calls that need no replica, with the current token.
+    /// Returns a handle for calls that need no replica. It shares the token.
     pub fn get_admin(&self) -> crate::admin::Admin {
-        crate::admin::Admin::new(self.transport.clone(), self.get_token().to_string(), self.timeout)
+        crate::admin::Admin::from_client(self)
     }
 }
 

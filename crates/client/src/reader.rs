@@ -155,7 +155,9 @@ impl PageReader {
         page: &mut [u8],
         describe_query: impl FnOnce() -> Option<Script>,
     ) -> Result<()> {
-        if !self.view.read_page(index, page)? {
+        // After a miss in a partial view, the next transaction tries to complete it.
+        let result = self.view.read_page(index, page);
+        if !result.inspect_err(|_| self.engine.lock().is_unreachable = false)? {
             self.read_snapshot_page(index, page, describe_query)?;
         }
         if index == 0 {
@@ -266,6 +268,9 @@ impl PageReader {
                 }
                 Event::Frame(frame) => {
                     let mut pages = self.engine.apply_frame(&mut fetch, frame, retry)?;
+                    if let Some(error) = fetch.transfer.store_error.take_if(|_| self.is_pinning) {
+                        return Err(error);
+                    }
                     if !pages.is_empty() {
                         pages.sort_unstable_by_key(|page| page.index);
                         self.last_pages = pages;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazypage_core::{
-    ErrorKind, Lsn, Result, error,
+    ErrorKind, Result, SnapshotId, error,
     transport::FrameStream,
     wire::{Frame, Operation},
 };
@@ -15,16 +15,24 @@ pub struct Subscription {
     replica: Replica,
     stream: Option<FrameStream>,
     /// The newest snapshot that the application has been told of.
-    reported_lsn: Option<Lsn>,
-    /// The newest head that the server has announced.
-    announced_lsn: Option<Lsn>,
+    reported: Option<SnapshotId>,
+    /// Whether the current stream has announced a head.
+    has_head: bool,
+    /// Whether the head is known to differ from `reported`.
+    is_behind: bool,
 }
 
 impl Replica {
     /// Subscribes to the snapshots after the current one. It connects at the first wait.
     pub fn subscribe(&self) -> Subscription {
-        let reported_lsn = self.engine.lock_current().state.get_lsn();
-        Subscription { replica: self.clone(), stream: None, reported_lsn, announced_lsn: None }
+        let reported = self.engine.lock_current().state.get_snapshot().map(|snapshot| snapshot.id);
+        Subscription {
+            replica: self.clone(),
+            stream: None,
+            reported,
+            has_head: false,
+            is_behind: false,
+        }
     }
 }
 
@@ -36,10 +44,13 @@ impl Subscription {
         let engine = self.replica.engine.clone();
         let deadline = engine.get_time().saturating_add(timeout);
         let mut retry = Retry::new(&engine);
-        while self.announced_lsn <= self.reported_lsn {
+        while !self.is_behind {
             let mut stream = match self.stream.take() {
                 Some(stream) => stream,
-                None => engine.start_call(Operation::Subscribe, true)?,
+                None => {
+                    self.has_head = false;
+                    engine.start_call(Operation::Subscribe, true)?
+                }
             };
             let Some(frame) = engine.receive_frame_until(&mut stream, deadline) else {
                 self.stream = Some(stream);
@@ -49,13 +60,13 @@ impl Subscription {
             match frame.and_then(|frame| frame.ok_or_else(describe_end)) {
                 Ok(frame) => {
                     if let Frame::Head(head) = frame {
-                        self.announced_lsn = Some(head.lsn);
+                        self.is_behind = self.is_new_head(head)?;
                     }
                     self.stream = Some(stream);
                 }
                 Err(error) => {
                     if error.kind == ErrorKind::VolumeRecreated {
-                        self.reported_lsn = None;
+                        self.reported = None;
                     }
                     // A quiet subscription is not a stalled one.
                     if engine.get_time() >= retry.get_deadline() {
@@ -69,7 +80,18 @@ impl Subscription {
             }
         }
         let report = self.replica.sync()?;
-        (self.reported_lsn, self.announced_lsn) = (Some(report.snapshot.id.lsn), None);
+        (self.reported, self.is_behind) = (Some(report.snapshot.id), false);
         Ok(Some(report))
+    }
+
+    fn is_new_head(&mut self, head: SnapshotId) -> Result<bool> {
+        let is_first = !std::mem::replace(&mut self.has_head, true);
+        let Some(reported) = self.reported.filter(|reported| head.lsn <= reported.lsn) else {
+            return Ok(true);
+        };
+        // Only a sync can tell a node that lags from a volume with another history.
+        Ok(is_first
+            && head != reported
+            && self.replica.sync_before_write(&[])?.snapshot.id != reported)
     }
 }

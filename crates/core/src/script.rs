@@ -99,9 +99,6 @@ pub struct Script {
     pub reuse_check: ReuseCheck,
     #[serde(with = "crate::decoded_size::counted_box")]
     pub write_set: Box<WriteSet>,
-    /// Set by recording. It applies to the statements without expectations.
-    #[serde(with = "crate::version2::added_field")]
-    pub shown_inserts: ShownInserts,
 }
 
 impl Script {
@@ -114,12 +111,11 @@ impl Script {
             based_on: self.based_on.clone(),
             rowids: self.rowids.clone(),
             write_set: Box::default(),
-            shown_inserts: match self.is_recorded() {
-                true => ShownInserts::default(),
-                false => self.shown_inserts.clone(),
-            },
             ..*self
         };
+        if self.is_recorded() {
+            script.set_shown_inserts(Vec::new());
+        }
         let queries = script.based_on.iter_mut().flat_map(|token| &mut token.queries);
         for statement in script.statements.iter_mut().chain(queries.map(|q| &mut q.statement)) {
             statement.expect.iter_mut().for_each(Expectation::clear_samples);

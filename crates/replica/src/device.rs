@@ -87,6 +87,8 @@ enum CallState {
     Page(PageCall),
     Lookup(LookupCall),
     Trailing(Box<TrailingCall>),
+    /// Asks for the volume's id, without which a write could be repeated on a restored volume.
+    Binding,
 }
 
 /// A replica, and its calls in progress.
@@ -226,6 +228,13 @@ impl Device {
         if self.access == Some(Access::Read) && self.state.get_undecided_entry_count() > 0 {
             return Ok(self.look_up_unpermitted_write());
         }
+        if self.state.get_identity().is_none() && self.state.get_live_entry_count() > 0 {
+            let is_running = self.calls.values().any(|call| matches!(call, CallState::Binding));
+            let operation = Operation::Fetch { lsn: None, prefetch: Default::default() };
+            return Ok(
+                (!is_running).then(|| self.register_call(CallState::Binding, operation, false))
+            );
+        }
         if self.access == Some(Access::Submit) {
             self.cancel_strict_writes();
         }
@@ -338,6 +347,10 @@ impl Device {
                 frame => self.apply_exchange_frame(exchange, frame),
             },
             CallState::Trailing(call) => self.apply_trailing_frame(call, frame),
+            CallState::Binding => match frame {
+                Frame::Snapshot(snapshot) => self.state.bind_volume(snapshot).map(drop),
+                _ => Ok(()),
+            },
             CallState::Value(call) => call.apply_frame(frame),
             CallState::Page(call) => call.apply_frame(frame),
             CallState::Lookup(call) => call.apply_frame(frame),
@@ -358,7 +371,7 @@ impl Device {
             (CallState::Value(call), Ok(())) => self.finish_value_call(call, platform),
             (CallState::Page(call), Ok(())) => self.finish_page_call(call),
             (CallState::Lookup(call), Ok(())) => self.finish_lookup(call),
-            (CallState::Trailing(_), Ok(())) => {}
+            (CallState::Trailing(_) | CallState::Binding, Ok(())) => {}
         }
         self.finish_syncs();
     }
@@ -369,7 +382,7 @@ impl Device {
             CallState::Exchange(call) => self.fail_exchange(*call, error),
             CallState::Value(call) => self.fail_value_call(&call, error),
             CallState::Page(call) => self.fail_page_call(&call, error),
-            CallState::Lookup(_) => self.record_failure(error),
+            CallState::Lookup(_) | CallState::Binding => self.record_failure(error),
             // A later read or sync fetches the missing pages.
             CallState::Trailing(_) => {}
         }

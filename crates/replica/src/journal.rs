@@ -103,7 +103,9 @@ impl Journal {
             return decode_content(StoredContent { version, checkpoint, records }).map(Some);
         }
         // Only the first checkpoint, which holds no data, can be torn without a predecessor.
+        let mut record_offsets = FILE_HEADER_BYTES + 1..images[0].len();
         let is_new = images[1].is_empty()
+            && record_offsets.all(|offset| read_frame(&images[0], 1, offset).is_none())
             && generations[0].map_or(images[0].len() <= 512, |generation| generation == 1);
         if !is_new {
             bail!(Corrupt, "no valid checkpoint");
@@ -128,8 +130,11 @@ impl Journal {
         let mut image = header.concat();
         image.extend(encode_frame(checkpoint, generation, FILE_HEADER_BYTES as u64, 0)?);
         self.files[index].truncate(0)?;
-        self.files[index].write_at(0, &image)?;
-        self.files[index].sync()?;
+        let file = &self.files[index];
+        // After a failed fsync the image stays readable, and a later fsync succeeds without storing it.
+        file.write_at(0, &image)
+            .and_then(|()| file.sync())
+            .inspect_err(|_| _ = file.truncate(0))?;
         self.active_index = index;
         self.generation = generation;
         self.length = image.len() as u64;

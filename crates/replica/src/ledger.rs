@@ -54,6 +54,9 @@ pub(crate) struct Content {
     /// The newest snapshot that an outcome or a sync has named.
     #[serde(with = "version2::added_field")]
     pub latest_seen_snapshot: Option<SnapshotId>,
+    /// The LSN of the first snapshot since the replica was created or reset.
+    #[serde(with = "version2::added_field")]
+    pub first_lsn: Option<Lsn>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -101,7 +104,7 @@ impl Content {
                 self.is_reset_due = false;
                 (self.identity, self.snapshot, self.lease_id) = (None, None, None);
                 self.other_leases.clear();
-                self.latest_seen_snapshot = None;
+                (self.latest_seen_snapshot, self.first_lsn) = (None, None);
                 (self.rowid_slot.assignment, self.token_successors) = Default::default();
                 for mut entry in self.entries.iterate_entries().cloned().collect::<Vec<_>>() {
                     match entry.detach_from_volume() {
@@ -120,6 +123,9 @@ impl Content {
             Change::Moved { snapshot, lease_id } => {
                 let previous_lsn = self.snapshot.replace(snapshot).map(|previous| previous.id.lsn);
                 self.other_leases.retain(|&(id, _)| id != lease_id);
+                if previous_lsn.is_none() {
+                    self.first_lsn = Some(snapshot.id.lsn);
+                }
                 let previous_lease = self.lease_id.replace(lease_id);
                 self.other_leases.extend(previous_lease.map(|id| (id, previous_lsn)));
                 self.remove_included_entries();

@@ -230,6 +230,8 @@ impl ReplicaState {
             changes.push(Change::RowidsAllocated(allocator.clone()));
             if let Some((token, successor)) =
                 script.based_on.as_ref().zip(entry.successor_token.take())
+                // The repetition of a committed write changes nothing.
+                && !self.ledger.token_successors.has_write(entry.reference.id)
             {
                 for (change, key) in list_successor_changes(entry.reference.id, token, successor) {
                     changes.push(change);

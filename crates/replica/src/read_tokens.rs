@@ -37,6 +37,10 @@ impl Successors {
         self.0.drain(..self.0.len().saturating_sub(MAX_SUCCESSOR_COUNT));
     }
 
+    pub fn has_write(&self, id: TransactionId) -> bool {
+        self.0.iter().any(|successor| successor.id == id)
+    }
+
     pub fn remove_write(&mut self, id: TransactionId) {
         self.0.retain(|successor| successor.id != id);
     }

@@ -48,8 +48,10 @@ impl ReplicaState {
             reference.id = derive_retry_id(id);
         }
         if reference.created_lsn.is_none() || (is_too_old && is_forced) {
-            // A copy of this replica may have retried it at another LSN.
-            reference = WriteRef { created_lsn: self.get_lsn(), is_supplied: true, ..reference };
+            // A copy of this replica may have retried it at any LSN since the first sync.
+            let created_lsn =
+                self.ledger.first_lsn.filter(|_| !(is_too_old && is_forced)).or(self.get_lsn());
+            reference = WriteRef { created_lsn, is_supplied: true, ..reference };
         }
         Ok(reference)
     }

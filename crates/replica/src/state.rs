@@ -36,6 +36,8 @@ pub struct ReplicaState {
     pub(crate) deferred_refusals: Vec<(TransactionId, Outcome)>,
     /// Whether an entry may have received its keys after a later one derived its requirements.
     pub(crate) has_new_keys: bool,
+    /// The entries from this sequence on were queued since the replica was opened.
+    pub(crate) first_new_sequence: u64,
     pub(crate) claims: BTreeMap<TransactionId, Weak<()>>,
     /// The leases of the sync attempts in progress.
     pub(crate) attempt_leases: Vec<Weak<LeaseId>>,
@@ -56,6 +58,7 @@ impl ReplicaState {
         let (ledger, is_converted) = Ledger::open(store, volume_name)?;
         let mut state = Self {
             cache: PageCache::open(store, ledger.identity, cache_bytes)?,
+            first_new_sequence: ledger.entries.get_next_sequence(),
             ledger,
             outcomes: Vec::new(),
             deferred_refusals: Vec::new(),
@@ -140,8 +143,18 @@ impl ReplicaState {
 
     /// Returns the leases that neither the replica, a transaction nor a sync attempt needs.
     pub fn list_releasable_leases(&self) -> Vec<LeaseId> {
+        // The newest lease of a snapshot is enough to hold it.
+        let is_newest = |id: LeaseId, lsn: Option<Lsn>| {
+            lsn != self.get_lsn()
+                && self
+                    .ledger
+                    .other_leases
+                    .iter()
+                    .rfind(|it| it.1 == lsn)
+                    .is_some_and(|it| it.0 == id)
+        };
         let is_needed = |id: LeaseId, lsn: Option<Lsn>| {
-            self.iterate_held_lsns().any(|held| Some(held) == lsn)
+            (self.iterate_held_lsns().any(|held| Some(held) == lsn) && is_newest(id, lsn))
                 || self.attempt_leases.iter().filter_map(Weak::upgrade).any(|other| *other == id)
         };
         let unneeded = self.ledger.other_leases.iter().filter(|&&(id, lsn)| !is_needed(id, lsn));

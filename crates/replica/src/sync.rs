@@ -36,7 +36,7 @@ pub struct SyncAttempt {
     transfer: PageTransfer,
     /// The scripts of the request, each with its name if it is pinned.
     scripts: Vec<(Option<String>, Script)>,
-    /// The entries that were sent and undecided when the snapshot was announced.
+    /// The entries that were undecided and possibly sent when the snapshot was announced.
     undecided_ids: Vec<TransactionId>,
     /// Whether a pinned query has exceeded a limit of the server.
     has_unfinished_pin: bool,
@@ -194,13 +194,22 @@ impl ReplicaState {
                 }
                 _ => {}
             },
-            frame => return Ok(self.apply_transfer_frame(&mut attempt.transfer, frame)?.len()),
+            frame => {
+                // Until the next trace, any page of the reply may be one that a pinned query needs.
+                if let Frame::Pages(pages) = &frame
+                    && attempt.scripts.iter().any(|(name, _)| name.is_some())
+                {
+                    pages.iter().for_each(|page| self.cache.get_working_set().pin_page(page.index));
+                }
+                return Ok(self.apply_transfer_frame(&mut attempt.transfer, frame)?.len());
+            }
         }
         Ok(0)
     }
 
-    fn accept_snapshot(&mut self, attempt: &mut SyncAttempt, snapshot: SnapshotInfo) -> Result<()> {
-        let SnapshotInfo { volume_id, page_size, id, .. } = snapshot;
+    /// Durably binds a new replica to the volume of `snapshot`. Fails if it is bound to another.
+    pub(crate) fn bind_volume(&mut self, snapshot: SnapshotInfo) -> Result<VolumeIdentity> {
+        let SnapshotInfo { volume_id, page_size, .. } = snapshot;
         let identity =
             VolumeIdentity { volume_id, page_size, reset_count: self.ledger.reset_count };
         if self.get_identity().is_none() {
@@ -209,6 +218,11 @@ impl ReplicaState {
         if self.get_identity() != Some(identity) {
             bail!(VolumeRecreated, "the name now belongs to volume {volume_id}");
         }
+        Ok(identity)
+    }
+
+    fn accept_snapshot(&mut self, attempt: &mut SyncAttempt, snapshot: SnapshotInfo) -> Result<()> {
+        let (identity, id) = (self.bind_volume(snapshot)?, snapshot.id);
         if let Some(from) = attempt.from.filter(|from| id.lsn <= from.id.lsn && id != from.id) {
             let (head, own) = (id.lsn, from.id.lsn);
             bail!(VolumeRecreated, "the head {head} does not follow the replica's snapshot {own}");
@@ -220,7 +234,10 @@ impl ReplicaState {
         }
         attempt.transfer.identity = Some(identity);
         attempt.transfer.snapshot = Some(snapshot);
-        let undecided = self.iterate_undecided_entries().filter(|entry| entry.is_sent);
+        // The original of a restored replica may have sent any entry that was stored at its opening.
+        let undecided = self
+            .iterate_undecided_entries()
+            .filter(|entry| entry.is_sent || entry.sequence < self.first_new_sequence);
         attempt.undecided_ids = undecided.map(OutboxEntry::get_id).collect();
         Ok(())
     }

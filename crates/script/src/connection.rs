@@ -130,7 +130,7 @@ impl<S: PageSource + 'static> Connection<S> {
             // could move in turn, so it is the last.
             let is_second_run = !kept_rowids.is_empty();
             kept_rowids = execution.kept_rowids;
-            for shown in script.shown_inserts.0.iter().filter(|_| is_second_run) {
+            for shown in script.get_shown_inserts().iter().filter(|_| is_second_run) {
                 kept_rowids.entry(shown.location).or_default();
             }
         }

@@ -93,7 +93,7 @@ impl EffectTracker {
     pub fn new(script: &Script, options: &RunOptions) -> Option<Self> {
         // The rowids of a `checked` write are part of its expectations.
         let shown =
-            script.shown_inserts.0.iter().filter(|_| options.mode != RunMode::RecordChecked);
+            script.get_shown_inserts().iter().filter(|_| options.mode != RunMode::RecordChecked);
         (options.mode != RunMode::Plain).then(|| Self {
             is_recording: options.mode.is_recording(),
             shown_inserts: shown.map(|insert| (insert.location, insert.clone())).collect(),

@@ -158,8 +158,8 @@ impl Transaction {
         let tracker = session.handle.callbacks.tracker.take();
         let tracked = tracker.effects.map(EffectTracker::into_effects).unwrap_or_default();
         if let Some((script, recorder)) = self.recorded_script.as_mut().zip(tracker.recorder) {
-            script.shown_inserts.0 = tracked.shown_inserts;
             script.rowids = tracker.rowids.get_source();
+            script.set_shown_inserts(tracked.shown_inserts);
             script.time_zone = session.handle.callbacks.local_time.borrow_mut().complete_zone();
             let has_placeholder = tracker.rowids.has_sequential_rowid();
             *script.write_set =

@@ -33,7 +33,7 @@ limit_mib = read_memory_mib(pid) + REQUEST_MEMORY_MIB
 
 def send_write(block_count):
     """Sends an Exchange with one script, which the node records on LSN 1."""
-    reservation = b"\1\0\1\0" + encode_varint(block_count) + b"\0"
+    reservation = b"\1\0\1\0" + encode_varint(block_count) + bytes(2)
     sql, reference = "INSERT INTO job VALUES ('new')", os.urandom(16) + b"\0\0"
     exchange = encode_exchange(sql, reference, rowids=reservation, record_lsn=1)
     return send_request(cluster, leader_name, token, volume, exchange).read()

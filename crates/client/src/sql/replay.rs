@@ -38,12 +38,16 @@ enum Purpose {
 
 type Batch = Vec<(OutboxEntry, Option<Arc<Script>>)>;
 
-/// Returns the next live entries of `view`, up to `end_sequence`.
+/// Returns the next live entries of `view`, up to `end_sequence`. A damaged script is absent.
 fn load_batch(state: &ReplicaState, view: &View, end_sequence: u64) -> Result<Batch> {
     let entries = state.iterate_live_entries_after(view.progress.last_sequence);
     let (mut batch, mut byte_count) = (Vec::new(), 0);
     for entry in entries.take_while(|entry| entry.sequence <= end_sequence) {
-        batch.push((entry.clone(), state.load_script(entry)?));
+        let script = match state.load_script(entry) {
+            Err(error) if error.kind == ErrorKind::Corrupt => None,
+            script => script?,
+        };
+        batch.push((entry.clone(), script));
         byte_count += entry.byte_count;
         if batch.len() == MAX_BATCH_ENTRY_COUNT || byte_count > MAX_BATCH_BYTES {
             break;
@@ -221,6 +225,12 @@ impl Session {
         script: Option<Arc<Script>>,
         purpose: Purpose,
     ) -> Result<()> {
+        if script.is_none() && entry.has_script() && entry.pages.is_none() {
+            let error = lazypage_core::error!(Corrupt, "the write is damaged in the file outbox");
+            self.get_reader()
+                .engine
+                .update(|shared| shared.state.cancel_entry(entry.get_id(), error));
+        }
         let is_included = match script {
             Some(script) if purpose == Purpose::Record => self.record_entry(entry, script)?,
             None if purpose == Purpose::Record => false,

@@ -30,6 +30,8 @@ const PAGE_INSPECTIONS: [&str; 5] =
 
 pub(super) struct Source {
     page_size: PageSize,
+    /// SQLite keeps the text encoding of the first volume that a connection has read.
+    identity: Option<lazypage_replica::VolumeIdentity>,
     /// The functions and collations that the connection has.
     definitions: Option<Arc<UserDefinitions>>,
     /// Absent while the connection is idle.
@@ -128,10 +130,10 @@ impl Session {
         may_fetch: bool,
         definitions: Option<&Arc<UserDefinitions>>,
     ) -> Result<Self> {
-        let page_size = view.snapshot.page_size;
+        let (page_size, identity) = (view.snapshot.page_size, view.identity);
         let is_suitable = |connection: &Connection<Source>| {
             let source = connection.get_source();
-            source.page_size == page_size
+            source.identity == identity
                 && source.definitions.as_ref().map(Arc::as_ptr) == definitions.map(Arc::as_ptr)
         };
         let mut idle = engine.connections.idle.lock();
@@ -142,7 +144,8 @@ impl Session {
             None => {
                 let temporary_directory = engine.store.get_temporary_directory();
                 let options = ConnectionOptions { temporary_directory, ..Default::default() };
-                let source = Source { page_size, definitions: definitions.cloned(), reader: None };
+                let source =
+                    Source { page_size, identity, definitions: definitions.cloned(), reader: None };
                 let mut connection = Connection::open(source, &options)?;
                 definitions.into_iter().try_for_each(|it| connection.install_definitions(it))?;
                 connection

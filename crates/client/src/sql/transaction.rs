@@ -70,7 +70,12 @@ impl OpenTransaction {
             ..Script::default()
         };
         self.session.get_reader().set_query(Arc::new(query));
-        let output = self.session.get_connection().execute_statement(&statement, &[])?;
+        let result = self.session.get_connection().execute_statement(&statement, &[]);
+        if result.as_ref().is_err_and(|error| error.kind == lazypage_core::ErrorKind::NotResident) {
+            // The next transaction tries to complete its view.
+            self.session.get_reader().engine.lock().is_unreachable = false;
+        }
+        let output = result?;
         self.script.statements.push(statement);
         Ok(output)
     }

@@ -12,6 +12,10 @@ pub enum TablePart {
     /// Only which rows exist.
     Rows,
     Column(ShortHash),
+    /// Like `All`, for a statement that only adds rows.
+    NewRows,
+    /// Like `Rows`, for the lookup of a foreign key's parent.
+    ParentRows,
 }
 
 /// A table, by [`hash_name`](super::hash_name), and a part of it.
@@ -32,7 +36,8 @@ pub enum ScriptAccesses {
 fn has_overlap(left: &[TableAccess], right: &[TableAccess]) -> bool {
     left.iter().any(|(table, part)| {
         let mut parts = right.iter().filter(|other| other.0 == *table).map(|other| other.1);
-        parts.any(|other| other == *part || other == TablePart::All || *part == TablePart::All)
+        let is_whole = |part| matches!(part, TablePart::All | TablePart::NewRows);
+        parts.any(|other| other == *part || is_whole(other) || is_whole(*part))
     })
 }
 
@@ -51,9 +56,18 @@ impl ScriptAccesses {
         }
     }
 
-    /// Returns whether the two writes have the same results in either order.
-    pub fn commutes_with(&self, other: &Self) -> bool {
-        !self.may_use_writes_of(other) && !other.may_use_writes_of(self)
+    /// Returns whether this write and the `earlier` one have the same results in either order.
+    pub fn commutes_with(&self, earlier: &Self) -> bool {
+        let (Self::Listed { written, .. }, Self::Listed { read, .. }) = (self, earlier) else {
+            return false;
+        };
+        // A new row does not affect the lookup of a parent that exists.
+        let affects_read = |access: &TableAccess| {
+            let is_harmless =
+                |it: &&TableAccess| (access.1, it.1) == (TablePart::NewRows, TablePart::ParentRows);
+            read.iter().filter(|it| !is_harmless(it)).any(|it| has_overlap(&[*it], &[*access]))
+        };
+        !self.may_use_writes_of(earlier) && !written.iter().any(affects_read)
     }
 
     /// Returns whether it can read or write `table`.
@@ -65,7 +79,7 @@ impl ScriptAccesses {
     /// Returns whether it can give a row a new key, which any later write can store.
     pub fn may_create_key(&self) -> bool {
         let Self::Listed { written, .. } = self else { return true };
-        written.iter().any(|access| access.1 == TablePart::All)
+        written.iter().any(|access| matches!(access.1, TablePart::All | TablePart::NewRows))
     }
 
     /// Adds the accesses of `other`.

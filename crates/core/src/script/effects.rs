@@ -6,6 +6,8 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::{RowidSource, Script};
+
 /// The rows of one table that have a hash of their own. Further ones share a digest.
 pub const MAX_HASHED_ROW_COUNT: usize = 64;
 
@@ -81,7 +83,7 @@ pub struct ShownRow {
 
 /// The rows that received reserved rowids from one statement in one table, other than those of a
 /// VALUES clause. A run on other data gives none of those rowids to another row.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShownInsert {
     /// Covers the statement's index and SQL, and the table.
     pub location: ShortHash,
@@ -92,5 +94,21 @@ pub struct ShownInsert {
 }
 
 /// The [`ShownInsert`]s of a script.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShownInserts(#[serde(with = "crate::decoded_size::counted_list")] pub Vec<ShownInsert>);
+
+impl Script {
+    /// Returns the inserts that the device has shown with reserved rowids.
+    pub fn get_shown_inserts(&self) -> &[ShownInsert] {
+        let RowidSource::Reserved(reservation) = &self.rowids else { return &[] };
+        reservation.shown_inserts.as_ref().map_or(&[], |inserts| &inserts.0)
+    }
+
+    /// Sets the result of [`Self::get_shown_inserts`], if the script has a reservation.
+    pub fn set_shown_inserts(&mut self, inserts: Vec<ShownInsert>) {
+        if let RowidSource::Reserved(reservation) = &mut self.rowids {
+            reservation.shown_inserts =
+                (!inserts.is_empty()).then(|| Box::new(ShownInserts(inserts)));
+        }
+    }
+}

@@ -90,6 +90,9 @@ pub struct RowidReservation {
     /// In `script` mode: the name of each table in which the device has shown final ids. The write
     /// conflicts if one of them has become sequential.
     pub final_tables: Vec<ColumnTag>,
+    /// Set by recording. It applies to the statements without expectations.
+    #[serde(with = "crate::version2::added_field")]
+    pub shown_inserts: Option<Box<super::ShownInserts>>,
 }
 
 impl RowidReservation {

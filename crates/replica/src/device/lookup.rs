@@ -53,13 +53,17 @@ impl Device {
         )
     }
 
-    /// Looks up a write that keeps failing, and that a complete sync waits for.
+    /// Looks up a write that is unsent or keeps failing, and that a complete sync waits for.
     pub(super) fn build_lookup(&mut self) -> Option<Call> {
-        if self.backoff.get_failure_count() < MIN_FAILURE_COUNT || self.has_lookup() {
+        if self.has_lookup() {
             return None;
         }
+        let is_failing = self.backoff.get_failure_count() >= MIN_FAILURE_COUNT;
         let (entry, snapshot) = self.syncs.iterate_received().find_map(|sync| {
-            let entry = self.state.iterate_awaited_entries(&sync.attempt).next()?;
+            let entry = self
+                .state
+                .iterate_awaited_entries(&sync.attempt)
+                .find(|entry| is_failing || !entry.is_sent)?;
             Some((entry.clone(), sync.attempt.get_snapshot()?))
         })?;
         Some(self.register_lookup(&entry, Purpose::Exclusion(snapshot.id.lsn)))

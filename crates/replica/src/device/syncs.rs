@@ -137,6 +137,7 @@ impl Syncs {
 
     pub fn fail_all(&mut self, error: &Error) {
         self.received.clear();
+        self.traced = None;
         for request in self.requests.values_mut() {
             request.result.get_or_insert_with(|| Err(error.clone()));
         }

@@ -49,7 +49,6 @@ pub fn shorten_script(script: &Script, byte_limit: usize) -> Script {
         based_on: script.based_on.clone(),
         rowids: script.rowids.clone(),
         write_set: Box::default(),
-        shown_inserts: Default::default(),
         ..*script
     };
     shortened.to_wire()

@@ -205,7 +205,7 @@ impl Call {
         let start_time = Instant::now();
         let mut attempts = FuturesUnordered::new();
         let mut acquisition = Some(self.acquire_connection(Duration::ZERO).boxed());
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let (mut retry_delay, mut is_overdue) = (MIN_RETRY_DELAY, false);
         loop {
             tokio::select! {
                 biased;
@@ -217,6 +217,7 @@ impl Call {
                             if attempts.is_empty() {
                                 return result;
                             }
+                            (acquisition, is_overdue) = (None, true);
                             continue;
                         }
                     }
@@ -242,7 +243,7 @@ impl Call {
                 }
                 () = self.stall_signal.notified() => {}
             }
-            if acquisition.is_none() && attempts.len() < MAX_CONCURRENT_ATTEMPTS {
+            if !is_overdue && acquisition.is_none() && attempts.len() < MAX_CONCURRENT_ATTEMPTS {
                 let mut delay = Duration::ZERO;
                 if self.state.lock().start_round_if_exhausted(self.pool.get_endpoint_count()) {
                     delay = retry_delay.mul_f64(rand::random_range(0.5..1.0));

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use lazypage_core::Result;
 use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::{Script, ScriptAccesses, Setting, TableAccess, TablePart, hash_name};
+use lazypage_core::{Result, TableAction};
 use lazypage_vfs::PageSource;
 
-use crate::schema::Schema;
+use crate::schema::{Schema, unquote_token};
 use crate::session::Session;
 use crate::{Connection, RunOptions, Verb, find_verb, may_write};
 
@@ -55,6 +55,15 @@ fn collect_accesses<'a>(
     for sql in statements {
         let prepared = session.prepare_statement(sql)?;
         let accesses = &prepared.accesses;
+        // Without triggers and views, only a foreign key reads a table that the SQL does not name.
+        let target = accesses.target.as_ref().filter(|_| accesses.contexts.is_empty());
+        let is_parent_lookup = |table: &str| {
+            let child = target.and_then(|(_, name)| schema.tables_by_storage.get(name));
+            let mut references = child.iter().flat_map(|child| &child.references);
+            references.any(|reference| reference.parent_name.eq_ignore_ascii_case(table))
+                && !table.contains(['"', '\'', '`'])
+                && !tokenize(sql).any(|token| unquote_token(token.text).eq_ignore_ascii_case(table))
+        };
         for (table, column) in &accesses.read_columns {
             // Its own statements read its content table, and are compiled only when it runs.
             let full_text = schema.full_text_tables.get(table);
@@ -62,7 +71,15 @@ fn collect_accesses<'a>(
             if has_external_content && !accesses.written_tables.contains(table) {
                 return Ok(None);
             }
-            read.insert((hash_table(table), find_part(&schema, table, column, false)));
+            let mut part = find_part(&schema, table, column, false);
+            if part == TablePart::Rows && is_parent_lookup(table) {
+                // A child is deleted whether or not its parent exists.
+                if matches!(target, Some((TableAction::Delete, _))) {
+                    continue;
+                }
+                part = TablePart::ParentRows;
+            }
+            read.insert((hash_table(table), part));
         }
         let may_replace = tokenize(sql).take(3).any(|token| token.is_keyword("REPLACE"));
         for (table, columns) in &accesses.assigned_columns {
@@ -70,7 +87,11 @@ fn collect_accesses<'a>(
             let parts = parts.chain(may_replace.then_some(TablePart::All));
             written.extend(parts.map(|part| (hash_table(table), part)));
         }
-        written.extend(accesses.resized_tables.iter().map(|it| (hash_table(it), TablePart::All)));
+        let only_inserts = matches!(target, Some((TableAction::Insert, _)))
+            && accesses.resized_tables.len() == 1
+            && !may_replace;
+        let part = if only_inserts { TablePart::NewRows } else { TablePart::All };
+        written.extend(accesses.resized_tables.iter().map(|it| (hash_table(it), part)));
     }
     Ok(Some([read, written]))
 }
