@@ -297,15 +297,17 @@ impl OutboxEntry {
                 EntryState::Unchanged { lsn } => lsn == pages.base.lsn,
                 _ => true,
             },
-            None => {
-                self.mode == WriteMode::Checked
-                    && self.is_recorded
-                    && !self.reference.is_supplied
-                    && !self.is_retry
-                    && !self.is_opaque
-                    && !self.footprint.has_placeholder
-            }
+            None => self.is_verified_by_commit() && !self.footprint.has_placeholder,
         }
+    }
+
+    /// Returns whether its commit has the changes of its local run, apart from sequential numbers.
+    pub fn is_verified_by_commit(&self) -> bool {
+        self.mode == WriteMode::Checked
+            && self.is_recorded
+            && !self.reference.is_supplied
+            && !self.is_retry
+            && !self.is_opaque
     }
 
     /// Returns whether it is refused, or being cancelled, because of an entry that it requires.

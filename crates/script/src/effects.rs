@@ -29,6 +29,8 @@ struct InsertedRow {
     value_keys: Vec<u64>,
     key_hash: u64,
     value_hash: u64,
+    /// Like `value_hash`, without the rowid.
+    content_hash: u64,
     is_direct: bool,
 }
 
@@ -179,6 +181,11 @@ impl EffectTracker {
                 value_keys: key.filter_map(|(_, value)| compute_value_key(value)).collect(),
                 key_hash,
                 value_hash,
+                content_hash: (new
+                    .values
+                    .iter()
+                    .filter(|value| !is_of_values_clause && **value != ValueRef::Null))
+                .fold(0, |hash, value| value.compute_hash(hash)),
                 is_direct,
             });
         }
@@ -209,21 +216,25 @@ impl EffectTracker {
 
     /// Records `group`, or else compares it with the recorded one.
     fn compare_shown_insert(&mut self, table: ShortHash, group: &InsertGroup, is_verified: bool) {
-        let (location, digest) = (self.locate_insert(table), shorten_hash(group.digest));
-        let rows = group.first_rows.iter().map(|row| (row.rowid, shorten_hash(row.value_hash)));
+        let (location, row_count) = (self.locate_insert(table), group.row_count as u64);
+        let rows = group.first_rows.iter().map(|row| (row.rowid, shorten_hash(row.content_hash)));
         let Some(shown) = self.shown_inserts.get(&location) else {
             if self.is_recording {
                 let row_hashes = rows.map(|(_, hash)| hash).collect();
-                self.shown_inserts.insert(location, ShownInsert { location, row_hashes, digest });
+                self.shown_inserts
+                    .insert(location, ShownInsert { location, row_hashes, row_count });
             }
             return;
         };
-        let is_only_row = group.row_count == 1 && shown.row_hashes.len() == 1;
-        if is_verified || is_only_row || shown.digest == digest {
+        // As many rows as were shown are the same rows, perhaps edited, unless one has moved.
+        let mut pairs = rows.clone().zip(&shown.row_hashes);
+        let has_same_rows = group.first_rows.len() == shown.row_hashes.len()
+            && pairs.all(|((_, own), other)| own == *other || !shown.row_hashes.contains(&own));
+        if is_verified || (has_same_rows && group.row_count as u64 == shown.row_count) {
             return;
         }
-        let kept = rows.filter(|(_, hash)| shown.row_hashes.contains(hash));
-        let kept: Vec<_> = kept.map(|(rowid, _)| rowid).collect();
+        let kept = rows.zip(&shown.row_hashes).filter(|((_, own), other)| own == *other);
+        let kept: Vec<_> = kept.map(|((rowid, _), _)| rowid).collect();
         // If one run has only lost or gained rows at its end, no rowid has moved.
         let common_count = group.first_rows.len().min(shown.row_hashes.len());
         if kept.len() < common_count || common_count == MAX_HASHED_ROW_COUNT {

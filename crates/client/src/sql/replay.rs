@@ -278,6 +278,7 @@ impl Session {
             let effects = entry.get_committed_effects().zip(execution.rows.effects.as_deref());
             let skipped_tables = self.list_skipped_tables();
             return entry.has_exact_local_run()
+                || entry.is_verified_by_commit()
                 || effects
                     .is_some_and(|(commit, own)| commit.has_same_changes(own, &skipped_tables));
         }

@@ -87,10 +87,9 @@ pub struct ShownRow {
 pub struct ShownInsert {
     /// Covers the statement's index and SQL, and the table.
     pub location: ShortHash,
-    /// The hashes of the first rows, each with its rowid and values.
+    /// The hashes of the values of the first rows.
     pub row_hashes: Vec<ShortHash>,
-    /// Covers all rows.
-    pub digest: ShortHash,
+    pub row_count: u64,
 }
 
 /// The [`ShownInsert`]s of a script.

@@ -3,10 +3,17 @@
 //! A write is built on a failed one if the application has not been told of the failure, or if the
 //! write's transaction began before it.
 
-use lazypage_core::{Result, script::Script};
+use lazypage_core::{
+    Result,
+    script::{
+        Script,
+        tokens::tokenize,
+        write_set::{VOLUME_KEY, sort_keys},
+    },
+};
 
 use super::{Footprint, graph::describe_blocking, provisional::PossibleWrites};
-use crate::{EntryState, OutboxEntry, ReplicaState, shown_rows::NamedValues};
+use crate::{EntryState, OutboxEntry, ReplicaState, retry::InsertedRows, shown_rows::NamedValues};
 
 impl ReplicaState {
     /// Starts or stops collecting the writes that fail. The next new entry is built on them.
@@ -35,7 +42,25 @@ impl ReplicaState {
         let (_, used_keys) = footprint.unwrap_or_default();
 
         entry.add_requirements(index.unreported_collisions.iter().copied());
-        let is_unreported = |sequence| index.unreported.contains(&sequence);
+        // Every write uses the key of a `strict` insert, but only one that names its rows needs it.
+        let is_unrelated = |earlier: &OutboxEntry| {
+            let Some(script) = script.as_deref().filter(|_| earlier.is_recorded) else {
+                return false;
+            };
+            let Ok(Some(failed)) = self.load_script_skeleton(earlier) else { return false };
+            let mut tokens =
+                script.statements.iter().flat_map(|statement| tokenize(&statement.sql));
+            let uses_key = |keys: &Vec<u64>| {
+                earlier.footprint.has_written(keys.strip_prefix(&[VOLUME_KEY]).unwrap_or(keys))
+            };
+            failed.write_set.has_all_row_changes
+                && !uses_key(&sort_keys(used_keys.clone()))
+                && !tokens.any(|token| token.is_keyword("last_insert_rowid"))
+                && InsertedRows::from_script(&failed).find_void_rowid(script).is_none()
+        };
+        let is_unreported = |sequence| {
+            index.unreported.contains(&sequence) && !is_unrelated(entries.get_entry(sequence))
+        };
         entry.add_requirements(index.dependencies.find_writers(
             u64::MAX,
             &named_keys,

@@ -62,7 +62,7 @@ pub(crate) fn collect_integers(script: &Script, first_index: usize) -> BTreeSet<
 
 /// Returns the rowids that SQLite's own rule chose in `script`.
 fn collect_native_rowids(script: &Script) -> BTreeSet<i64> {
-    let changes = script.write_set.row_changes.iter();
+    let changes = script.write_set.iterate_changes();
     changes.filter_map(|change| find_native_rowid(script, change)).collect()
 }
 
@@ -98,8 +98,11 @@ impl ReplicaState {
     /// Returns whether a later statement of `script`, or a dependent of its entry `id`, may name a
     /// rowid that SQLite's own rule chose in it.
     pub(crate) fn is_native_rowid_named(&self, id: TransactionId, script: &Script) -> Result<bool> {
-        let mut changes = script.write_set.row_changes.iter();
-        let Some(first) = changes.find(|it| find_native_rowid(script, it).is_some()) else {
+        let changes = script.write_set.iterate_changes();
+        let Some(first) = changes
+            .filter(|it| find_native_rowid(script, it).is_some())
+            .min_by_key(|it| it.statement_index)
+        else {
             return Ok(false);
         };
         let mut integers = collect_integers(script, first.statement_index as usize + 1);

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use lazypage_core::script::tokens::tokenize;
-use lazypage_core::script::{Script, ScriptAccesses, Setting, TableAccess, TablePart, hash_name};
+use lazypage_core::script::{
+    Script, ScriptAccesses, Setting, TableAccess, TablePart, Value, hash_name,
+};
 use lazypage_core::{Result, TableAction};
 use lazypage_vfs::PageSource;
 
@@ -41,6 +43,33 @@ fn find_part(schema: &Schema, table: &str, column: &str, is_assigned: bool) -> T
     }
 }
 
+/// Returns whether `sql` may compare columns that SQLite does not report as read.
+fn has_implicit_join_columns(sql: &str) -> bool {
+    tokenize(sql).any(|token| token.is_keyword("USING") || token.is_keyword("NATURAL"))
+}
+
+/// Returns the table and the SQL of each definition that matches the SQL `condition`.
+fn list_definitions(session: &Session, condition: &'static str) -> Result<Vec<(String, String)>> {
+    let query = format!("SELECT tbl_name, sql FROM main.sqlite_schema WHERE {condition}");
+    let convert_row = |row: Vec<Value>| match <[Value; 2]>::try_from(row) {
+        Ok([Value::Text(table), Value::Text(sql)]) => Some((table, sql)),
+        _ => None,
+    };
+    Ok(session.handle.query_rows(&query)?.into_iter().filter_map(convert_row).collect())
+}
+
+/// Returns what an assignment of `column` writes through the constraints in `definition`. All columns
+/// that a constraint names share one part.
+fn find_constrained_part(definition: &str, column: &str) -> Option<TablePart> {
+    let names =
+        tokenize(definition).filter(|it| unquote_token(it.text).eq_ignore_ascii_case(column));
+    let is_index = tokenize(definition).take(3).any(|token| token.is_keyword("INDEX"));
+    match tokenize(definition).any(|token| token.is_keyword("REPLACE")) {
+        true => Some(TablePart::All),
+        false => (names.count() > usize::from(!is_index)).then(|| TablePart::Column(hash_name(""))),
+    }
+}
+
 /// Returns `None` if the tables that a statement reads are not known.
 fn collect_accesses<'a>(
     session: &mut Session,
@@ -52,9 +81,21 @@ fn collect_accesses<'a>(
         hash_name(shadow.map_or(name, |table| &table.owner))
     };
     let (mut read, mut written) = (BTreeSet::new(), BTreeSet::new());
+    let mut constraints = None;
     for sql in statements {
         let prepared = session.prepare_statement(sql)?;
         let accesses = &prepared.accesses;
+        let programs = match accesses.contexts.is_empty() {
+            true => Vec::new(),
+            false => {
+                list_definitions(session, "type IN ('view', 'trigger') AND sql LIKE '%join%'")?
+            }
+        };
+        if has_implicit_join_columns(sql)
+            || programs.iter().any(|it| has_implicit_join_columns(&it.1))
+        {
+            return Ok(None);
+        }
         // Without triggers and views, only a foreign key reads a table that the SQL does not name.
         let target = accesses.target.as_ref().filter(|_| accesses.contexts.is_empty());
         let is_parent_lookup = |table: &str| {
@@ -81,10 +122,23 @@ fn collect_accesses<'a>(
             }
             read.insert((hash_table(table), part));
         }
-        let may_replace = tokenize(sql).take(3).any(|token| token.is_keyword("REPLACE"));
+        let may_replace = tokenize(sql)
+            .zip(tokenize(sql).skip(1))
+            .any(|(token, next)| token.is_keyword("REPLACE") && next.text != "(");
         for (table, columns) in &accesses.assigned_columns {
             let parts = columns.iter().map(|column| find_part(&schema, table, column, true));
             let parts = parts.chain(may_replace.then_some(TablePart::All));
+            let constraints = match &mut constraints {
+                Some(constraints) => constraints,
+                slot => slot.insert(list_definitions(
+                    session,
+                    "type <> 'trigger' AND (sql LIKE '%unique%' OR sql LIKE '%check%')",
+                )?),
+            };
+            let definitions = constraints.iter().filter(|it| it.0.eq_ignore_ascii_case(table));
+            let parts = parts.chain(definitions.flat_map(|(_, definition)| {
+                columns.iter().filter_map(|column| find_constrained_part(definition, column))
+            }));
             written.extend(parts.map(|part| (hash_table(table), part)));
         }
         let only_inserts = matches!(target, Some((TableAction::Insert, _)))
