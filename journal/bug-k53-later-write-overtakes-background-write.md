@@ -1,0 +1,30 @@
+# K53: a later write overtakes a background write
+
+Status: partly fixed. Its cases pass, but seeds 171 and 204 of the simulation's `single-writer` workload conflict behind a background write, and are not traced.
+
+## Found by
+A model tester of the replica and outbox.
+
+## Symptom
+A later write overtakes a background write that it depends on. An acknowledged value is overwritten, or a deleted row stays.
+
+## Cause
+A missing dependency key counted as independence. A write without a local run has no keys, and names in the SQL miss views and
+triggers.
+
+## Fix
+Each write is compiled, and stores the columns that it can read and write. It overtakes only if they are disjoint in both
+directions. Unknown accesses overlap with everything.
+
+## Cost
+One compilation per write. An insert into the background write's own table waits.
+
+## Attempts that failed
+The first version missed USING and NATURAL joins, constraints that link two columns, and `WITH ... UPDATE OR REPLACE`, as a model
+checker of the fix found. It also made the DELETE of a child wait for an unrelated new parent, which an existing test of the
+extension showed.
+
+## Tests
+In `testing/cases/`: `device/background_write_overwrites_later_write`, `device/background_write_is_overtaken_by_dependent_write`,
+`history/later_write_overtakes_background_write_of_its_row`, `siblings/query_through_view_overtakes_background_write`,
+`writes/join_using_overtakes_background_write`, `writes/constraint_dependent_write_overtakes_background_write`.

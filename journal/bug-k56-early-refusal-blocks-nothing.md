@@ -1,0 +1,22 @@
+# K56: an early refusal blocks nothing
+
+Status: fixed
+
+## Found by
+A model tester of system assumptions and the Rust API.
+
+## Symptom
+A refusal that arrives during an open transaction, or before a write with `requires_earlier_writes`, blocks nothing.
+
+## Cause
+Requirements were derived at the commit, from the entries that were still queued.
+
+## Fix
+The outbox collects the writes that fail while a transaction is open, and the new entry is checked against them.
+`requires_earlier_writes` includes unreported failures.
+
+## Cost
+None.
+
+## Tests
+In `testing/cases/`: `system/open_transaction_commits_on_refused_insert`, `system/requires_earlier_writes_ignores_refused_write`.
