@@ -21,7 +21,7 @@ Up to three runs of such a script, and 4 bytes for each of the first 64 rows.
 
 ## Attempts that failed
 Identifying a row by all its values replaced rowids after an unrelated edit of the source, as a model checker found. Equal counts
-without a moved row now keep their ids; a queued write that names such a row is still blocked. An edited row and a replaced one
+without a moved row now keep their ids. An edited row and a replaced one
 cannot be told apart without the source's key.
 
 ## Tests

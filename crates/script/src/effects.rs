@@ -202,7 +202,8 @@ impl EffectTracker {
             state.insert_count += group.row_count;
             state.insert_digest = state.insert_digest.wrapping_add(group.digest);
             for row in group.first_rows.into_iter().take(hashed_count) {
-                let first_hash = if group.row_count == 1 { row.key_hash } else { row.value_hash };
+                let is_named_by_key = group.row_count == 1 || group.has_reserved_rowid;
+                let first_hash = if is_named_by_key { row.key_hash } else { row.value_hash };
                 let hashes = [first_hash, row.value_hash].map(shorten_hash);
                 state.effects.insert_hashes.extend(hashes);
                 let keys = row.value_keys.into_iter().filter(|_| self.has_used_random);
