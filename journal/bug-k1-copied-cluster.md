@@ -25,3 +25,5 @@ ports.
 `cluster activate`.
 
 **Tests.** `known/k01_copy_with_original_peer_addresses`, `known/k01_copy_replaces_stopped_cluster`.
+
+`known/k01_copy_at_same_addresses` shows what remains, and is expected to fail.

@@ -16,3 +16,7 @@ source loses its disk meanwhile, its report is dropped, which equals a loss just
 ends, so that is the window in which a second lost disk goes undetected.
 
 **Tests.** `known/k19_restart_then_lost_disk`, `large_entries_are_copied_in_pages_also_from_a_late_peer`.
+
+**What failed.** The first version stored the bound if the source's log changed during the copy, as by a rollback, and 64
+of 10,000 simulation seeds halted. Starting over instead looped for ever if the source's log ended at its snapshot (seed
+285 of `overlapping-restarts`). Such a log is no longer a source.

@@ -16,3 +16,5 @@ storage. It would then stop in every storage outage, which S1 forbids.
 **Cost.** Up to 3 s more for a rebuild. An unrelated server at such an address makes it need `--force`.
 
 **Tests.** `known/k02_fenced_cluster_acknowledges`.
+
+`known/k02_unreachable_owner` shows what remains, and is expected to fail.

@@ -8,7 +8,8 @@ Status: fixed
 
 **Fix.** A rebuild, and each process at its start, commits the stored revocations to the topology. The topology says
 whether that has happened since the bootstrap, the upgrade or the last force. Until then, a node answers only `cluster
-status` before its own listing.
+status` and
+`cluster recover` before its own listing.
 
 **Cost.** The first start after a bootstrap, an upgrade or a force serves only once object storage can be listed.
 

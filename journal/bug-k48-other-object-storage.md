@@ -23,3 +23,7 @@ detected.
 **Tests.** `operations/changed_prefix_serves_another_clusters_rows`,
 `siblings/node_with_other_prefix_loses_flushed_commits`,
 `operations/rebuild_sweeps_objects_restored_after_the_bootstrap`.
+
+**A regression of this fix,** found by a model tester of the change: every node claimed empty storage, so one start with
+a mistyped prefix at the upgrade bound the cluster to it. Now only a shard's leader, which has loaded its checkpoint,
+creates an owner record. Test: `identity/upgrade_with_wrong_prefix_fences_cluster`.

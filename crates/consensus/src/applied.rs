@@ -27,6 +27,7 @@ pub(crate) type Erased = Box<dyn Any + Send>;
 pub(crate) trait ErasedMachine: Send + Sync {
     fn apply(&self, command: Bytes, position: LogPosition) -> Erased;
     fn build_snapshot(&self, position: LogPosition) -> SnapshotFuture;
+    fn export_state(&self, max_bytes: usize) -> SnapshotFuture;
     async fn load_snapshot(&self, pointer: Bytes) -> Result<Erased, BoxError>;
     fn install_snapshot(&self, loaded: Erased, position: LogPosition);
 }
@@ -41,6 +42,10 @@ impl<S: StateMachine> ErasedMachine for S {
         StateMachine::build_snapshot(self, position)
     }
 
+    fn export_state(&self, max_bytes: usize) -> SnapshotFuture {
+        StateMachine::export_state(self, max_bytes)
+    }
+
     async fn load_snapshot(&self, pointer: Bytes) -> Result<Erased, BoxError> {
         Ok(Box::new(StateMachine::load_snapshot(self, pointer).await?))
     }
@@ -49,6 +54,13 @@ impl<S: StateMachine> ErasedMachine for S {
         let loaded = loaded.downcast().expect("the same state machine loaded the snapshot");
         StateMachine::install_snapshot(self, *loaded, position);
     }
+}
+
+/// The state after the entry `log_id`, ready to be installed.
+pub(crate) struct LoadedState {
+    log_id: LogId,
+    membership: StoredMembership,
+    state: Erased,
 }
 
 #[derive(Default)]
@@ -99,22 +111,46 @@ impl AppliedState {
         Ok(Snapshot { log_id, membership, pointer: pointer.await.map_err(Error::Snapshot)? })
     }
 
+    /// Returns a snapshot that holds the applied state itself, if its last entry `is_usable`.
+    pub async fn export_state(
+        &self,
+        is_usable: impl FnOnce(&LogId) -> bool,
+        max_bytes: usize,
+    ) -> Result<Snapshot, Error> {
+        let (log_id, membership, content) = {
+            let progress = self.progress.lock();
+            let log_id = progress.log_id.filter(is_usable);
+            let log_id =
+                log_id.ok_or_else(|| Error::Refused("the replica has no usable state".into()))?;
+            (log_id, progress.membership.clone(), self.machine.export_state(max_bytes))
+        };
+        Ok(Snapshot { log_id, membership, pointer: content.await.map_err(Error::Snapshot)? })
+    }
+
     /// Loads `snapshot` on `runtime`, since decoding it would delay every group of the host.
     pub async fn load_snapshot(
         &self,
-        snapshot: &Snapshot,
+        Snapshot { log_id, membership, pointer }: Snapshot,
         runtime: &Handle,
-    ) -> Result<Erased, BoxError> {
-        let (machine, pointer) = (self.machine.clone(), snapshot.pointer.clone());
+    ) -> Result<LoadedState, BoxError> {
+        let machine = self.machine.clone();
         let task = runtime.spawn(async move { machine.load_snapshot(pointer).await });
-        timeout(SNAPSHOT_TIMEOUT, AbortOnDropHandle::new(task)).await??
+        let state = timeout(SNAPSHOT_TIMEOUT, AbortOnDropHandle::new(task)).await???;
+        Ok(LoadedState { log_id, membership, state })
     }
 
-    pub fn install_snapshot(&self, snapshot: Snapshot, loaded: Erased) {
-        let Snapshot { log_id, membership, .. } = snapshot;
+    /// `loaded` is the state of `snapshot`, or a later one. The applied state never goes back,
+    /// although a peer's state may be ahead of the snapshot that the leader offers.
+    pub fn install_snapshot(&self, snapshot: Snapshot, loaded: LoadedState) {
+        let LoadedState { log_id, membership, state } = loaded;
         let mut progress = self.progress.lock();
-        self.machine.install_snapshot(loaded, log_id.build_position(0));
-        *progress = Progress { log_id: Some(log_id), membership, snapshot_log_id: Some(log_id) };
+        if progress.log_id >= Some(log_id) {
+            progress.snapshot_log_id = progress.snapshot_log_id.max(Some(snapshot.log_id));
+            return;
+        }
+        self.machine.install_snapshot(state, log_id.build_position(0));
+        *progress =
+            Progress { log_id: Some(log_id), membership, snapshot_log_id: Some(snapshot.log_id) };
         drop(progress);
         self.index.send_replace(log_id.index);
     }

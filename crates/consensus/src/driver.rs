@@ -6,25 +6,29 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::applied::Erased;
-use crate::engine::Engine;
+use crate::applied::LoadedState;
+use crate::engine::{Engine, SnapshotLoad};
 use crate::entry::Snapshot;
 use crate::inbox::Inbox;
 use crate::message::{Message, decode_batch, encode_batch};
 use crate::shared::SharedReplica;
+use crate::state_transfer::StateRequest;
 use crate::wal::Wal;
 use crate::{BoxError, Error, HostConfig, Network, NodeId};
+
+/// The number of heartbeat intervals after which a replica without its snapshot asks its peers.
+const STATE_TRANSFER_DELAY_INTERVALS: u32 = 20;
 
 enum Completion {
     /// The replies from a peer, or `None` if the call failed.
     Send(NodeId, Option<Vec<Message>>),
-    Load(Arc<SharedReplica>, Box<Snapshot>, Result<Erased, BoxError>),
+    Load(Arc<SharedReplica>, Box<Snapshot>, Result<LoadedState, BoxError>),
 }
 
 /// Dropping it closes the inbox, which stops the replicas that were not yet started.
@@ -71,7 +75,7 @@ impl Driver {
             self.inbox.take_events().into_iter().try_for_each(|it| engine.handle_event(it))?;
             let effects = engine.run_step()?;
             operations.extend(effects.batches.into_iter().map(|it| self.send_batch(it.0, &it.1)));
-            operations.extend(effects.loads.into_iter().map(|it| self.load_snapshot(it.0, it.1)));
+            operations.extend(effects.loads.into_iter().map(|it| self.load_snapshot(it)));
 
             let deadline = engine.get_deadline();
             if deadline > now && deadline != timer.deadline() {
@@ -114,15 +118,36 @@ impl Driver {
 
     fn load_snapshot(
         &self,
-        shared: Arc<SharedReplica>,
-        snapshot: Snapshot,
+        SnapshotLoad { shared, snapshot, is_start }: SnapshotLoad,
     ) -> BoxFuture<'static, Completion> {
         let runtime = self.application_runtime.clone();
+        let (network, config) = (self.network.clone(), self.config.clone());
+        let (term, mut peers) = self.wal.read_group(shared.group_id, |log| {
+            let peers = log.get_upper_bound().map(|bound| bound.membership.configuration.nodes);
+            (log.state.vote.map_or(0, |vote| vote.term), peers.unwrap_or_default())
+        });
+        // A running replica's log must match the snapshot that its leader offers.
+        peers.retain(|node_id| is_start && *node_id != self.node_id);
+        let request = StateRequest { group_id: shared.group_id, term, min_log_id: snapshot.log_id };
         Box::pin(async move {
+            let load_own = shared.applied.load_snapshot(snapshot.clone(), &runtime);
+            let load_from_peer = async {
+                peers.first()?;
+                sleep(config.heartbeat_interval * STATE_TRANSFER_DELAY_INTERVALS).await;
+                let state = request.fetch_state(&*network, &config, peers).await?;
+                shared.applied.load_snapshot(state, &runtime).await.ok()
+            };
+            let load = async {
+                match select(pin!(load_own), pin!(load_from_peer)).await {
+                    Either::Left((Ok(loaded), _)) | Either::Right((Some(loaded), _)) => Ok(loaded),
+                    Either::Left((Err(error), load_from_peer)) => load_from_peer.await.ok_or(error),
+                    Either::Right((None, load_own)) => load_own.await,
+                }
+            };
             let result = tokio::select! {
                 biased;
                 () = shared.wait_until_stopped() => Err(Error::Stopped.into()),
-                result = shared.applied.load_snapshot(&snapshot, &runtime) => result,
+                result = load => result,
             };
             Completion::Load(shared, Box::new(snapshot), result)
         })

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::applied::Erased;
+use crate::applied::LoadedState;
 use crate::context::Context;
 use crate::entry::Snapshot;
 use crate::inbox::{Event, InboundBatch, Inbox};
@@ -36,7 +36,14 @@ pub(crate) struct Effects {
     /// The result of each goes to `handle_send_result`.
     pub batches: Vec<(NodeId, Vec<Message>)>,
     /// The result of each goes to `handle_loaded_snapshot`.
-    pub loads: Vec<(Arc<SharedReplica>, Snapshot)>,
+    pub loads: Vec<SnapshotLoad>,
+}
+
+pub(crate) struct SnapshotLoad {
+    pub shared: Arc<SharedReplica>,
+    pub snapshot: Snapshot,
+    /// Whether the replica does not run yet, so that any later state serves too.
+    pub is_start: bool,
 }
 
 /// What all replicas share.
@@ -238,7 +245,7 @@ impl Engine {
         &mut self,
         shared: &Arc<SharedReplica>,
         snapshot: Snapshot,
-        result: Result<Erased, BoxError>,
+        result: Result<LoadedState, BoxError>,
     ) {
         if let Some((replica, context)) = self.open_replica(shared.group_id)
             && Arc::ptr_eq(&replica.shared, shared)
@@ -308,7 +315,12 @@ impl Engine {
         for group_id in std::mem::take(&mut self.changed_groups) {
             let Some(replica) = self.replicas.get_mut(&group_id) else { continue };
             let load = replica.take_requested_load();
-            effects.loads.extend(load.map(|snapshot| (replica.shared.clone(), snapshot)));
+            let is_start = replica.get_running().is_none();
+            effects.loads.extend(load.map(|snapshot| SnapshotLoad {
+                shared: replica.shared.clone(),
+                snapshot,
+                is_start,
+            }));
             let Some(running) = replica.get_running() else { continue };
             running.publish_results(&mut self.environment.get_context(group_id));
             let deadline = running.raft.get_election_deadline().filter(|it| *it < self.tick_time);

@@ -31,6 +31,11 @@ pub(crate) fn get_era_start(term: u64) -> LogId {
     LogId::new(term >> ERA_SHIFT << ERA_SHIFT, 0)
 }
 
+/// Iterates over the starts of all eras up to that of `term`.
+pub(crate) fn iter_era_starts(term: u64) -> impl Iterator<Item = LogId> {
+    (0..=term >> ERA_SHIFT).map(|era| get_era_start(era << ERA_SHIFT))
+}
+
 impl crate::LogPosition {
     /// Returns how often the group had been forced when the entry was appended.
     pub fn get_era(&self) -> u64 {

@@ -24,6 +24,7 @@ use crate::inbox::{Event, InboundBatch, Inbox};
 use crate::message::decode_batch;
 use crate::replica::GroupReplica;
 use crate::shared::SharedReplica;
+use crate::state_transfer::StateRequest;
 use crate::wal::{HardState, Record, Wal};
 use crate::{
     Disk, Error, Group, GroupHandle, GroupId, GroupOptions, HostConfig, LogPosition, Network,
@@ -131,6 +132,13 @@ impl Host {
     /// Handles a request that a peer passed to its [`Network`]. It waits for the disk for at most
     /// 10 ms.
     pub async fn handle_request(&self, request: Bytes) -> Result<Bytes, Error> {
+        if let Some(request) = StateRequest::decode(&request) {
+            let group = self.0.groups.lock().get(&request.group_id).cloned();
+            let group = group.ok_or(Error::Stopped)?;
+            let reply =
+                self.0.application_runtime.spawn(async move { request.build_reply(&group).await });
+            return reply.await.map_err(|_| Error::Stopped)?;
+        }
         let (sender, messages) = decode_batch(&request)?;
         let (response, receiver) = oneshot::channel();
         let batch = InboundBatch { sender, messages, byte_count: request.len(), response };

@@ -42,6 +42,7 @@ mod report;
 mod running;
 mod shared;
 mod state_machine;
+mod state_transfer;
 pub mod testing;
 mod thread;
 mod types;

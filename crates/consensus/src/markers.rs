@@ -2,10 +2,10 @@
 //!
 //! A recovery asks the voters of the newest membership that it knows. That reveals a later
 //! membership only if two of those voters have stored it. Two changes lack this property: a sole
-//! voter adds others, and an operator replaces one of two voters. Each first stores a marker that
-//! names the nodes to ask, and a recovery under such a membership looks for it.
+//! voter adds others, and an operator replaces one of two voters. Each first stores a marker, and
+//! a recovery under such a membership looks for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::entry::LogId;
-use crate::{BoxError, GroupId, NodeId};
+use crate::{BoxError, GroupId};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -33,11 +33,11 @@ pub struct MarkerId {
 /// Durable storage for markers, which the loss or rollback of one node's disk does not change.
 #[async_trait]
 pub trait MarkerStore: Debug + Send + Sync + 'static {
-    /// Stores a marker that names `node_ids`. It succeeds without effect if the marker exists.
-    async fn store_marker(&self, id: MarkerId, node_ids: BTreeSet<NodeId>) -> Result<(), BoxError>;
+    /// Stores a marker. It succeeds without effect if the marker exists.
+    async fn store_marker(&self, id: MarkerId) -> Result<(), BoxError>;
 
-    /// Returns the nodes that a marker names, or `None` if it certainly does not exist.
-    async fn load_marker(&self, id: MarkerId) -> Result<Option<BTreeSet<NodeId>>, BoxError>;
+    /// Returns whether a marker exists. It fails if that is not certain.
+    async fn has_marker(&self, id: MarkerId) -> Result<bool, BoxError>;
 
     /// Returns whether the groups may have grown under a release that stored no markers. Each
     /// leader then stores that of its era.
@@ -73,18 +73,15 @@ impl Markers {
         self.store.as_ref().is_some_and(|store| store.may_lack_markers())
     }
 
-    pub fn start_load(&self, log_id: LogId) -> MarkerRequest<Option<BTreeSet<NodeId>>> {
-        self.start_request(log_id, |store, id| async move { store.load_marker(id).await })
+    pub fn start_load(&self, log_id: LogId) -> MarkerRequest<bool> {
+        self.start_request(log_id, |store, id| async move { store.has_marker(id).await })
     }
 
     /// Returns whether the marker `log_id` is stored. The first call starts to store it.
-    pub fn ensure_stored(&mut self, log_id: LogId, node_ids: &BTreeSet<NodeId>) -> bool {
+    pub fn ensure_stored(&mut self, log_id: LogId) -> bool {
         if !self.writes.contains_key(&log_id) {
-            let node_ids = node_ids.clone();
-            let request = self.start_request(log_id, move |store, id| {
-                let node_ids = node_ids.clone();
-                async move { store.store_marker(id, node_ids).await }
-            });
+            let request =
+                self.start_request(log_id, |store, id| async move { store.store_marker(id).await });
             self.writes.insert(log_id, request);
         }
         self.writes[&log_id].get_result().is_some()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::applied::Erased;
+use crate::applied::LoadedState;
 use crate::context::Context;
 use crate::entry::{LogId, Snapshot};
 use crate::era::check_same_era;
@@ -16,7 +16,7 @@ use crate::{BoxError, Error, NodeId, RecoveryBlocker};
 enum Phase {
     /// The next tick starts a recovery.
     Idle,
-    Recovering(Recovery),
+    Recovering(Box<Recovery>),
     LoadingSnapshot(LogId),
     /// Only in this phase does the replica answer Raft messages.
     Running(Box<RunningReplica>, BoundMonitor),
@@ -65,7 +65,7 @@ impl GroupReplica {
             self.shared.proposals.refuse_all();
         }
         match &mut self.phase {
-            Phase::Idle => self.phase = Phase::Recovering(Recovery::new(context)),
+            Phase::Idle => self.phase = Phase::Recovering(Recovery::new(context).into()),
             Phase::Recovering(_) | Phase::LoadingSnapshot(_) => {}
             Phase::Running(running, bound_monitor) => {
                 running.set_lost_node(context, lost_node);
@@ -172,7 +172,7 @@ impl GroupReplica {
         &mut self,
         context: &Context,
         snapshot: Snapshot,
-        result: Result<Erased, BoxError>,
+        result: Result<LoadedState, BoxError>,
     ) {
         self.is_loading = false;
         let warn = |error: &_| tracing::warn!(group_id = context.group_id, %error, "cannot load the snapshot");

@@ -1,15 +1,15 @@
 //! A replica after its recovery: it connects Raft to the state machine and to the waiting callers.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tokio::sync::oneshot;
 
-use crate::applied::Erased;
+use crate::applied::LoadedState;
 use crate::configuration::MembershipChange;
 use crate::context::Context;
 use crate::entry::{EntryPayload, LogId, Payload, Snapshot};
-use crate::era::get_era_start;
+use crate::era::iter_era_starts;
 use crate::message::{Body, Reply, Request};
 use crate::proposal::{CommandWaiter, Demand, ReadWaiter};
 use crate::raft::Raft;
@@ -82,7 +82,9 @@ impl RunningReplica {
     /// The state machine must hold the snapshot at which the log begins, or a later state.
     pub fn new(context: &Context, shared: Arc<SharedReplica>) -> Self {
         let (mut raft, applied) = (Raft::new(context), shared.applied.get_log_id());
-        raft.raise_committed_end(applied.map_or(0, LogId::get_end));
+        // A peer's state may be ahead of the log.
+        let committed = context.read_log(|log| applied.filter(|it| log.contains_log_id(*it)));
+        raft.raise_committed_end(committed.map_or(0, LogId::get_end));
         Self {
             raft,
             shared,
@@ -187,18 +189,20 @@ impl RunningReplica {
             return Err(Error::Refused("the previous membership is not yet committed".into()));
         }
         let next = membership.configuration.select_next(change, context.node_id)?;
-        if let Some(next) = next.as_ref().filter(|it| it.list_voters().len() > 1)
+        if next.as_ref().is_some_and(|it| it.list_voters().len() > 1)
             && membership.configuration.list_voters().len() == 1
-            && !self.ensure_era_marker(&next.nodes)
+            && !self.ensure_era_marker()
         {
             return Err(Error::Refused("the marker of the sole voter is not yet stored".into()));
         }
         Ok(next.map(EntryPayload::Membership))
     }
 
-    /// Returns whether a marker says that the current era has more than one voter.
-    fn ensure_era_marker(&self, node_ids: &BTreeSet<NodeId>) -> bool {
-        self.shared.markers.lock().ensure_stored(get_era_start(self.raft.get_term()), node_ids)
+    /// Returns whether markers tell the sole voter of this era, and of each earlier one, of other voters.
+    fn ensure_era_marker(&self) -> bool {
+        let markers = &mut *self.shared.markers.lock();
+        let era_starts = iter_era_starts(self.raft.get_term());
+        era_starts.filter(|log_id| !markers.ensure_stored(*log_id)).count() == 0
     }
 
     /// Lets an election replace `lost_node`, once each membership that it may hold has a marker.
@@ -211,7 +215,7 @@ impl RunningReplica {
                     context.read_log(|log| Vec::from_iter(log.iter_memberships().take(2)));
                 let markers = &mut *self.shared.markers.lock();
                 let mut log_ids = memberships.iter().filter_map(|membership| membership.log_id);
-                log_ids.all(|log_id| markers.ensure_stored(log_id, &configuration.nodes))
+                log_ids.all(|log_id| markers.ensure_stored(log_id))
             }
         });
         self.raft.set_lost_node(lost_node);
@@ -253,10 +257,10 @@ impl RunningReplica {
         command_count
     }
 
-    pub fn install_snapshot(&mut self, context: &Context, snapshot: Snapshot, loaded: Erased) {
+    pub fn install_snapshot(&mut self, context: &Context, snapshot: Snapshot, loaded: LoadedState) {
         if self.raft.install_snapshot(context, &snapshot) {
-            self.applied = Some(snapshot.log_id);
             self.shared.applied.install_snapshot(snapshot, loaded);
+            self.applied = self.shared.applied.get_log_id();
         }
     }
 
@@ -271,7 +275,7 @@ impl RunningReplica {
             if self.shared.markers.lock().may_lack_markers()
                 && configuration.list_voters().len() > 1
             {
-                self.ensure_era_marker(&configuration.nodes);
+                self.ensure_era_marker();
             }
         }
     }
@@ -350,7 +354,10 @@ impl RunningReplica {
             observations.followers =
                 self.raft.is_leader().then(|| self.raft.iter_followers().collect());
         }
-        if self.applied.is_some() && self.applied >= self.recovery_target {
+        if self.applied.is_some()
+            && self.applied >= self.recovery_target
+            && self.get_applied_end() <= self.raft.get_committed_end()
+        {
             self.recovery_sequence.get_or_insert_with(|| context.wal.get_written_sequence());
         }
         let is_serving = self.get_serving_term().is_some();

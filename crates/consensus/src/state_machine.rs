@@ -15,8 +15,8 @@ pub type SnapshotFuture = BoxFuture<'static, Result<Bytes, BoxError>>;
 /// Deterministic state that every replica of a group computes from the same commands.
 ///
 /// The state lives in memory. A new instance must be empty: the group installs the newest
-/// snapshot and replays the log after it. `apply`, `build_snapshot` and `install_snapshot` are
-/// never called concurrently, and must not block.
+/// snapshot and replays the log after it. `apply`, `build_snapshot`, `export_state` and
+/// `install_snapshot` are never called concurrently, and must not block.
 #[async_trait]
 pub trait StateMachine: Send + Sync + 'static {
     /// The result of a command, which the proposer receives.
@@ -34,6 +34,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// last applied entry, and its term is the caller's term as leader. The result is replicated
     /// through the log, so it should be small: a pointer to a checkpoint in object storage.
     fn build_snapshot(&self, position: LogPosition) -> SnapshotFuture;
+
+    /// Captures the state for a peer that cannot load its snapshot. The future returns at most
+    /// `max_bytes`, which [`Self::load_snapshot`] must accept without any storage, or fails.
+    fn export_state(&self, _max_bytes: usize) -> SnapshotFuture {
+        Box::pin(async { Err("the state cannot be exported".into()) })
+    }
 
     /// Fetches the state that `snapshot` refers to, without changing the current state. After an
     /// error the group retries, with a newer snapshot if one exists.

@@ -74,6 +74,8 @@ pub enum RecoveryBlocker {
     },
     /// Only object storage can show that the replica's membership is the newest, and it does not answer.
     UnavailableMarker,
+    /// The log names no other replica, but a marker shows that the group has had other voters since.
+    OutdatedSoleVoter,
 }
 
 impl fmt::Display for RecoveryBlocker {
@@ -90,10 +92,15 @@ impl fmt::Display for RecoveryBlocker {
                  recent log, on node {newest_node}, ends at {last_log_index}; restore the lost \
                  disk, or run `lazypage cluster force` on node {newest_node}"
             ),
+            Self::OutdatedSoleVoter => write!(
+                formatter,
+                "recovery is waiting for the group's later voters, because this disk is an older \
+                 copy; start them, or run `lazypage cluster force` again if they are lost"
+            ),
             Self::UnavailableMarker => write!(
                 formatter,
                 "recovery is waiting for object storage, which must confirm that the group has no \
-                 other voters; with `lazypage store`, all stores but one must run"
+                 other voters; with `lazypage store`, all stores but one must run or be removed"
             ),
         }
     }

@@ -13,6 +13,7 @@ use lazypage_core::{
     Result, bail, error,
     wire::{ClusterOperation, Envelope, Frame, Operation, Request, decode_envelope},
 };
+use lazypage_placement::LostNode;
 use lazypage_shard::Shard;
 use lazypage_transport::{
     find_shard_id,
@@ -124,9 +125,12 @@ async fn wait_for_revocations(node: &Node, request: &AuthorizedRequest) -> Resul
     check_claims(node, &request.claims)
 }
 
-/// The status needs no revocations, so that it can show why object storage is unavailable.
+/// `cluster status` and `cluster recover` need no revocations, since they are used during outages.
 fn can_authorize(node: &Node, request: &Request) -> bool {
-    node.topology.knows_revocations() || is_status_request(request)
+    node.topology.knows_revocations()
+        || is_status_request(request)
+        || matches!(request, Request::Cluster(ClusterOperation::ChangeTopology { json, .. })
+            if serde_json::from_str::<LostNode>(json).is_ok())
 }
 
 fn is_status_request(request: &Request) -> bool {

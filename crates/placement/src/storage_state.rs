@@ -131,3 +131,48 @@ impl Topology {
         self.nodes.values().map(|node| node.address.peer_address.clone()).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Change, NodeAddress};
+
+    fn build_topology() -> Topology {
+        let build_address = |id| {
+            let (name, peer_address, device_address) = Default::default();
+            NodeAddress { id, name, peer_address, device_address }
+        };
+        Topology::build_initial(&[1, 2, 3].map(build_address), 1).unwrap()
+    }
+
+    #[test]
+    fn majority_chooses_the_claim_for_good() {
+        let mut topology = build_topology();
+        for (node_id, claim, expected) in [
+            (3, "wrong", None),
+            (4, "wrong", None),
+            (1, "right", None),
+            (2, "right", Some("right")),
+            (1, "wrong", Some("right")),
+            (3, "wrong", Some("right")),
+        ] {
+            topology.apply_update(Update::VoteForClaim(node_id, claim.into()));
+            assert_eq!(topology.storage.claim.as_deref(), expected);
+        }
+    }
+
+    #[test]
+    fn delayed_import_does_not_undo_a_restore_and_a_force_needs_another() {
+        let mut topology = build_topology();
+        let devices = [("found".into(), 8), ("stolen".into(), 9)].into();
+        let import = Update::ImportRevocations { devices, max_sequence: 9 };
+        topology.apply_update(import.clone());
+        topology.apply_change(Change::RestoreDevice("found".into())).unwrap();
+        topology.apply_update(import);
+        assert_eq!(topology.revoked_devices, ["stolen".into()].into());
+        assert!(topology.revocations.is_imported);
+        assert!(!Arc::new(topology).enter_era(1).revocations.is_imported);
+    }
+}

@@ -6,7 +6,7 @@ use lazypage_core::{Result, bail, error};
 
 use crate::{
     Shard, background::list_layer_objects, checkpoint::list_checkpoints, command::Operation,
-    naming::NameReservation, state::Generation,
+    naming::NameReservation, ownership::Claimable, state::Generation,
 };
 
 impl Shard {
@@ -16,8 +16,7 @@ impl Shard {
         let generation = self.lock_state().header.generation;
         if let Some(generation) = generation {
             if let Some(ownership) = &self.config.ownership {
-                // Objects without an owner were written by this cluster under release 0.1.0.
-                ownership.verify_claim(true).await?;
+                ownership.verify_claim(Claimable::Always).await?;
             }
             self.verify_forced_state().await?;
             return Ok(generation);

@@ -27,6 +27,9 @@ use crate::{
     state::{Response, ShardState},
 };
 
+/// Begins a snapshot that holds a checkpoint itself. No pointer has this version.
+const EXPORTED_STATE_TAG: u8 = 0;
+
 /// What a sweep needs to know about a stored checkpoint.
 #[derive(Debug)]
 pub(crate) struct CheckpointSummary {
@@ -165,7 +168,25 @@ impl StateMachine for ShardMachine {
         })
     }
 
+    fn export_state(&self, max_bytes: usize) -> SnapshotFuture {
+        let state = self.state.read();
+        let is_exportable = self.check_running().is_ok()
+            && !self.is_unverified.load(Ordering::Relaxed)
+            && state.get_unflushed_bytes() <= max_bytes as u64;
+        let checkpoint = is_exportable.then(|| Checkpoint::capture_state(&state));
+        Box::pin(async move {
+            let encoded = checkpoint.ok_or("the shard's state cannot be exported")?.encode().await;
+            if encoded.len() >= max_bytes {
+                return Err(format!("the shard's state exceeds {max_bytes} bytes").into());
+            }
+            Ok([&[EXPORTED_STATE_TAG], &encoded[..]].concat().into())
+        })
+    }
+
     async fn load_snapshot(&self, snapshot: Bytes) -> Result<Checkpoint, BoxError> {
+        if let Some(encoded) = snapshot.strip_prefix(&[EXPORTED_STATE_TAG]) {
+            return Ok(Checkpoint::decode(encoded).await?);
+        }
         let id = CheckpointId::decode_pointer(&snapshot)?;
         if let Some(ownership) = &self.ownership {
             ownership.verify_checkpoint_source().await?;

@@ -103,11 +103,16 @@ impl Shard {
         }
         let object_lengths = list_layer_objects(&*self.object_store, self.id).await?;
         let rebuild = Rebuild { options, object_lengths, target };
-        let report = stream::iter(volumes)
-            .map(|lost| self.rebuild_volume(&rebuild, lost))
-            .buffered(VOLUMES_IN_FLIGHT)
-            .try_fold(initial, |report, part| async { Ok(report.append_report(part)) })
-            .await?;
+        let mut report = initial;
+        let (first, second): (Vec<_>, _) =
+            volumes.into_iter().partition(|it| it.newer_namesakes.is_empty());
+        for volumes in [first, second] {
+            report = stream::iter(volumes)
+                .map(|lost| self.rebuild_volume(&rebuild, lost))
+                .buffered(VOLUMES_IN_FLIGHT)
+                .try_fold(report, |report, part| async { Ok(report.append_report(part)) })
+                .await?;
+        }
         if let Some((_, names)) = &rebuild.target {
             if report.failures.iter().all(|failure| failure.is_adopted) {
                 let report = report.clone().into();
@@ -194,8 +199,19 @@ impl Shard {
     }
 
     async fn adopt_volume(&self, rebuild: &Rebuild, lost: LostVolume) -> Result<()> {
-        let LostVolume { mut volume, generation: source_generation, clock_ms } = lost;
-        let Some((_, names)) = &rebuild.target else { return Ok(()) };
+        let LostVolume { mut volume, generation: source_generation, clock_ms, newer_namesakes } =
+            lost;
+        let Some((generation, names)) = &rebuild.target else { return Ok(()) };
+        for mut namesake in newer_namesakes.into_iter().map(Arc::unwrap_or_clone) {
+            assign_adopted_id(&mut namesake, *generation);
+            if !self.lock_state().has_had_volume(namesake.head.snapshot.volume_id) {
+                bail!(
+                    VolumeExists,
+                    "a newer volume named {:?} must be recovered first",
+                    volume.name
+                );
+            }
+        }
         volume.move_to_new_clock(clock_ms, self.read_clock(names.term));
         match self.flush_detached_tail(&mut volume, names).await {
             Err(error) if error.kind == ErrorKind::Corrupt && rebuild.options.allow_damaged => {}

@@ -57,7 +57,10 @@ impl Shard {
     ) -> Result<()> {
         check_name(name)?;
         // A cluster that does not own its object storage gets no volume, and so takes no commit.
-        self.ensure_generation(self.get_serving_term()?).await?;
+        let term = self.get_serving_term()?;
+        if self.lock_state().header.generation.is_none() {
+            self.ensure_generation(term).await?;
+        }
         let import_timeout_ms = is_importing.then(|| convert_to_millis(self.config.upload_timeout));
         let operation = Operation::CreateVolume {
             id: volume_id,

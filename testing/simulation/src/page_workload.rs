@@ -64,7 +64,7 @@ impl PageWorkload {
 
     /// Reads the head, every lease and every outcome record from every replica.
     pub async fn check_final_state(&self) -> Result<()> {
-        self.check_shards(|_| true).await
+        self.check_shards(|_| true, true).await
     }
 
     /// Like [`Self::check_final_state`], for the shards that serve although another group has halted.
@@ -74,18 +74,27 @@ impl PageWorkload {
             self.world.get_leader(shard_id).is_ok()
                 && replicas.all(|(_, it)| it.get_status().recovery_blocker.is_none())
         };
-        let result = retry_operation(async || self.check_shards(is_serving).await).await;
+        let result = retry_operation(async || self.check_shards(is_serving, false).await).await;
         result.expect("a shard with a leader is readable");
     }
 
-    async fn check_shards(&self, is_included: impl Fn(GroupId) -> bool) -> Result<()> {
+    /// A replica that has left its group is removed only while the metadata group serves.
+    async fn check_shards(
+        &self,
+        is_included: impl Fn(GroupId) -> bool,
+        reads_former_members: bool,
+    ) -> Result<()> {
         for (shard_id, client) in self.clients.iter().filter(|(id, _)| is_included(*id)) {
             let leader = self.world.get_leader(*shard_id)?;
             client.read_leased_snapshots(&leader).await?;
             client.sync_head(&leader, true).await?;
             client.check_outcomes(&leader).await?;
-            for (_, shard) in self.world.list_replicas(*shard_id) {
-                client.read_leased_snapshots(&shard).await?;
+            let membership = leader.get_status().membership;
+            let members = &membership.voters | &membership.learners;
+            for (node, shard) in self.world.list_replicas(*shard_id) {
+                if reads_former_members || members.contains(&node.host.get_node_id()) {
+                    client.read_leased_snapshots(&shard).await?;
+                }
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lazypage_client::admin::Admin;
 use lazypage_core::{ErrorKind, error};
-use lazypage_placement::{Change, ClusterStatus};
+use lazypage_placement::{Change, ClusterStatus, Topology};
 use lazypage_store::{StoreClient, StoreReport, StoreState};
 use lazypage_transport::keys::PeerIdentity;
 use serde_json::json;
@@ -24,13 +24,25 @@ pub enum TargetState {
 /// Returns once the node or store `name` has reached `state`, however long its data takes to move.
 pub fn change_member(global: &GlobalArguments, name: &str, state: TargetState) -> Result<Report> {
     let admin = global.connect_admin()?;
-    let topology = get_cluster_status(&admin)?.topology;
-    match topology.nodes.iter().find(|(_, node)| node.address.name == name) {
-        Some((&node_id, _)) => change_node(&admin, node_id, state)?,
-        None if topology.removed_nodes.iter().any(|id| name == format!("node{id}")) => {
-            anyhow::ensure!(state == TargetState::Removed, "{name} has been removed");
-        }
-        None => change_store(&Stores::connect(global)?, name, state)?,
+    let topology = get_cluster_status(&admin).map(|status| status.topology);
+    let find_node = |topology: &Topology| {
+        topology.nodes.iter().find(|(_, it)| it.address.name == name).map(|(id, _)| *id)
+    };
+    match topology {
+        Ok(topology) => match find_node(&topology) {
+            Some(node_id) => change_node(&admin, node_id, state)?,
+            None if topology.removed_nodes.iter().any(|id| name == format!("node{id}")) => {
+                anyhow::ensure!(state == TargetState::Removed, "{name} has been removed");
+            }
+            None => change_store(&Stores::connect(global)?, name, state)?,
+        },
+        // A forced node serves only after the removal of the lost stores.
+        Err(error) => match Stores::connect(global) {
+            Ok(stores) if matches!(stores.get_state(name), Ok(Some(_))) => {
+                change_store(&stores, name, state)?
+            }
+            _ => return Err(error),
+        },
     }
     let state = match state {
         TargetState::Active => "active",

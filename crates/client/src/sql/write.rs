@@ -34,16 +34,10 @@ impl Replica {
 
     /// Like [`Self::execute`], for statements with named parameters and `bind` names.
     pub fn execute_script(&self, script: &Script, options: &WriteOptions) -> Result<WriteResult> {
-        let mut attempt = Attempt::new(self, options, true);
+        let attempt = Attempt::new(self, options, true);
         match attempt.mode {
             _ if !attempt.is_online => self.start_write(script, &attempt)?.wait_if_online(false),
-            _ if options.reserve => {
-                let _writer = self.engine.acquire_writer()?;
-                self.engine.run_reserved(|ticket| {
-                    attempt.ticket = Some(ticket);
-                    self.run_attempt(script, &attempt)?.wait_as_latest_attempt()
-                })
-            }
+            _ if options.reserve => self.run_reserved_write(script, options),
             WriteMode::Strict if options.retry => self.retry_under_reservation(script, attempt),
             WriteMode::Checked if options.retry => self.retry_on_head(script, attempt),
             _ => (self.start_write(script, &attempt)?.wait_as_latest_attempt())
@@ -67,6 +61,31 @@ impl Replica {
     fn start_write(&self, script: &Script, attempt: &Attempt) -> Result<PendingWrite> {
         let _writer = self.engine.acquire_writer()?;
         self.run_attempt(script, attempt)
+    }
+
+    /// A reservation ends with its leader, so a stale write gets a new one and runs again.
+    fn run_reserved_write(&self, script: &Script, options: &WriteOptions) -> Result<WriteResult> {
+        /// Covers a rolling restart of a volume's three replicas.
+        const MAX_ATTEMPT_COUNT: u32 = 4;
+        let mut attempt_count = 1;
+        loop {
+            let _writer = self.engine.acquire_writer()?;
+            let mut attempt = Attempt::new(self, options, true);
+            let result = self.engine.run_reserved(|ticket| {
+                attempt.ticket = Some(ticket);
+                self.run_attempt(script, &attempt)?.wait_as_latest_attempt()
+            });
+            match result {
+                Err(error)
+                    if error.kind == ErrorKind::StaleSnapshot
+                        && !error.is_queued
+                        && attempt_count < MAX_ATTEMPT_COUNT =>
+                {
+                    attempt_count += 1
+                }
+                result => return result.map(|result| WriteResult { attempt_count, ..result }),
+            }
+        }
     }
 
     /// Runs a strict write until its base is the head, queueing for a reservation when it is not.

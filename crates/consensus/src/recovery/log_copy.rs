@@ -15,31 +15,25 @@ pub(super) struct LogCopy {
     /// The entry before `entries`.
     previous: Option<LogId>,
     entries: Vec<Entry>,
-    /// The source's log has changed, so some leader has replicated since its report.
-    is_abandoned: bool,
 }
 
 impl LogCopy {
     pub fn new(source: NodeId, target: LogId, own_last: LogId) -> Self {
         let (previous, entries) = (None, Vec::new());
-        Self { source, target, cursor: own_last, previous, entries, is_abandoned: false }
+        Self { source, target, cursor: own_last, previous, entries }
     }
 
-    /// Returns the log id for the next query, unless the copy has ended.
+    /// Returns the log id for the next query, unless the copy is complete.
     pub fn get_cursor(&self) -> Option<LogId> {
-        (!self.is_abandoned && self.cursor != self.target).then_some(self.cursor)
+        (self.cursor != self.target).then_some(self.cursor)
     }
 
-    /// Returns whether `page` was the awaited one.
-    pub fn add_page(&mut self, Page { cursor, previous, mut entries }: Page) -> bool {
-        if self.get_cursor() != Some(cursor) {
-            return false;
-        }
+    /// Takes the awaited page. Returns false if it shows that the source's log has changed.
+    pub fn add_page(&mut self, Page { previous, mut entries, .. }: Page) -> bool {
         entries.retain(|entry| entry.log_id <= self.target);
-        match entries.last().filter(|_| self.entries.is_empty() || previous == Some(cursor)) {
-            Some(last) => self.cursor = last.log_id,
-            None => self.is_abandoned = true,
-        }
+        let is_continuation = self.entries.is_empty() || previous == Some(self.cursor);
+        let Some(last) = entries.last().filter(|_| is_continuation) else { return false };
+        self.cursor = last.log_id;
         if self.entries.is_empty() {
             self.previous = previous;
         }

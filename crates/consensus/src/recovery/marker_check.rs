@@ -1,7 +1,5 @@
 //! Decides whether a membership with few voters may have been replaced without their knowledge.
 
-use std::collections::BTreeSet;
-
 use tokio::time::Instant;
 
 use crate::NodeId;
@@ -17,7 +15,7 @@ const OPTIONAL_LOAD_INTERVALS: u32 = 5;
 /// The search for the marker of one membership.
 pub(super) struct MarkerCheck {
     log_id: LogId,
-    load: MarkerRequest<Option<BTreeSet<NodeId>>>,
+    load: MarkerRequest<bool>,
     optional_deadline: Instant,
 }
 
@@ -50,9 +48,8 @@ impl MarkerCheck {
         }
     }
 
-    /// Returns the nodes that the marker names, once it is found.
-    pub fn get_named_nodes(&self) -> Option<&BTreeSet<NodeId>> {
-        self.load.get_result()?.as_ref()
+    pub fn is_found(&self) -> bool {
+        self.load.get_result() == Some(&true)
     }
 
     /// Returns whether the recovery must still wait for the result.

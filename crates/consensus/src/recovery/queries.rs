@@ -50,7 +50,7 @@ pub(crate) struct Recovery {
     blocked_time: Instant,
     copy: Option<LogCopy>,
     marker_check: Option<MarkerCheck>,
-    is_awaiting_marker: bool,
+    marker_blocker: Option<RecoveryBlocker>,
 }
 
 impl Recovery {
@@ -66,7 +66,7 @@ impl Recovery {
             blocked_time: context.now + context.heartbeat_interval * BLOCKER_DELAY_INTERVALS,
             copy: None,
             marker_check: None,
-            is_awaiting_marker: false,
+            marker_blocker: None,
         }
     }
 
@@ -92,10 +92,8 @@ impl Recovery {
         peers.retain(|node_id| {
             !self.reports.is_vouching(node_id) || self.get_copy_cursor(*node_id).is_some()
         });
-        is_delayed.then_some(match self.is_awaiting_marker {
-            true => RecoveryBlocker::UnavailableMarker,
-            false => RecoveryBlocker::MissingVoters(peers),
-        })
+        is_delayed
+            .then(|| self.marker_blocker.clone().unwrap_or(RecoveryBlocker::MissingVoters(peers)))
     }
 
     /// Returns the log id after which entries are awaited from `node_id`, if any are.
@@ -117,11 +115,9 @@ impl Recovery {
 
     /// Iterates over the nodes that may be voters of a membership which only a marker reveals.
     fn iter_possible_voters(&self) -> impl Iterator<Item = NodeId> {
-        let membership = self.reports.get_newest_membership();
-        self.marker_check.iter().zip(membership).flat_map(|(check, membership)| {
-            let named_nodes = check.get_named_nodes().into_iter().flatten();
-            membership.configuration.nodes.iter().chain(named_nodes).copied()
-        })
+        let membership =
+            self.reports.get_newest_membership().filter(|_| self.marker_check.is_some());
+        membership.into_iter().flat_map(|it| it.configuration.nodes.iter().copied())
     }
 
     /// Asks `node_id` again soon, because it has answered or the query was lost.
@@ -140,14 +136,13 @@ impl Recovery {
     ) {
         if nonce == self.nonce {
             self.answered_nodes.insert(sender);
-            if !report.is_trusted && self.get_copy_cursor(sender).is_some() {
-                // The source has lost its log during the copy, which equals a loss before its report.
-                self.reports.remove_report(sender);
-                self.copy = None;
-            } else if let Some(copy) = self.copy.as_mut().filter(|copy| copy.source == sender)
-                && report.page.take().is_some_and(|page| copy.add_page(page))
-            {
+            let cursor = self.get_copy_cursor(sender);
+            if let Some(page) = report.page.take().filter(|page| Some(page.cursor) == cursor) {
                 self.retry_times.remove(&sender);
+                if self.copy.take_if(|copy| !copy.add_page(page)).is_some() {
+                    // The source has lost those entries, which equals a loss before its report.
+                    self.reports.remove_report(sender);
+                }
             }
             self.reports.insert_report(sender, report);
             self.schedule_retry(context, sender);
@@ -163,7 +158,7 @@ impl Recovery {
         seed_nodes: &BTreeSet<NodeId>,
         lost_node: Option<NodeId>,
     ) -> bool {
-        self.is_awaiting_marker = false;
+        self.marker_blocker = None;
         if let Some(node_id) = lost_node.filter(|it| self.get_copy_cursor(*it).is_some()) {
             self.reports.remove_report(node_id);
         }
@@ -183,12 +178,15 @@ impl Recovery {
             let is_sole_voter = membership.configuration.list_voters().len() == 1;
             if is_sole_voter || !have_members_answered {
                 let is_required = is_sole_voter || !self.reports.is_vouching(&context.node_id);
-                self.is_awaiting_marker = check.is_pending(context.now, is_required);
+                if check.is_pending(context.now, is_required) {
+                    self.marker_blocker = Some(RecoveryBlocker::UnavailableMarker);
+                } else if check.is_found() && membership.configuration.nodes.len() == 1 {
+                    // A sole voter commits a learner before it stores the marker.
+                    self.marker_blocker = Some(RecoveryBlocker::OutdatedSoleVoter);
+                }
                 let have_all_answered =
                     have_members_answered && seed_nodes.iter().copied().all(has_answered);
-                if self.is_awaiting_marker
-                    || (check.get_named_nodes().is_some() && !have_all_answered)
-                {
+                if self.marker_blocker.is_some() || (check.is_found() && !have_all_answered) {
                     return false;
                 }
             }

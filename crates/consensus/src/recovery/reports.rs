@@ -153,7 +153,11 @@ impl Reports {
         let bound = self.select_bound().filter(|_| self.by_node.contains_key(&self.node_id))?;
         let mut holders =
             self.iter_counted_reports().filter(|(_, it)| it.last_log_id >= Some(bound));
-        let (&node_id, _) = holders.next()?;
+        let (&node_id, _) = holders.next().filter(|(_, report)| {
+            // Only then can its log supply the entry. A snapshot is stored with the bound anyway.
+            report.last_log_id == Some(bound)
+                && report.snapshot.as_ref().is_none_or(|it| it.log_id < bound)
+        })?;
         let is_leader_bound = self.by_node.values().any(|it| it.leader_bound == Some(bound));
         (holders.next().is_none() && node_id != self.node_id && !is_leader_bound)
             .then_some((node_id, bound))

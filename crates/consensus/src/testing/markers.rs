@@ -1,25 +1,25 @@
 //! Membership markers in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use crate::{BoxError, MarkerId, MarkerStore, NodeId};
+use crate::{BoxError, MarkerId, MarkerStore};
 
 /// A [`MarkerStore`] for the hosts of one cluster.
 #[derive(Debug, Default)]
-pub struct MemoryMarkerStore(Mutex<BTreeMap<MarkerId, BTreeSet<NodeId>>>);
+pub struct MemoryMarkerStore(Mutex<BTreeSet<MarkerId>>);
 
 #[async_trait]
 impl MarkerStore for MemoryMarkerStore {
-    async fn store_marker(&self, id: MarkerId, node_ids: BTreeSet<NodeId>) -> Result<(), BoxError> {
-        self.0.lock().entry(id).or_insert(node_ids);
+    async fn store_marker(&self, id: MarkerId) -> Result<(), BoxError> {
+        self.0.lock().insert(id);
         Ok(())
     }
 
-    async fn load_marker(&self, id: MarkerId) -> Result<Option<BTreeSet<NodeId>>, BoxError> {
-        Ok(self.0.lock().get(&id).cloned())
+    async fn has_marker(&self, id: MarkerId) -> Result<bool, BoxError> {
+        Ok(self.0.lock().contains(&id))
     }
 
     fn may_lack_markers(&self) -> bool {

@@ -1,12 +1,12 @@
 //! Keeps the consensus layer's membership markers in object storage.
 //!
-//! A marker is the object `memberships/CLUSTER-GROUP-TERM-INDEX`: a version byte, then node ids in
-//! postcard. It is never deleted.
+//! A marker is the object `memberships/CLUSTER-GROUP-TERM-INDEX`, and is never deleted. It holds only
+//! a version byte, so that the puts of several nodes cannot conflict.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{fmt, sync::Arc};
 
 use async_trait::async_trait;
-use lazypage_consensus::{BoxError, MarkerId, MarkerStore, NodeId};
+use lazypage_consensus::{BoxError, MarkerId, MarkerStore};
 use lazypage_core::UploadPriority;
 use lazypage_layers::create_object;
 use lazypage_placement::Directory;
@@ -45,26 +45,15 @@ impl MembershipMarkers {
 
 #[async_trait]
 impl MarkerStore for MembershipMarkers {
-    async fn store_marker(&self, id: MarkerId, node_ids: BTreeSet<NodeId>) -> Result<(), BoxError> {
-        let (path, content) =
-            (self.resolve_path(id).await?, postcard::to_stdvec(&(MARKER_VERSION, node_ids))?);
-        match create_object(&*self.store, &path, content.into(), UploadPriority::Normal).await {
-            Ok(()) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+    async fn store_marker(&self, id: MarkerId) -> Result<(), BoxError> {
+        let (path, content) = (self.resolve_path(id).await?, vec![MARKER_VERSION]);
+        Ok(create_object(&*self.store, &path, content.into(), UploadPriority::Normal).await?)
     }
 
-    async fn load_marker(&self, id: MarkerId) -> Result<Option<BTreeSet<NodeId>>, BoxError> {
-        let path = self.resolve_path(id).await?;
-        let content = match async { self.store.get(&path).await?.bytes().await }.await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            result => result?,
-        };
-        match postcard::from_bytes(&content)? {
-            (MARKER_VERSION, node_ids) => Ok(Some(node_ids)),
-            (version, _) => {
-                Err(format!("{path} has version {version}; expected {MARKER_VERSION}").into())
-            }
+    async fn has_marker(&self, id: MarkerId) -> Result<bool, BoxError> {
+        match self.store.get(&self.resolve_path(id).await?).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
         }
     }
 

@@ -26,6 +26,16 @@ const VOTE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one attempt waits for the votes of the other nodes.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The storage without an owner that a caller may claim. Only a shard's leader may claim any: it has
+/// loaded the shard's checkpoint, if there is one, which shows that the storage is the right one.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Claimable {
+    Never,
+    IfEmpty,
+    /// The objects were written by this cluster under release 0.1.0.
+    Always,
+}
+
 fn parse_claim(path: &Path) -> Option<(u32, ClusterId)> {
     let mut parts = path.as_ref().strip_prefix(CLAIM_PREFIX)?.split('-');
     let number = u32::from_str_radix(parts.next()?, 16).ok()?;
@@ -47,7 +57,10 @@ pub(super) fn select_owner_path(
     Some(claim.map_or_else(|| get_record_path(number), |(_, path)| path.clone()))
 }
 
-async fn wait_for_other_votes(metadata: &dyn ClusterMetadata, proposed_claims: BTreeSet<String>) {
+pub(super) async fn wait_for_other_votes(
+    metadata: &dyn ClusterMetadata,
+    proposed_claims: BTreeSet<String>,
+) {
     let deadline = Instant::now() + VOTE_INTERVAL;
     while metadata.get_claim().is_none()
         && metadata.list_proposed_claims() == proposed_claims
@@ -67,8 +80,8 @@ pub(super) fn create_other_storage_error(claim: &str) -> Error {
 
 impl Ownership {
     /// Succeeds once this node's storage has the cluster's claim. If there is none yet, it takes part
-    /// in choosing one, and claims storage without an owner that is empty or `may_adopt_objects`.
-    pub(crate) async fn verify_claim(&self, may_adopt_objects: bool) -> Result<()> {
+    /// in choosing one, and claims storage without an owner if it is `claimable`.
+    pub(crate) async fn verify_claim(&self, claimable: Claimable) -> Result<()> {
         if self.0.has_found_claim.load(Relaxed) {
             return Ok(());
         }
@@ -87,9 +100,7 @@ impl Ownership {
                     );
                 }
                 let proposed_claims = metadata.list_proposed_claims();
-                metadata
-                    .vote_for_claim(self.select_claim(own_claim, may_adopt_objects).await?)
-                    .await?;
+                metadata.vote_for_claim(self.select_claim(own_claim, claimable).await?).await?;
                 wait_for_other_votes(&**metadata, proposed_claims).await;
             }
         };
@@ -113,14 +124,14 @@ impl Ownership {
     async fn select_claim(
         &self,
         own_claim: &mut Option<Path>,
-        may_adopt_objects: bool,
+        claimable: Claimable,
     ) -> Result<String> {
         let proposed_claims = self.0.metadata.wait().await.list_proposed_claims();
         let known_owner = *self.0.owner.lock();
         // A proposal shows that another node has just taken over the storage.
         let owner = match known_owner.filter(|_| proposed_claims.is_empty()) {
             Some(owner) => self.check_owner(owner).await?,
-            None => self.read_or_claim_owner(may_adopt_objects).await?,
+            None => self.read_or_claim_owner(claimable).await?,
         };
         loop {
             let (current_owner, paths) = self.read_owner().await?;
@@ -153,7 +164,7 @@ impl Ownership {
     /// Fails if this node's storage may hold another cluster's checkpoints under this one's names.
     pub(crate) async fn verify_checkpoint_source(&self) -> Result<()> {
         if self.0.metadata.wait().await.get_claim().is_some() {
-            return self.verify_claim(false).await;
+            return self.verify_claim(Claimable::Never).await;
         }
         // The cluster is of an earlier release, or this node's metadata is outdated.
         let known_owner = *self.0.owner.lock();

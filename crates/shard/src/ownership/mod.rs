@@ -25,6 +25,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use claims::Claimable;
 use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{Error, Result, UploadPriority, bail, error};
 use lazypage_layers::{ObjectId, create_object};
@@ -171,11 +172,15 @@ impl Ownership {
         };
         // A node that leads no shard must be accepted too, so that it answers start requests.
         let confirm_start = async {
+            let mut proposed_claims = BTreeSet::new();
             while self.confirm_start().await.is_err() && self.check_copy_fence().is_ok() {
-                let has_read_owner = self.0.first_owner.get().is_some();
-                let is_urgent = !has_read_owner
-                    || metadata.get_claim().is_none() && self.0.owner.lock().is_some();
-                sleep(if is_urgent { STARTUP_POLL_INTERVAL } else { POLL_INTERVAL }).await;
+                sleep(STARTUP_POLL_INTERVAL).await;
+                match (self.0.first_owner.get(), metadata.get_claim()) {
+                    (None, _) => {}
+                    (_, None) => claims::wait_for_other_votes(&*metadata, proposed_claims).await,
+                    (_, Some(_)) => sleep(POLL_INTERVAL).await,
+                }
+                proposed_claims = metadata.list_proposed_claims();
             }
         };
         tokio::join!(follow_owner, confirm_start, self.run_probe_loop());
@@ -229,11 +234,11 @@ impl Ownership {
     /// Returns the generation of this cluster, which owns the storage or did so at the last poll.
     /// It claims storage that has neither an owner nor an object.
     pub(crate) async fn acquire_generation(&self) -> Result<u32> {
-        self.verify_claim(false).await?;
+        self.verify_claim(Claimable::IfEmpty).await?;
         let known_owner = *self.0.owner.lock();
         match known_owner {
             Some(owner) if self.check_owner(owner).await.is_ok() => Ok(owner.generation),
-            _ => Ok(self.read_or_claim_owner(false).await?.generation),
+            _ => Ok(self.read_or_claim_owner(Claimable::Never).await?.generation),
         }
     }
 
@@ -249,7 +254,7 @@ impl Ownership {
     /// Returns once this process may store checkpoints and revocations. It prefers an accepted start.
     /// That needs a listing and the metadata group, so after a failure a confirmed address suffices.
     pub(crate) async fn confirm_writer(&self) -> Result<()> {
-        self.verify_claim(false).await?;
+        self.verify_claim(Claimable::Never).await?;
         let confirm = || async {
             if self.confirm_start().await.is_err() {
                 self.check_fence()?;
@@ -263,7 +268,7 @@ impl Ownership {
 
     /// Fails unless this node's object storage is that of its cluster.
     pub async fn verify_storage(&self) -> Result<()> {
-        self.verify_claim(false).await
+        self.verify_claim(Claimable::Never).await
     }
 
     /// Returns the revocations in object storage for a change. Fails unless the storage is this
@@ -311,11 +316,14 @@ impl Ownership {
         is_own.then_some(owner).ok_or_else(create_foreign_error)
     }
 
-    async fn read_or_claim_owner(&self, may_adopt_objects: bool) -> Result<OwnerRecord> {
+    async fn read_or_claim_owner(&self, claimable: Claimable) -> Result<OwnerRecord> {
         if let Some(owner) = self.read_owner().await?.0 {
             return self.check_owner(owner).await;
         }
-        if may_adopt_objects || !self.has_objects().await? {
+        if claimable == Claimable::Never {
+            bail!(Unavailable, "the object storage has no owner record");
+        }
+        if claimable == Claimable::Always || !self.has_objects().await? {
             self.create_next_record(None).await?;
         }
         // The objects may be those of an owner that has appeared since the first read.
@@ -346,7 +354,7 @@ impl Ownership {
         self.check_fence()?;
         match previous {
             Some(owner) if self.check_owner(owner).await.is_ok() => {
-                return self.verify_claim(false).await;
+                return self.verify_claim(Claimable::Never).await;
             }
             Some(owner) => check_shard_count(owner.shard_count, self.0.shard_count)?,
             None => {}
@@ -365,7 +373,7 @@ impl Ownership {
         self.create_next_record(previous).await?;
         self.check_owner(self.read_owner().await?.0.ok_or_else(create_foreign_error)?).await?;
         tracing::warn!(force, "this cluster has taken over the object storage");
-        self.verify_claim(false).await
+        self.verify_claim(Claimable::Never).await
     }
 
     /// A cluster of release 0.1.0 answers no challenge, so a new checkpoint counts as an answer.

@@ -22,7 +22,7 @@ use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use object_store::{ObjectStoreExt, path::Path};
 use tokio::time::{Instant, sleep};
 
-use super::{CHALLENGE_TIMEOUT, OwnerRecord, Ownership};
+use super::{CHALLENGE_TIMEOUT, Claimable, OwnerRecord, Ownership};
 use crate::checkpoint::convert_storage_error;
 
 const MARKER_PREFIX: &str = "owners/starts/";
@@ -84,6 +84,10 @@ pub(super) struct StartState {
     is_fenced: bool,
     /// The id of the next request. Attempts share it until one has stored its request.
     start_id: Option<u64>,
+    /// The content of the `accepted` marker, which must be equal in every attempt.
+    addresses: Option<BTreeSet<String>>,
+    /// The start ids that were found in the metadata, which a force may roll back.
+    known_ids: BTreeSet<u64>,
     /// When each request and answer was first listed.
     listing_times: BTreeMap<Marker, Instant>,
 }
@@ -123,7 +127,7 @@ impl Ownership {
         if self.is_accepted() {
             return Ok(());
         }
-        self.verify_claim(false).await?;
+        self.verify_claim(Claimable::Never).await?;
         let (owner, paths) = self.read_owner().await?;
         let owner = self.check_owner(owner.ok_or_else(super::create_foreign_error)?).await?;
         let mut predecessors = parse_markers(&paths);
@@ -132,18 +136,17 @@ impl Ownership {
         let request = Marker { generation: owner.generation, start_id, stage: Stage::Requested };
         // A deleted marker may return with a store, so the predecessors are remembered too.
         let start_ids = predecessors.iter().map(|marker| marker.start_id).chain([start_id]);
-        let metadata = self.0.metadata.wait().await;
-        metadata.commit_start_ids(start_ids.collect()).await?;
+        let (start_ids, metadata) = (Vec::from_iter(start_ids), self.0.metadata.wait().await);
+        metadata.commit_start_ids(start_ids.clone()).await?;
+        self.0.start.lock().known_ids.extend(start_ids);
         // No copy can have used an owner record that is younger than this process.
         if self.0.first_owner.get() == Some(&Some(owner)) {
             self.request_approval(request).await?;
         }
+        let addresses =
+            self.0.start.lock().addresses.get_or_insert_with(|| metadata.list_addresses()).clone();
         let path = request.with_stage(Stage::Accepted).to_path();
-        match self.create_record(&path, &metadata.list_addresses()).await {
-            // An earlier attempt may have stored it with other addresses.
-            Ok(()) | Err(object_store::Error::AlreadyExists { .. }) => {}
-            Err(cause) => return Err(convert_storage_error(cause)),
-        }
+        self.create_record(&path, &addresses).await.map_err(convert_storage_error)?;
         self.0.start.lock().is_accepted = true;
         // The new marker fences every process that those markers fenced.
         self.delete_markers(predecessors).await;
@@ -184,9 +187,11 @@ impl Ownership {
         };
         let current = markers.iter().filter(|marker| marker.generation == owner.generation);
         for marker in current.clone().filter(|marker| marker.stage == Stage::Accepted) {
-            if !self.is_own_start(marker.start_id).await? {
+            let is_known = self.0.start.lock().known_ids.contains(&marker.start_id);
+            if !is_known && !self.is_own_start(marker.start_id).await? {
                 return Err(self.fence_process());
             }
+            self.0.start.lock().known_ids.insert(marker.start_id);
         }
         for request in current.filter(|it| it.stage == Stage::Requested && is_unanswered(it)) {
             let is_own = self.is_own_start(request.start_id).await?;

@@ -3,14 +3,19 @@
 //! They are in the last checkpoint of each earlier generation that no later one has adopted whole:
 //! a cluster may have been lost during its own rebuild.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
+use futures::TryStreamExt;
 use lazypage_core::{Error, ErrorKind, Result, VolumeId, bail};
 
+use super::split_lasting_error;
 use crate::{
     Shard,
     background::list_layer_objects,
-    checkpoint::{Checkpoint, list_checkpoints},
+    checkpoint::{Checkpoint, CheckpointId, convert_storage_error, list_checkpoints},
     command::Timestamp,
     deletion::sort_by_deletion,
     naming::extract_generation,
@@ -18,18 +23,25 @@ use crate::{
     state::{Deletion, Volume},
 };
 
+/// The number of consecutive generations through which a volume's id is followed.
+const MAX_ADOPTION_COUNT: u32 = 8;
+/// Every shard of a cluster has stored a checkpoint once one shard's clock has reached this.
+const FIRST_CHECKPOINT_DEADLINE_MS: u64 = 60_000;
+
 /// A volume of a lost cluster.
 pub(super) struct LostVolume {
     pub volume: Volume,
     pub generation: u32,
     /// The shard clock of its checkpoint.
     pub clock_ms: u64,
+    /// The volumes of later generations that have its name, and so must be adopted first.
+    pub newer_namesakes: Vec<Arc<Volume>>,
 }
 
 /// What object storage holds of one shard's earlier generations.
 #[derive(Default)]
 pub(super) struct Sources {
-    /// Those of the newest generation come first, and so keep their names.
+    /// Those of the newest generation come first.
     pub volumes: Vec<LostVolume>,
     /// The time of the newest checkpoint that has a volume.
     pub time: Option<Timestamp>,
@@ -39,6 +51,7 @@ pub(super) struct Sources {
     pub damage: Option<Error>,
     /// For each generation that was read, the volumes that it has or had.
     known_ids: Vec<(u32, BTreeSet<VolumeId>)>,
+    named_volumes: BTreeMap<Arc<str>, Vec<Arc<Volume>>>,
 }
 
 /// Gives `volume` the id that it has after its adoption by `generation`. The id is derived, so a
@@ -50,23 +63,34 @@ pub(super) fn assign_adopted_id(volume: &mut Volume, generation: u32) {
 }
 
 impl Sources {
-    fn has_successor(&self, volume: &Volume) -> bool {
-        self.known_ids.iter().any(|(generation, ids)| {
-            let mut successor = volume.clone();
-            assign_adopted_id(&mut successor, *generation);
-            ids.contains(&successor.head.snapshot.volume_id)
+    /// A volume may have passed through generations whose checkpoints release 0.2.0 has swept.
+    fn has_successor(&self, volume: &Volume, generation: u32) -> bool {
+        self.known_ids.iter().any(|&(last, ref known_ids)| {
+            let mut ids = vec![volume.head.snapshot.volume_id];
+            for adopter in generation.max(last.saturating_sub(MAX_ADOPTION_COUNT)) + 1..=last {
+                let derive_id = |id: &VolumeId| Volume::derive_id(*id, &adopter.to_le_bytes());
+                ids.extend(Vec::from_iter(ids.iter().map(derive_id)));
+            }
+            ids.iter().any(|id| known_ids.contains(id))
         })
     }
 
     fn add_checkpoint(&mut self, generation: u32, Checkpoint { header, mut volumes }: Checkpoint) {
         let ids = volumes.iter().map(|volume| volume.head.snapshot.volume_id);
         let ids = ids.chain(header.iter_adopted_ids()).chain(header.iter_purged_ids()).collect();
-        volumes.retain(|volume| !self.has_successor(volume));
+        volumes.retain(|volume| !self.has_successor(volume, generation));
         self.known_ids.push((generation, ids));
         sort_by_deletion(&header, &mut volumes);
-        for volume in volumes.into_iter().map(Arc::unwrap_or_clone) {
+        for volume in volumes {
             self.time.get_or_insert(header.time);
-            self.volumes.push(LostVolume { volume, generation, clock_ms: header.time.clock_ms });
+            let mut newer_namesakes = Vec::new();
+            if volume.is_named() {
+                let namesakes = self.named_volumes.entry(volume.name.clone()).or_default();
+                newer_namesakes.clone_from(namesakes);
+                namesakes.push(volume.clone());
+            }
+            let (volume, clock_ms) = (Arc::unwrap_or_clone(volume), header.time.clock_ms);
+            self.volumes.push(LostVolume { volume, generation, clock_ms, newer_namesakes });
         }
     }
 
@@ -126,6 +150,31 @@ impl Shard {
         }
         if generations.first().is_some_and(|oldest| *oldest < sources.oldest_generation) {
             bail!(Corrupt, "object storage has layers but no checkpoint that names their volumes");
+        }
+        if sources.known_ids.is_empty() && own.is_none_or(|own| own.oldest_owned == own.current) {
+            self.check_shard_was_new(sources.oldest_generation).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if another shard's checkpoint below `generation_limit` shows that this one had one too.
+    async fn check_shard_was_new(&self, generation_limit: u32) -> Result<()> {
+        let listing = self.object_store.list(Some(&"checkpoints".into()));
+        let objects: Vec<_> = listing.try_collect().await.map_err(convert_storage_error)?;
+        let ids = objects
+            .iter()
+            .filter_map(|it| Some((it.last_modified, CheckpointId::parse_path(&it.location)?)));
+        let Some((_, id)) =
+            ids.filter(|(_, id)| extract_generation(id.epoch) < generation_limit).max()
+        else {
+            return Ok(());
+        };
+        // That shard reports its own damage.
+        if let Ok(checkpoint) =
+            split_lasting_error(Checkpoint::read_object(&*self.object_store, id).await)?
+            && checkpoint.header.time.clock_ms >= FIRST_CHECKPOINT_DEADLINE_MS
+        {
+            bail!(Corrupt, "object storage has checkpoints of other shards, but none of this one");
         }
         Ok(())
     }

@@ -161,7 +161,7 @@ impl Volume {
     /// belong to devices that know the old id.
     pub fn reissue_id(&mut self, nonce: &[u8]) {
         let head = &mut self.head.snapshot;
-        head.volume_id = VolumeId(Digest::hash_bytes(&[&head.volume_id.0, nonce].concat()).0);
+        head.volume_id = Self::derive_id(head.volume_id, nonce);
         if head.id.lsn == 0 {
             head.id = SnapshotId::create_initial(head.volume_id);
         }
@@ -169,6 +169,11 @@ impl Volume {
         self.drop_uploads();
         self.slots.skip_lost_slots();
         self.page_table = OnceLock::new();
+    }
+
+    /// Returns the id that [`Self::reissue_id`] gives the volume `id`.
+    pub fn derive_id(id: VolumeId, nonce: &[u8]) -> VolumeId {
+        VolumeId(Digest::hash_bytes(&[&id.0, nonce].concat()).0)
     }
 
     /// Drops the staged chunks and values, which their devices upload again.

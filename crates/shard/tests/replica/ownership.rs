@@ -141,3 +141,15 @@ async fn a_cluster_that_did_not_answer_a_copy_deletes_nothing_afterwards() {
     let remaining_layers = owner.store.list_objects("layers").await;
     assert!(layers.iter().all(|layer| remaining_layers.contains(layer)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_storage_lacks_the_claim_is_fenced_and_stores_nothing() {
+    let (owner, ..) = start_owner_and_newcomer().await;
+    let other_store = FaultyStore::new(0);
+    let node = Ownership::new(Arc::new(other_store.clone()), owner.config.shard_count);
+    let (monitored, metadata) = (node.clone(), owner.metadata.clone());
+    tokio::spawn(async move { monitored.run_monitor(metadata).await });
+    sleep_seconds(10).await;
+    assert_error(node.check_fence(), Unavailable);
+    assert_eq!(other_store.list_objects("owners").await.len(), 0);
+}
