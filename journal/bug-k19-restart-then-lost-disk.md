@@ -20,3 +20,4 @@ ends, so that is the window in which a second lost disk goes undetected.
 **What failed.** The first version stored the bound if the source's log changed during the copy, as by a rollback, and 64
 of 10,000 simulation seeds halted. Starting over instead looped for ever if the source's log ended at its snapshot (seed
 285 of `overlapping-restarts`). Such a log is no longer a source.
+A model tester of the change also found that halt: `followup/older_disk_during_log_copy_halts_shard`.

@@ -25,3 +25,7 @@ older than the state that it had from a peer. Such a snapshot now replaces only 
 
 The original write of (b) still fails: it runs SQL on the server, whose caches are empty after a restart. That needs a
 persistent cache. It and the crash are now in `known/k20_remaining_halts`, which is expected to fail.
+
+**A regression,** found by a model tester of the change: a briefly paused voter was demoted, and the stopping node left two
+healthy ones without a quorum (`followup/pause_during_graceful_stop_halts_shard`). A demotion is now hastened only if the
+voter refuses connections. So (a) remains for a machine that has lost power.

@@ -29,3 +29,5 @@ machine waits until storage can deny an object: with `lazypage store` on that ma
 `known/k05_older_disk_and_empty_disk` passes only because P1 now states limit (a).
 
 `known/k05_recover_marker_lost_with_store` shows what remains, and is expected to fail.
+So is `followup/older_disk_after_recover_loses_commit`: with an older machine 1 instead of an empty one, the wait is only
+0.5 s. A longer one would delay every restart beside a dead machine by `dead_timeout`.

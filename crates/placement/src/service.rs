@@ -199,7 +199,7 @@ impl Placement {
         self.0.agent.replicas.lock().get(&group_id).map(GroupHandle::get_status)
     }
 
-    /// Has the silent voters of this node's groups demoted, since this node's next recovery would wait
+    /// Has the voters that refuse connections demoted, since this node's next recovery would wait
     /// for them. Call it before a graceful stop. It returns at once if all voters answer.
     pub async fn demote_silent_voters(&self) {
         let (service, deadline) = (&self.0, Instant::now() + STOP_DEMOTION_TIMEOUT);
@@ -210,9 +210,13 @@ impl Placement {
                 reports.filter(|it| it.status.is_recovered).map(|it| it.status.membership),
             );
             let voters = BTreeSet::from_iter(memberships.iter().flat_map(|it| it.voters.clone()));
-            let duration = service.agent.config.heartbeat_interval;
+            let (start_time, duration) = (Instant::now(), service.agent.config.heartbeat_interval);
             let answers =
                 service.query_nodes_within(voters.into_iter(), operation.clone(), duration).await;
+            if start_time.elapsed() >= duration {
+                // That voter may only be paused, and is then needed for a quorum without this node.
+                return;
+            }
             let is_hastening = matches!(operation, Operation::HastenDemotion);
             let awaits_demotion = |Membership { voters, is_committed, .. }: &Membership| {
                 let answer_count = voters.iter().filter(|id| answers.contains_key(id)).count();
