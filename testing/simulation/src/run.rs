@@ -26,6 +26,8 @@ pub enum WorkloadKind {
     Sql,
     /// One replica writes. It must have no conflict, and the results of plain SQLite.
     SingleWriter,
+    /// Like `single-writer`, with several writes on one read token.
+    SharedTokens,
     /// One replica resolves its conflicts with another. Every cell of the result is compared.
     Resolutions,
 }

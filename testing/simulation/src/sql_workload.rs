@@ -78,8 +78,14 @@ fn run_exact_workload(
     let create_machine = |name| SimulatedMachine::new(world.clone(), name, access);
     let random = StdRng::seed_from_u64(random());
     let mut device = match kind {
-        WorkloadKind::SingleWriter => Device::SingleWriter(
-            SingleWriter::start(workload, create_machine("device0"), random).into(),
+        WorkloadKind::SingleWriter | WorkloadKind::SharedTokens => Device::SingleWriter(
+            SingleWriter::start(
+                workload,
+                create_machine("device0"),
+                random,
+                kind == WorkloadKind::SharedTokens,
+            )
+            .into(),
         ),
         _ => Device::ResolvingWriter(
             ResolvingWriter::start(workload, ["device0", "device1"].map(create_machine), random)

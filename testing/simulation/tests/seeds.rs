@@ -80,6 +80,34 @@ fn sql_seeds_show_no_violation_and_exercise_every_device_fault() {
 }
 
 #[test]
+fn single_writer_has_no_conflict_and_the_results_of_plain_sqlite() {
+    let report = run_simulation(&["--workload", "single-writer", "--seed-count", "12"], "off");
+    let names = [
+        "serial_heads",
+        "serial_results",
+        "serial_reads_with_own_writes",
+        "serial_background_writes",
+        "serial_writes_with_read_tokens",
+        "serial_repeated_ids",
+        "serial_crashes",
+    ];
+    assert_counters(&report, &names);
+}
+
+/// Expected to fail: writes on one read token can conflict with each other (K162).
+#[test]
+#[should_panic(expected = "based_on query")]
+fn writes_on_one_read_token_have_no_conflict() {
+    run_simulation(&["--workload", "shared-tokens", "--seed-count", "48"], "off");
+}
+
+#[test]
+fn resolutions_store_the_merge_of_both_devices_in_every_cell() {
+    let report = run_simulation(&["--workload", "resolutions", "--seed-count", "24"], "off");
+    assert_counters(&report, &["merged_conflicts", "merged_blocked_writes", "merged_cells"]);
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn seed_determines_the_history() {
     for workload in ["pages", "sql"] {

@@ -37,6 +37,8 @@ pub struct SingleWriter<M> {
     /// The last write with a supplied id.
     repeatable_call: Option<Call>,
     write_count: usize,
+    /// Whether several writes can be based on one read.
+    shares_read_tokens: bool,
 }
 
 fn read_model(model: &PlainDatabase) -> Tables {
@@ -63,7 +65,12 @@ pub(super) fn format_differences(found: &Tables, expected: &Tables) -> Vec<Strin
 
 impl<M: Machine> SingleWriter<M> {
     /// Starts the device, with a random part of the volume, and commits the initial database.
-    pub fn start(workload: Arc<Workload>, machine: M, mut random: StdRng) -> Self {
+    pub fn start(
+        workload: Arc<Workload>,
+        machine: M,
+        mut random: StdRng,
+        shares_read_tokens: bool,
+    ) -> Self {
         let (model, cache_kind) = (
             PlainDatabase::open(&[workload.initial_file.clone().into()]),
             random.random_range(0..4),
@@ -78,7 +85,16 @@ impl<M: Machine> SingleWriter<M> {
         });
         let (tables, (shown_rowids, read_token, repeatable_call)) =
             (read_model(&model), Default::default());
-        Self { device, model, tables, shown_rowids, read_token, repeatable_call, write_count: 0 }
+        Self {
+            device,
+            model,
+            tables,
+            shown_rowids,
+            read_token,
+            repeatable_call,
+            write_count: 0,
+            shares_read_tokens,
+        }
     }
 
     fn create_generator(&mut self) -> Generator<'_> {
@@ -224,6 +240,7 @@ impl<M: Machine> SingleWriter<M> {
             .execute_batch(if is_accepted { "COMMIT" } else { "ROLLBACK" })
             .unwrap();
         self.tables = read_model(&self.model);
+        self.read_token.take_if(|_| !self.shares_read_tokens);
     }
 
     /// Returns whether the device has accepted `call`.
