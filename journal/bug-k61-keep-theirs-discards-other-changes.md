@@ -13,7 +13,8 @@ during a resolution, the last write stayed blocked, was listed as `Failed`, and 
 `ReplicaState::commit_atomically` stores all replacements as one record, and a retry with its blocked writes too.
 
 **A regression of the first version,** which an independent check found: a later edit through a view or of a virtual table made
-the discard fail. Such a statement is now left out (`conflicts/keep_theirs_is_refused_after_second_edit`).
+the discard fail. Such a statement is now left out (`conflicts/keep_theirs_is_refused_after_second_edit`). That fix first
+dropped the statement's changes of other tables too, as a second check found (`followup/keep_theirs_drops_view_edit_of_another_table`).
 
 **Cost.** Each resolution and retry encodes the outbox's entries once in memory, to undo a failure.
 

@@ -359,7 +359,10 @@ impl<'a, 'b> Rebase<'a, 'b> {
             cookie != original.script.write_set.details.schema_cookie
                 && !self.reuses.rules_out_renumbering(cookie)
         };
-        self.drop_discarded_indirect_changes(original, &mut plan);
+        // Otherwise it keeps its expectations, and so has a conflict of its own.
+        if !self.drop_discarded_indirect_changes(original, &mut plan) {
+            return Ok(());
+        }
         let mut planner = Planner::new(original, self.choice, plan);
         let result = self.run_write(write, original, &mut planner, rebased).and_then(|history| {
             let was_listed = self.choice.is_none_or(|it| it.listing.run_ids.contains(&write.id));

@@ -29,9 +29,20 @@ impl Rebase<'_, '_> {
         }
     }
 
-    /// Leaves out each statement on a view or a virtual table that edits only discarded values, in
-    /// the tables that have any.
-    pub(super) fn drop_discarded_indirect_changes(&self, recording: &Recording, plan: &mut Plan) {
+    /// Leaves out each statement on a view or a virtual table that edits only discarded values.
+    /// Returns `false` if one edits both such values and others, which no rewriting can separate.
+    pub(super) fn drop_discarded_indirect_changes(
+        &self,
+        recording: &Recording,
+        plan: &mut Plan,
+    ) -> bool {
+        let has_discarded_value = |change: &RowChange| {
+            let names = self.discarded_cells.get(&encode_row_key(&change.table, &change.key));
+            names.is_some_and(|it| {
+                it.as_ref()
+                    .is_none_or(|it| iterate_edited_names(change).any(|name| it.contains(name)))
+            })
+        };
         let is_discarded = |change: &RowChange| {
             self.discarded_cells.get(&encode_row_key(&change.table, &change.key)).is_some_and(
                 |names| {
@@ -48,16 +59,18 @@ impl Rebase<'_, '_> {
             .enumerate()
             .filter(|it| !it.1.is_direct() && it.1.is_pinnable)
         {
-            let tables: BTreeSet<_> = statement
-                .iterate_primary()
-                .filter(|it| is_discarded(it))
-                .map(|it| &it.table)
-                .collect();
-            let mut changes = statement.iterate_primary().filter(|it| tables.contains(&it.table));
-            if !tables.is_empty() && changes.all(is_discarded) {
+            let is_edit = |change: &&RowChange| {
+                change.kind != RowChangeKind::Update
+                    || iterate_edited_names(change).next().is_some()
+            };
+            let mut edits = statement.iterate_primary().filter(is_edit).peekable();
+            if edits.peek().is_some() && edits.all(is_discarded) {
                 plan.forms.insert(index, Form::Dropped);
+            } else if statement.iterate_primary().filter(is_edit).any(has_discarded_value) {
+                return false;
             }
         }
+        true
     }
 }
 

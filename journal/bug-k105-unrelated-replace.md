@@ -1,0 +1,22 @@
+# K105: An unrelated REPLACE made a conflict unresolvable
+
+Status: partly fixed. After many scattered reuses of rowids, an existing row can still be listed as deleted.
+
+**Found by:** A model tester of the device's replica and outbox.
+
+**How it showed.** After another commit replaced rows 1 and 2000, a child of row 900 was refused after every KeepMine, and an edit
+of row 900 was listed as deleted by the other device.
+
+**Cause.** A parent on a missing page was recorded as an exact digest, which each resolution kept. The server reported one range
+of reused rowids per commit, and the listing took each row in it for a replaced one.
+
+**Fix.** Parents are compared by value (see K62). A conflict lists a parent that may have been replaced, and KeepMine accepts it. A
+commit reports up to eight separate ranges per table. A resolved write is checked only for the reuses after its refusal.
+
+**What failed.** Taking equal unassigned columns as proof of the same row let KeepMine change an unrelated row with default values.
+
+**What remains.** A table keeps 16 ranges and merges older ones. A changed row within a merged range is listed as deleted, so it
+can only keep theirs or be forced.
+
+**Tests.** The case `device/unrelated_replace_makes_unresolvable_conflict`, and
+`replaced_parent_is_listed_and_only_keep_mine_accepts_it`.
