@@ -1,6 +1,6 @@
 # K62: a queued child commits under another parent
 
-Status: fixed
+Status: partly fixed. A foreign key that was added after the write was queued, or that references a generated column, is not checked.
 
 Found by a model tester of `checked` and `script` writes, and a model tester of histories. After a restore, VACUUM, DROP
 TABLE or extension commit, an offline note was filed under the job that had taken its parent's rowid.

@@ -1,6 +1,6 @@
 # K69: an attached volume inherits locking_mode and journal_mode
 
-Status: fixed
+Status: partly fixed. An attached volume stays on its snapshot if EXCLUSIVE is set inside a read transaction.
 
 ## Found by
 A model tester of assumptions about POSIX and SQLite.

@@ -1,6 +1,6 @@
 # K70: the extension acknowledges a stale COMMIT that changes no page
 
-Status: fixed
+Status: partly fixed. Without update-hook events, a resolution omits an assignment of the current value. A rolled-back UPDATE counts as one, which is a regression.
 
 ## Found by
 A model tester of the connectors.
