@@ -92,8 +92,9 @@ impl PageWorkload {
             let membership = leader.get_status().membership;
             let members = &membership.voters | &membership.learners;
             for (node, shard) in self.world.list_replicas(*shard_id) {
+                let result = client.read_leased_snapshots(&shard).await;
                 if reads_former_members || members.contains(&node.host.get_node_id()) {
-                    client.read_leased_snapshots(&shard).await?;
+                    result?;
                 }
             }
         }
