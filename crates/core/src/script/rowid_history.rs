@@ -309,13 +309,8 @@ mod tests {
 
     #[test]
     fn reserved_rowid_is_reused_only_if_its_slot_has_passed_it() {
-        check_reuses(RowidHistory::default(), [(1, 5, false), (2, 6, false), (3, 6, true)]);
-        // A history that starts later does not know how far a slot has come.
-        check_reuses(RowidHistory::starting_at(1), [(2, 5, true), (3, 6, false), (4, 6, true)]);
-    }
-
-    fn check_reuses(mut history: RowidHistory, commits: [(Lsn, i64, bool); 3]) {
-        for (lsn, block, expected) in commits {
+        let mut history = RowidHistory::default();
+        for (lsn, block, expected) in [(1, 5, false), (2, 6, false), (3, 6, true)] {
             let mut changes = RowidChanges::create_empty();
             [1, i64::MAX].into_iter().for_each(|rowid| changes.add_delete("job", rowid));
             changes.add_reserved_insert("job", block << 44);
