@@ -3,7 +3,7 @@
 //! Until then the write stays queued, so the later ones still run on top of it, the replica stays on
 //! its snapshot, and nothing is sent.
 
-use lazypage_core::{Outcome, TransactionId};
+use lazypage_core::{ErrorKind, Outcome, TransactionId};
 
 use super::Device;
 
@@ -20,9 +20,12 @@ impl Device {
 
     /// Applies the deferred refusals in order, as far as no write's keys are needed for that.
     pub(super) fn apply_deferred_refusals(&mut self) {
-        while let Some(&(id, _)) = self.state.deferred_refusals.first() {
+        while let Some(&(id, ref outcome)) = self.state.deferred_refusals.first() {
+            // A run on the device has no limits, so that of such a write may never end.
+            let exceeds_limit = matches!(outcome, Outcome::Refused(error) if error.kind == ErrorKind::LimitExceeded);
             let last_keyless = self.state.ledger.entries.get_index().keyless.last();
-            let can_find_keys = self.state.get_snapshot().is_some()
+            let can_find_keys = !exceeds_limit
+                && self.state.get_snapshot().is_some()
                 && last_keyless.is_some_and(|sequence| *sequence > self.keyed_sequence);
             if can_find_keys && self.state.has_provisional_dependents(id) {
                 return;
