@@ -66,6 +66,10 @@ impl DeviceState {
             Reply::Failed(_) | Reply::SyncedAndRead(Err(_)) if has_crashed => {
                 operation.is_uncertain |= operation.submission.is_none()
             }
+            // An earlier write was refused and discarded during the local run, so nothing was stored.
+            Reply::Failed(error) if error.kind == ErrorKind::Blocked => {
+                self.record_refusal(position, false)
+            }
             Reply::Failed(error) | Reply::SyncedAndRead(Err(error)) => {
                 self.handle_failure(position, &error)
             }
