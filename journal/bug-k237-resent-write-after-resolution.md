@@ -19,4 +19,5 @@ a supplied id and an unrecorded refusal cancels it on the servers.
 `discarded_stale_write_with_a_supplied_id_is_never_applied`.
 
 **Changed test.** The stress test repeats a discarded write under its id. It failed once when that id had already been supplied,
-which this fix refuses, as the manual promises. It now accepts that one error, only for an id that it supplied before.
+which this fix refuses, as the manual promises. It now accepts that one error right after its own discard. A first version
+accepted it only for a second repetition, and failed again: first submissions supply ids too.

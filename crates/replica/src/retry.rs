@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A retry keeps its id unless the server has recorded a refusal for it. Then the new id is derived
 //!   from the old one, so two copies of a replica that both retry apply the write once.
-//! - A retry keeps its digest only if it keeps its SQL and expectations. A copy that has resolved a
+//! - A retry keeps its digest only if it keeps its SQL. A copy that has resolved a
 //!   conflict in another way is therefore told neither that its own resolution has committed, nor that
 //!   the write has not.
 
@@ -12,7 +12,7 @@ mod void_rowids;
 use std::sync::Arc;
 
 use lazypage_core::{
-    Digest, Error, ErrorKind, Result, TransactionId, bail,
+    Error, ErrorKind, Result, TransactionId, bail,
     script::{ReuseCheck, ScriptAccesses},
     wire::WriteRef,
 };
@@ -77,8 +77,6 @@ impl ReplicaState {
                 return Err(Error::new(ErrorKind::InvalidArgument, cause).with_transaction_id(id));
             }
             if entry.mode != WriteMode::Script {
-                // Another copy of the replica may retry it with its expectations.
-                retry.digest = Digest::hash_bytes(&[b"force", &entry.digest.0[..]].concat());
                 // A statement that is not known to have matched a row need not match one now.
                 for statement in script.statements.iter_mut().filter(|it| it.bind.is_empty()) {
                     statement.optional |=

@@ -160,18 +160,13 @@ impl Device<'_> {
 
     /// Discards a write, and queues its SQL again under the same id.
     fn repeat_write(&self, id: TransactionId, mode: WriteMode, script: &Script) -> Result<()> {
-        /// Shared by all copies of a replica.
-        static SUPPLIED_IDS: std::sync::Mutex<std::collections::BTreeSet<TransactionId>> =
-            std::sync::Mutex::new(std::collections::BTreeSet::new());
         self.driver.replica.discard_write(id)?;
         let options = WriteOptions { transaction_id: Some(id), ..WriteOptions::default() };
-        let was_supplied = !SUPPLIED_IDS.lock().unwrap().insert(id);
         match self.driver.replica.queue_script(&remove_recording(script), &options.with_mode(mode))
         {
             // A supplied id keeps its discard, so the write stays discarded.
             Err(error)
-                if was_supplied
-                    && error.kind == lazypage_core::ErrorKind::TransactionIdReused
+                if error.kind == lazypage_core::ErrorKind::TransactionIdReused
                     && error.message.contains("has been discarded") =>
             {
                 Ok(())
