@@ -38,3 +38,9 @@ that installs every tool, were not timed.
 On a loaded machine, `wake_cycle.exe` once printed its last line and never exited. Only its main thread was left, waiting in
 `pthread_mutex_lock` within Wine's `ntdll.so`. We infer that `ExitProcess` had ended a network thread that held this mutex.
 The example now closes its replicas and client before it prints, and the check accepts a timeout after that line.
+
+## A wait that threw instead of waiting
+
+"a subscription delivers commits and uploads writes, across an outage and a takeover" failed one CI run, and 9 of the first
+31 runs on a loaded machine. All nine were a TypeError in the test: its predicate read the last `change` event before the
+first had arrived. A reply and an event use different channels, and no order is promised. It now waits for both.

@@ -122,7 +122,7 @@ test("a subscription delivers commits and uploads writes, across an outage and a
   });
   const commitAndWait = async (count, lsn) => {
     runSql("subscribed", `UPDATE item SET count = ${count} WHERE id = 1`);
-    await tab.page.waitForFunction((lsn) => globalThis.syncedLsn === lsn && globalThis.lastStatus.lsn === lsn, lsn);
+    await tab.page.waitForFunction((lsn) => globalThis.syncedLsn === lsn && globalThis.lastStatus?.lsn === lsn, lsn);
     assert.deepEqual(await tab.readRows(READ_COUNT, 1), [[count]]);
   };
   await commitAndWait(1, 2);
