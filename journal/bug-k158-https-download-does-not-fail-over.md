@@ -1,19 +1,15 @@
 # K158: an HTTPS download does not fail over
 
-Status: open
+Status: fixed
 
-## Found by
-A model tester of the node's front end.
+Found by a model tester of the node's front end. A download over HTTPS from a silent node failed after 30 s, and so did
+an upload whose connection was dropped silently.
 
-## Symptom
-A download over HTTPS does not fail over. An upload whose connection is dropped silently also fails after 30 s, where 0.1.0
-continued.
+**Cause.** A bulk call is not hedged, and only QUIC detected silence before the call's timeout.
 
-## Cause
-A bulk call is not hedged, and stays on the silent connection.
+**Fix.** Every wait for an HTTPS reply fails once its connection has received nothing for 10 s, plus the time that its
+unanswered requests take at 64 kbit/s. The connection then leaves the pool, and the call or its retry goes elsewhere.
+The cost: an outage of 10 to 30 s now repeats a request that TCP would have continued. A request above about 160 KB
+still reaches the default timeout first.
 
-## Fix
-Not attempted.
-
-## Tests
-In `testing/cases/`: `transport/https_download_lacks_failover`.
+**Tests.** `transport/https_download_lacks_failover` and `only_silence_without_an_upload_times_out`.

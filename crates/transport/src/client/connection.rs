@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use lazypage_core::transport::CallOptions;
-use lazypage_core::wire::{Envelope, encode_envelope};
+use lazypage_core::wire::{Envelope, Operation, Request, encode_envelope};
 use lazypage_core::{Result, error};
 use parking_lot::Mutex;
 use rustls::RootCertStore;
@@ -27,6 +27,7 @@ pub(super) struct EncodedRequest {
     pub complete: Bytes,
     pub token: String,
     pub is_bulk: bool,
+    pub is_subscription: bool,
     pub expected_reply_bytes: usize,
     /// Present while the request may be sent in a first flight.
     replay_safe: Mutex<Option<Envelope>>,
@@ -38,6 +39,8 @@ impl EncodedRequest {
     pub fn encode(envelope: Envelope, options: &CallOptions) -> Result<Self> {
         let complete = encode_envelope(&envelope)?;
         let Envelope { token, request } = envelope;
+        let is_subscription =
+            matches!(request, Request::Volume { operation: Operation::Subscribe, .. });
         let may_be_early = !options.is_bulk && complete.len() <= MAX_FIRST_REQUEST_BYTES;
         let request = may_be_early.then_some(request).and_then(convert_to_replay_safe);
         Ok(Self {
@@ -45,6 +48,7 @@ impl EncodedRequest {
             replay_safe: request.map(|request| Envelope { token: token.clone(), request }).into(),
             token,
             is_bulk: options.is_bulk,
+            is_subscription,
             expected_reply_bytes: options.expected_reply_bytes as usize,
             early_streams: Mutex::default(),
         })

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,7 @@ use super::connection::{
     build_refusal_error, build_tls_config, build_version_error, convert_network_error,
 };
 use super::proxy::Tunnel;
+use super::silence::SilenceDetector;
 use crate::tls::{DEVICE_SERVER_NAME, REFUSAL_ALERT, parse_server_name};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,7 +50,7 @@ pub(super) async fn connect_https(
     post_quantum: bool,
     counters: Arc<ByteCounters>,
 ) -> Result<Box<dyn Connection>> {
-    let received_bytes = Arc::new(AtomicU64::new(0));
+    let silence = Arc::new(SilenceDetector::default());
     let start_time = Instant::now();
     let connect_tls = async {
         let mut socket = TcpStream::connect(address).await?;
@@ -58,7 +59,7 @@ pub(super) async fn connect_https(
             socket =
                 tunnel.establish(socket).await.map_err(|error| io::Error::other(error.message))?;
         }
-        let socket = CountingSocket { socket, counters, received_bytes: received_bytes.clone() };
+        let socket = CountingSocket { socket, counters, silence: silence.clone() };
         let config = build_tls_config(roots, post_quantum, b"h2".to_vec())?;
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
         TlsConnector::from(Arc::new(config))
@@ -80,7 +81,7 @@ pub(super) async fn connect_https(
         .handshake(TokioIo::new(stream))
         .await
         .map_err(convert_network_error)?;
-    Ok(Box::new(HttpsConnection { sender, driver: tokio::spawn(driver), rtt, received_bytes }))
+    Ok(Box::new(HttpsConnection { sender, driver: tokio::spawn(driver), rtt, silence }))
 }
 
 fn convert_handshake_error(error: io::Error) -> Error {
@@ -95,7 +96,7 @@ struct HttpsConnection {
     sender: http2::SendRequest<Full<Bytes>>,
     driver: JoinHandle<hyper::Result<()>>,
     rtt: Duration,
-    received_bytes: Arc<AtomicU64>,
+    silence: Arc<SilenceDetector>,
 }
 
 /// Returns the body of a successful response.
@@ -120,9 +121,14 @@ impl Connection for HttpsConnection {
     fn start_request(&self, request: &EncodedRequest) -> ReplyEvents {
         let body = request.complete.clone();
         let response = call_node(self.sender.clone(), Method::POST, crate::get_https_path(), body);
+        let (silence, upload_bytes) = (self.silence.clone(), request.complete.len() as u64);
         let send_request = async move {
-            let chunks = response.await?.into_data_stream();
-            let events = chunks.map_ok(ReplyEvent::Data).map_err(convert_network_error);
+            let chunks = silence.wait_for_reply(upload_bytes, response).await??.into_data_stream();
+            let events = stream::try_unfold((chunks, silence), |(mut chunks, silence)| async {
+                let chunk = silence.wait_for_reply(0, chunks.try_next()).await?;
+                let event = chunk.map_err(convert_network_error)?.map(ReplyEvent::Data);
+                Ok(event.map(|event| (event, (chunks, silence))))
+            });
             Result::Ok(stream::iter([Ok(ReplyEvent::Uploaded)]).chain(events))
         };
         send_request.try_flatten_stream().boxed()
@@ -143,11 +149,11 @@ impl Connection for HttpsConnection {
     }
 
     fn get_received_bytes(&self) -> u64 {
-        self.received_bytes.load(Relaxed)
+        self.silence.received_bytes.load(Relaxed)
     }
 
     fn is_closed(&self) -> bool {
-        self.sender.is_closed()
+        self.sender.is_closed() || self.silence.has_timed_out()
     }
 }
 
@@ -160,8 +166,7 @@ impl Drop for HttpsConnection {
 struct CountingSocket {
     socket: TcpStream,
     counters: Arc<ByteCounters>,
-    /// For this connection alone.
-    received_bytes: Arc<AtomicU64>,
+    silence: Arc<SilenceDetector>,
 }
 
 impl AsyncRead for CountingSocket {
@@ -174,7 +179,7 @@ impl AsyncRead for CountingSocket {
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         let byte_count = (buffer.filled().len() - initial_length) as u64;
         self.counters.received.fetch_add(byte_count, Relaxed);
-        self.received_bytes.fetch_add(byte_count, Relaxed);
+        self.silence.received_bytes.fetch_add(byte_count, Relaxed);
         Poll::Ready(Ok(()))
     }
 }

@@ -9,6 +9,7 @@ mod memory;
 mod pool;
 mod proxy;
 mod quic;
+mod silence;
 
 use std::io;
 use std::net::SocketAddr;

@@ -42,6 +42,8 @@ const FIRST_HEDGE_MARGIN: Duration = Duration::from_millis(55);
 /// Added to twice the known round-trip time to give the delay before each further one. It is also
 /// the least delay, because a busy node may be slow to answer.
 const HANDSHAKE_HEDGE_MARGIN: Duration = Duration::from_millis(200);
+/// A subscription never releases its stream, and a node allows 64 streams per connection.
+const MAX_SUBSCRIPTIONS_PER_CONNECTION: u32 = 32;
 const HINTS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The least mean `retry_after` of a refused connection. It triples with each further refusal.
@@ -94,6 +96,8 @@ struct PoolState {
 struct PooledConnection {
     connection: SharedConnection,
     was_used: bool,
+    /// Includes those that have ended.
+    subscription_count: u32,
 }
 
 impl ConnectionPool {
@@ -305,7 +309,7 @@ impl ConnectionPool {
             if let Some(target) = targets.pop_front() {
                 report_attempt(target, None);
                 handshakes.push(
-                    self.get_connection(target, request.cloned())
+                    self.get_connection_for_request(target, request)
                         .map(move |result| (target, result)),
                 );
             }
@@ -368,6 +372,31 @@ impl ConnectionPool {
         Error::overloaded(error.message, delay + Duration::from_millis(1))
     }
 
+    /// A connection leaves the pool with its last subscription, and lives on for its calls.
+    async fn get_connection_for_request(
+        self: &Arc<Self>,
+        target: Target,
+        request: Option<&Arc<EncodedRequest>>,
+    ) -> Result<SharedConnection> {
+        loop {
+            let connection = self.get_connection(target, request.cloned()).await?;
+            if !request.is_some_and(|request| request.is_subscription) {
+                return Ok(connection);
+            }
+            let connections = &mut self.state.lock().connections;
+            // Any number of calls may have waited for one handshake.
+            if let Some(pooled) = connections.get_mut(&target)
+                && Arc::ptr_eq(&pooled.connection, &connection)
+            {
+                pooled.subscription_count += 1;
+                if pooled.subscription_count == MAX_SUBSCRIPTIONS_PER_CONNECTION {
+                    connections.remove(&target);
+                }
+                return Ok(connection);
+            }
+        }
+    }
+
     fn get_connection(
         self: &Arc<Self>,
         target: Target,
@@ -414,7 +443,11 @@ impl ConnectionPool {
             if let Some(key) = connection.get_server_key() {
                 memory.record_key(DatedKey::new(key, SystemTime::now()));
             }
-            let pooled = PooledConnection { connection: connection.clone(), was_used: true };
+            let pooled = PooledConnection {
+                connection: connection.clone(),
+                was_used: true,
+                subscription_count: 0,
+            };
             state.connections.insert(target, pooled);
             tokio::spawn(close_when_idle(
                 Arc::downgrade(&self),
