@@ -1,18 +1,13 @@
 # K172: a closed replica stays locked
 
-Status: open
+Status: fixed
 
-## Found by
-A model tester of field use.
+Found by a model tester of field use. After Python's `Replica.close`, the directory stayed locked until another thread's
+call timed out.
 
-## Symptom
-A closed replica stays locked until another thread's call times out.
+**Cause.** A running call holds the replica. So did every `Subscription` and `Transaction` object, without a timeout.
 
-## Cause
-Another thread's call holds the replica until its timeout.
+**Fix.** `close` takes the replica offline, which ends the waits for the network, closes all such objects through one
+type, and waits for the running calls. It fails if a call still runs after 30 s.
 
-## Fix
-Not attempted.
-
-## Tests
-In `testing/cases/`: `field/closed_replica_stays_locked_during_sync`.
+**Tests.** `field/closed_replica_stays_locked_during_sync` and `field/closed_replica_stays_locked_by_handles`.

@@ -1,13 +1,12 @@
 //! The connection under the DB-API, with the application's functions and collations.
 
-use std::{cell::RefCell, sync::Arc};
+use std::sync::Arc;
 
 use lazypage_client::{
     Aggregate, Collation, ConnectionOptions, ConnectionSettings, Result, UserFunction, Value, json,
     list_parameter_names,
 };
-use lazypage_core::{bail, error};
-use parking_lot::ReentrantMutex;
+use lazypage_core::error;
 use pyo3::{
     exceptions::PyKeyError,
     prelude::*,
@@ -19,33 +18,13 @@ use crate::{
         Parameters, convert_error, convert_rows, convert_value, extract_parameter, extract_value,
         find_mapping, run_blocking,
     },
-    replica::Replica,
+    handle::{Close, Handle},
+    replica::{Replica, describe_closed},
     results::WriteResult,
 };
 
-/// A connection until it is closed. The lock is reentrant, so that a call from a user function
-/// fails instead of waiting forever.
-pub struct ConnectionCell(ReentrantMutex<RefCell<Option<lazypage_client::Connection>>>);
-
-impl ConnectionCell {
-    fn access_slot<T>(
-        &self,
-        call: impl FnOnce(&mut Option<lazypage_client::Connection>) -> Result<T>,
-    ) -> Result<T> {
-        let guard = self.0.lock();
-        let Ok(mut slot) = guard.try_borrow_mut() else {
-            bail!(InvalidArgument, "a function or collation cannot use its own connection");
-        };
-        call(&mut slot)
-    }
-
-    pub fn close(&self) -> Result<()> {
-        self.access_slot(|slot| Ok(slot.take())).map(drop)
-    }
-}
-
 #[pyclass(frozen, module = "lazypage._native")]
-pub struct Connection(Arc<ConnectionCell>);
+pub struct Connection(Arc<Handle<lazypage_client::Connection>>);
 
 impl Connection {
     fn run_call<T: Send>(
@@ -54,12 +33,7 @@ impl Connection {
         call: impl FnOnce(&mut lazypage_client::Connection) -> Result<T> + Send,
     ) -> PyResult<T> {
         run_blocking(py, || {
-            self.0.access_slot(|slot| {
-                call(
-                    slot.as_mut()
-                        .ok_or_else(|| error!(InvalidArgument, "the replica is closed"))?,
-                )
-            })
+            self.0.access_slot(|slot| call(slot.as_mut().ok_or_else(describe_closed)?))
         })
     }
 
@@ -131,14 +105,12 @@ impl Connection {
             begins_with_savepoint: true,
             ..Default::default()
         };
-        let cell = replica.add_connection(py, |replica| {
+        let cell = replica.add_handle(py, |replica| {
             let mut settings = replica.get_settings().clone();
             if user_version.is_some() {
                 settings.set_user_version(user_version);
             }
-            let connection =
-                lazypage_client::Connection::new(replica.with_settings(settings), options);
-            ConnectionCell(ReentrantMutex::new(RefCell::new(Some(connection))))
+            Ok(lazypage_client::Connection::new(replica.with_settings(settings), options))
         })?;
         Ok(Self(cell))
     }

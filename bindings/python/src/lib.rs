@@ -19,6 +19,7 @@ macro_rules! implement_repr {
 mod conflicts;
 mod connection;
 mod convert;
+mod handle;
 mod replica;
 mod results;
 

@@ -1,10 +1,11 @@
 //! A replica, its interactive transactions and its subscriptions.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use lazypage_client::{Outcome, ReadOptions, Result, WriteOptions, WriteTransaction, json};
 use lazypage_core::error;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use pyo3::{
     prelude::*,
     types::{PyList, PyTuple},
@@ -12,42 +13,52 @@ use pyo3::{
 
 use crate::{
     conflicts::{ConflictReference, WriteConflict, convert_conflict, extract_resolution},
-    connection::ConnectionCell,
     convert::{
         ReadTokens, Statement, build_script, build_write_options, convert_json, convert_rows,
         parse_seconds, run_blocking,
     },
+    handle::{Close, Handle},
     results::{
         OutboxWrite, QueryResult, ReplicaStatus, SyncReport, UploadProgress, WriteResult,
         convert_writes,
     },
 };
 
+/// How long `close` waits for the calls of other threads, which no longer use the network.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+
 #[pyclass(frozen, module = "lazypage")]
 pub struct Replica {
     /// Absent once it is closed.
     replica: Mutex<Option<lazypage_client::Replica>>,
-    /// Closed together with the replica, because each keeps its directory locked.
-    connections: Mutex<Vec<Weak<ConnectionCell>>>,
+    handles: Mutex<Vec<Weak<dyn Close>>>,
+    /// Each running call holds it for reading.
+    running_calls: RwLock<()>,
 }
 
 impl Replica {
     pub fn new(replica: lazypage_client::Replica) -> Self {
-        Self { replica: Mutex::new(Some(replica)), connections: Mutex::default() }
+        let replica = Mutex::new(Some(replica));
+        Self { replica, handles: Mutex::default(), running_calls: RwLock::default() }
     }
 
-    pub fn add_connection(
+    pub fn add_handle<T: Send + 'static>(
         &self,
         py: Python<'_>,
-        create_connection: impl FnOnce(&lazypage_client::Replica) -> ConnectionCell + Send,
-    ) -> PyResult<Arc<ConnectionCell>> {
+        create_value: impl FnOnce(&lazypage_client::Replica) -> Result<T> + Send,
+    ) -> PyResult<Arc<Handle<T>>> {
         self.run_call(py, |replica| {
-            let connection = Arc::new(create_connection(replica));
-            let mut connections = self.connections.lock();
-            connections.retain(|other| other.strong_count() > 0);
-            connections.push(Arc::downgrade(&connection));
-            Ok(connection)
+            let handle = Arc::new(Handle::new(create_value(replica)?));
+            let mut handles = self.handles.lock();
+            handles.retain(|other| other.strong_count() > 0);
+            handles.push(Arc::downgrade(&handle) as _);
+            Ok(handle)
         })
+    }
+
+    fn close_handles(&self) -> Result<()> {
+        let handles = std::mem::take(&mut *self.handles.lock());
+        handles.iter().filter_map(Weak::upgrade).try_for_each(|handle| handle.close())
     }
 
     fn run_call<T: Send>(
@@ -56,8 +67,9 @@ impl Replica {
         call: impl FnOnce(&lazypage_client::Replica) -> Result<T> + Send,
     ) -> PyResult<T> {
         run_blocking(py, || {
+            let _call = self.running_calls.read_recursive();
             let replica = self.replica.lock().clone();
-            call(&replica.ok_or_else(|| error!(InvalidArgument, "the replica is closed"))?)
+            call(&replica.ok_or_else(describe_closed)?)
         })
     }
 }
@@ -144,8 +156,7 @@ impl Replica {
         transaction_id: Option<&str>,
     ) -> PyResult<Transaction> {
         let options = build_write_options(mode, based_on, transaction_id)?;
-        let transaction = self.run_call(py, |replica| replica.begin_write(&options))?;
-        Ok(Transaction(Mutex::new(Some(transaction))))
+        self.add_handle(py, |replica| replica.begin_write(&options)).map(Transaction)
     }
 
     #[pyo3(signature = (name, sql, parameters=None))]
@@ -212,7 +223,7 @@ impl Replica {
     }
 
     fn subscribe(&self, py: Python<'_>) -> PyResult<Subscription> {
-        self.run_call(py, |replica| Ok(Subscription(Mutex::new(replica.subscribe()))))
+        self.add_handle(py, |replica| Ok(replica.subscribe())).map(Subscription)
     }
 
     fn set_offline(&self, py: Python<'_>, is_offline: bool) -> PyResult<()> {
@@ -253,11 +264,15 @@ impl Replica {
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         run_blocking(py, || {
-            let replica = self.replica.lock().take();
-            let connections = std::mem::take(&mut *self.connections.lock());
-            connections.iter().filter_map(Weak::upgrade).try_for_each(|it| it.close())?;
-            replica.inspect(lazypage_client::Replica::wait_for_own_writes);
-            Ok(())
+            let Some(replica) = self.replica.lock().take() else { return Ok(()) };
+            replica.wait_for_own_writes();
+            replica.set_offline(true);
+            self.close_handles()?;
+            drop(self.running_calls.try_write_for(CLOSE_TIMEOUT).ok_or_else(|| {
+                error!(Unavailable, "another call keeps the replica's directory locked")
+            })?);
+            // One of those calls may have added a handle.
+            self.close_handles()
         })
     }
 
@@ -272,7 +287,11 @@ impl Replica {
 }
 
 #[pyclass(frozen, module = "lazypage")]
-pub struct Transaction(Mutex<Option<WriteTransaction>>);
+pub struct Transaction(Arc<Handle<WriteTransaction>>);
+
+pub fn describe_closed() -> lazypage_client::Error {
+    error!(InvalidArgument, "the replica is closed")
+}
 
 fn describe_ended() -> lazypage_client::Error {
     error!(InvalidArgument, "the transaction has ended")
@@ -286,10 +305,11 @@ impl Transaction {
         statement: &Statement,
     ) -> PyResult<(Vec<String>, Py<PyList>, u64)> {
         let (rows, changed_row_count) = run_blocking(py, || {
-            let mut transaction = self.0.lock();
-            let transaction = transaction.as_mut().ok_or_else(describe_ended)?;
-            let rows = transaction.run_statement(&statement.0, &[])?;
-            Ok((rows, transaction.get_changed_row_count()))
+            self.0.access_slot(|transaction| {
+                let transaction = transaction.as_mut().ok_or_else(describe_ended)?;
+                let rows = transaction.run_statement(&statement.0, &[])?;
+                Ok((rows, transaction.get_changed_row_count()))
+            })
         })?;
         let row_list = convert_rows(py, &rows)?;
         Ok((rows.columns, row_list, changed_row_count))
@@ -298,23 +318,29 @@ impl Transaction {
     fn commit(&self, py: Python<'_>) -> PyResult<WriteResult> {
         WriteResult::convert(
             py,
-            run_blocking(py, || self.0.lock().take().ok_or_else(describe_ended)?.commit())?,
+            run_blocking(py, || {
+                self.0.access_slot(|slot| slot.take().ok_or_else(describe_ended)?.commit())
+            })?,
         )
     }
 
-    fn rollback(&self, py: Python<'_>) {
-        py.detach(|| drop(self.0.lock().take()));
+    fn rollback(&self, py: Python<'_>) -> PyResult<()> {
+        run_blocking(py, || self.0.close())
     }
 }
 
 #[pyclass(frozen, module = "lazypage")]
-pub struct Subscription(Mutex<lazypage_client::Subscription>);
+pub struct Subscription(Arc<Handle<lazypage_client::Subscription>>);
 
 #[pymethods]
 impl Subscription {
     fn wait_for_snapshot(&self, py: Python<'_>, timeout: f64) -> PyResult<Option<SyncReport>> {
         let timeout = parse_seconds(timeout)?;
-        let report = run_blocking(py, || self.0.lock().wait_for_snapshot(timeout))?;
+        let report = run_blocking(py, || {
+            self.0.access_slot(|slot| {
+                slot.as_mut().ok_or_else(describe_closed)?.wait_for_snapshot(timeout)
+            })
+        })?;
         report.map(|report| SyncReport::convert(py, report)).transpose()
     }
 }

@@ -1,0 +1,36 @@
+//! The objects that keep a replica's directory locked, and are therefore closed with it.
+
+use std::cell::RefCell;
+
+use lazypage_client::Result;
+use lazypage_core::bail;
+use parking_lot::ReentrantMutex;
+
+pub trait Close: Send + Sync {
+    /// Waits for a running call.
+    fn close(&self) -> Result<()>;
+}
+
+/// A value until it is closed. The lock is reentrant, so that a call from a user function fails
+/// instead of waiting forever.
+pub struct Handle<T>(ReentrantMutex<RefCell<Option<T>>>);
+
+impl<T> Handle<T> {
+    pub fn new(value: T) -> Self {
+        Self(ReentrantMutex::new(RefCell::new(Some(value))))
+    }
+
+    pub fn access_slot<R>(&self, call: impl FnOnce(&mut Option<T>) -> Result<R>) -> Result<R> {
+        let guard = self.0.lock();
+        let Ok(mut slot) = guard.try_borrow_mut() else {
+            bail!(InvalidArgument, "a function or collation cannot use its own connection");
+        };
+        call(&mut slot)
+    }
+}
+
+impl<T: Send> Close for Handle<T> {
+    fn close(&self) -> Result<()> {
+        self.access_slot(|slot| Ok(slot.take())).map(drop)
+    }
+}
