@@ -13,18 +13,27 @@ use crate::{
     limits::{MAX_LIST_EXPANSION, MAX_MESSAGE_BYTES, MAX_PAGE_SET_BLOCKS, check_limit},
 };
 
+/// A record with all pages of a 20 GB volume has 2.3 blocks per byte.
+const MAX_BLOCKS_PER_FILE_BYTE: u64 = 4;
+
 #[derive(Clone, Copy, Default)]
 struct DecodedSize {
     list_bytes: usize,
     page_set_block_count: u64,
+    /// The length of the stored file that is being decoded. Absent for a message.
+    file_bytes: Option<u64>,
 }
 
 impl DecodedSize {
     fn check_limits(self) -> Result<()> {
         let max_list_bytes = MAX_LIST_EXPANSION * MAX_MESSAGE_BYTES;
-        check_limit("the decoded size of lists in bytes", self.list_bytes, max_list_bytes)?;
+        if self.file_bytes.is_none() {
+            check_limit("the decoded size of lists in bytes", self.list_bytes, max_list_bytes)?;
+        }
         let quantity = "the number of 65,536-page blocks in page sets";
-        check_limit(quantity, self.page_set_block_count, MAX_PAGE_SET_BLOCKS)
+        let max_block_count =
+            MAX_PAGE_SET_BLOCKS + MAX_BLOCKS_PER_FILE_BYTE * self.file_bytes.unwrap_or(0);
+        check_limit(quantity, self.page_set_block_count, max_block_count)
     }
 }
 
@@ -33,8 +42,8 @@ thread_local! {
     static CURRENT_SIZE: Cell<Option<DecodedSize>> = const { Cell::new(None) };
 }
 
-fn measure_size<T>(visit: impl FnOnce() -> T) -> (T, DecodedSize) {
-    CURRENT_SIZE.set(Some(DecodedSize::default()));
+fn measure_size<T>(file_bytes: Option<u64>, visit: impl FnOnce() -> T) -> (T, DecodedSize) {
+    CURRENT_SIZE.set(Some(DecodedSize { file_bytes, ..DecodedSize::default() }));
     (visit(), CURRENT_SIZE.take().unwrap_or_default())
 }
 
@@ -42,6 +51,7 @@ fn add_size(list_bytes: usize, page_set_block_count: u64) -> DecodedSize {
     let size = CURRENT_SIZE.get().map(|size| DecodedSize {
         list_bytes: size.list_bytes.saturating_add(list_bytes),
         page_set_block_count: size.page_set_block_count + page_set_block_count,
+        ..size
     });
     CURRENT_SIZE.set(size);
     size.unwrap_or_default()
@@ -49,8 +59,14 @@ fn add_size(list_bytes: usize, page_set_block_count: u64) -> DecodedSize {
 
 /// Runs `decode`, and fails as soon as its lists or page sets exceed the limits of a message.
 pub(crate) fn limit_decoded_size<T>(decode: impl FnOnce() -> T) -> Result<T> {
-    let (value, size) = measure_size(decode);
+    let (value, size) = measure_size(None, decode);
     size.check_limits().map(|()| value)
+}
+
+/// Runs `decode` on a stored file of `file_bytes`. A page set fails to decode once the file's page
+/// sets are out of proportion to that length.
+pub fn limit_stored_page_sets<T>(file_bytes: u64, decode: impl FnOnce() -> T) -> T {
+    measure_size(Some(file_bytes), decode).0
 }
 
 /// Counts a decoded page set towards the limit of its message.
@@ -61,13 +77,15 @@ pub(crate) fn add_page_set_blocks(block_count: u64) -> Result<()> {
 /// Returns the size of `value` for the purpose of limits: its encoded size, or its lists' memory
 /// divided by [`MAX_LIST_EXPANSION`] if that is more. It is `usize::MAX` if encoding fails.
 pub fn count_message_bytes(value: &impl Serialize) -> usize {
-    let (encoded_bytes, size) = measure_size(|| postcard::experimental::serialized_size(value));
+    let (encoded_bytes, size) =
+        measure_size(None, || postcard::experimental::serialized_size(value));
     encoded_bytes.unwrap_or(usize::MAX).max(size.list_bytes.div_ceil(MAX_LIST_EXPANSION))
 }
 
 /// Returns an estimate of the memory of `value`: its encoded size and that of its lists.
 pub fn count_memory_bytes(value: &impl Serialize) -> usize {
-    let (encoded_bytes, size) = measure_size(|| postcard::experimental::serialized_size(value));
+    let (encoded_bytes, size) =
+        measure_size(None, || postcard::experimental::serialized_size(value));
     encoded_bytes.unwrap_or(usize::MAX).saturating_add(size.list_bytes)
 }
 
@@ -191,7 +209,8 @@ mod tests {
     fn boxed_sample_counts_towards_the_decoded_size() {
         let table = TableExpectation { sample: Some(Box::default()), ..Default::default() };
         let bytes = postcard::to_stdvec(&table).unwrap();
-        let (_, size) = measure_size(|| postcard::from_bytes::<TableExpectation>(&bytes).unwrap());
+        let (_, size) =
+            measure_size(None, || postcard::from_bytes::<TableExpectation>(&bytes).unwrap());
         assert_eq!(size.list_bytes, size_of::<Rows>());
     }
 }

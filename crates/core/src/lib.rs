@@ -20,7 +20,7 @@ pub mod version2;
 pub mod wire;
 
 pub use commit::{ContentDigest, Outcome, OutcomeRecord};
-pub use decoded_size::{count_memory_bytes, count_message_bytes};
+pub use decoded_size::{count_memory_bytes, count_message_bytes, limit_stored_page_sets};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{
     Access, Digest, LeaseId, Lsn, PageIndex, SnapshotHash, SnapshotId, TransactionId, VolumeId,

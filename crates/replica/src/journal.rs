@@ -11,7 +11,7 @@
 //! - A damaged frame is a torn tail, unless a later frame says that it was durable.
 
 use lazypage_core::{
-    Result, bail, error,
+    Result, bail, error, limit_stored_page_sets,
     version2::{Layout, with_layout},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -100,7 +100,8 @@ impl Journal {
             self.length = length as u64;
             let version = read_integer(&image[8..12]) as u32;
             self.is_appendable = length == image.len() && version == FORMAT_VERSION;
-            return decode_content(StoredContent { version, checkpoint, records }).map(Some);
+            let content = StoredContent { version, checkpoint, records };
+            return limit_stored_page_sets(self.length, || decode_content(content)).map(Some);
         }
         // Only the first checkpoint, which holds no data, can be torn without a predecessor.
         let mut record_offsets = FILE_HEADER_BYTES + 1..images[0].len();
