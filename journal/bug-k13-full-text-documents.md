@@ -1,6 +1,6 @@
 # K13: full-text tables without content lose updates
 
-Status: partly fixed: an UPDATE can still change a new row that has the reused rowid and equal values in all columns
+Status: partly fixed. An equal row with a reused rowid is still missed after a commit that lists no rowids, which has no fix, and in the cases under "Remaining"
 
 Found by the developers, and reproduced by a model tester of the known issues. A document was overwritten under a
 trigger or after `optimize`, an external-content index kept stale words, and DROP ignored new documents.
@@ -17,9 +17,15 @@ shadow tables. A write that 0.2.0 recorded keeps the old rule (`Expectation::lay
 `siblings/contentless_update_overwrites_reinserted_document`,
 `siblings/drop_of_contentless_table_ignores_new_documents`.
 
-**Remaining.** That limit of P8.2 has no general fix: a commit of pages that deletes a row and inserts an equal one has
-the pages of a commit that left it alone. Refusing every possible reuse would refuse each queued UPDATE after any
-extension commit.
+**Equal rows.** A write reached a new row that had the reused rowid and equal values. A `strict` commit now lists the
+rowids that SQLite's own rule assigned. Those had no row, so a `checked` write from an earlier snapshot that changes or
+references one conflicts, whatever the values. A row that the application stores under an explicit id, as with REPLACE,
+is still compared by value. The cost is two bytes for each table of a commit, and a range if it assigns rowids. Tests:
+`runner/equal_child_of_replaced_parent_is_changed`, `runner/equal_row_with_reassigned_rowid`,
+`reassigned_rowid_conflicts_although_its_row_is_equal`.
 
-`runner/equal_child_of_replaced_parent_is_changed` shows this limit for a child whose parent was replaced too. Recording
-the parents of every updated row would detect that case. It was not tried.
+**Remaining.** That limit of P8.2 has no general fix: a commit of pages that deletes a row and inserts an equal one has
+the pages of a commit that left it alone (`known/k13_equal_row_after_vacuum`). Refusing every possible reuse would refuse
+each queued UPDATE after any extension commit. Only values decide, too, where the server cannot tell whether the device
+saw the assignment: in a sequential table, and for a write queued behind its device's own `strict` write. The history
+keeps the last 16 reassignments of a table, and the first consecutive range of each commit.

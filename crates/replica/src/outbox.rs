@@ -13,7 +13,7 @@ use std::sync::Arc;
 use lazypage_core::{
     Error, Outcome, Result, TransactionId, bail, error,
     limits::check_limit,
-    script::{Script, ShownRow},
+    script::{ReuseCheck, Script, ShownRow},
     wire::MAX_STAGED_SCRIPT_BYTES,
 };
 
@@ -216,6 +216,15 @@ impl ReplicaState {
         }
     }
 
+    /// Returns whether a `strict` write is queued, or is the first commit that the snapshot lacks.
+    fn has_live_page_write(&self) -> bool {
+        let entries = &self.ledger.entries;
+        let first_commit = entries.get_index().committed.first();
+        !entries.get_index().with_pages.is_empty()
+            || first_commit
+                .is_some_and(|(_, sequence)| entries.get_entry(*sequence).pages.is_some())
+    }
+
     /// Stores `entry`, which has its sequence, durably and together with `changes`.
     pub(crate) fn store_new_entry(
         &mut self,
@@ -224,7 +233,10 @@ impl ReplicaState {
     ) -> Result<()> {
         // The id may have been chosen before the first sync.
         entry.reference.created_lsn = entry.reference.created_lsn.or(self.get_lsn());
-        if let Some(script) = &entry.new_script {
+        if let Some(script) = &mut entry.new_script {
+            if script.reuse_check == ReuseCheck::SinceBase && self.has_live_page_write() {
+                Arc::make_mut(script).reuse_check = ReuseCheck::AfterOwnAssignments;
+            }
             let allocator = &self.ledger.rowid_slot.allocator;
             allocator.advance_past_script(script);
             changes.push(Change::RowidsAllocated(allocator.clone()));

@@ -155,9 +155,8 @@ impl ChangeTracker {
             version1: Version1Comparison::from_script(script)
                 .filter(|_| options.mode != RunMode::Plain),
             permissions: options.table_permissions.clone(),
-            reused_rowids: match (options.mode, script.reuse_check) {
-                (RunMode::Verify, ReuseCheck::Always) => ReusedRowids::default(),
-                (RunMode::Verify, _) => options.reused_rowids.clone(),
+            reused_rowids: match options.mode {
+                RunMode::Verify => options.reused_rowids.select_for_check(script.reuse_check),
                 _ => ReusedRowids::create_empty(),
             },
             reuse_check: if options.mode == RunMode::Verify {
@@ -185,6 +184,10 @@ impl ChangeTracker {
         let table = self.statement.as_ref().and_then(|it| it.schema.tables_by_root.get(&root_page));
         let Some(table) = table else { return };
         self.rowids.record_assignment(table, rowid);
+        // The later writes of a script's own device cannot tell its assignments from another's.
+        if !self.is_commit {
+            self.rowid_changes.add_assignment(&table.name, rowid);
+        }
         self.effects.iter_mut().for_each(|effects| effects.add_native_rowid(root_page, rowid));
         if let Some(recorder) = self.recorder.as_mut().filter(|_| table.key_column_count == 0) {
             recorder.add_native_rowid(root_page, rowid);
@@ -201,6 +204,12 @@ impl ChangeTracker {
             return None;
         }
         statement.schema.tables_by_storage.get(storage_name).cloned()
+    }
+
+    /// Returns whether the row that the device saw with `rowid` is gone, whatever its successor holds.
+    pub fn is_reassigned(&self, table: &Table, rowid: i64) -> bool {
+        self.reused_rowids.is_reassigned(&table.name, rowid)
+            && !self.rowid_changes.may_have_inserted(&table.name, rowid)
     }
 
     /// Returns whether [`RowImage::values`] must be filled in.
@@ -226,12 +235,17 @@ impl ChangeTracker {
                 if new_rowid.is_some() { TableAction::Update } else { TableAction::Delete };
             check_table_permission(self.permissions.as_ref(), action, &table.name)?;
         }
-        if matches!(self.reuse_check, ReuseCheck::RefuseListed | ReuseCheck::RefuseListedSince(_))
-            && event.is_direct
-            && table.is_ordinary()
-            && table.key_column_count == 0
-            && old_rowid.is_some_and(|rowid| self.reused_rowids.is_listed(&table.name, rowid))
-        {
+        let is_checked = statement.comparison.is_some();
+        let refuses_listed = event.is_direct
+            && matches!(
+                self.reuse_check,
+                ReuseCheck::RefuseListed | ReuseCheck::RefuseListedSince(_)
+            );
+        let is_refused = |rowid| {
+            (refuses_listed && self.reused_rowids.is_listed(&table.name, rowid))
+                || (is_checked && self.is_reassigned(table, rowid))
+        };
+        if table.is_ordinary() && table.key_column_count == 0 && old_rowid.is_some_and(is_refused) {
             let table = Some(table.name.clone());
             return Err(
                 Conflict { kind: ConflictKind::RowsChanged, table, ..Conflict::default() }.into()

@@ -37,15 +37,19 @@ pub fn is_read_optional() -> bool {
     IS_READ_OPTIONAL.get()
 }
 
+/// A [`ParentExpectation::reference`] and the parent's root page.
+type ReferenceKey = ([u8; 2], u32);
+
 /// The rowids that one statement has stored in foreign keys.
 #[derive(Default)]
 pub struct ParentRowids {
-    /// By [`ParentExpectation::reference`] and the parent's root page.
-    rowids: BTreeMap<([u8; 2], u32), BTreeSet<i64>>,
+    rowids: BTreeMap<ReferenceKey, BTreeSet<i64>>,
     /// The root pages and rowids that [`Parents::StoredBytes`] covers.
     direct_rows: BTreeSet<(u32, i64)>,
     /// The keys of the changed rows whose foreign keys are generated, which the hook cannot read.
     generated_rows: Vec<(Rc<Table>, Vec<Value>)>,
+    /// Values of generated parent keys, each with its key in `rowids` and the query for its rowids.
+    generated_keys: Vec<(ReferenceKey, Rc<str>, Value)>,
 }
 
 impl ParentRowids {
@@ -81,9 +85,13 @@ impl ParentRowids {
     }
 
     fn add_value(&mut self, child: &Table, column: &RowidColumn, value: ValueRef<'_>) {
-        if let Some(rowid) = value.convert_to_rowid() {
-            let reference = ColumnTag::from_name(&format!("{}.{}", child.name, column.name));
-            self.rowids.entry((reference.0, column.root_page)).or_default().insert(rowid);
+        let create_key = || {
+            (ColumnTag::from_name(&format!("{}.{}", child.name, column.name)).0, column.root_page)
+        };
+        if let Some(query) = column.rowid_query.clone().filter(|_| value != ValueRef::Null) {
+            self.generated_keys.push((create_key(), query, value.to_value()));
+        } else if let Some(rowid) = value.convert_to_rowid() {
+            self.rowids.entry(create_key()).or_default().insert(rowid);
         }
     }
 
@@ -104,6 +112,12 @@ impl ParentRowids {
                     Ok(())
                 })?;
             }
+        }
+        for (key, query, value) in std::mem::take(&mut self.generated_keys) {
+            session.prepare_statement(&query)?.compiled.run(&session.handle, &[&value], |row| {
+                self.rowids.entry(key).or_default().extend(row[0].convert_to_rowid());
+                Ok(())
+            })?;
         }
         Ok(())
     }
@@ -198,8 +212,17 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
         // One column can reference several tables.
         let candidates = expected_parents.iter().filter(|parent| parent.reference.0 == tag);
         let expected = candidates.max_by_key(|parent| parent.table == table.name);
-        // The foreign key was added after the recording.
+        // The foreign key was added after the recording, so no values can rule a reuse out.
         if expected.is_none() && is_listed_completely {
+            let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
+            // Release 0.2.0 also omitted some foreign keys that existed.
+            let may_be_reused = |rowid: &i64| match step.uses_version2_rules() {
+                true => reused_rowids.is_listed(&table.name, *rowid),
+                false => reused_rowids.contains_ordinary_row(&table.name, *rowid),
+            };
+            if rowids.iter().any(may_be_reused) {
+                return Ok(Err(create_conflict(table, None)));
+            }
             continue;
         }
         let expected_rows = expected.and_then(|parent| parent.rows.as_ref());
@@ -222,13 +245,14 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
                 .as_ref()
                 .zip(expected_rows)
                 .is_some_and(|(it, other)| it.digest == other.digest);
-            let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
+            let tracker = session.handle.callbacks.tracker.borrow();
+            let is_reassigned = rowids.iter().any(|rowid| tracker.is_reassigned(table, *rowid));
             let is_migrated =
-                !rowids.iter().any(|rowid| reused_rowids.is_listed(&table.name, *rowid))
+                !rowids.iter().any(|rowid| tracker.reused_rowids.is_listed(&table.name, *rowid))
                     && expected
                         .zip(columns)
                         .is_some_and(|(expected, found)| differs_only_in_layout(expected, found));
-            if !is_equal && !is_migrated {
+            if is_reassigned || !(is_equal || is_migrated) {
                 return Ok(Err(create_conflict(table, rows)));
             }
         }

@@ -12,6 +12,8 @@ use lazypage_core::script::{ColumnTag, Value};
 use crate::rowids::SEQUENTIAL_TABLE;
 use crate::sqlite::{Handle, ValueRef};
 
+mod rowid_columns;
+
 /// `hidden` in `PRAGMA table_xinfo`.
 const HIDDEN_COLUMN: i64 = 1;
 const GENERATED_COLUMNS: [i64; 2] = [2, 3];
@@ -78,6 +80,8 @@ pub struct RowidColumn {
     pub stored_column: Option<Option<usize>>,
     /// Of the table that has the rowid.
     pub root_page: u32,
+    /// Selects the rowids for a value, if it references a column that is generated from them.
+    pub rowid_query: Option<Rc<str>>,
 }
 
 /// A table whose changes are compared.
@@ -492,23 +496,9 @@ impl Loader<'_> {
                 }
             }
         }
-        for (source @ [table_name, name], direct_targets) in &targets {
-            let (mut pending, mut visited) =
-                (Vec::from_iter(direct_targets), HashSet::from([source]));
-            while let Some(target @ [parent_name, column]) = pending.pop() {
-                self.handle.callbacks.check_cpu_time()?;
-                if !visited.insert(target) {
-                    continue;
-                }
-                pending.extend(targets.get(target).into_iter().flatten());
-                let parent = tables.get(parent_name).filter(|it| it.is_rowid_alias(column));
-                if let Some(root_page) = parent.map(|parent| parent.root_page)
-                    && let Some(table) = tables.get_mut(table_name)
-                {
-                    let (name, stored_column) = (name.clone(), table.find_stored_column(name));
-                    table.rowid_columns.push(RowidColumn { name, stored_column, root_page });
-                }
-            }
+        for source @ [table_name, _] in targets.keys() {
+            let columns = self.find_rowid_columns(tables, &targets, source)?;
+            tables.get_mut(table_name).expect("the child exists").rowid_columns.extend(columns);
         }
         Ok(())
     }

@@ -227,6 +227,9 @@ impl Transaction {
         self.has_pending_work = false;
         let mut tracker = session.handle.callbacks.tracker.borrow_mut();
         tracker.rowids.sequential_names = None;
+        if !is_commit {
+            tracker.rowid_changes.handle_rollback();
+        }
         tracker.recorder.iter_mut().for_each(|it| it.row_changes.end_transaction(is_commit));
     }
 

@@ -5,6 +5,7 @@
 //!
 //! Invariant: if a row existed at `base_lsn`, and a later commit inserted its rowid,
 //! [`RowidHistory::find_reused_since`] contains that rowid. It may contain others too.
+//! Conversely, a rowid that [is reassigned](ReusedRowids::is_reassigned) has certainly lost its row.
 
 use std::collections::BTreeMap;
 
@@ -37,6 +38,10 @@ impl Bounds {
         other.map_or(self, |other| Self(self.0.min(other.0), self.1.max(other.1)))
     }
 
+    fn contains(self, rowid: i64) -> bool {
+        (self.0..=self.1).contains(&rowid)
+    }
+
     fn intersect(self, other: Self) -> Option<Self> {
         Some(Self(self.0.max(other.0), self.1.min(other.1))).filter(|it| it.0 <= it.1)
     }
@@ -50,6 +55,12 @@ struct TableChanges {
     /// The inserted rowids of the write's reservation, which have one slot.
     #[serde(with = "crate::version2::added_field")]
     reserved: Option<Bounds>,
+    /// Consecutive rowids that SQLite's own rule assigned, and that therefore had no row before.
+    #[serde(with = "crate::version2::added_field")]
+    assigned: Option<Bounds>,
+    /// Whether a table of this name was created or dropped, or one was renamed to it.
+    #[serde(with = "crate::version2::added_field")]
+    is_replaced: bool,
 }
 
 /// The rowids that one commit inserted and deleted. The default means that they are unknown.
@@ -58,12 +69,44 @@ pub struct RowidChanges {
     is_known: bool,
     #[serde(with = "crate::decoded_size::counted_list")]
     tables: Vec<TableChanges>,
+    /// Whether it dropped or renamed a table, whose rows may now be in a table of another name.
+    #[serde(with = "crate::version2::added_field")]
+    pub removes_table: bool,
 }
 
 impl RowidChanges {
     /// Returns the changes of a commit that has inserted and deleted no row so far.
     pub fn create_empty() -> Self {
-        Self { is_known: true, tables: Vec::new() }
+        Self { is_known: true, ..Self::default() }
+    }
+
+    /// Adds the name of a created or dropped table, or the new name of a renamed one.
+    pub fn add_replaced_table(&mut self, table: &str) {
+        if let Some(changes) = self.find_or_add_table(table) {
+            changes.is_replaced = true;
+        }
+    }
+
+    /// Adds a rowid that SQLite's own rule assigned.
+    pub fn add_assignment(&mut self, table: &str, rowid: i64) {
+        if let Some(changes) = self.find_or_add_table(table)
+            && changes.assigned.is_none_or(|it| it.1.checked_add(1) == Some(rowid))
+        {
+            changes.assigned = Some(Bounds(rowid, rowid).merge(changes.assigned));
+        }
+    }
+
+    /// Drops the assignments so far, since a rollback may have restored the earlier rows.
+    pub fn handle_rollback(&mut self) {
+        self.tables.iter_mut().for_each(|changes| changes.assigned = None);
+    }
+
+    /// Returns whether [`Self::add_insert`] may have received `rowid`.
+    pub fn may_have_inserted(&self, table: &str, rowid: i64) -> bool {
+        let hash = hash_table_name(table);
+        let mut ranges =
+            self.tables.iter().filter(|it| it.table == hash).flat_map(|it| it.inserted);
+        !self.is_known || ranges.any(|range| range.contains(rowid))
     }
 
     /// Adds a rowid that SQLite or the application chose.
@@ -123,12 +166,15 @@ struct TableHistory {
     deleted: Bounds,
     /// Inserts within `deleted`, each with the LSN of its commit, ascending.
     reuses: Vec<(Lsn, Bounds)>,
+    /// Likewise for the latest assignments, until another insert takes one of their rowids.
+    #[serde(with = "crate::version2::added_field")]
+    assignments: Vec<(Lsn, Bounds)>,
 }
 
 /// The summary of a volume's [`RowidChanges`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowidHistory {
-    /// Nothing is known about the commits up to this one.
+    /// The last commit that is unknown, or that removed a table.
     floor_lsn: Lsn,
     tables: BTreeMap<TableHash, TableHistory>,
     /// The highest reserved rowid that each slot has committed. A higher one is new, but a restored
@@ -138,6 +184,12 @@ pub struct RowidHistory {
     /// Whether `highest_rowids` covers every commit of the volume.
     #[serde(with = "crate::version2::added_field")]
     has_all_slots: bool,
+    /// The last commit that is unknown, if that is not `floor_lsn`.
+    #[serde(with = "crate::version2::added_field")]
+    unknown_lsn: Option<Lsn>,
+    /// The tables that were replaced since then, each with the LSN of that commit.
+    #[serde(with = "crate::version2::added_field")]
+    replacement_lsns: BTreeMap<TableHash, Lsn>,
 }
 
 impl RowidHistory {
@@ -149,17 +201,18 @@ impl RowidHistory {
     /// Adds the commit that made `lsn`. Call it for every commit, in order.
     pub fn apply_commit(&mut self, lsn: Lsn, changes: &RowidChanges) {
         self.has_all_slots |= lsn == 1;
-        for &TableChanges { table, inserted, deleted, reserved } in &changes.tables {
+        for &TableChanges { table, inserted, deleted, reserved, .. } in &changes.tables {
             let repeated = reserved.filter(|Bounds(lowest, _)| {
                 self.highest_rowids
                     .get(&get_slot_bits(*lowest))
                     .map_or(!self.has_all_slots, |it| lowest <= it)
             });
             if let Some(deleted) = deleted {
-                let history = self
-                    .tables
-                    .entry(table)
-                    .or_insert(TableHistory { deleted, reuses: Vec::new() });
+                let history = self.tables.entry(table).or_insert(TableHistory {
+                    deleted,
+                    reuses: Vec::new(),
+                    assignments: Vec::new(),
+                });
                 history.deleted = history.deleted.merge(Some(deleted));
             }
             let Some(history) = self.tables.get_mut(&table) else { continue };
@@ -167,6 +220,7 @@ impl RowidHistory {
             for reused in
                 inserted.into_iter().chain(repeated).filter_map(|it| it.intersect(deleted))
             {
+                history.assignments.retain(|(_, assigned)| assigned.intersect(reused).is_none());
                 history.reuses.push((lsn, reused));
                 if history.reuses.len() > MAX_REUSE_COUNT {
                     let (_, oldest) = history.reuses.remove(0);
@@ -178,20 +232,46 @@ impl RowidHistory {
             let highest = self.highest_rowids.entry(get_slot_bits(rowid)).or_default();
             *highest = rowid.max(*highest);
         }
-        if !changes.is_known || self.tables.len() > MAX_TABLE_COUNT {
-            (self.floor_lsn, self.tables) = (lsn, BTreeMap::new());
+        for &TableChanges { table, assigned, is_replaced, .. } in &changes.tables {
+            // A rebuild's copy of a row is no reuse.
+            if is_replaced && changes.removes_table {
+                self.tables.remove(&table);
+            }
+            self.replacement_lsns.extend(is_replaced.then_some((table, lsn)));
+            if let Some(TableHistory { deleted, assignments, .. }) = self.tables.get_mut(&table)
+                && let Some(reassigned) = assigned.and_then(|it| it.intersect(*deleted))
+            {
+                assignments.insert(0, (lsn, reassigned));
+                assignments.truncate(MAX_REUSE_COUNT);
+            }
+        }
+        if !changes.is_known || self.tables.len().max(self.replacement_lsns.len()) > MAX_TABLE_COUNT
+        {
+            (self.floor_lsn, self.unknown_lsn) = (lsn, None);
+            (self.tables, self.replacement_lsns) = Default::default();
+        } else if changes.removes_table {
+            self.unknown_lsn.get_or_insert(self.floor_lsn);
+            self.floor_lsn = lsn;
         }
     }
 
     /// Returns the rowids that commits after `base_lsn` may have reused.
     pub fn find_reused_since(&self, base_lsn: Lsn) -> ReusedRowids {
-        let tables = self.tables.iter().flat_map(|(table, history)| {
-            let reuses = history.reuses.iter().filter(move |(lsn, _)| *lsn > base_lsn);
-            reuses.map(|(_, bounds)| (*table, *bounds))
-        });
+        let list_ranges = |get_ranges: fn(&TableHistory) -> &[(Lsn, Bounds)]| {
+            Vec::from_iter(self.tables.iter().flat_map(|(table, history)| {
+                let ranges = get_ranges(history).iter().filter(move |(lsn, _)| *lsn > base_lsn);
+                ranges.map(|(_, bounds)| (*table, *bounds))
+            }))
+        };
+        let replaced = self.replacement_lsns.iter().filter(|(_, lsn)| **lsn > base_lsn);
         ReusedRowids {
             is_complete: base_lsn >= self.floor_lsn,
-            reuses: tables.collect(),
+            reuses: list_ranges(|history| &history.reuses),
+            // LSN 0 stands for an unknown base, which may follow the assignments.
+            assignments: if base_lsn > 0 { list_ranges(|it| &it.assignments) } else { Vec::new() },
+            replaced_tables: (self.unknown_lsn)
+                .filter(|lsn| (*lsn..self.floor_lsn).contains(&base_lsn))
+                .map(|_| replaced.map(|(table, _)| *table).collect()),
             ..ReusedRowids::default()
         }
     }
@@ -211,6 +291,12 @@ pub struct ReusedRowids {
     /// In a conflict: the stored schema cookie of the snapshot on which the write was refused.
     #[serde(with = "crate::version2::added_field")]
     pub schema_cookie: Option<u32>,
+    /// Some of the reuses that are certain. A conflict omits them.
+    #[serde(with = "crate::version2::added_field")]
+    assignments: Vec<(TableHash, Bounds)>,
+    /// The replaced tables, if only removed tables make the history incomplete. A conflict omits them.
+    #[serde(with = "crate::version2::added_field")]
+    replaced_tables: Option<Vec<TableHash>>,
 }
 
 impl ReusedRowids {
@@ -232,9 +318,31 @@ impl ReusedRowids {
     /// Returns whether a known commit inserted rowids around `rowid`, among deleted ones of `table`.
     /// The row itself may be the same as before.
     pub fn is_listed(&self, table: &str, rowid: i64) -> bool {
-        self.reuses.iter().any(|(hash, Bounds(lowest, highest))| {
-            (*lowest..=*highest).contains(&rowid) && *hash == hash_table_name(table)
-        })
+        contains_rowid(&self.reuses, table, rowid)
+    }
+
+    /// Like [`Self::contains`] for an ordinary table, whose rows no removal of another table affects.
+    pub fn contains_ordinary_row(&self, table: &str, rowid: i64) -> bool {
+        match &self.replaced_tables {
+            Some(tables) => {
+                tables.contains(&hash_table_name(table)) || self.is_listed(table, rowid)
+            }
+            None => self.contains(table, rowid),
+        }
+    }
+
+    /// Returns whether SQLite has assigned `rowid` to a new row of `table`.
+    pub fn is_reassigned(&self, table: &str, rowid: i64) -> bool {
+        contains_rowid(&self.assignments, table, rowid)
+    }
+
+    /// Returns the part that applies to a write with `check`.
+    pub fn select_for_check(&self, check: ReuseCheck) -> Self {
+        match check {
+            ReuseCheck::Always => Self::default(),
+            ReuseCheck::SinceBase => self.clone(),
+            _ => Self { assignments: Vec::new(), ..self.clone() },
+        }
     }
 
     /// Returns whether no rowid can have been reused.
@@ -251,14 +359,19 @@ impl ReusedRowids {
                 table == first_table
             });
         }
-        Self { reuses, ..*self }
+        Self { reuses, assignments: Vec::new(), replaced_tables: None, ..*self }
     }
+}
+
+fn contains_rowid(ranges: &[(TableHash, Bounds)], table: &str, rowid: i64) -> bool {
+    ranges.iter().any(|(hash, range)| range.contains(rowid) && *hash == hash_table_name(table))
 }
 
 /// How strictly a write is checked for reused rowids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReuseCheck {
     /// An UPDATE compares the whole row if its rowid may have been reused since the write's base.
+    /// Any change of a [reassigned](ReusedRowids::is_reassigned) rowid, or child of one, conflicts.
     #[default]
     SinceBase,
     /// Also, a statement that itself updates or deletes a row conflicts if that rowid
@@ -268,6 +381,9 @@ pub enum ReuseCheck {
     Always,
     /// Like `RefuseListed`, for a write that was recorded again on the snapshot with this LSN.
     RefuseListedSince(Lsn),
+    /// Like `SinceBase`, but only values decide. For a write that follows its device's own `strict`
+    /// writes, whose assignments it has seen.
+    AfterOwnAssignments,
 }
 
 #[cfg(test)]

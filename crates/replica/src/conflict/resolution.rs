@@ -305,7 +305,9 @@ impl ReplicaState {
         // A write from another volume keeps its stricter check.
         if previous.reference.created_lsn.is_none() || script.reuse_check == ReuseCheck::Always {
             script.reuse_check = ReuseCheck::Always;
-        } else if mode == WriteMode::Checked && script.reuse_check == ReuseCheck::SinceBase {
+        } else if mode == WriteMode::Checked
+            && matches!(script.reuse_check, ReuseCheck::SinceBase | ReuseCheck::AfterOwnAssignments)
+        {
             script.reuse_check = ReuseCheck::RefuseListed;
         }
         entry.set_script(Arc::new(script));

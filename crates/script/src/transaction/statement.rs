@@ -1,5 +1,6 @@
 //! Runs one statement of a transaction, then records or verifies what it did.
 
+use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::write_set::check_placeholders;
 use lazypage_core::script::{
     ConflictKind, Expectation, Parents, RowidChanges, Rows, Setting, Statement, TokenQuery, Value,
@@ -12,6 +13,7 @@ use super::step::{Effects, RowSink, Step, run_step};
 use super::{RowUse, Transaction, charge_output_bytes};
 use crate::lexer::Verb;
 use crate::rowids::SEQUENTIAL_TABLE;
+use crate::schema::unquote_token;
 use crate::session::Session;
 use crate::sqlite::ValueRef;
 use crate::verification::{Location, create_result_digest, verify_changes, verify_result};
@@ -149,11 +151,21 @@ impl Transaction {
             session.handle_rollback();
         }
         let mut tracker = session.handle.callbacks.tracker.borrow_mut();
-        if accesses.drops_table
-            || edits_schema
-            || matches!(prepared.verb, Verb::Vacuum | Verb::Rename)
-        {
-            tracker.rowid_changes = RowidChanges::default();
+        let rowid_changes = &mut tracker.rowid_changes;
+        rowid_changes.removes_table |= accesses.drops_table || prepared.verb == Verb::Rename;
+        let dropped_tables = accesses.discarded_tables.iter().filter(|_| accesses.drops_table);
+        dropped_tables
+            .chain(&accesses.created_tables)
+            .for_each(|name| rowid_changes.add_replaced_table(name));
+        match prepared.verb {
+            _ if edits_schema => *rowid_changes = RowidChanges::default(),
+            Verb::Vacuum => *rowid_changes = RowidChanges::default(),
+            Verb::RollbackToSavepoint => rowid_changes.handle_rollback(),
+            Verb::Rename => {
+                let name = tokenize(&step.statement.sql).filter(|it| it.text != ";").last();
+                name.inspect(|name| rowid_changes.add_replaced_table(&unquote_token(name.text)));
+            }
+            _ => {}
         }
         if changes_schema
             || prepared.verb == Verb::RollbackToSavepoint

@@ -172,6 +172,9 @@ pub fn run_step<'a>(
             _ => recorder.row_changes.end_statement(),
         }
     }
+    if !matches!(result, Ok(Effects { sql_failure: None, .. })) {
+        tracker.rowid_changes.handle_rollback();
+    }
     let mut effects = result?;
     drop(tracker);
     effects.sample_bytes = digests.iter().map(|digest| digest.sample.get_byte_count()).sum();

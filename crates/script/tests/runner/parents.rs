@@ -1,6 +1,6 @@
 //! A new child row is never filed under a row that has replaced its parent.
 
-use lazypage_core::script::{ConflictKind, Parents};
+use lazypage_core::script::{ConflictKind, Parents, ReuseCheck};
 use lazypage_script::RunMode;
 
 use crate::support::{Device, Volume};
@@ -133,5 +133,86 @@ fn own_sequential_row_does_not_replace_a_deleted_parent() {
         let mut device = server.create_device();
         device.queue_write(&write, RunMode::RecordChecked);
         assert!(is_refused((server, device), "DELETE FROM job"), "{write}");
+    }
+}
+
+/// The new table makes it a commit even if the job's page ends with the same bytes.
+const REUSE_SQL: &str = "PRAGMA foreign_keys = OFF; CREATE TABLE other (value);
+    DELETE FROM job; INSERT INTO job (customer) VALUES ('Baker')";
+
+/// The device's base is LSN 1.
+fn queue_write(schema: &str, write: &str) -> (Volume, Device) {
+    let server = Volume::create(schema);
+    let mut device = server.create_device();
+    write.lines().for_each(|sql| _ = device.queue_write(sql, RunMode::RecordChecked));
+    (server, device)
+}
+
+#[test]
+fn later_foreign_key_conflicts_only_if_its_parent_may_be_replaced() {
+    let schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, customer);
+        INSERT INTO job VALUES (1, 'Adams'); CREATE TABLE note (job_id)";
+    let migration = "CREATE TABLE new (job_id REFERENCES job); DROP TABLE note;
+        ALTER TABLE new RENAME TO note";
+    for (sql, expected) in [
+        (format!("{migration}; UPDATE job SET customer = 'Baker'"), false),
+        (format!("{REUSE_SQL}; {migration}"), true),
+        (format!("{REUSE_SQL}; {migration}; ALTER TABLE job RENAME TO [Task];"), true),
+        (format!("{REUSE_SQL}; {migration}; VACUUM"), true),
+    ] {
+        let queued = queue_write(schema, "INSERT INTO note VALUES (1)");
+        assert_eq!(is_refused(queued, &sql), expected, "{sql}");
+    }
+}
+
+#[test]
+fn generated_parent_key_is_followed_to_its_rowid() {
+    let edit_sql = format!("UPDATE job SET customer = 'Baker'; {RESET_SQL}");
+    for (columns, sql, expected) in [
+        ("code TEXT AS ('J' || id) UNIQUE", REUSE_SQL, true),
+        ("n DECIMAL(5, 0) AS ([ID]), code AS (printf('J%d', n)) STORED UNIQUE", REUSE_SQL, true),
+        ("code AS ('J' || id) UNIQUE", RESET_SQL, false),
+        ("code AS ('J1' || substr('id', 3)) UNIQUE CHECK (id > 0)", &edit_sql, false),
+    ] {
+        let schema = format!(
+            "CREATE TABLE job (id INTEGER PRIMARY KEY, customer, {columns});
+            INSERT INTO job VALUES (1, 'Adams'); CREATE TABLE note (code REFERENCES job (code))"
+        );
+        let queued = queue_write(&schema, "INSERT INTO note VALUES ('J1')");
+        assert_eq!(is_refused(queued, sql), expected, "{columns}: {sql}");
+    }
+}
+
+#[test]
+fn reassigned_rowid_conflicts_although_its_row_is_equal() {
+    let schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, customer);
+        INSERT INTO job VALUES (1, 'Baker'); CREATE TABLE note (job_id REFERENCES job)";
+    for write in ["UPDATE job SET customer = 'x'", "DELETE FROM job", "INSERT INTO note VALUES (1)"]
+    {
+        for (sql, reuse_check, expected) in [
+            (REUSE_SQL, ReuseCheck::SinceBase, true),
+            (&format!("{REUSE_SQL}; {RESET_SQL}"), ReuseCheck::SinceBase, true),
+            (REUSE_SQL, ReuseCheck::AfterOwnAssignments, false),
+            ("REPLACE INTO job VALUES (1, 'Baker')", ReuseCheck::SinceBase, false),
+            (
+                "SAVEPOINT s; DELETE FROM job; INSERT INTO job (customer) VALUES ('x');
+                ROLLBACK TO s; RELEASE s; INSERT INTO note VALUES (NULL)",
+                ReuseCheck::SinceBase,
+                false,
+            ),
+        ] {
+            let (mut server, mut device) = queue_write(schema, write);
+            device.outbox[0].reuse_check = reuse_check;
+            server.query(sql);
+            assert_eq!(device.upload_outbox(&mut server)[0].is_err(), expected, "{write}: {sql}");
+        }
+    }
+    for separator in [";", "\n"] {
+        let write = format!(
+            "INSERT INTO job VALUES (2, 'x'){separator}UPDATE job SET customer = 'y' WHERE id = 2"
+        );
+        let (mut server, device) = queue_write(schema, &write);
+        server.query("INSERT INTO job (customer) VALUES ('z'); DELETE FROM job WHERE id = 2");
+        device.commit_outbox(&mut server);
     }
 }
