@@ -1,6 +1,6 @@
 # K63: a shown rowid commits on another row
 
-Status: partly fixed. In a `script` INSERT ... SELECT whose source has changed, a random key can still go to another row, and so can the rowid of a row that was replaced in place.
+Status: fixed
 
 ## Found by
 A model tester of other reports' leads.
@@ -16,16 +16,22 @@ A recording lists the rows that got reserved rowids. If rows have moved, the ser
 substitute ids. A replay with shiftable rowids is unreadable, and a random value after a skipped trigger that takes some is
 `NotResident`. A queued write that names a row which did not commit is blocked.
 
+A row of a SELECT is identified by its key and by the keys of its source rows, which the preupdate hook takes from the cursors of the
+enclosing loops. Its names are its rowid and, if the script uses random values, its unique and random-looking values. After the outcome,
+the first write that contains a name whose row did not commit is refused. A source row that is deleted and inserted again with its
+key leaves the same database as an UPDATE, so it counts as the same row.
+
 ## Cost
-Up to three runs of such a script, and 4 bytes for each of the first 64 rows.
+Up to three runs of such a script, and 4 bytes for each of the first 64 rows. If SQLite sorts, groups or buffers the rows of the
+SELECT, they have no source keys. An edited row then counts as another one, and a write that names it is refused.
 
 ## Attempts that failed
 Identifying a row by all its values replaced rowids after an unrelated edit of the source, as a model checker found. Equal counts
-without a moved row now keep their ids. An edited row and a replaced one
-cannot be told apart without the source's key.
+without a moved row now keep their ids. That second fix could not tell an edited row
+from a replaced one, and guarded only random primary keys.
 
 ## Tests
 In `testing/cases/`: `siblings/checked_write_commits_other_rowids_than_shown`,
 `device/shown_rowid_belongs_to_another_row_after_commit`, `sql/script_rowid_moves_to_another_row`,
 `siblings/skipped_trigger_shifts_random_keys`, `writes/shown_rowid_changes_with_unrelated_value`,
-`writes/shown_key_commits_on_another_row`.
+`writes/shown_row_is_identified_by_its_source`, `writes/shown_key_commits_on_another_row`.

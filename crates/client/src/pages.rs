@@ -185,7 +185,8 @@ impl PageTransaction {
         pages.user_version = self.user_version;
         let reference = engine.create_reference(options);
         let digest = pages.compute_digest(self.requested_page_count);
-        if let Some(pending) = engine.find_repeated_write(reference.id, digest)? {
+        let is_online = !engine.lock().is_offline;
+        if let Some(pending) = engine.find_repeated_write(reference.id, digest, is_online)? {
             return Ok(pending);
         }
         let mut entry = OutboxEntry::new(reference, digest, WriteMode::Strict);
@@ -197,7 +198,7 @@ impl PageTransaction {
         let submission = Submission {
             base_lsn: Some(self.reader.view.snapshot.id.lsn),
             identity: self.reader.view.identity,
-            is_online: !engine.lock().is_offline,
+            is_online,
             start_statistics: self.start_statistics,
             ..Submission::default()
         };

@@ -58,11 +58,13 @@ impl Engine {
         }
     }
 
-    /// Returns the handle of the entry `id`, if the outbox has it with the same `digest`.
+    /// Returns the handle of the entry `id`, if the outbox has it with the same `digest`. Unless
+    /// `is_online`, so that the servers answer, it also finds a write that has recently left the outbox.
     pub(crate) fn find_repeated_write(
         self: &Arc<Self>,
         id: TransactionId,
         digest: Digest,
+        is_online: bool,
     ) -> Result<Option<PendingWrite>> {
         match self.lock().state.find_entry(id) {
             Some(entry) if entry.state == EntryState::Discarding => {
@@ -73,7 +75,25 @@ impl Engine {
             }
             _ => {}
         }
-        Ok(PendingWrite::attach(self, id))
+        let pending = PendingWrite::attach(self, id);
+        Ok(pending.or_else(|| self.find_recent_write(id, digest).filter(|_| !is_online)))
+    }
+
+    fn find_recent_write(
+        self: &Arc<Self>,
+        id: TransactionId,
+        digest: Digest,
+    ) -> Option<PendingWrite> {
+        let outcome = self.lock().state.find_recent_outcome(id, digest)?;
+        let (status, lsn, rows) = match outcome {
+            Outcome::Committed { snapshot, rows } => {
+                (WriteStatus::Committed(snapshot), snapshot.lsn, rows)
+            }
+            Outcome::Unchanged { lsn, rows } => (WriteStatus::Unchanged, lsn, rows),
+            Outcome::Refused(_) => return None,
+        };
+        let queued = WriteResult::create_queued(id, Some(lsn), self.get_statistics());
+        Some(PendingWrite::create_finished(self, WriteResult { status, rows, ..queued }))
     }
 
     /// Stores `entry` durably, and sends it if the submission is online.
@@ -100,7 +120,7 @@ impl Engine {
         entry.reference.created_lsn = created_lsn;
         let own_commit =
             entry.derive_own_snapshot().zip(entry.pages.as_ref().map(|it| it.base.lsn));
-        if is_strict && entry.reference.is_supplied {
+        if is_strict {
             let mut rows = submission.rows.clone();
             rows.bound_for_storage();
             entry.rows = Some(Arc::new(rows));

@@ -113,8 +113,8 @@ pub struct OutboxEntry {
     /// What its SQL can read and write.
     #[serde(with = "version2::added_field")]
     pub accesses: ScriptAccesses,
-    /// The result of its outcome, or before that of the local run of a `strict` write with a
-    /// supplied id. It answers a repetition.
+    /// The result of its outcome, or before that of the local run of a `strict` write. It
+    /// answers a repetition.
     #[serde(with = "version2::added_field")]
     pub rows: Option<Arc<Rows>>,
     /// The inserted rows of its runs on the device that later writes can name.

@@ -13,7 +13,7 @@ use std::{
 
 use lazypage_core::{
     LeaseId, Lsn, Result, SnapshotId, TransactionId, bail,
-    script::{RowidAllocator, Rows, Script},
+    script::{RowidAllocator, Rows, Script, ShownRow},
     version2,
     wire::SnapshotInfo,
 };
@@ -25,6 +25,7 @@ use crate::{
     entry::{EntryState, OutboxEntry},
     journal::{Journal, StoredContent},
     read_tokens::{Successor, Successors},
+    recent_outcomes::RecentOutcomes,
     rowid_slot::RowidSlot,
     script_file::StoredScript,
     store::DeviceStore,
@@ -33,6 +34,8 @@ use crate::{
 
 /// Older unreleased leases are left to expire.
 const MAX_UNRELEASED_LEASE_COUNT: usize = 1024;
+/// An older row is no longer on a screen.
+const MAX_VOID_ROW_COUNT: usize = 1024;
 /// A shorter journal is not worth a checkpoint.
 const MIN_SHRUNK_JOURNAL_BYTES: u64 = 256 << 10;
 
@@ -57,6 +60,11 @@ pub(crate) struct Content {
     /// The LSN of the first snapshot since the replica was created or reset.
     #[serde(with = "version2::added_field")]
     pub first_lsn: Option<Lsn>,
+    #[serde(with = "version2::added_field")]
+    pub recent_outcomes: RecentOutcomes,
+    /// The rows that a write has shown and not committed, until the application is told. Oldest first.
+    #[serde(with = "version2::added_field")]
+    pub void_rows: Vec<(TransactionId, ShownRow)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,6 +100,8 @@ pub(crate) enum Change {
     /// Like `EntryDecided`, with the result of the write.
     EntrySucceeded(TransactionId, EntryState, Arc<Rows>),
     SnapshotSeen(SnapshotId),
+    RowsVoided(TransactionId, Vec<ShownRow>),
+    VoidRowsReported(Vec<(TransactionId, ShownRow)>),
 }
 
 impl Content {
@@ -106,6 +116,7 @@ impl Content {
                 self.other_leases.clear();
                 (self.latest_seen_snapshot, self.first_lsn) = (None, None);
                 (self.rowid_slot.assignment, self.token_successors) = Default::default();
+                (self.recent_outcomes, self.void_rows) = Default::default();
                 for mut entry in self.entries.iterate_entries().cloned().collect::<Vec<_>>() {
                     match entry.detach_from_volume() {
                         true => self.entries.insert_entry(entry),
@@ -159,6 +170,9 @@ impl Content {
                 self.remove_included_entries();
             }
             Change::EntrySucceeded(id, state, rows) => {
+                if let Some(entry) = self.entries.find_entry(id) {
+                    self.recent_outcomes.add_outcome(entry, &state, &rows);
+                }
                 self.entries.update_entry(id, |entry| entry.rows = Some(rows));
                 self.apply_change(Change::EntryDecided(id, state));
             }
@@ -166,6 +180,11 @@ impl Content {
                 let newer = self.latest_seen_snapshot.filter(|seen| seen.lsn >= snapshot.lsn);
                 self.latest_seen_snapshot = newer.or(Some(snapshot));
             }
+            Change::RowsVoided(id, rows) => {
+                self.void_rows.extend(rows.into_iter().map(|row| (id, row)));
+                self.void_rows.drain(..self.void_rows.len().saturating_sub(MAX_VOID_ROW_COUNT));
+            }
+            Change::VoidRowsReported(rows) => self.void_rows.retain(|row| !rows.contains(row)),
             Change::EntryRemoved(id) => self.entries.remove_entry(id),
             Change::Pinned(name, Some(script)) => drop(self.pins.insert(name, *script)),
             Change::Pinned(name, None) => drop(self.pins.remove(&name)),
@@ -280,7 +299,8 @@ impl Ledger {
         if length < MIN_SHRUNK_JOURNAL_BYTES {
             return;
         }
-        let other_bytes = lazypage_core::count_message_bytes(&(&self.pins, &self.token_successors));
+        let others = (&self.pins, &self.token_successors, &self.recent_outcomes, &self.void_rows);
+        let other_bytes = lazypage_core::count_message_bytes(&others);
         if length / 4 > self.entries.get_index().memory_bytes + other_bytes as u64 {
             // After a failure, the next change writes a checkpoint.
             let _ = self.journal.write_checkpoint(&self.content);

@@ -24,6 +24,7 @@ mod overlay;
 mod page_write;
 mod platform;
 mod read_tokens;
+mod recent_outcomes;
 mod reclaim;
 mod reply_size;
 mod retry;

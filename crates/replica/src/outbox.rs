@@ -198,6 +198,7 @@ impl ReplicaState {
         entry.sequence = entries.get_next_sequence();
         self.mark_base_stale_if_failed(&mut entry);
         self.require_failed_entries(&mut entry)?;
+        self.check_void_rows(&entry)?;
         self.reserve_rowids(&mut entry)?;
         self.store_new_entry(entry, Vec::new())
     }

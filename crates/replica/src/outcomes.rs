@@ -65,7 +65,7 @@ impl ReplicaState {
         };
         let mut applied = OutboxEntry { state, ..entry.clone() };
         if *rows == Rows::default() {
-            // Pages have committed, for which the server has no rows.
+            // Raw pages have committed, or pages that release 0.2.0 has sent.
             let local_rows = applied.rows.as_deref().filter(|_| applied.has_exact_local_run());
             *rows = local_rows.map_or_else(Rows::create_unknown, Rows::clone);
         }

@@ -7,7 +7,7 @@ mod splice;
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, PageContent, PageDelta, PageIndex, PageSize, Result,
     SnapshotId, TransactionId,
-    script::RowidChanges,
+    script::{RowidChanges, Rows},
     wire::{Chunk, OVERFLOW_HEADER_BYTES, Operation, PageCommit, SplicedPages},
 };
 use serde::{Deserialize, Serialize};
@@ -250,7 +250,7 @@ impl PageWrite {
         }))
     }
 
-    pub(crate) fn build_commit(&self) -> PageCommit {
+    pub(crate) fn build_commit(&self, rows: Rows) -> PageCommit {
         PageCommit {
             base_lsn: self.base.lsn,
             base_hash: Some(self.base.hash),
@@ -260,6 +260,7 @@ impl PageWrite {
             content: self.inline_pages.is_none().then_some(self.content_digest),
             rowid_changes: self.rowid_changes.clone(),
             user_version: self.user_version,
+            rows,
         }
     }
 

@@ -2,11 +2,12 @@
 //!
 //! A `script` write can insert other rows on the server, and a supplied id may have been committed by
 //! another run. Until the outcome is known, a [`WriteGuard`] makes the server compare the rows.
+//! Afterwards, the first write that names such a row is refused, which tells the application.
 
 use std::collections::BTreeSet;
 
 use lazypage_core::{
-    TransactionId, error,
+    Result, TransactionId, bail, error,
     script::{RowName, Script, ShownRow, tokens::tokenize},
     wire::WriteGuard,
 };
@@ -34,6 +35,17 @@ impl NamedValues {
         Self { integers, keys: script.list_named_keys() }
     }
 
+    fn contains_name(&self, name: RowName) -> bool {
+        match name {
+            RowName::AssignedRowids(first, last) => {
+                self.integers.range(first..).next().is_some_and(|it| *it <= last)
+            }
+            RowName::ExplicitRowid(rowid) => self.integers.contains(&rowid),
+            RowName::RandomKey(key) => self.keys.binary_search(&key).is_ok(),
+            RowName::UnlistedRandomKeys => true,
+        }
+    }
+
     /// Returns the rows of `earlier` that `later`, which has these values, may name.
     fn iterate_named_rows<'a>(
         &'a self,
@@ -41,18 +53,10 @@ impl NamedValues {
         later: &'a OutboxEntry,
     ) -> impl Iterator<Item = &'a ShownRow> {
         earlier.shown_rows.iter().filter(|row| {
-            let is_named = match row.name {
-                RowName::AssignedRowids(first, last) => {
-                    self.integers.range(first..).next().is_some_and(|it| *it <= last)
-                }
-                RowName::ExplicitRowid(rowid) => self.integers.contains(&rowid),
-                RowName::RandomKey(key) => self.keys.binary_search(&key).is_ok(),
-                RowName::UnlistedRandomKeys => return true,
-            };
             // The row of a trigger often has the same rowid as the row that fired it.
             let is_ambiguous =
                 || earlier.shown_rows.iter().any(|it| it.is_direct && it.name == row.name);
-            is_named
+            self.contains_name(row.name)
                 && (row.is_direct || later.accesses.may_access_table(row.table) || !is_ambiguous())
         })
     }
@@ -63,14 +67,22 @@ impl NamedValues {
     }
 }
 
+/// A write can name such a row without using a key that its insert has written.
+fn has_random_key(row: &ShownRow) -> bool {
+    matches!(row.name, RowName::RandomKey(_))
+}
+
 impl OutboxEntry {
     /// Adds the inserted `rows` of a run of `script` that the application can see.
     pub fn add_shown_rows(&mut self, script: &Script, mut rows: Vec<ShownRow>) {
-        // A rowid that the application has stated means the same in every run.
+        // A value that the application has stated means the same in every run.
         let integers = std::cell::LazyCell::new(|| collect_integers(script, 0));
-        rows.retain(
-            |row| !matches!(row.name, RowName::ExplicitRowid(it) if integers.contains(&it)),
-        );
+        let keys = std::cell::LazyCell::new(|| script.list_named_keys());
+        rows.retain(|row| match row.name {
+            RowName::ExplicitRowid(rowid) => !integers.contains(&rowid),
+            RowName::RandomKey(key) => keys.binary_search(&key).is_err(),
+            _ => true,
+        });
         self.shown_rows.extend(rows);
         self.shown_rows.sort_unstable();
         self.shown_rows.dedup();
@@ -109,14 +121,18 @@ impl ReplicaState {
             if !has_unsure_rows && !has_provisional {
                 continue;
             }
+            let has_random_keys = earlier.shown_rows.iter().any(has_random_key);
             let (writes, mut guard) = (PossibleWrites::from_entry(earlier), None);
             for ((index, later), values) in (0..).zip(batch).zip(&named_values) {
                 if later.sequence <= earlier.sequence || !is_candidate(later) {
                     continue;
                 }
                 let mut required = later.requirements.iterate_sequences().peekable();
-                let rows: Vec<_> = match has_unsure_rows && required.peek().is_some() {
-                    true => values.iterate_named_rows(earlier, later).collect(),
+                let may_depend = required.peek().is_some();
+                let rows: Vec<_> = match has_unsure_rows && (may_depend || has_random_keys) {
+                    true => (values.iterate_named_rows(earlier, later))
+                        .filter(|row| may_depend || has_random_key(row))
+                        .collect(),
                     false => Vec::new(),
                 };
                 let is_provisional = !later.footprint.has_final_requirements
@@ -146,17 +162,28 @@ impl ReplicaState {
     /// Blocks the dependents of `applied` that name a row which it has shown and not inserted.
     /// `applied` has its outcome, which is not stored yet.
     pub(crate) fn block_users_of_void_rows(&mut self, applied: &OutboxEntry) {
-        if !applied.shown_rows.iter().any(|row| applied.is_row_void(row)) {
+        let void_rows = applied.shown_rows.iter().filter(|row| applied.is_row_void(row));
+        let void_rows: Vec<ShownRow> = void_rows.copied().collect();
+        if void_rows.is_empty() {
             return;
         }
         let id: TransactionId = applied.get_id();
         self.ledger.get_ended_entries().iter_mut().for_each(|it| it.push(applied.clone()));
-        let names_void_row = |later: &&OutboxEntry| match self.load_script(later) {
-            Ok(Some(script)) => NamedValues::new(&script).names_void_row(applied, later),
-            _ => true,
-        };
         let dependents = self.collect_dependents(&[id], |entry| entry.get_applied_lsn().is_none());
-        for user in dependents.into_iter().filter(names_void_row).cloned().collect::<Vec<_>>() {
+        let dependents = BTreeSet::from_iter(dependents.iter().map(|entry| entry.sequence));
+        let has_random_keys = void_rows.iter().any(has_random_key);
+        let names_void_row = |later: &&OutboxEntry| {
+            let is_dependent = dependents.contains(&later.sequence);
+            let is_later = later.sequence > applied.sequence && later.get_applied_lsn().is_none();
+            (is_dependent || (has_random_keys && is_later))
+                && match self.load_script(later) {
+                    Ok(Some(script)) => (NamedValues::new(&script)
+                        .iterate_named_rows(applied, later))
+                    .any(|row| (is_dependent || has_random_key(row)) && void_rows.contains(row)),
+                    _ => is_dependent,
+                }
+        };
+        for user in self.iterate_entries().filter(names_void_row).cloned().collect::<Vec<_>>() {
             let user_id = user.get_id();
             let voided = OutboxEntry { void_rowid: Some(VoidRowid::Reassignable), ..user };
             self.ledger.append_change(Change::EntryStored(Box::new(voided)));
@@ -166,5 +193,34 @@ impl ReplicaState {
                 error!(Blocked, "this write names a row that write {id} {cause}"),
             );
         }
+        // A call that waits for the outcome returns the committed rows instead of these.
+        if !self.is_claimed(id) {
+            self.ledger.append_change(Change::RowsVoided(id, void_rows));
+        }
+    }
+
+    /// Fails if the new `entry` is the first to name a row that an applied write has shown and not
+    /// inserted. Another row may have that key, and a later write may mean that row.
+    pub(crate) fn check_void_rows(&mut self, entry: &OutboxEntry) -> Result<()> {
+        let is_checked = entry.is_queued() && !self.ledger.void_rows.is_empty();
+        let Some(script) = entry.new_script.as_deref().filter(|_| is_checked) else {
+            return Ok(());
+        };
+        let values = NamedValues::new(script);
+        let is_named = |(id, row): &(TransactionId, ShownRow)| {
+            *id != entry.get_id()
+                && values.contains_name(row.name)
+                && (row.is_direct
+                    || has_random_key(row)
+                    || entry.accesses.may_access_table(row.table))
+        };
+        let named = Vec::from_iter(self.ledger.void_rows.iter().copied().filter(is_named));
+        let Some(&(id, _)) = named.first() else { return Ok(()) };
+        self.ledger.append_change(Change::VoidRowsReported(named));
+        bail!(
+            Blocked,
+            "this write contains a key that write {id} has shown for a row which it did not commit, and \
+             another row may have that key: read the row again, and repeat the write"
+        )
     }
 }

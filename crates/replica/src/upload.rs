@@ -235,7 +235,9 @@ impl ReplicaState {
     fn build_write(&self, entry: &OutboxEntry) -> Result<Write> {
         let body = match (entry.get_cancellation(), &entry.pages, &entry.stored_script) {
             (Some(kind), _, _) => WriteBody::Cancel(kind),
-            (None, Some(pages), _) => WriteBody::Pages(pages.build_commit()),
+            (None, Some(pages), _) => WriteBody::Pages(
+                pages.build_commit(entry.rows.as_deref().cloned().unwrap_or_default()),
+            ),
             (None, None, Some(script)) => self.script_file.build_body(script)?,
             (None, None, None) => WriteBody::Script(Box::default()),
         };

@@ -2,6 +2,7 @@
 //! device has shown for another row.
 
 use std::collections::BTreeMap;
+use std::ffi::c_int;
 
 use lazypage_core::script::{
     MAX_HASHED_ROW_COUNT, RowName, RunEffects, Script, ShortHash, ShownInsert, ShownRow,
@@ -23,12 +24,38 @@ fn shorten_hash(hash: u64) -> ShortHash {
     (hash as u32).to_le_bytes()
 }
 
+/// Where the values of an inserted row come from. See `sqlite-patches/insert_source.c`.
+#[derive(Default)]
+#[repr(C)]
+pub struct InsertSource {
+    key_hash: u64,
+    unique_columns: u64,
+    is_from_loop: c_int,
+    lacks_keys: c_int,
+    skips_loops: c_int,
+}
+
+/// Returns whether `value` is long enough to identify a row if it is random.
+fn may_be_random_key(value: ValueRef<'_>) -> bool {
+    const MIN_BYTE_COUNT: usize = 4;
+    match value {
+        ValueRef::Integer(integer) => integer.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS,
+        ValueRef::Blob(bytes) => bytes.len() >= MIN_BYTE_COUNT,
+        ValueRef::Text(text) => {
+            text.split(|byte| !byte.is_ascii_hexdigit()).any(|it| it.len() >= 2 * MIN_BYTE_COUNT)
+        }
+        ValueRef::Null | ValueRef::Real(_) => false,
+    }
+}
+
 struct InsertedRow {
     rowid: i64,
     rowid_name: Option<RowName>,
     value_keys: Vec<u64>,
     key_hash: u64,
     value_hash: u64,
+    /// For a row that a loop has produced: covers its key and those of its source rows.
+    source_hash: Option<u64>,
     /// Like `value_hash`, without the rowid.
     content_hash: u64,
     is_direct: bool,
@@ -39,16 +66,17 @@ struct InsertedRow {
 struct InsertGroup {
     first_rows: Vec<InsertedRow>,
     row_count: usize,
-    digest: u64,
+    /// The sums of both [`ShownRow::hashes`].
+    digests: [u64; 2],
     has_reserved_rowid: bool,
 }
 
 #[derive(Default)]
 struct TableState {
     effects: TableEffects,
-    has_primary_key: bool,
+    has_key: bool,
     insert_count: usize,
-    insert_digest: u64,
+    insert_digests: [u64; 2],
     /// The lowest and highest assigned rowid of the rows without a hash.
     unhashed_rowids: Option<(i64, i64)>,
 }
@@ -72,6 +100,8 @@ pub struct EffectTracker {
     shown_rows: Vec<ShownRow>,
     shown_inserts: BTreeMap<ShortHash, ShownInsert>,
     pub kept_rowids: KeptRowids,
+    /// Describes the next insert.
+    insert_source: InsertSource,
 }
 
 /// What an [`EffectTracker`] has found.
@@ -82,6 +112,10 @@ pub struct TrackedEffects {
     pub shown_inserts: Vec<ShownInsert>,
     /// If it has more locations than the run began with, the run must be repeated.
     pub kept_rowids: KeptRowids,
+}
+
+fn add_digests(sums: &mut [u64; 2], digests: [u64; 2]) {
+    *sums = [0, 1].map(|index| sums[index].wrapping_add(digests[index]));
 }
 
 fn hash_row_key(table: &Table, image: &RowImage<'_>, seed: u64) -> u64 {
@@ -128,9 +162,21 @@ impl EffectTracker {
         self.native_rowids.insert(root_page, rowid);
     }
 
+    fn is_of_values_clause(&self, table: &Table, is_direct: bool) -> bool {
+        is_direct && self.values_table.is_some_and(|it| it == hash_name(&table.owner))
+    }
+
+    /// Returns the description of the insert that [`Self::add_change`] receives next, to be filled in.
+    pub fn begin_insert(&mut self, table: &Table, is_direct: bool) -> &mut InsertSource {
+        let skips_loops = self.is_of_values_clause(table, is_direct).into();
+        self.insert_source = InsertSource { skips_loops, ..InsertSource::default() };
+        &mut self.insert_source
+    }
+
     /// `is_reserved` is set if the new row's id is from the script's allocator.
     pub fn add_change(&mut self, event: &RowEvent<'_>, is_reserved: Option<bool>) {
         let (table, table_hash) = (event.table, hash_name(&event.table.name));
+        let is_of_values_clause = self.is_of_values_clause(table, event.is_direct);
         let state = self.tables.entry(table_hash).or_default();
         let seed = u32::from_le_bytes(table_hash).into();
         let [old_key_hash, key_hash] = [&event.old, &event.new]
@@ -138,7 +184,8 @@ impl EffectTracker {
         let mut value_hash = key_hash;
         for (index, value) in event.new.iter().flat_map(|new| &new.values).enumerate() {
             // An added column does not change the hash of a row that has no value in it.
-            if event.is_assigned(index) && (event.old.is_some() || *value != ValueRef::Null) {
+            let is_default = || table.columns[index].is_default(*value);
+            if event.is_assigned(index) && (event.old.is_some() || !is_default()) {
                 value_hash = value.compute_hash(value_hash.wrapping_add(index as u64));
             }
         }
@@ -154,14 +201,17 @@ impl EffectTracker {
         if is_reserved == Some(false) {
             self.highest_surplus_rowid = self.highest_surplus_rowid.max(rowid);
         }
-        let is_of_values_clause =
-            is_direct && self.values_table.is_some_and(|it| it == hash_name(&table.owner));
         let value_hash = if is_of_values_clause { key_hash } else { !value_hash };
         let group = self.groups.entry((table_hash, is_of_values_clause)).or_default();
         group.row_count += 1;
-        group.digest = group.digest.wrapping_add(value_hash);
+        let source = std::mem::take(&mut self.insert_source);
+        let source_hash = (source.is_from_loop != 0).then(|| match source.lacks_keys {
+            0 => xxh3_64_with_seed(&source.key_hash.to_le_bytes(), key_hash),
+            _ => value_hash,
+        });
+        add_digests(&mut group.digests, [source_hash.unwrap_or(value_hash), value_hash]);
         group.has_reserved_rowid |= is_reserved == Some(true) && has_final_rowid;
-        state.has_primary_key = table.key_column_count > 0;
+        state.has_key = table.key_column_count > 0 || source.unique_columns != 0;
         if state.insert_count + group.row_count > MAX_HASHED_ROW_COUNT
             && is_assigned
             && has_final_rowid
@@ -174,13 +224,21 @@ impl EffectTracker {
                 true => Some(RowName::AssignedRowids(rowid, rowid)),
                 false => is_of_values_clause.then_some(RowName::ExplicitRowid(rowid)),
             };
-            let key = table.iterate_key(&new.values).filter(|_| self.is_recording);
+            let is_unique = |position| position < 64 && source.unique_columns >> position & 1 == 1;
+            let key =
+                table.columns.iter().zip(new.values.iter().copied()).filter(|(column, value)| {
+                    self.is_recording
+                        && (column.is_primary_key
+                            || is_unique(column.position)
+                            || may_be_random_key(*value))
+                });
             group.first_rows.push(InsertedRow {
                 rowid,
                 rowid_name: rowid_name.filter(|_| has_final_rowid),
                 value_keys: key.filter_map(|(_, value)| compute_value_key(value)).collect(),
                 key_hash,
                 value_hash,
+                source_hash,
                 content_hash: (new
                     .values
                     .iter()
@@ -200,11 +258,12 @@ impl EffectTracker {
             let state = self.tables.entry(table).or_default();
             let hashed_count = MAX_HASHED_ROW_COUNT.saturating_sub(state.insert_count);
             state.insert_count += group.row_count;
-            state.insert_digest = state.insert_digest.wrapping_add(group.digest);
+            add_digests(&mut state.insert_digests, group.digests);
             for row in group.first_rows.into_iter().take(hashed_count) {
                 let is_named_by_key = group.row_count == 1 || group.has_reserved_rowid;
                 let first_hash = if is_named_by_key { row.key_hash } else { row.value_hash };
-                let hashes = [first_hash, row.value_hash].map(shorten_hash);
+                let hashes =
+                    [row.source_hash.unwrap_or(first_hash), row.value_hash].map(shorten_hash);
                 state.effects.insert_hashes.extend(hashes);
                 let keys = row.value_keys.into_iter().filter(|_| self.has_used_random);
                 let names = keys.map(RowName::RandomKey).chain(row.rowid_name);
@@ -247,9 +306,9 @@ impl EffectTracker {
         let mut tables = Vec::with_capacity(self.tables.len());
         for (table, mut state) in self.tables {
             if state.insert_count > MAX_HASHED_ROW_COUNT {
-                let hashes = [shorten_hash(state.insert_digest); 2];
+                let hashes = state.insert_digests.map(shorten_hash);
                 state.effects.insert_hashes.extend(hashes);
-                let has_random_keys = self.has_used_random && state.has_primary_key;
+                let has_random_keys = self.has_used_random && state.has_key;
                 let rowids = state.unhashed_rowids.map(|it| RowName::AssignedRowids(it.0, it.1));
                 let keys = has_random_keys.then_some(RowName::UnlistedRandomKeys);
                 let describe_rows = |name| ShownRow { name, table, is_direct: false, hashes };

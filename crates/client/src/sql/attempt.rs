@@ -104,7 +104,9 @@ impl Replica {
             self.check_portable_reads(attempt.options.based_on.as_ref(), attempt.is_online)?;
         }
         let digest = script.compute_digest();
-        if let Some(pending) = engine.find_repeated_write(attempt.reference.id, digest)? {
+        if let Some(pending) =
+            engine.find_repeated_write(attempt.reference.id, digest, attempt.is_online)?
+        {
             return Ok(pending);
         }
         if attempt.is_online && attempt.mode == WriteMode::Script {
@@ -359,7 +361,7 @@ impl Replica {
         if self.engine.lock().state.get_lsn() < Some(lsn) {
             self.sync_before_write(&[])?;
         }
-        // The outcome of pages has no rows.
+        // Release 0.2.0 recorded no rows for pages.
         let rows = if rows == Rows::default() {
             Rows::create_unknown()
         } else {

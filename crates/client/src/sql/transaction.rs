@@ -324,7 +324,7 @@ impl WriteTransaction {
         let execution = session.get_connection().commit_transaction()?;
         let attempt = Attempt::new(&self.replica, &self.options, self.is_online);
         let (replica, digest) = (&self.replica, chain_digest(self.earlier_digest, &script));
-        match replica.engine.find_repeated_write(attempt.reference.id, digest)? {
+        match replica.engine.find_repeated_write(attempt.reference.id, digest, attempt.is_online)? {
             Some(pending) => Ok(pending),
             None => {
                 replica.submit_execution(session, execution, Arc::new(script), digest, &attempt)

@@ -63,7 +63,7 @@ pub enum RowName {
     AssignedRowids(i64, i64),
     /// A rowid that the statement has stated or computed.
     ExplicitRowid(i64),
-    /// The [value key](super::write_set) of a primary key that may be random.
+    /// The [value key](super::write_set) of a column value that may be a random key.
     RandomKey(u64),
     /// Any of the random keys that are not listed.
     UnlistedRandomKeys,
@@ -76,8 +76,9 @@ pub struct ShownRow {
     pub table: ShortHash,
     /// Whether the statement itself inserts it, and not a trigger.
     pub is_direct: bool,
-    /// Another run has inserted the same row if it has one of these. A row of a VALUES clause, and
-    /// the only row of a statement, are identified by their keys. Any other is by all its values.
+    /// Another run has inserted the same row if it has one of these. The first covers its key, and
+    /// those of the rows that a SELECT has made it from. The second covers all its values, and stands for
+    /// the first too if those rows have no keys.
     pub hashes: [ShortHash; 2],
 }
 

@@ -104,7 +104,7 @@ pub fn add_rowid_keys<'a>(keys: &mut Vec<u64>, sql: &str, values: impl Iterator<
     }
 }
 
-/// Adds the key of each string or number literal in `sql` to `keys`.
+/// Adds the key of each string, blob or number literal in `sql` to `keys`.
 fn add_literal_keys(keys: &mut Vec<u64>, sql: &str) {
     let mut tokens = tokenize(sql).peekable();
     while let Some(token) = tokens.next() {
@@ -119,6 +119,12 @@ fn add_literal_keys(keys: &mut Vec<u64>, sql: &str) {
             let literal = &sql[token.offset + 1..end];
             let text = literal.strip_suffix('\'').unwrap_or(literal).replace("''", "'");
             keys.push(compute_bytes_key(text.as_bytes()));
+        } else if token.is_keyword("x")
+            && let Some(digits) = tokens.next_if(|it| it.offset == end && it.text.starts_with('\''))
+        {
+            keys.extend(
+                hex::decode(digits.text.trim_matches('\'')).map(|it| compute_bytes_key(&it)),
+            );
         } else if let Ok(number) = token.text.parse::<u64>() {
             keys.extend([number as f64, -(number as f64)].map(compute_number_key));
         }

@@ -8,7 +8,7 @@ use super::{ClusterOperation, SplicedPages, StagedScript, ValueChunk, VolumeAdmi
 use crate::{
     CompressedPage, ContentDigest, Digest, LeaseId, Lsn, Outcome, PageContent, PageIndex, PageSet,
     SnapshotHash, SnapshotId, TransactionId, VolumeId,
-    script::{RowidChanges, Script, ShortHash},
+    script::{RowidChanges, Rows, Script, ShortHash},
 };
 
 /// A request and its authorization.
@@ -213,6 +213,8 @@ pub struct PageCommit {
     /// The `user_version` that the application was written for. The write is refused with
     /// `SchemaOutdated` if this is below the volume's minimum.
     pub user_version: Option<i32>,
+    /// The result of the SQL that made the pages. The outcome repeats it, also to a repetition.
+    pub rows: Rows,
 }
 
 /// Part of a large commit. Chunks and inline pages cover disjoint pages.

@@ -42,7 +42,7 @@ pub async fn load_write(writer: &Writer<'_>, write: Write) -> LoadedWrite {
     let base_lsn = reference.created_lsn.unwrap_or(0);
     let create_intent = |script| Intent::Script { script: Arc::new(script), base_lsn };
     let intent = match body {
-        WriteBody::Pages(commit) => Intent::Pages { commit, follows_refusal: false },
+        WriteBody::Pages(commit) => Intent::Pages(commit),
         WriteBody::Script(script) => {
             check_script_size(&script).map_or_else(Intent::Refused, |()| create_intent(*script))
         }
@@ -146,7 +146,6 @@ async fn decide_write(
             ));
         }
     }
-    let has_refusal = predecessors.iter().any(|(_, it, _)| *it != Disposition::Success);
     let refusals = predecessors.into_iter().filter_map(|(id, disposition, is_required)| {
         check_predecessor(id, disposition, is_required).err()
     });
@@ -155,9 +154,6 @@ async fn decide_write(
         intent = Intent::Refused(error);
     } else if let Some(error) = guards.find_failure(writer, earlier_dispositions.len()).await? {
         intent = Intent::Undecided(error);
-    }
-    if let Intent::Pages { follows_refusal, .. } = &mut intent {
-        *follows_refusal = has_refusal;
     }
     let decision = writer.decide_write(reference, digest, &intent, ticket).await?;
     Ok(release_values_after(writer.context, writer.volume_id, value_digests, decision))

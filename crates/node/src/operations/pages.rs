@@ -48,7 +48,9 @@ pub async fn prepare_pages(
             bail!(Unavailable, "the staged chunks of {transaction_id} are not the commit's pages");
         }
     }
-    Ok(PreparedPages { base_lsn, base_hash, change, uncompressed })
+    let mut rows = commit.rows.clone();
+    rows.bound_for_storage();
+    Ok(PreparedPages { base_lsn, base_hash, change, uncompressed, rows })
 }
 
 /// Returns the new page count.

@@ -27,11 +27,7 @@ use crate::sequencer::{Action, Decision, PreparedPages, Sequencer, TurnResult};
 
 /// What a write asks for.
 pub enum Intent {
-    /// With `follows_refusal`, a base that no earlier write has made will never exist.
-    Pages {
-        commit: PageCommit,
-        follows_refusal: bool,
-    },
+    Pages(PageCommit),
     /// `base_lsn` is at or below the snapshot on which the expectations were recorded.
     Script {
         script: Arc<Script>,
@@ -154,7 +150,7 @@ impl<'a> Writer<'a> {
                     self.submit_action(submission, Action::Refuse(error.clone())).await
                 }
                 Intent::Undecided(error) => Err(error.clone()),
-                Intent::Pages { .. } | Intent::Restore { .. } => {
+                Intent::Pages(_) | Intent::Restore { .. } => {
                     let action = match Box::pin(self.prepare_commit(head, reference, intent)).await
                     {
                         Ok(Some(pages)) => Action::CommitPages(Box::new(pages)),
@@ -203,7 +199,7 @@ impl<'a> Writer<'a> {
     ) -> Result<Option<i32>> {
         let stated_version = match intent {
             Intent::Script { script, .. } => script.user_version,
-            Intent::Pages { commit, .. } => return Ok(commit.user_version),
+            Intent::Pages(commit) => return Ok(commit.user_version),
             _ => return Ok(None),
         };
         // A device that lacks page 0 states none.
@@ -279,7 +275,7 @@ impl<'a> Writer<'a> {
     ) -> Result<Option<PreparedPages>> {
         let (shard, base) = (self.context.shard, head.snapshot);
         let (base_lsn, base_hash) = match intent {
-            Intent::Pages { commit, .. } => (commit.base_lsn, commit.base_hash),
+            Intent::Pages(commit) => (commit.base_lsn, commit.base_hash),
             Intent::Restore { base_lsn, .. } => (*base_lsn, None),
             _ => unreachable!("other intents have no base"),
         };
@@ -291,9 +287,8 @@ impl<'a> Writer<'a> {
                 return Ok(None);
             }
             // Every earlier write of the device has its final outcome, and none made this base.
-            if base_hash.is_some() && matches!(intent, Intent::Pages { follows_refusal: true, .. })
-            {
-                bail!(StaleSnapshot, "base {base_lsn} belongs to a refused write");
+            if base_hash.is_some() {
+                bail!(StaleSnapshot, "base {base_lsn} has pages that were not committed");
             }
         }
         check_base(base.id, base_lsn, base_hash)?;
@@ -302,9 +297,7 @@ impl<'a> Writer<'a> {
                 let change = shard.prepare_restore(self.volume_id, reference.id, *to_lsn, base_lsn);
                 change.await.and_then(|change| PreparedPages::from_change(base, change))
             }
-            Intent::Pages { commit, .. } => {
-                prepare_pages(self.context, base, reference.id, commit).await
-            }
+            Intent::Pages(commit) => prepare_pages(self.context, base, reference.id, commit).await,
             _ => unreachable!("other intents have no base"),
         };
         // A duplicate of this write may have committed, which expires its base and its chunks.

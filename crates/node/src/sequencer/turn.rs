@@ -32,6 +32,7 @@ pub struct PreparedPages {
     pub change: PageChange,
     /// The same pages as `change.pages`.
     pub uncompressed: PageList,
+    pub rows: Rows,
 }
 
 impl PreparedPages {
@@ -40,7 +41,8 @@ impl PreparedPages {
         let uncompressed = (change.pages.iter())
             .map(|(index, page)| Ok((*index, page.decompress(base.page_size)?)))
             .collect::<Result<_>>()?;
-        Ok(Self { base_lsn: base.id.lsn, base_hash: Some(base.id.hash), change, uncompressed })
+        let (base_lsn, base_hash) = (base.id.lsn, Some(base.id.hash));
+        Ok(Self { base_lsn, base_hash, change, uncompressed, rows: Rows::default() })
     }
 }
 
@@ -120,10 +122,9 @@ impl Turn {
             Action::Refuse(error) => self.propose_result(Err(error)).map(TurnResult::Decided),
             Action::RunInline(run) => self.run_inline(&run),
             Action::CommitPages(pages) => {
-                let PreparedPages { base_lsn, base_hash, change, uncompressed } = *pages;
+                let PreparedPages { base_lsn, base_hash, change, uncompressed, rows } = *pages;
                 if check_base(self.head.snapshot.id, base_lsn, base_hash).is_ok() {
-                    self.propose_commit(change, uncompressed, Rows::default())
-                        .map(TurnResult::Decided)
+                    self.propose_commit(change, uncompressed, rows).map(TurnResult::Decided)
                 } else {
                     Ok(TurnResult::Superseded { outcome_count: self.head.outcome_count })
                 }

@@ -13,6 +13,7 @@ use super::{ValueRef, ffi, read_c_string};
 use crate::authorizer::{Action, Authorizer};
 use crate::budget::CpuMeter;
 use crate::changes::{ChangeTracker, RowEvent, RowImage};
+use crate::effects::InsertSource;
 use crate::time_zone::LocalTime;
 
 /// Virtual machine instructions between two checks of the CPU time.
@@ -20,6 +21,7 @@ const PROGRESS_PERIOD: c_int = 64;
 
 unsafe extern "C" {
     fn lazypage_sqlite3_is_nested_compilation(db: *mut ffi::sqlite3) -> c_int;
+    fn lazypage_sqlite3_describe_insert(db: *mut ffi::sqlite3, source: *mut InsertSource);
 }
 
 #[derive(Default)]
@@ -166,6 +168,15 @@ unsafe extern "C" fn track_change(
     let mut tracker = state.tracker.borrow_mut();
     let rowid = if operation == constants::SQLITE_DELETE { old_rowid } else { new_rowid };
     let Some(table) = tracker.resolve_table(&table.to_string_lossy(), rowid) else { return };
+    // SAFETY: called inside the hook.
+    let depth = unsafe { ffi::preupdate_depth(db) };
+    if let Some(effects) =
+        tracker.effects.as_mut().filter(|_| operation == constants::SQLITE_INSERT)
+    {
+        let source = effects.begin_insert(&table, depth == 0);
+        // SAFETY: called inside the hook.
+        unsafe { lazypage_sqlite3_describe_insert(db, source) };
+    }
 
     let columns = if tracker.needs_values() { &table.columns[..] } else { &[] };
     type Accessor =
@@ -185,8 +196,6 @@ unsafe extern "C" fn track_change(
     };
     let old = read_image(operation != constants::SQLITE_INSERT, old_rowid, ffi::preupdate_old);
     let new = read_image(operation != constants::SQLITE_DELETE, new_rowid, ffi::preupdate_new);
-    // SAFETY: called inside the hook.
-    let depth = unsafe { ffi::preupdate_depth(db) };
     let result = match (old, new) {
         (Ok(old), Ok(new)) => tracker.record_change(RowEvent {
             table: &table,
