@@ -23,5 +23,10 @@ A program that relied on `rollback` after such a RELEASE must set `connection.au
 
 ## Follow-up
 The first fix had a regression. A RELEASE that committed nothing discarded the earlier reads, so a later write was not
-based on them. They now stay, unless the RELEASE commits a write, which ends them as `commit` does. The case is
+based on them. They now stay. The case is
 `extension/release_discards_earlier_reads`.
+
+A RELEASE that committed a write still ended the reads before its SAVEPOINT. Those now stay until `commit` or `rollback`,
+with the results that they have after that write. So each such RELEASE runs them again, and a loop that reads outside its
+savepoints should call `commit`. The cases are `known/k200_release_of_write_discards_earlier_reads` and
+`extension/release_keeps_earlier_reads_without_false_conflict`.

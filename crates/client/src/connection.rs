@@ -286,6 +286,7 @@ impl Connection {
                     || (self.options.begins_with_savepoint && !self.is_in_transaction())
                 {
                     self.transaction.opening = Some(Opening::Savepoint);
+                    self.transaction.reads.begin_savepoint();
                 }
                 self.transaction.savepoints.push(name);
             }
@@ -330,14 +331,22 @@ impl Connection {
         self.transaction.opening == Some(Opening::Savepoint) && self.find_savepoint(name) == Ok(0)
     }
 
-    /// Commits at a RELEASE. If that commits no write, the reads of an implicit transaction stay.
+    /// Commits at a RELEASE. The reads of an implicit transaction that precede the SAVEPOINT stay, and
+    /// so do the later ones if it commits no write.
     fn commit_savepoint(&mut self) -> Result<Option<WriteResult>> {
-        if !self.options.begins_implicitly || self.transaction.first_write_depth.is_some() {
+        if !self.options.begins_implicitly {
             return self.commit();
         }
-        let reads = std::mem::take(&mut self.transaction.reads);
-        let first_data_version = self.transaction.first_data_version;
+        let Transaction { first_data_version, first_write_depth, .. } = self.transaction;
+        let mut reads = match self.transaction.phase {
+            Phase::Buffering(_) => self.transaction.reads.clone(),
+            _ => std::mem::take(&mut self.transaction.reads),
+        };
         let result = self.commit()?;
+        if first_write_depth.is_some() {
+            let shared = self.replica.engine.lock();
+            reads.end_savepoint(|token| shared.state.rebase_read_token(token));
+        }
         self.transaction = Transaction { reads, first_data_version, ..Transaction::default() };
         Ok(result)
     }

@@ -20,7 +20,7 @@ for name, disables_autocommit in (("control: autocommit = False", True), ("defau
     cluster.open_replica(volume).execute("UPDATE job SET status = 'cancelled' WHERE id = 101")
     if not connection.in_transaction:
         connection.sync()
-    connection.execute("UPDATE job SET status = 'started' WHERE id = 101")
+    capture_error(connection.execute, "UPDATE job SET status = 'started' WHERE id = 101")
     _, error = capture_error(connection.commit)
     rows = cluster.read_committed_rows(volume, "SELECT status FROM job WHERE id = 101")
     check_result(name, rows == [("cancelled",)], f"committed {rows}, error {error!r}")

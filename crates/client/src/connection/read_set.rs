@@ -1,6 +1,6 @@
 //! The reads that precede a transaction's first write, on which that write is based.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Result, bail,
@@ -12,10 +12,14 @@ const MAX_QUERY_COUNT: usize = 20_000;
 /// Later queries keep their digests, but not the sample rows that explain a conflict.
 const MAX_SAMPLED_QUERY_COUNT: usize = 256;
 
-#[derive(Default)]
+/// The digest of the SQL and the parameter values, and that of a result which is to be kept.
+type ReadKey = ([u8; 16], Option<u64>);
+
+#[derive(Clone, Default)]
 pub(super) struct ReadSet {
-    /// By the digest of the SQL and the parameter values, and by that of a result which is to be kept.
-    replaceable_tokens: BTreeMap<([u8; 16], Option<u64>), ReadToken>,
+    replaceable_tokens: BTreeMap<ReadKey, ReadToken>,
+    /// The reads that were first made after [`Self::begin_savepoint`].
+    savepoint_keys: BTreeSet<ReadKey>,
     /// The reads of `BEGIN` blocks, which a later read does not replace.
     fixed_token: ReadToken,
     is_over_limit: bool,
@@ -32,8 +36,24 @@ impl ReadSet {
         let query = token.queries.first().filter(|_| keeps_earlier);
         let result_digest =
             query.and_then(|it| Some(it.statement.expect.as_ref()?.result.as_ref()?.digest));
-        self.replaceable_tokens.insert((script.compute_digest().0, result_digest), token);
+        let key = (script.compute_digest().0, result_digest);
+        if self.replaceable_tokens.insert(key, token).is_none() {
+            self.savepoint_keys.insert(key);
+        }
         self.apply_limit();
+    }
+
+    /// Notes that a SAVEPOINT begins a transaction, which the reads so far precede.
+    pub fn begin_savepoint(&mut self) {
+        self.savepoint_keys.clear();
+    }
+
+    /// Ends the reads of that transaction, which has committed a write. `rebase_token` applies that
+    /// write to each earlier read.
+    pub fn end_savepoint(&mut self, rebase_token: impl Fn(ReadToken) -> ReadToken) {
+        let savepoint_keys = std::mem::take(&mut self.savepoint_keys);
+        self.replaceable_tokens.retain(|key, _| !savepoint_keys.contains(key));
+        self.replaceable_tokens.values_mut().for_each(|it| *it = rebase_token(std::mem::take(it)));
     }
 
     pub fn add_reads(&mut self, token: ReadToken) {
