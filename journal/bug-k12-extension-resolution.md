@@ -1,6 +1,6 @@
 # K12: resolving an offline COMMIT attaches a 1:1 row to another device's row
 
-Status: partly fixed. A resolution still does not check what the COMMIT only read.
+Status: partly fixed. A read through `sqlite3_blob_open` is not checked, because SQLite reports it to no callback.
 
 ## Found by
 Known from the development of 0.2.0, and reproduced by a model tester of the known issues.
@@ -19,11 +19,24 @@ tables.
 ## Cost
 Two unrelated new rows with one rowid need `lazypage_retry(id, 1)` if only one of them is renumbered.
 
-## What remains
-The COMMIT is refused after any other commit, so only the application's own `mine` applies it. But the conflict cannot
-list a row that was only read. Two designs were examined, and neither was built. The pages that SQLite read would list
-every neighbouring row, also where two devices assign different columns, which must merge. A trace gives SQL, but the
-reads of a write statement cannot be repeated without its writes.
-
 ## Tests
 `known/k12_extension_resolution`, and `test_table_that_shares_the_rowids_of_another`.
+
+## Second fix: reads
+A resolution did not check what the COMMIT had only read. The trace (see K70) now gives each query. What an UPDATE,
+DELETE or INSERT reads is converted to a query. Queries before a write of their tables become the script's read token, and
+later ones its last statements, so the servers check them and a conflict lists them.
+
+A query that cannot be repeated exactly is replaced by the columns that it names, in all rows of its tables. If those are
+not resident or too many, it gets an expectation that no result meets. The conflict then always has a row for that table,
+and `mine` accepts it.
+
+Each such query runs once or twice more at the COMMIT, also online. The recovery in the manual resolves fewer conflicts by
+itself, and a renumbering can need a second `mine`.
+
+A query between two writes of its tables is compared in the first and the last state, and in the updated rows, but not in
+its own state. Pragmas and SQLite's own tables are not compared. A blob handle has no SQL, and SQLite serves it from its
+own cache, so the VFS does not see it either.
+
+The tests are `known/k12_resolution_commits_on_stale_read` and `test_commit_reads.py`. `known/k12_blob_read_is_not_checked`
+shows what remains.

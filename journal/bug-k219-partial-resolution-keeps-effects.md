@@ -1,6 +1,6 @@
 # K219: `theirs` on an offline COMMIT commits the effects of the omitted row
 
-Status: partly fixed. Nothing is lost, but keeping theirs takes a discard, which also drops the COMMIT's other changes.
+Status: partly fixed. `theirs` is still refused if it would keep a part of a row with effects, or if the events do not attribute those.
 
 ## Found by
 A model tester of the clients.
@@ -27,3 +27,12 @@ The DELETE of a reused rowid (K73) is listed as a side effect, so `theirs` disca
 That regression is now refused too. The mark was also missing for a view's trigger, for an INSERT trigger of REPLACE,
 and for a row that REPLACE deleted without inserting a key. The cases are
 `extension/keep_theirs_drops_commit_with_reused_rowid` and `keep_theirs_commits_unmarked_side_effects`.
+
+## Second fix
+The order of the hook's events shows which rows a trigger or cascade connects. Each statement of the script now has its role
+and group in a comment. `theirs` omits a group if it omits all of its causes, and keeps the other groups.
+
+That does not cover a row of which `theirs` keeps one column and omits another: the trigger would have to run again, and
+SQLite cannot run triggers for one statement of a script only. Nor does it cover a replaced row, a BEFORE trigger of a statement
+with several rows, or effects in a WITHOUT ROWID table. The tests are `known/k219_keep_theirs_is_refused_with_trigger` and
+`test_commit_reads.py`. `known/k219_keep_theirs_of_one_column_is_refused` shows what remains.

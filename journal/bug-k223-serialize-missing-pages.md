@@ -1,6 +1,6 @@
 # K223: `sqlite3_serialize` returns zeros for missing pages
 
-Status: partly fixed. Within an open transaction, an older SQLite still does.
+Status: partly fixed. Within an open transaction, an older SQLite still does if the application has its own trace callback. No other call of the extension can fail it.
 
 ## Found by
 A model tester of the clients.
@@ -16,7 +16,7 @@ It locks the database with one fixed statement. When that statement takes the lo
 page, and fails the lock if it cannot.
 
 ## What remains
-SQLite takes no lock if it has one, and offers the VFS no other call whose failure it heeds. A page of a volume above
+A page of a volume above
 the cache's size can also be evicted and fail later.
 
 ## Cost
@@ -24,3 +24,8 @@ Each page is read twice.
 
 ## Tests
 `clients/extension_serializes_missing_pages_as_zeros`.
+
+## Second fix
+Within a transaction SQLite takes no lock. The trace (see K70) shows the same statement there, so the extension reads every
+page, and calls `sqlite3_interrupt` if it cannot. That also ends the connection's other running statements. The case is
+`known/k223_serialize_in_transaction_returns_zeros`. `known/k69_k223_own_trace_hides_statements` shows what remains.

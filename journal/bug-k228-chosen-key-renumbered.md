@@ -25,6 +25,9 @@ Each run of a write expands its SQL once. Without the hook (see K70), and for a 
 The first fix missed a key that an UPDATE assigned. A new rowid that has events, but no INSERT, now counts as supplied.
 The case is `extension/updated_key_is_renumbered`.
 
-Two more keys count as supplied, so a collision of them is refused where 0.2.0 renumbered it: a NULL that
-`INSERT ... SELECT` reads from a column, and an earlier rowid that the application binds as the key of a table without
-a foreign key.
+The first fix also refused a NULL that `INSERT ... SELECT` read from a column. If the SQL does not show who chooses the key,
+the replay (see K70) now does: `known/k228_selected_null_key_is_not_renumbered`. A row after one that the same transaction
+inserted and deleted is now renumbered too.
+
+An earlier rowid that the application binds as the key of a table without a foreign key counts as its choice, as the manual
+says. It cannot be told from a number that happens to be equal. 0.2.0 renumbered it.

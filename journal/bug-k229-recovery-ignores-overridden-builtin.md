@@ -22,5 +22,7 @@ One query per changed table. SQLite does not tell whether a built-in collation w
 `clients/extension_recovery_ignores_overridden_builtin`.
 
 ## Follow-up
-`PRAGMA case_sensitive_like` also overrides a built-in function. After it, an offline COMMIT fails on a table whose
-partial index uses LIKE. 0.2.0 queued it.
+`PRAGMA case_sensitive_like` also overrides a built-in function.
+
+After it, the first fix failed an offline COMMIT on a table whose partial index uses LIKE. The script now runs with that setting.
+The case is `known/k229_case_sensitive_like_fails_offline_commit`.

@@ -1,6 +1,6 @@
 # K233: `PRAGMA schema_version` differs from the snapshot
 
-Status: partly fixed: the SQLite extension runs in the application's own SQLite, which still returns the presented cookie
+Status: partly fixed. In the extension it still differs after two schemas with one cookie, since an unpatched SQLite reloads only for another cookie.
 
 Found by a model tester of the core. It returned 4 where the snapshot has 2, and a write based on it conflicted.
 
@@ -11,3 +11,8 @@ Found by a model tester of the core. It returned 4 where the snapshot has 2, and
 **Cost.** None known.
 
 **Tests.** `core/schema_version_differs_from_snapshot`.
+
+**The extension.** It runs in the application's SQLite, which returns the presented cookie. The VFS now remembers which schema
+it presented under each cookie, including those of the connection's own commits, and presents the stored cookie again for the
+same schema: `known/k233_extension_schema_version_exceeds_snapshot`. If a discarded write and another device's commit gave
+one cookie to two schemas, the offset is needed: `known/k233_two_schemas_share_a_version`.

@@ -1,6 +1,6 @@
 # K69: an attached volume inherits locking_mode and journal_mode
 
-Status: partly fixed. An attached volume stays on its snapshot if EXCLUSIVE is set inside a read transaction.
+Status: partly fixed. With its own trace callback, an application can still hold an attached volume on its snapshot. SQLite then calls nothing of the extension.
 
 ## Found by
 A model tester of assumptions about POSIX and SQLite.
@@ -30,3 +30,8 @@ transaction that only reads, SQLite calls the VFS no more, and that connection k
 ## Tests
 `system/exclusive_locking_mode_discards_commits`, `siblings/attached_volume_accepts_refused_pragmas`, and
 `test_attachments.py` of the extension.
+
+## Second fix
+The trace (see K70) shows the pragma, and the extension then sets the mode of each attached volume back. SQLite releases the
+lock at the end of the read, and the next transaction is refused as in the other cases. The case is
+`extension/exclusive_locking_within_read_keeps_snapshot`. `known/k69_k223_own_trace_hides_statements` shows what remains.

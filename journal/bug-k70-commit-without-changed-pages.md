@@ -1,6 +1,6 @@
 # K70: the extension acknowledges a stale COMMIT that changes no page
 
-Status: partly fixed. Without update-hook events, a resolution omits an assignment of the current value. A rolled-back UPDATE counts as one, which is a regression.
+Status: partly fixed. An assignment of the current value that neither a callback nor a replay confirms is listed as a read, and `mine` omits it.
 
 ## Found by
 A model tester of the connectors.
@@ -27,3 +27,21 @@ the current value. An assignment that was rolled back to a savepoint is listed a
 
 ## Tests
 `connectors/extension_acknowledges_stale_commit_without_changed_pages`, and `test_recovery_checks.py` of the extension.
+
+## Second fix
+The first fix had a regression: the hook reports no rollback, so `mine` reverted another device's change of a row whose
+UPDATE had been rolled back. A row that a trigger updated in the same table also got its statement's assignments.
+
+The extension now also sets `sqlite3_trace_v2`, which shows each statement, savepoint and failure. One rule decides: an
+unchanged value counts as assigned only if a surviving statement has as many events as `sqlite3_changes` says, or if it
+supplied exactly that value. Otherwise it counts as read (K12), so it is listed and never overwritten.
+
+For WITHOUT ROWID tables, attached volumes and an application's own update hook, the statements run again on the base,
+and that recording supplies the events. The stored values still come from the pages.
+
+The replay does not reach every case. It cannot run an application's function, or a key that better-sqlite3 truncates and
+no changed row has, and it lacks the statements once the application sets its own trace. Storing the SQL in place of the
+rows has the same limits, and could not be renumbered.
+
+It costs a copy of each statement of a write transaction, and one more run of those that need the replay. The tests are
+`known/k70_*`, `known/k73_*` and `test_commit_reads.py`. `known/k70_unconfirmed_assignment_is_omitted` shows what remains.

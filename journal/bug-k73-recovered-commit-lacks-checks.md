@@ -33,7 +33,10 @@ discarded. SQLite cannot run some triggers and skip others.
 ## Follow-up
 The first fix had a regression. A DELETE that failed or was rolled back left its event, so `mine` deleted the row and
 inserted its old values. A rowid now counts as reused only after an INSERT, or after a DELETE and an assignment of the
-key. A rolled-back pair of DELETE and INSERT still does. The case is
+key. The case is
 `extension/rolled_back_statement_is_recovered_as_write`.
 
 The events of a rolled-back write of a virtual table also failed an offline COMMIT. They are now ignored.
+
+A rolled-back UPDATE, REPLACE, or pair of DELETE and INSERT still counted as a write. The second fix of K70 removes
+their events. The case is `known/k73_rolled_back_update_reverts_concurrent_change`.

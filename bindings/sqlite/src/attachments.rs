@@ -6,7 +6,9 @@
 
 use lazypage_core::{Result, bail, error};
 
-use crate::host_connection::{HostConnection, HostSchema};
+use crate::host_connection::{HostConnection, HostSchema, RunningStatement};
+use crate::registry::find_open_file;
+use crate::words::{Names, strip_keyword};
 
 /// The databases of a connection, as seen from one of its volumes.
 pub struct Attachments {
@@ -20,6 +22,21 @@ pub struct Attachments {
 /// SQLite does not tell whether a locked database in WAL mode has changed.
 fn may_have_changed(schema: &HostSchema) -> bool {
     schema.has_write_lock && schema.has_open_journal
+}
+
+/// If `statement` has set locking_mode=EXCLUSIVE for all databases, sets it back for each attached
+/// volume. One that is locked would otherwise keep its snapshot, and never get to refuse the mode.
+pub fn restore_locking_modes(connection: HostConnection, statement: RunningStatement) {
+    let sql = if statement.has_result_columns() { statement.read_sql() } else { String::new() };
+    let argument = strip_keyword(&sql, "pragma").and_then(|it| strip_keyword(it, "locking_mode"));
+    if !argument.is_some_and(|it| Names::from_sql(it).has_name("exclusive")) {
+        return;
+    }
+    let schemas = connection.list_schemas().into_iter().skip(1);
+    for schema in schemas.filter(|schema| find_open_file(schema.name_address).is_ok()) {
+        let name = schema.get_name().replace('"', "\"\"");
+        _ = connection.query_text(&format!("PRAGMA \"{name}\".locking_mode = NORMAL"));
+    }
 }
 
 impl Attachments {
@@ -43,9 +60,8 @@ impl Attachments {
 
     /// Returns whether the running statement is the one with which `sqlite3_serialize` locks the volume.
     pub fn is_serializing(&self) -> bool {
-        let sql = format!("PRAGMA \"{}\".page_count", self.volume.get_name().replace('"', "\"\""));
         let statement = self.connection.iterate_running_statements().next();
-        statement.is_some_and(|statement| statement.iterate_sql().eq(sql.bytes()))
+        statement.is_some_and(|statement| self.volume.is_serialized_by(statement))
     }
 
     /// Fails if SQLite would keep its lock, and so its snapshot, after the transaction.

@@ -13,8 +13,9 @@ use lazypage_core::{
 use parking_lot::Mutex;
 
 use crate::HOST;
-use crate::host_connection::HostConnection;
+use crate::host_connection::{HostConnection, RunningStatement};
 use crate::row_log::RowLog;
+use crate::words::{has_keyword, split_before, split_words, strip_keyword};
 
 const SQLITE_DBCONFIG_ENABLE_FKEY: c_int = 1002;
 /// The options of `sqlite3_db_config` that a script always runs with.
@@ -38,6 +39,9 @@ pub struct ConnectionState {
     pub is_opened_offline: bool,
     /// SQLite's default is off, and lazypage's is on.
     has_disabled_foreign_keys: AtomicBool,
+    /// Whether `PRAGMA case_sensitive_like` has replaced the function `like`.
+    pub has_like_pragma: AtomicBool,
+    pub temporary_view_names: Mutex<BTreeSet<String>>,
     /// The pragmas that are set to a value which a script cannot run with.
     unsupported_pragmas: Mutex<BTreeSet<String>>,
     /// The URI parameter.
@@ -80,10 +84,21 @@ impl ConnectionState {
         if name == "foreign_keys" {
             self.has_disabled_foreign_keys.store(!parse_pragma_boolean(value), Ordering::Relaxed);
         }
+        self.has_like_pragma.fetch_or(name == "case_sensitive_like", Ordering::Relaxed);
         match is_script_value(&name, value) {
             Some(true) => _ = self.unsupported_pragmas.lock().remove(&name),
             Some(false) => _ = self.unsupported_pragmas.lock().insert(name),
             None => {}
+        }
+    }
+
+    /// Notes that the connection starts `statement`.
+    pub fn observe_statement(&self, statement: RunningStatement) {
+        let sql = if statement.is_read_only() { String::new() } else { statement.read_sql() };
+        let header =
+            strip_keyword(&sql, "create").map_or("", |it| split_before(it, &["as", "("]).0);
+        if has_keyword(header, &["view"]) && has_keyword(header, &["temp", "temporary"]) {
+            self.temporary_view_names.lock().extend(split_words(header).pop().map(|it| it.0));
         }
     }
 

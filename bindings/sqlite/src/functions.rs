@@ -200,9 +200,13 @@ fn resolve_conflict(call: &Call) -> Result<Json> {
     // The token was listed without the connection's settings and counters.
     let replica = &call.find_shared()?.replica;
     let renumbered = call.run_locked(|_| {
-        let renumbered = match resolution {
-            Resolution::KeepTheirs => None,
-            _ => renumber_rows(replica, token.get_transaction_id(), false)?,
+        let keeps_mine = match &resolution {
+            Resolution::PerRow(choices) => choices.iter().all(|it| *it == Resolution::KeepMine),
+            resolution => *resolution == Resolution::KeepMine,
+        };
+        let renumbered = match keeps_mine {
+            true => renumber_rows(replica, token.get_transaction_id(), false)?,
+            false => None,
         };
         renumbered
             .map_or_else(|| replica.resolve_conflict(&token, &resolution).map(|()| json!([])), Ok)
@@ -255,7 +259,7 @@ fn describe_last_error(_call: &Call) -> Result<Json> {
     Ok(with_environment(|environment| environment.error.as_ref().map(json::convert_error)).into())
 }
 
-/// Adds the functions to `db`, and the hook of its volume. SQLite calls this for each new connection.
+/// Adds the functions to `db`, and the hook of its volume.
 pub unsafe extern "C" fn initialize_connection(
     db: *mut c_void,
     _error_message: *mut *mut c_char,

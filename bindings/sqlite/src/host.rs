@@ -1,12 +1,14 @@
 //! The functions of the SQLite library that loads the extension.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_void};
 
 use lazypage_vfs::SqliteFunctions;
 
 pub type EntryPoint =
     unsafe extern "C" fn(*mut c_void, *mut *mut c_char, *const *const c_void) -> c_int;
 pub type ScalarFunction = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_void);
+pub type TraceCallback =
+    unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
 pub type UpdateHook = unsafe extern "C" fn(*mut c_void, c_int, *const c_char, *const c_char, i64);
 
 /// Declares [`Host`], with each function's index in `sqlite3_api_routines`. SQLite only appends to
@@ -32,6 +34,7 @@ macro_rules! declare_host {
 
 declare_host! {
     auto_extension @ 192: unsafe extern "C" fn(EntryPoint) -> c_int;
+    changes64 @ 253: unsafe extern "C" fn(*mut c_void) -> i64;
     column_count @ 22: unsafe extern "C" fn(*mut c_void) -> c_int;
     column_text @ 36: unsafe extern "C" fn(*mut c_void, c_int) -> *const c_char;
     context_db_handle @ 149: unsafe extern "C" fn(*mut c_void) -> *mut c_void;
@@ -41,6 +44,7 @@ declare_host! {
     ) -> c_int;
     db_config @ 163: unsafe extern "C" fn(*mut c_void, c_int, ...) -> c_int;
     db_filename @ 180: unsafe extern "C" fn(*mut c_void, *const c_char) -> *const c_char;
+    db_handle @ 49: unsafe extern "C" fn(*mut c_void) -> *mut c_void;
     db_name @ 264: unsafe extern "C" fn(*mut c_void, c_int) -> *const c_char;
     db_readonly @ 181: unsafe extern "C" fn(*mut c_void, *const c_char) -> c_int;
     errmsg @ 53: unsafe extern "C" fn(*mut c_void) -> *const c_char;
@@ -49,6 +53,7 @@ declare_host! {
     finalize @ 57: unsafe extern "C" fn(*mut c_void) -> c_int;
     free @ 58: unsafe extern "C" fn(*mut c_void);
     get_autocommit @ 60: unsafe extern "C" fn(*mut c_void) -> c_int;
+    interrupt @ 64: unsafe extern "C" fn(*mut c_void);
     last_insert_rowid @ 65: unsafe extern "C" fn(*mut c_void) -> i64;
     libversion_number @ 67: unsafe extern "C" fn() -> c_int;
     malloc @ 68: unsafe extern "C" fn(c_int) -> *mut c_void;
@@ -66,6 +71,7 @@ declare_host! {
     stmt_readonly @ 185: unsafe extern "C" fn(*mut c_void) -> c_int;
     stmt_status @ 170: unsafe extern "C" fn(*mut c_void, c_int, c_int) -> c_int;
     total_changes64 @ 254: unsafe extern "C" fn(*mut c_void) -> i64;
+    trace_v2 @ 214: Option<unsafe extern "C" fn(*mut c_void, c_uint, TraceCallback, *mut c_void) -> c_int>;
     txn_state @ 252: unsafe extern "C" fn(*mut c_void, *const c_char) -> c_int;
     update_hook @ 100: unsafe extern "C" fn(*mut c_void, UpdateHook, *mut c_void) -> *mut c_void;
     uri_parameter @ 189: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char;

@@ -2,14 +2,16 @@
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
-use lazypage_core::{Result, bail};
-use lazypage_vfs::FCNTL_RUN_CALLBACK;
+use lazypage_core::{Result, bail, script::Counters};
+use lazypage_vfs::{FCNTL_READ_ALL_PAGES, FCNTL_RUN_CALLBACK};
 
 use crate::HOST;
+use crate::bound_sql::{BoundSql, normalize_sql, parse_parameters};
 
+const SQLITE_IOERR: c_int = 10;
 const SQLITE_ROW: c_int = 100;
 const SQLITE_TXN_WRITE: c_int = 2;
-const SQLITE_STMTSTATUS_RUN: c_int = 6;
+const SQLITE_STMTSTATUS_VM_STEP: c_int = 4;
 const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
 
 /// A connection, while SQLite is calling the extension from it.
@@ -33,6 +35,12 @@ impl HostSchema {
         // SAFETY: the name is valid as long as its connection.
         unsafe { CStr::from_ptr(self.name) }.to_string_lossy()
     }
+
+    /// Returns whether `statement` is the one with which `sqlite3_serialize` locks this database.
+    pub fn is_serialized_by(&self, statement: RunningStatement) -> bool {
+        let sql = format!("PRAGMA \"{}\".page_count", self.get_name().replace('"', "\"\""));
+        statement.iterate_sql().eq(sql.bytes())
+    }
 }
 
 /// A statement that has been stepped and not reset. It is valid as long as its [`HostConnection`].
@@ -40,6 +48,24 @@ impl HostSchema {
 pub struct RunningStatement(*mut c_void);
 
 impl RunningStatement {
+    /// # Safety
+    /// The result is used only within the callback to which SQLite has passed `statement`.
+    pub unsafe fn new(statement: *mut c_void) -> Self {
+        Self(statement)
+    }
+
+    pub fn read_sql(self) -> String {
+        String::from_utf8_lossy(&Vec::from_iter(self.iterate_sql())).into_owned()
+    }
+
+    /// Returns its SQL and its parameters, each of which is truncated to `max_bytes`.
+    pub fn read_bound_sql(self, max_bytes: usize) -> BoundSql {
+        let sql = self.read_sql();
+        let parameters = self.expand_sql().and_then(|it| parse_parameters(&sql, &it, max_bytes));
+        let (sql, parameters) = (normalize_sql(&sql).into(), parameters.unwrap_or_default());
+        BoundSql { sql, parameters, counters: None }
+    }
+
     /// Iterates over the bytes of its SQL. A blob handle has none.
     pub fn iterate_sql(self) -> impl Iterator<Item = u8> + Clone {
         // SAFETY: the statement is valid.
@@ -66,10 +92,25 @@ impl RunningStatement {
         unsafe { (HOST.wait().column_count)(self.0) > 0 }
     }
 
-    /// Returns its address, and how often it has been run.
-    pub fn get_run_id(self) -> (usize, c_int) {
+    pub fn is_read_only(self) -> bool {
         // SAFETY: the statement is valid.
-        (self.0.addr(), unsafe { (HOST.wait().stmt_status)(self.0, SQLITE_STMTSTATUS_RUN, 0) })
+        unsafe { (HOST.wait().stmt_readonly)(self.0) != 0 }
+    }
+
+    /// Returns `false` after its last step.
+    pub fn is_running(self) -> bool {
+        // SAFETY: the statement is valid.
+        unsafe { (HOST.wait().stmt_busy)(self.0) != 0 }
+    }
+
+    pub fn get_address(self) -> usize {
+        self.0.addr()
+    }
+
+    /// Returns a counter that changes whenever a call of `sqlite3_step` returns.
+    pub fn get_step_count(self) -> c_int {
+        // SAFETY: the statement is valid.
+        unsafe { (HOST.wait().stmt_status)(self.0, SQLITE_STMTSTATUS_VM_STEP, 0) }
     }
 }
 
@@ -87,9 +128,12 @@ impl HostConnection {
     }
 
     /// The result lacks the rows that a running statement has changed itself.
-    pub fn get_total_changes(self) -> i64 {
+    pub fn get_counters(self) -> Counters {
+        let host = HOST.wait();
+        let functions = [host.last_insert_rowid, host.changes64, host.total_changes64];
         // SAFETY: the connection is open.
-        unsafe { (HOST.wait().total_changes64)(self.0) }
+        let [last_insert_rowid, changes, total_changes] = functions.map(|it| unsafe { it(self.0) });
+        Counters { last_insert_rowid, changes, total_changes }
     }
 
     /// Returns the open databases, in the order in which SQLite commits them.
@@ -120,18 +164,36 @@ impl HostConnection {
         let find_next = move |statement: &*mut c_void| unsafe {
             Some((host.next_stmt)(self.0, *statement)).filter(|next| !next.is_null())
         };
-        // SAFETY: as above.
-        let is_running = |statement: &*mut c_void| unsafe { (host.stmt_busy)(*statement) != 0 };
         std::iter::successors(find_next(&std::ptr::null_mut()), find_next)
-            .filter(is_running)
             .map(RunningStatement)
+            .filter(|statement| statement.is_running())
     }
 
     /// Returns a running statement that writes.
     pub fn find_running_write(self) -> Option<RunningStatement> {
-        // SAFETY: the statements are valid.
-        self.iterate_running_statements()
-            .find(|it| unsafe { (HOST.wait().stmt_readonly)(it.0) } == 0)
+        self.iterate_running_statements().find(|statement| !statement.is_read_only())
+    }
+
+    /// Interrupts `statement` if it starts to serialize a locked volume with an unreadable page.
+    pub fn check_serialization(self, statement: RunningStatement) {
+        let host = HOST.wait();
+        if !statement.iterate_sql().take(8).eq(*b"PRAGMA \"") {
+            return;
+        }
+        for schema in self.list_schemas().iter().filter(|it| it.is_serialized_by(statement)) {
+            // SAFETY: the connection is open, and the file control has no argument.
+            unsafe {
+                let code = (host.file_control)(
+                    self.0,
+                    schema.name,
+                    FCNTL_READ_ALL_PAGES,
+                    std::ptr::null_mut(),
+                );
+                if code & 0xFF == SQLITE_IOERR {
+                    (host.interrupt)(self.0);
+                }
+            }
+        }
     }
 
     pub fn is_main_database_read_only(self) -> bool {

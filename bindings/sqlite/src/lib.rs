@@ -3,6 +3,7 @@
 //! It opens `file:VOLUME?vfs=lazypage&replica=DIRECTORY`. `docs/sqlite-extension.md` is the manual.
 
 mod attachments;
+mod bound_sql;
 mod connection;
 mod functions;
 mod host;
@@ -12,6 +13,7 @@ mod row_changes;
 mod row_log;
 mod running_query;
 mod source;
+mod trace;
 mod unreported;
 mod update_hook;
 mod words;
@@ -56,6 +58,19 @@ pub unsafe extern "C" fn sqlite3_extension_init(
     SQLITE_OK_LOAD_PERMANENTLY
 }
 
+/// SQLite calls this for each new connection, which has no trace yet and may attach a volume.
+unsafe extern "C" fn initialize_new_connection(
+    db: *mut c_void,
+    error_message: *mut *mut c_char,
+    routines: *const *const c_void,
+) -> c_int {
+    // SAFETY: SQLite passes the arguments of an extension's entry point.
+    unsafe {
+        trace::install_trace(db);
+        functions::initialize_connection(db, error_message, routines)
+    }
+}
+
 /// # Safety
 /// `host` is a SQLite library that stays loaded.
 unsafe fn register_extension(host: Host) -> Result<()> {
@@ -77,7 +92,7 @@ unsafe fn register_extension(host: Host) -> Result<()> {
             )
         };
         REGISTRATION.get_or_init(register_vfs).clone()?;
-        (host.auto_extension)(functions::initialize_connection);
+        (host.auto_extension)(initialize_new_connection);
     }
     Ok(())
 }

@@ -154,11 +154,11 @@ fn connect_client(request: &OpenRequest<'_>) -> Result<Client> {
     Ok(client.with_timeout(timeout))
 }
 
-/// Parses the value of a flag such as `offline`.
+/// Parses the value of a flag such as `offline`. better-sqlite3 binds every number as a REAL.
 pub fn parse_boolean(text: &str) -> Result<bool> {
     match text.to_ascii_lowercase().as_str() {
-        "1" | "true" | "yes" | "on" => Ok(true),
-        "0" | "false" | "no" | "off" => Ok(false),
+        "1" | "1.0" | "true" | "yes" | "on" => Ok(true),
+        "0" | "0.0" | "false" | "no" | "off" => Ok(false),
         _ => bail!(InvalidArgument, "{text:?} is not a boolean; use 1 or 0"),
     }
 }

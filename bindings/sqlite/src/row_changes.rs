@@ -6,103 +6,114 @@
 
 mod deltas;
 mod diff;
+mod events;
 mod foreign_keys;
 mod format;
+mod groups;
+mod numbers;
 mod overrides;
+mod position;
+mod queries;
+mod reads;
 mod renumbering;
+mod replay;
 mod rowids;
+mod schema;
+mod script;
 mod slots;
 mod table;
 mod triggers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_client::{Replica, Script, Statement, Value, params};
-use lazypage_core::script::{Setting, Settings, write_set::check_placeholders};
+use lazypage_client::{ConnectionSettings, PageTransaction, Replica, Script, Value, params};
+use lazypage_core::script::{Settings, tokens::tokenize, write_set::check_placeholders};
 use lazypage_core::{Result, bail};
 
-use self::deltas::{RowDeltas, add_default_values, add_unchanged_rows};
+use self::deltas::{add_default_values, read_unchanged_rows};
 pub use self::diff::TransactionPages;
 use self::diff::{Comparison, Record, TreeChanges};
-use self::foreign_keys::{build_new_key_guard, read_foreign_keys};
-use self::overrides::check_overridden_functions;
+use self::events::{EventsByRow, StatementRun};
+pub use self::overrides::Overrides;
+use self::reads::Reads;
 pub use self::renumbering::Renumbering;
-use self::rowids::{
-    SEQUENCE_TABLE, build_counter_guard, check_autoincrement_counters, find_assigned_rowids,
-};
-use self::table::{COLUMNS_SQL, RowStatements, Table};
-use self::triggers::build_trigger_guard;
-use crate::host_connection::HostConnection;
-use crate::row_log::{RowEvents, UnobservedChanges};
+use self::replay::add_replayed_events;
+use self::rowids::{SEQUENCE_TABLE, check_autoincrement_counters, may_get_rowid_from_trigger};
+use self::schema::Schema;
+use self::script::build_script;
+use self::table::{COLUMNS_SQL, Table};
+use crate::row_log::{LoggedStatement, TransactionLog};
+use crate::words::Names;
+use crate::write_statement::WriteStatement;
 
-const SCHEMA_SQL: &str = "
-    SELECT 'sqlite_schema', 1, 1
-    UNION ALL SELECT name, rootpage, type = 'table' FROM sqlite_schema WHERE type IN ('table', 'index')";
-
-/// The b-trees of a database.
-#[derive(Default)]
-struct Schema {
-    table_names: Vec<String>,
-    table_roots: Vec<u32>,
-    index_roots: Vec<u32>,
-    virtual_table_names: Vec<String>,
+/// What is known of a transaction, besides its pages.
+pub struct Commit<'a> {
+    pub replica: &'a Replica,
+    /// A transaction on its base, which `replica` reads too.
+    pub base: &'a PageTransaction,
+    pub schema: &'a Schema,
+    /// The name of the volume in its connection.
+    pub schema_name: String,
+    pub log: &'a TransactionLog,
+    pub enforces_foreign_keys: bool,
+    /// The other settings of its connection that a script needs.
+    pub settings: Settings,
+    pub overrides: Overrides,
+    pub temporary_view_names: BTreeSet<String>,
 }
 
-impl Schema {
-    fn read(replica: &Replica) -> Result<Self> {
-        let mut schema = Self::default();
-        for row in replica.query(SCHEMA_SQL, &[])?.rows.rows {
-            match &row[..] {
-                [Value::Text(name), Value::Integer(0) | Value::Null, _] => {
-                    schema.virtual_table_names.push(name.clone());
-                }
-                [Value::Text(name), Value::Integer(root), Value::Integer(1)] => {
-                    schema.table_names.push(name.clone());
-                    schema.table_roots.push(*root as u32);
-                }
-                [_, Value::Integer(root), _] => schema.index_roots.push(*root as u32),
-                _ => bail!(Corrupt, "sqlite_schema has the malformed row {row:?}"),
+impl Commit<'_> {
+    /// Converts `sql` of its connection to SQL in which the volume is `main`.
+    fn rename_schemas(&self, sql: &str) -> String {
+        let (mut text, mut end) = (String::new(), 0);
+        let pairs = tokenize(sql).zip(tokenize(sql).skip(1));
+        for (token, _) in pairs.filter(|(_, next)| next.text == ".") {
+            let names = Names::from_sql(token.text);
+            let is_volume = names.has_name(&self.schema_name);
+            if is_volume != names.has_name("main") {
+                text.extend([&sql[end..token.offset], if is_volume { "main" } else { "temp" }]);
+                end = token.offset + token.text.len();
             }
         }
-        Ok(schema)
+        text + &sql[end..]
     }
 
-    /// Returns the virtual table that may keep its data in `table_name`.
-    fn find_virtual_table(&self, table_name: &str) -> Option<&String> {
-        let (owner_name, _) = table_name.rsplit_once('_')?;
-        self.virtual_table_names.iter().find(|name| name.eq_ignore_ascii_case(owner_name))
+    /// Returns a handle of the replica that fetches no page.
+    fn create_local_replica(&self) -> Replica {
+        let mut settings = ConnectionSettings::default();
+        settings.set_local_only(true);
+        self.replica.with_settings(settings)
     }
-}
-
-/// What the application's SQLite has told about a transaction, besides its pages.
-pub struct TransactionEvents {
-    pub tables: BTreeMap<String, BTreeMap<i64, RowEvents>>,
-    pub unobserved: UnobservedChanges,
-    pub enforces_foreign_keys: bool,
-    pub connection: HostConnection,
 }
 
 /// The records that one transaction has changed.
 pub struct ChangedRecords {
-    schema: Schema,
-    /// For each table of `schema`.
+    /// For each table of the schema.
     all_changes: Vec<TreeChanges>,
 }
 
 impl ChangedRecords {
     /// Compares `pages` with their base, which is what `replica` reads.
-    pub fn find(replica: &Replica, pages: TransactionPages<'_>) -> Result<Self> {
+    pub fn find(replica: &Replica, pages: TransactionPages<'_>) -> Result<(Schema, Self)> {
         const SCHEMA_MESSAGE: &str = "it changes the schema or the database header";
         if pages.base_page_count == 0 {
             bail!(SqlError, "{SCHEMA_MESSAGE}");
         }
+        let read_pages = pages.read_pages;
         let mut comparison = Comparison::new(pages)?;
         if comparison.has_changed_schema {
             bail!(SqlError, "{SCHEMA_MESSAGE}");
         }
-        let schema = Schema::read(replica)?;
+        let schema = Schema::read(replica, read_pages)?;
         let all_changes = comparison.compare_trees(&schema.table_roots, &schema.index_roots)?;
-        Ok(Self { schema, all_changes })
+        Ok((schema, Self { all_changes }))
+    }
+
+    /// Iterates over the values of the old and the new records.
+    pub fn iterate_values(&self) -> impl Iterator<Item = &Value> {
+        let records =
+            self.all_changes.iter().flat_map(|it| it.old_records.iter().chain(&it.new_records));
+        records.flat_map(|record| &record.values)
     }
 
     /// Fails if a table has gained a placeholder of a sequential table's row.
@@ -120,101 +131,85 @@ impl ChangedRecords {
         self.all_changes.iter().find_map(find_new_error).map_or(Ok(()), Err)
     }
 
-    /// Returns a script that makes these changes. They include the effects of triggers and foreign
-    /// keys, so it does not run those again.
-    pub fn derive_script(self, replica: &Replica, events: &TransactionEvents) -> Result<Script> {
-        let changed_tables: Vec<_> = (self.schema.table_names.iter().zip(self.all_changes))
+    /// Derives a script that makes these changes, and returns the result of `record_script` for it.
+    /// The changes include the effects of triggers and foreign keys, so it does not run those again.
+    pub fn derive_script(
+        self,
+        commit: &Commit,
+        mut record_script: impl FnMut(Script) -> Result<Script>,
+    ) -> Result<Script> {
+        let Commit { replica, schema, log, .. } = *commit;
+        let texts = BTreeSet::from_iter(log.statements.iter().map(|it| &*it.text.sql));
+        let writes =
+            BTreeMap::from_iter(texts.into_iter().map(|it| (it, WriteStatement::parse(it))));
+        let find_write = |it: &LoggedStatement| writes[&*it.text.sql].as_ref();
+        let runs = log.statements.iter().map(|it| StatementRun::new(log, it, find_write(it)));
+        let mut runs = Vec::from_iter(runs);
+        let (mut tables, counters) = self.list_written_tables(commit, &runs)?;
+        add_replayed_events(commit, &mut runs, &tables);
+        let mut events =
+            EventsByRow::collect_events(&runs, &Vec::from_iter(tables.iter().map(|it| &it.0)));
+        events.0.retain(|name, _| schema.find_virtual_table(name).is_none());
+        for (table, changes) in &mut tables {
+            let records = read_unchanged_rows(replica, table, &events, changes)?;
+            for record in records.iter().filter(|_| !log.is_complete) {
+                events.clear_inserts(table, record);
+            }
+            changes.old_records.extend_from_slice(&records);
+            changes.new_records.extend(records);
+        }
+        let mut reads = Reads::collect_reads(commit, &runs)?;
+        let script = build_script(commit, &tables, &counters, (&runs, &events), &mut reads)?;
+        if !reads.final_queries.is_empty() {
+            let mut script = Script { based_on: reads.build_token()?, ..script.clone() };
+            script.statements.extend_from_slice(&reads.final_queries);
+            match record_script(script) {
+                Ok(recorded) => return Ok(recorded),
+                Err(_) => reads.remove_final_queries(),
+            }
+        }
+        record_script(Script { based_on: reads.build_token()?, ..script })
+    }
+
+    /// Returns the tables that have changed or that `runs` write, and the new rows of [`SEQUENCE_TABLE`].
+    fn list_written_tables(
+        self,
+        commit: &Commit,
+        runs: &[StatementRun],
+    ) -> Result<(Vec<WrittenTable>, Vec<Record>)> {
+        let Commit { replica, schema, .. } = *commit;
+        let targets = runs.iter().filter(|run| run.lacks_events()).filter_map(|run| run.write);
+        let names = runs.iter().flat_map(|run| &run.events).map(|event| &*event.table);
+        let names = BTreeSet::from_iter(names.chain(targets.map(|write| &*write.table)));
+        let names = BTreeSet::from_iter(names.into_iter().filter_map(|it| schema.find_table(it)));
+        let changed_tables: Vec<_> = (schema.table_names.iter().zip(self.all_changes))
             .filter(|(name, changes)| {
                 !changes.old_records.is_empty()
                     || !changes.new_records.is_empty()
-                    || (events.tables.contains_key(*name)
-                        && self.schema.find_virtual_table(name).is_none())
+                    || names.contains(name.as_str())
             })
             .collect();
         check_autoincrement_counters(&changed_tables)?;
         let (mut tables, mut counters) = (Vec::new(), Vec::new());
         for (name, mut changes) in changed_tables {
-            if let Some(virtual_name) = self.schema.find_virtual_table(name) {
+            if let Some(virtual_name) = schema.find_virtual_table(name) {
                 bail!(SqlError, "it changes the virtual table {virtual_name:?}");
             }
             if name == SEQUENCE_TABLE {
                 counters = changes.new_records;
                 continue;
             }
-            let table = read_table(replica, name)?;
-            check_overridden_functions(replica, name, events.connection)?;
+            let mut table = read_table(replica, name)?;
+            table.may_get_rowid_from_trigger = may_get_rowid_from_trigger(schema, &table);
+            commit.overrides.check_table(replica, name)?;
             add_default_values(replica, &table, &mut changes)?;
-            let rows = events.tables.get(name).into_iter().flatten();
-            let rowids = rows.filter(|(_, it)| !it.is_only_deleted()).map(|(rowid, _)| *rowid);
-            add_unchanged_rows(replica, &table, rowids, &mut changes)?;
             tables.push((table, changes));
         }
-        build_script(replica, &tables, &counters, events)
+        Ok((tables, counters))
     }
 }
 
-fn build_script(
-    replica: &Replica,
-    tables: &[(Table, TreeChanges)],
-    counters: &[Record],
-    events: &TransactionEvents,
-) -> Result<Script> {
-    let all_deltas: Vec<_> =
-        tables.iter().map(|(table, changes)| RowDeltas::new(table, changes, events)).collect();
-    // A row without an event may then have been deleted and inserted again.
-    let has_hidden_change =
-        events.unobserved.count > all_deltas.iter().map(|it| it.unobserved_count).sum();
-    let checks_keys = events.enforces_foreign_keys && !tables.is_empty();
-    let foreign_keys = if checks_keys { read_foreign_keys(replica)? } else { Vec::new() };
-    let (mut statements, mut guards, mut change_kinds) = (RowStatements::default(), vec![], vec![]);
-    for ((table, changes), deltas) in tables.iter().zip(&all_deltas) {
-        let (last_table, last_events) = &events.unobserved.last_statement;
-        let last_events = Some(last_events).filter(|_| table.name.eq_ignore_ascii_case(last_table));
-        let mut insert_count = deltas.inserted.len();
-        for row in &deltas.updated {
-            let row_events = row.events.or(last_events);
-            insert_count += usize::from(row_events.is_some_and(|it| it.is_replaced));
-            let update = table.build_update(row.old, row.new, row_events);
-            if update.is_none() || (row.events.is_none() && has_hidden_change) {
-                guards.push(table.build_row_query(row.new));
-            }
-            statements.updates.extend(update);
-        }
-        statements.deletes.extend(deltas.deleted.iter().map(|old| table.build_delete(old)));
-        let assigned_rowids = find_assigned_rowids(replica, table, deltas, events);
-        statements.inserts.extend(build_counter_guard(table, &assigned_rowids, counters));
-        let is_assigned = |new: &Record| new.rowid.is_some_and(|it| assigned_rowids.contains(&it));
-        let inserts = deltas.inserted.iter().map(|new| table.build_insert(new, is_assigned(new)));
-        statements.inserts.extend(inserts);
-        for foreign_key in &foreign_keys {
-            guards.extend(foreign_key.build_guards(table, changes)?);
-            guards.extend(foreign_key.build_child_queries(replica, table, &deltas.reused)?);
-        }
-        let row_counts = [deltas.deleted.len(), deltas.updated.len(), insert_count];
-        let keywords = ["DELETE", "UPDATE", "INSERT"].into_iter().zip(row_counts);
-        change_kinds.extend(keywords.filter(|it| it.1 > 0).map(|it| (&*table.name, it.0)));
-    }
-    let table_names = tables.iter().map(|(table, _)| &*table.name);
-    guards.extend(checks_keys.then(|| build_new_key_guard(table_names, &foreign_keys)));
-    let trigger_guard = build_trigger_guard(replica, &change_kinds)?;
-    let mut all_events = events.tables.values().flat_map(BTreeMap::values);
-    let has_dependent_rows = trigger_guard.is_some()
-        || (all_events.clone().count() > 1 && all_events.any(|it| it.is_indirect))
-        || all_deltas.iter().any(|it| it.has_replaced_row)
-        || foreign_keys.iter().any(|key| key.may_have_cascaded(tables));
-    let settings = Settings::default()
-        .with(Setting::ForeignKeys, false)
-        .with(Setting::Triggers, trigger_guard.is_none());
-    let RowStatements { deletes, updates, inserts } = statements;
-    let mut statements: Vec<_> =
-        [deletes, updates, inserts, guards].into_iter().flatten().chain(trigger_guard).collect();
-    if statements.is_empty() {
-        statements.push(Statement::new("SELECT 1"));
-    }
-    let mut script = Script { statements, settings, ..Script::default() };
-    script.mark_as_derived(has_dependent_rows);
-    Ok(script)
-}
+type WrittenTable = (Table, TreeChanges);
 
 fn read_table(replica: &Replica, name: &str) -> Result<Table> {
     Table::parse(name, &replica.query(COLUMNS_SQL, params![name])?.rows.rows)

@@ -1,89 +1,293 @@
-//! What a transaction did to rows, as far as its pages do not show it.
+//! What a transaction did and read, as far as its pages do not show it.
 //!
 //! An assignment of the current value changes no byte, and a DELETE followed by an INSERT of the same
-//! rowid has the pages of an UPDATE. SQLite reports no row of a WITHOUT ROWID table, and no rollback
-//! of a statement or savepoint.
+//! rowid has the pages of an UPDATE. The trace reports statements, and the update hook their rows.
+//!
+//! Invariant: a complete log has every statement of the transaction, and no event that was rolled
+//! back to a savepoint. The application can replace either callback.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use crate::host_connection::HostConnection;
-use crate::write_statement::WriteStatement;
+use lazypage_core::script::RowChangeKind;
+use lazypage_core::script::tokens::tokenize;
+
+use crate::bound_sql::{BoundSql, normalize_sql};
+use crate::host_connection::{HostConnection, RunningStatement};
+use crate::words::{has_keyword, split_words};
 
 const SQLITE_DELETE: c_int = 9;
 const SQLITE_INSERT: c_int = 18;
-/// Further events count as unobserved. A script cannot hold that many rows.
-const MAX_ROW_COUNT: usize = 200_000;
+/// A larger log is incomplete.
+const MAX_LOG_BYTES: usize = 64 << 20;
+const MAX_PARAMETER_BYTES: usize = 4096;
 /// A statement can have the address of a finalized one. This many bytes tell them apart.
 const COMPARED_SQL_BYTES: usize = 4096;
 
-/// The events of one rowid.
+/// One call of the update hook.
+pub struct HookEvent {
+    pub table: Arc<str>,
+    pub rowid: i64,
+    pub kind: RowChangeKind,
+}
+
+/// One run of a statement.
 #[derive(Default)]
-pub struct RowEvents {
-    /// Whether a DELETE was reported, which may have been rolled back.
-    pub is_deleted: bool,
-    /// Whether an INSERT other than REPLACE was reported.
-    is_inserted: bool,
-    /// Whether REPLACE has assigned every column.
-    pub is_replaced: bool,
-    /// Whether a statement on another table or on a view has changed it.
-    pub is_indirect: bool,
-    /// The statements that have updated it. A trigger or a cascade adds none.
-    updates: BTreeSet<Arc<WriteStatement>>,
-    /// The statement that has inserted it, unless a trigger has.
-    insert: Option<Arc<WriteStatement>>,
+pub struct LoggedStatement {
+    pub text: BoundSql,
+    /// Whether it writes, and does not run within another write.
+    pub is_outer_write: bool,
+    /// The result of `sqlite3_changes` after it, if that is known. 0 if it was rolled back.
+    pub row_count: Option<usize>,
+    /// Whether it is known to have left no change of the volume.
+    pub has_no_effect: bool,
+    pub events: Vec<HookEvent>,
 }
 
-impl RowEvents {
-    /// For a rowid that exists before and after the transaction: returns whether it is another row.
-    pub fn is_reused(&self, is_key_assigned: bool) -> bool {
-        self.is_inserted || (self.is_deleted && is_key_assigned)
-    }
-
-    /// Returns whether the row can only exist because its DELETE was rolled back.
-    pub fn is_only_deleted(&self) -> bool {
-        self.is_deleted && !self.is_inserted && !self.is_replaced && self.updates.is_empty()
-    }
-
-    /// Returns whether the key `column` of a new row, which has `index` in its table, is known to come
-    /// from its INSERT or from an UPDATE.
-    pub fn is_supplied(&self, index: usize, column: &str) -> bool {
-        !(self.is_inserted || self.is_replaced)
-            || self.insert.as_ref().is_some_and(|insert| insert.supplies_column(index, column))
-    }
-
-    /// Returns whether a statement is known to have assigned `column`.
-    pub fn is_assigned(&self, column: &str) -> bool {
-        let column = column.to_ascii_lowercase();
-        self.is_replaced || self.updates.iter().any(|it| it.assigned_columns.contains(&column))
-    }
+/// The state of the log to which a rollback returns.
+#[derive(Clone, Copy, Default)]
+struct Savepoint {
+    statement_count: usize,
+    unobserved_count: i64,
 }
 
-/// The events of one write transaction.
+/// The write statement that has started last.
+struct CurrentWrite {
+    start: Savepoint,
+    address: usize,
+    sql_prefix: Vec<u8>,
+    /// Tells its runs apart, unless the trace has reported it.
+    step_count: Option<c_int>,
+    is_running: bool,
+    is_resetting: bool,
+}
+
 #[derive(Default)]
 pub struct RowLog {
-    /// By the name of a table of the main database.
-    pub tables: BTreeMap<String, BTreeMap<i64, RowEvents>>,
-    row_count: usize,
-    /// What `sqlite3_total_changes` returns if there was no other change.
-    expected_total_changes: i64,
-    /// The run of the last event, the start of its SQL, and the result of parsing all of it.
-    last_statement: ((usize, c_int), Vec<u8>, Arc<WriteStatement>),
+    pub statements: Vec<LoggedStatement>,
+    savepoints: Vec<(String, Savepoint)>,
+    current_write: Option<CurrentWrite>,
+    /// The SQL and the table names, each stored once.
+    texts: BTreeSet<Arc<str>>,
+    byte_count: usize,
+    /// During a write transaction: what `sqlite3_total_changes` returns if every change had an event.
+    expected_total_changes: Option<i64>,
+    /// Whether the trace has reported the statement that commits, and so all earlier ones.
+    is_commit_traced: bool,
 }
 
-/// The changes of a transaction that have no event.
-#[derive(Default)]
-pub struct UnobservedChanges {
-    /// It lacks the rows that a statement outside BEGIN has changed itself.
-    pub count: usize,
-    /// The table of such a statement in lowercase, and what it has done to each row that it changed.
-    pub last_statement: (String, RowEvents),
+/// The log of a transaction that is committing.
+pub struct TransactionLog {
+    pub statements: Vec<LoggedStatement>,
+    pub is_complete: bool,
+    /// The changes without an event. It lacks the rows that a statement outside BEGIN changed itself.
+    pub unobserved_count: usize,
 }
 
 impl RowLog {
-    pub fn new(connection: HostConnection) -> Self {
-        Self { expected_total_changes: connection.get_total_changes(), ..Self::default() }
+    /// Call it when the connection takes the write lock.
+    pub fn begin_write(&mut self, connection: HostConnection) {
+        self.expected_total_changes = Some(connection.get_counters().total_changes);
+        self.is_commit_traced = false;
+    }
+
+    fn count_unobserved_changes(&self, connection: HostConnection) -> i64 {
+        let total_changes = connection.get_counters().total_changes;
+        self.expected_total_changes.map_or(0, |expected| total_changes - expected)
+    }
+
+    pub fn has_unobserved_change(&self, connection: HostConnection) -> bool {
+        self.count_unobserved_changes(connection) > 0
+    }
+
+    pub fn has_events(&self) -> bool {
+        self.statements.iter().any(|statement| !statement.events.is_empty())
+    }
+
+    fn is_full(&self) -> bool {
+        self.byte_count > MAX_LOG_BYTES
+    }
+
+    fn intern_text(&mut self, text: &str) -> Arc<str> {
+        self.texts.get(text).cloned().unwrap_or_else(|| {
+            let text = Arc::<str>::from(text);
+            self.byte_count += text.len();
+            self.texts.insert(text.clone());
+            text
+        })
+    }
+
+    fn create_savepoint(&self, connection: HostConnection) -> Savepoint {
+        let unobserved_count = self.count_unobserved_changes(connection);
+        Savepoint { statement_count: self.statements.len(), unobserved_count }
+    }
+
+    /// The statements stay, because the application has seen what they read.
+    fn roll_back(&mut self, connection: HostConnection, savepoint: Savepoint) {
+        for statement in &mut self.statements[savepoint.statement_count..] {
+            (statement.row_count, statement.has_no_effect) = (Some(0), true);
+            statement.events = Vec::new();
+        }
+        let total_changes = connection.get_counters().total_changes;
+        let expected = self.expected_total_changes.iter_mut();
+        expected.for_each(|it| *it = total_changes - savepoint.unobserved_count);
+    }
+
+    fn add_statement(&mut self, text: BoundSql, is_outer_write: bool) {
+        self.byte_count += size_of::<LoggedStatement>() + text.count_parameter_bytes();
+        let text = BoundSql { sql: self.intern_text(&text.sql), ..text };
+        self.statements.push(LoggedStatement {
+            text,
+            is_outer_write,
+            ..LoggedStatement::default()
+        });
+    }
+
+    fn start_write(
+        &mut self,
+        connection: HostConnection,
+        write: RunningStatement,
+        is_traced: bool,
+    ) {
+        self.current_write = Some(CurrentWrite {
+            start: self.create_savepoint(connection),
+            address: write.get_address(),
+            sql_prefix: write.iterate_sql().take(COMPARED_SQL_BYTES).collect(),
+            step_count: (!is_traced).then(|| write.get_step_count()),
+            is_running: true,
+            is_resetting: false,
+        });
+        let counters = is_traced.then(|| connection.get_counters());
+        self.add_statement(
+            BoundSql { counters, ..write.read_bound_sql(MAX_PARAMETER_BYTES) },
+            true,
+        );
+    }
+
+    fn handle_savepoint_statement(&mut self, connection: HostConnection, sql: &str) {
+        let words = split_words(&normalize_sql(sql).to_ascii_lowercase());
+        let [(verb, _), .., (name, _)] = &words[..] else { return };
+        let index = self.savepoints.iter().rposition(|(other, _)| other == name);
+        match &**verb {
+            "savepoint" => {
+                self.byte_count += size_of::<(String, Savepoint)>() + name.len();
+                self.savepoints.push((name.clone(), self.create_savepoint(connection)));
+            }
+            "release" => self.savepoints.truncate(index.unwrap_or(usize::MAX)),
+            // Without such a savepoint, the statement fails or ends the transaction.
+            _ => {
+                let Some(index) = index else { return };
+                self.savepoints.truncate(index + 1);
+                self.roll_back(connection, self.savepoints[index].1);
+                self.current_write = None;
+            }
+        }
+    }
+
+    /// Handles `SQLITE_TRACE_STMT`. `is_nested` says that it runs within the step of another one.
+    pub fn handle_start(
+        &mut self,
+        connection: HostConnection,
+        statement: RunningStatement,
+        is_nested: bool,
+    ) {
+        // SQLite reports a statement again for each of its triggers and foreign key actions.
+        let is_repeated =
+            |it: &CurrentWrite| it.is_running && it.address == statement.get_address();
+        if self.current_write.as_ref().is_some_and(is_repeated) {
+            return;
+        }
+        let is_query = statement.is_read_only() && statement.has_result_columns();
+        if connection.is_autocommit() && self.expected_total_changes.is_none() {
+            if !(is_nested && is_query) {
+                *self = Self::default();
+            }
+            if is_query {
+                return;
+            }
+        }
+        if self.is_full() {
+            return;
+        }
+        let sql = statement.read_sql();
+        let verb = tokenize(&sql).find(|token| token.text != ";").map_or("", |token| token.text);
+        self.is_commit_traced =
+            has_keyword(verb, &["commit", "end", "release"]) || (self.is_commit_traced && is_query);
+        if has_keyword(verb, &["savepoint", "release", "rollback"]) {
+            self.handle_savepoint_statement(connection, &sql);
+        } else if (has_keyword(verb, &["select", "values", "with"]) && is_query)
+            || (has_keyword(verb, &["create"]) && has_keyword(&sql, &["select"]))
+        {
+            let counters = Some(connection.get_counters());
+            self.add_statement(
+                BoundSql { counters, ..statement.read_bound_sql(MAX_PARAMETER_BYTES) },
+                false,
+            );
+        } else if has_keyword(verb, &["insert", "replace", "update", "delete", "with"]) {
+            // A virtual table also writes while the reset of a statement commits.
+            let is_inner =
+                self.current_write.as_ref().is_some_and(|it| is_nested || it.is_resetting)
+                    && self.expected_total_changes.is_some()
+                    && connection.iterate_running_statements().any(|it| {
+                        self.is_current_write(it) && it.get_address() != statement.get_address()
+                    });
+            match is_inner {
+                // Its events count as effects of the outer statement.
+                true => self.add_statement(statement.read_bound_sql(MAX_PARAMETER_BYTES), false),
+                false => self.start_write(connection, statement, true),
+            }
+        }
+    }
+
+    /// Handles `SQLITE_TRACE_PROFILE`, which follows the last step of `statement`, or precedes its reset.
+    pub fn handle_end(&mut self, connection: HostConnection, statement: RunningStatement) {
+        self.is_commit_traced &= statement.has_result_columns();
+        if !self.is_current_write(statement) {
+            return;
+        }
+        let Some(write) = &mut self.current_write else { return };
+        (write.is_running, write.is_resetting) = (false, statement.is_running());
+        let (start, row_count) = (write.start, connection.get_counters().changes as usize);
+        let has_ended = !statement.is_running();
+        // SQLite does not count the rows of a statement that it has rolled back.
+        let has_failed = has_ended
+            && row_count == 0
+            && self.count_unobserved_changes(connection) < start.unobserved_count;
+        let logged = &mut self.statements[start.statement_count];
+        (logged.row_count, logged.has_no_effect) = (has_ended.then_some(row_count), false);
+        if has_failed || self.expected_total_changes.is_none() {
+            self.roll_back(connection, start);
+        }
+    }
+
+    /// After a change of the schema, SQLite runs a statement again without reporting its start.
+    fn is_current_write(&self, statement: RunningStatement) -> bool {
+        self.current_write.as_ref().is_some_and(|write| {
+            write.address == statement.get_address()
+                && (statement.iterate_sql().take(COMPARED_SQL_BYTES))
+                    .eq(write.sql_prefix.iter().copied())
+        })
+    }
+
+    /// Returns the entry of the running write. It adds one if the trace has not reported that write.
+    fn find_running_write(&mut self, connection: HostConnection) -> Option<&mut LoggedStatement> {
+        if self.is_full() {
+            return None;
+        }
+        // Outside BEGIN a transaction has one run, which with RETURNING has several steps.
+        let step_count = self.current_write.as_ref().and_then(|write| write.step_count);
+        let is_current_run = |it: RunningStatement| {
+            self.is_current_write(it)
+                && (connection.is_autocommit()
+                    || step_count.is_none_or(|count| count == it.get_step_count()))
+        };
+        if !connection.iterate_running_statements().any(is_current_run) {
+            self.start_write(connection, connection.find_running_write()?, false);
+        }
+        let write = self.current_write.as_mut()?;
+        write.is_running = true;
+        self.statements.get_mut(write.start.statement_count)
     }
 
     /// Adds an event of the update hook. `row` is `None` for a row of another database.
@@ -93,57 +297,33 @@ impl RowLog {
         operation: c_int,
         row: Option<(&str, i64)>,
     ) {
-        if self.row_count >= MAX_ROW_COUNT {
-            return;
-        }
         if let Some((table, rowid)) = row {
-            let statement = self.parse_running_write(connection);
-            let statement = statement.filter(|it| it.table.eq_ignore_ascii_case(table));
-            let rows = self.tables.entry(table.to_owned()).or_default();
-            self.row_count += usize::from(!rows.contains_key(&rowid));
-            let events = rows.entry(rowid).or_default();
-            events.is_indirect |= statement.is_none();
-            if operation == SQLITE_INSERT {
-                events.insert.clone_from(&statement);
-            }
-            match operation {
-                SQLITE_INSERT if statement.as_ref().is_some_and(|it| it.is_replace) => {
-                    events.is_replaced = true;
-                }
-                SQLITE_INSERT => events.is_inserted = true,
-                SQLITE_DELETE => events.is_deleted = true,
-                _ => events.updates.extend(statement),
-            }
+            let kind = match operation {
+                SQLITE_INSERT => RowChangeKind::Insert,
+                SQLITE_DELETE => RowChangeKind::Delete,
+                _ => RowChangeKind::Update,
+            };
+            let table = self.intern_text(table);
+            let Some(statement) = self.find_running_write(connection) else { return };
+            statement.events.push(HookEvent { table, rowid, kind });
+            self.byte_count += size_of::<HookEvent>();
         }
-        self.expected_total_changes += 1;
+        self.expected_total_changes.iter_mut().for_each(|count| *count += 1);
     }
 
     /// Call it at the commit.
-    pub fn find_unobserved_changes(&mut self, connection: HostConnection) -> UnobservedChanges {
-        let count = connection.get_total_changes() - self.expected_total_changes;
-        let describe_statement = |statement: Arc<WriteStatement>| {
-            let (table, is_replaced) = (statement.table.clone(), statement.is_replace);
-            (table, RowEvents { is_replaced, updates: [statement].into(), ..RowEvents::default() })
-        };
-        let last_statement = self.parse_running_write(connection).map(describe_statement);
-        UnobservedChanges {
-            count: count.try_into().unwrap_or(0),
-            last_statement: last_statement.unwrap_or_default(),
+    pub fn finish_transaction(mut self, connection: HostConnection) -> TransactionLog {
+        let unobserved_count = self.count_unobserved_changes(connection);
+        // COMMIT fails while a write is running, so that is outside BEGIN. SQLite counts its rows later.
+        let last_write = self.find_running_write(connection);
+        let is_autocommit = last_write.is_some();
+        if let Some(write) = last_write.filter(|write| !write.events.is_empty()) {
+            write.row_count = (-unobserved_count).try_into().ok().filter(|&count| count > 0);
         }
-    }
-
-    fn parse_running_write(&mut self, connection: HostConnection) -> Option<Arc<WriteStatement>> {
-        let running = connection.find_running_write()?;
-        let (run_id, start) =
-            (running.get_run_id(), running.iterate_sql().take(COMPARED_SQL_BYTES));
-        let (last_run_id, last_start, statement) = &mut self.last_statement;
-        if run_id != *last_run_id || !start.clone().eq(last_start.iter().copied()) {
-            let parsed = WriteStatement::parse(&String::from_utf8_lossy(&running.expand_sql()?));
-            if parsed != **statement {
-                *statement = Arc::new(parsed);
-            }
-            (*last_run_id, *last_start) = (run_id, start.collect());
+        TransactionLog {
+            is_complete: !self.is_full() && (is_autocommit || self.is_commit_traced),
+            statements: self.statements,
+            unobserved_count: unobserved_count.try_into().unwrap_or(0),
         }
-        Some(statement.clone())
     }
 }

@@ -8,8 +8,9 @@ use std::ffi::c_void;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lazypage_client::{PageTransaction, Replica, WriteOptions, WriteStatus, parse_script};
+use lazypage_client::{PageTransaction, Script, WriteOptions, WriteStatus, parse_script};
 use lazypage_core::limits::check_limit;
+use lazypage_core::script::{Setting, Settings};
 use lazypage_core::{Error, ErrorKind, PageIndex, PageSet, PageSize, Result, bail, error};
 use lazypage_vfs::{
     ContentVersion, Database, DatabaseHandle, DirtyPages, OpenRequest, PageSource, SourceSnapshot,
@@ -19,9 +20,10 @@ use lazypage_vfs::{
 use crate::attachments::Attachments;
 use crate::host_connection::HostConnection;
 use crate::registry::Registration;
-use crate::row_changes::{ChangedRecords, TransactionEvents, TransactionPages};
+use crate::row_changes::{ChangedRecords, Commit, Overrides, TransactionPages};
 use crate::row_log::RowLog;
 use crate::running_query::QueryFinder;
+use crate::trace::TraceRegistration;
 use crate::unreported::{
     UnreportedWrite, find_suspendable_write, find_unreported_write, keep_failed_write,
 };
@@ -45,6 +47,7 @@ struct ReplicaSource {
     read_pages: PageSet,
     page_size: PageSize,
     query_finder: QueryFinder,
+    trace_registration: Option<TraceRegistration>,
     registration: Registration,
 }
 
@@ -66,9 +69,11 @@ pub fn open_database(request: &OpenRequest<'_>) -> Result<DatabaseHandle> {
         read_pages: PageSet::default(),
         page_size,
         query_finder,
+        trace_registration: None,
         registration,
     };
-    let database: Box<Database<dyn PageSource>> = Box::new(Database::new(source));
+    let mut database: Box<Database<dyn PageSource>> = Box::new(Database::new(source));
+    database.prefers_stored_cookie = true;
     Ok(Box::new(database))
 }
 
@@ -77,46 +82,82 @@ fn clear_last_error() {
     with_environment(|environment| environment.error = None);
 }
 
-/// Stores the row changes of `pages` with them, so that a refusal strands no work. Online, COMMIT
-/// itself reports a refusal, so there a commit without them is accepted.
-fn attach_row_changes(
-    replica: &Replica,
-    writer: &mut PageTransaction,
-    read_pages: &PageSet,
-    dirty_pages: &DirtyPages,
-    events: &TransactionEvents,
-    unreported_write: Option<&mut UnreportedWrite>,
-) -> Result<()> {
-    let is_offline = replica.get_status().is_offline;
-    let byte_count = dirty_pages.len().saturating_mul(writer.get_page_size());
-    let limit = MAX_DERIVED_COMMIT_BYTES;
-    let records = check_limit("the size of its pages in bytes", byte_count, limit).and_then(|()| {
-        let base_page_count = writer.get_page_count();
-        let read_base_page = &mut |index| writer.read_page(index);
-        let pages = TransactionPages { read_base_page, base_page_count, read_pages, dirty_pages };
-        ChangedRecords::find(replica, pages)
-    });
-    records.iter().try_for_each(ChangedRecords::check_placeholders)?;
-    let result = records.and_then(|records| {
-        let script = records.derive_script(replica, events)?;
-        let Some(write) = unreported_write else { return writer.set_row_changes(script) };
-        let result = writer.set_row_changes(script.clone());
-        write.set_row_changes(script, result.is_ok());
-        result
-    });
-    match result {
-        Err(mut error) if is_offline => {
-            error.message = format!(
-                "the COMMIT cannot be queued as row changes: {}; go online, or use lazypage_submit",
-                error.message
-            );
-            Err(error)
-        }
-        _ => Ok(()),
-    }
-}
-
 impl ReplicaSource {
+    /// Returns the settings that the connection's writes depend on, and its replaced functions.
+    fn read_function_state(&self) -> Result<(Settings, Overrides)> {
+        let (connection, mut settings) = (self.get_connection(), Settings::default());
+        let mut has_like_pragma =
+            self.registration.connection.has_like_pragma.load(Ordering::Relaxed);
+        // SQLite offers that pragma only to the main database.
+        if (has_like_pragma || !self.is_main_database)
+            && connection.query_text("SELECT 'a' LIKE 'A'")? == "0"
+        {
+            (settings, has_like_pragma) = (settings.with(Setting::CaseSensitiveLike, true), true);
+        }
+        Ok((settings, Overrides::new(connection, has_like_pragma)))
+    }
+
+    /// Stores the row changes of `dirty_pages` with them, so that a refusal strands no work. Online,
+    /// COMMIT itself reports a refusal, so there a commit without them is accepted.
+    fn attach_row_changes(
+        &self,
+        writer: &mut PageTransaction,
+        dirty_pages: &DirtyPages,
+        mut unreported_write: Option<&mut UnreportedWrite>,
+    ) -> Result<()> {
+        let (replica, state) =
+            (&self.registration.get_shared().replica, &self.registration.connection);
+        let log =
+            &std::mem::take(&mut *state.row_log.lock()).finish_transaction(self.get_connection());
+        let is_offline = replica.get_status().is_offline;
+        let byte_count = dirty_pages.len().saturating_mul(writer.get_page_size());
+        let (limit, read_pages) = (MAX_DERIVED_COMMIT_BYTES, &self.read_pages);
+        let records =
+            check_limit("the size of its pages in bytes", byte_count, limit).and_then(|()| {
+                let base_page_count = writer.get_page_count();
+                let read_base_page = &mut |index| writer.read_page(index);
+                let pages =
+                    TransactionPages { read_base_page, base_page_count, read_pages, dirty_pages };
+                ChangedRecords::find(replica, pages)
+            });
+        if let Some(write) = &mut unreported_write {
+            write.set_statements(log, records.as_ref().ok().map(|(_, records)| records));
+        }
+        records.iter().try_for_each(|(_, records)| records.check_placeholders())?;
+        let result = records.and_then(|(schema, records)| {
+            let (settings, overrides) = self.read_function_state()?;
+            let commit = Commit {
+                replica,
+                base: writer,
+                schema: &schema,
+                schema_name: self.read_attachments()?.volume.get_name().into(),
+                log,
+                // SAFETY: only the VFS commits.
+                enforces_foreign_keys: unsafe { state.enforces_foreign_keys() },
+                settings,
+                overrides,
+                temporary_view_names: state.temporary_view_names.lock().clone(),
+            };
+            records.derive_script(&commit, |script: Script| {
+                let result = writer.record_script(&script);
+                unreported_write
+                    .iter_mut()
+                    .for_each(|it| it.set_row_changes(&script, result.is_ok()));
+                result
+            })
+        });
+        match result.map(|recorded| writer.set_recorded_changes(recorded)) {
+            Err(mut error) if is_offline => {
+                error.message = format!(
+                    "the COMMIT cannot be queued as row changes: {}; go online, or use lazypage_submit",
+                    error.message
+                );
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Prepares for `error` to be returned to the VFS.
     fn handle_error(&self, error: &Error) {
         clear_last_error();
@@ -143,12 +184,12 @@ impl ReplicaSource {
     /// Returns whether the transaction that is committing has run a statement that writes the
     /// volume. After BEGIN IMMEDIATE, only a statement that has matched a row is noticed.
     fn has_write_statement(&self, attachments: &Attachments) -> bool {
-        let (connection, mut row_log) =
+        let (connection, row_log) =
             (self.get_connection(), self.registration.connection.row_log.lock());
-        let has_unobserved_change = row_log.find_unobserved_changes(connection).count > 0;
+        let has_unobserved_change = row_log.has_unobserved_change(connection);
         self.is_locked_by_statement
             || connection.find_running_write().is_some()
-            || !row_log.tables.is_empty()
+            || row_log.has_events()
             || (has_unobserved_change && !attachments.has_other_changes())
     }
 
@@ -212,7 +253,7 @@ impl ReplicaSource {
         self.open_writer(base_version)?;
         self.write_guard = write_guard;
         self.is_locked_by_statement = !self.get_connection().is_autocommit();
-        *self.registration.connection.row_log.lock() = RowLog::new(self.get_connection());
+        self.registration.connection.row_log.lock().begin_write(self.get_connection());
         Ok(())
     }
 
@@ -232,24 +273,8 @@ impl ReplicaSource {
         let (base_version, base_view) = (reader.get_content_version(), reader.get_view());
         let shared = self.registration.get_shared();
         let mut writer = self.open_writer(base_version)?;
-        let connection = &self.registration.connection;
-        writer.set_user_version(connection.user_version);
-        let mut row_log = std::mem::take(&mut *connection.row_log.lock());
-        let events = TransactionEvents {
-            unobserved: row_log.find_unobserved_changes(self.get_connection()),
-            tables: row_log.tables,
-            connection: self.get_connection(),
-            // SAFETY: only the VFS commits.
-            enforces_foreign_keys: unsafe { connection.enforces_foreign_keys() },
-        };
-        attach_row_changes(
-            &shared.replica,
-            &mut writer,
-            &self.read_pages,
-            &pages,
-            &events,
-            unreported_write,
-        )?;
+        writer.set_user_version(self.registration.connection.user_version);
+        self.attach_row_changes(&mut writer, &pages, unreported_write)?;
         writer.set_page_count(pages.get_page_count());
         for entry in pages.iter() {
             let (index, page) = entry?;
@@ -342,6 +367,8 @@ impl PageSource for ReplicaSource {
 
     fn set_connection(&mut self, connection: *mut c_void) {
         self.registration.connection.db.store(connection, Ordering::Relaxed);
+        let state = self.registration.connection.clone();
+        self.trace_registration.get_or_insert_with(|| TraceRegistration::new(connection, state));
     }
 
     fn end_write(&mut self) {

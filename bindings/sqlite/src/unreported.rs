@@ -4,23 +4,64 @@
 //! a blob handle when it is closed. Many hosts ignore the results of those calls.
 
 use lazypage_client::{Platform, SystemPlatform};
-use lazypage_client::{Replica, Script, TransactionId, WriteOptions, parse_script};
+use lazypage_client::{Replica, Script, Statement, TransactionId, WriteOptions};
 use lazypage_core::Error;
 
+use crate::bound_sql::{BoundSql, Parameter};
 use crate::host_connection::{HostConnection, RunningStatement};
+use crate::row_changes::ChangedRecords;
+use crate::row_log::TransactionLog;
+
+/// Stands for a write without SQL whose rows are not known. It cannot run.
+const BLOB_WRITE_SQL: &str = "UPDATE /* a write with sqlite3_blob_write */";
 
 /// A write whose commit error the application may not see.
 pub struct UnreportedWrite {
-    statement: RunningStatement,
-    row_changes: Option<Script>,
+    /// The running statement, with whole parameters.
+    text: BoundSql,
+    /// What the outbox keeps if the commit fails.
+    script: Script,
+}
+
+/// A statement of which a parameter is not known gets none, so that it cannot be forced.
+fn build_script<'a>(
+    texts: impl Iterator<Item = &'a BoundSql>,
+    records: Option<&ChangedRecords>,
+) -> Script {
+    let iterate_values = || records.into_iter().flat_map(ChangedRecords::iterate_values);
+    let build_statement = |text: &BoundSql| {
+        let statement =
+            text.bind_parameters(&text.sql, |it: &Parameter| it.restore_value(iterate_values()));
+        statement.unwrap_or_else(|| Statement::new(&*text.sql))
+    };
+    let describe_write = |text: &BoundSql| match text.sql.is_empty() {
+        true => Statement::new(BLOB_WRITE_SQL),
+        false => build_statement(text),
+    };
+    Script { statements: texts.map(describe_write).collect(), ..Script::default() }
 }
 
 impl UnreportedWrite {
-    /// Keeps `script` in place of the SQL, which lacks other statements and rounds REAL parameters.
-    /// Unless `is_accepted` by the replica, it only replaces the empty SQL of a blob handle.
-    pub fn set_row_changes(&mut self, script: Script, is_accepted: bool) {
-        let is_blob_write = self.statement.iterate_sql().next().is_none();
-        self.row_changes = (is_accepted || is_blob_write).then_some(script);
+    /// Keeps every write statement of `log`, with the exact values that `records` have.
+    pub fn set_statements(&mut self, log: &TransactionLog, records: Option<&ChangedRecords>) {
+        let writes = log.statements.iter().filter(|it| it.is_outer_write && !it.has_no_effect);
+        let mut texts = Vec::from_iter(writes.map(|write| write.text.clone()));
+        if let [text] = &mut texts[..]
+            && text.sql == self.text.sql
+        {
+            text.parameters.clone_from(&self.text.parameters);
+        }
+        if !texts.is_empty() {
+            self.script = build_script(texts.iter(), records);
+        }
+    }
+
+    /// Keeps `script` in place of the SQL. Unless `is_accepted` by the replica, it only replaces the
+    /// empty SQL of a blob handle.
+    pub fn set_row_changes(&mut self, script: &Script, is_accepted: bool) {
+        if is_accepted || self.text.sql.is_empty() {
+            self.script = script.clone();
+        }
     }
 }
 
@@ -35,7 +76,8 @@ pub fn find_unreported_write(connection: HostConnection) -> Option<UnreportedWri
     let is_stepping =
         || connection.query_text("SELECT lazypage_is_nested()").is_ok_and(|it| it == "true");
     let statement = find_suspendable_write(connection).filter(|_| !is_stepping())?;
-    Some(UnreportedWrite { statement, row_changes: None })
+    let text = statement.read_bound_sql(usize::MAX);
+    Some(UnreportedWrite { script: build_script([&text].into_iter(), None), text })
 }
 
 /// Within a SQL function: returns whether its statement runs within the step of another. SQLite tells
@@ -52,11 +94,7 @@ pub fn keep_failed_write(replica: &Replica, write: UnreportedWrite, error: Error
     }
     let id = TransactionId(SystemPlatform::default().generate_random_bytes());
     let options = WriteOptions { transaction_id: Some(id), ..WriteOptions::default() };
-    let script = write.row_changes.unwrap_or_else(|| {
-        let sql = write.statement.expand_sql().unwrap_or_default();
-        parse_script(&String::from_utf8_lossy(&sql), &[])
-    });
-    match replica.store_refused_write(&script, &options, error.clone()) {
+    match replica.store_refused_write(&write.script, &options, error.clone()) {
         Ok(()) if replica.has_write(id) => error.with_queued_write(id),
         _ => error,
     }

@@ -1,6 +1,8 @@
 //! Splits SQL into keywords, names and punctuation.
 
-use lazypage_core::script::tokens::tokenize;
+use std::collections::BTreeSet;
+
+use lazypage_core::script::tokens::{Token, tokenize};
 
 /// Returns the tokens of `sql` without their quotes, each with whether it had any.
 pub fn split_words(sql: &str) -> Vec<(String, bool)> {
@@ -21,4 +23,129 @@ pub fn split_words(sql: &str) -> Vec<(String, bool)> {
         previous_end = token.offset + token.text.len();
     }
     words
+}
+
+/// The words of some SQL in lowercase, which include the tables and columns that it names.
+#[derive(Clone, Default)]
+pub struct Names(BTreeSet<String>);
+
+impl Names {
+    /// Adds the words of `sql`, except a column of an upsert's `excluded`, and `*` as an operator.
+    pub fn add_sql(&mut self, sql: &str) {
+        let words = split_words(&sql.to_ascii_lowercase());
+        let get_text = |index: usize| words.get(index).map_or("", |word| &word.0);
+        for (index, (text, _)) in words.iter().enumerate() {
+            let [second_last, last] = [2, 1].map(|distance| get_text(index.wrapping_sub(distance)));
+            let is_operator =
+                text == "*" && !["", "select", "distinct", "all", ",", "."].contains(&last);
+            if !is_operator && [second_last, last] != ["excluded", "."] {
+                self.add_name(text);
+            }
+        }
+    }
+
+    pub fn add_name(&mut self, name: &str) {
+        self.0.insert(name.to_ascii_lowercase());
+    }
+
+    pub fn add_names(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
+    }
+
+    pub fn from_sql(sql: &str) -> Self {
+        let mut names = Self::default();
+        names.add_sql(sql);
+        names
+    }
+
+    pub fn has_name(&self, name: &str) -> bool {
+        self.0.contains(&name.to_ascii_lowercase())
+    }
+
+    /// Like [`Self::has_name`], but `*` names every column.
+    pub fn has_column(&self, name: &str) -> bool {
+        self.has_name("*") || self.has_name(name)
+    }
+}
+
+/// Iterates over the tokens of `sql` outside parentheses, including the outermost parentheses.
+pub fn iterate_outer_tokens(sql: &str) -> impl Iterator<Item = Token<'_>> {
+    let mut depth = 0;
+    tokenize(sql).filter(move |token| {
+        depth -= i32::from(token.text == ")");
+        let is_outer = depth == 0;
+        depth += i32::from(token.text == "(");
+        is_outer
+    })
+}
+
+/// Splits `sql` before the first of `keywords` that is outside parentheses.
+pub fn split_before<'a>(sql: &'a str, keywords: &[&str]) -> (&'a str, &'a str) {
+    let mut earlier = [""; 2];
+    let token = iterate_outer_tokens(sql).find(|token| {
+        let is_operator = earlier[1].eq_ignore_ascii_case("distinct")
+            && !earlier[0].eq_ignore_ascii_case("select");
+        earlier = [earlier[1], token.text];
+        !is_operator && keywords.iter().any(|keyword| token.is_keyword(keyword))
+    });
+    sql.split_at(token.map_or(sql.len(), |token| token.offset))
+}
+
+/// Returns the rest of `sql`, if it starts with `keyword`.
+pub fn strip_keyword<'a>(sql: &'a str, keyword: &str) -> Option<&'a str> {
+    let token = tokenize(sql).next().filter(|token| token.is_keyword(keyword))?;
+    Some(&sql[token.offset + token.text.len()..])
+}
+
+/// Splits `sql` at each `separator` that is outside parentheses.
+pub fn split_list<'a>(mut sql: &'a str, separator: &str) -> Vec<&'a str> {
+    let mut items = Vec::new();
+    loop {
+        let (item, rest) = split_before(sql, &[separator]);
+        items.push(item.trim());
+        let Some(rest) = strip_keyword(rest, separator) else { return items };
+        sql = rest;
+    }
+}
+
+/// Returns the content of `sql`, if it is one pair of parentheses.
+pub fn strip_parentheses(sql: &str) -> Option<&str> {
+    let content = sql.trim().strip_prefix('(')?.strip_suffix(')')?;
+    (iterate_outer_tokens(sql).count() == 2).then_some(content)
+}
+
+pub fn has_keyword(sql: &str, keywords: &[&str]) -> bool {
+    tokenize(sql).any(|token| keywords.iter().any(|keyword| token.is_keyword(keyword)))
+}
+
+/// Returns whether `sql` has a SELECT with FROM, or `IN table`.
+pub fn has_subquery(sql: &str) -> bool {
+    let mut pairs = tokenize(sql).zip(tokenize(sql).skip(1));
+    pairs.any(|(token, next)| {
+        (token.is_keyword("in") && next.text != "(")
+            || (next.is_keyword("from") && !token.is_keyword("distinct"))
+    })
+}
+
+/// Returns the column in lowercase and the operand of each term `column = operand` that `condition`
+/// implies, where the operand is a literal or a parameter.
+pub fn list_equalities(condition: &str) -> Vec<(String, &str)> {
+    if !split_before(condition, &["or", "between", "case"]).1.is_empty() {
+        return Vec::new();
+    }
+    let parse_equality = |term| {
+        let (left, right) = split_before(term, &["="]);
+        let operand = right.trim_start_matches('=').trim();
+        let mut names = split_words(&left.to_ascii_lowercase());
+        let is_column = names.iter().skip(1).step_by(2).all(|(text, _)| text == ".");
+        let is_constant = operand.starts_with(|it: char| "?'".contains(it) || it.is_ascii_digit())
+            && split_words(operand).len() == 1;
+        Some((names.pop().filter(|_| is_column && is_constant)?.0, operand))
+    };
+    let parse_term = |term| match strip_parentheses(term) {
+        Some(content) if has_keyword(content, &["select"]) => Vec::new(),
+        Some(content) => list_equalities(content),
+        None => Vec::from_iter(parse_equality(term)),
+    };
+    split_list(condition, "and").into_iter().flat_map(parse_term).collect()
 }

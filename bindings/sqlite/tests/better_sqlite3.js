@@ -13,3 +13,4 @@ assert.throws(() => second.exec(increment), { code: "SQLITE_BUSY_SNAPSHOT" });
 second.transaction(() => second.exec(increment))();
 assert.equal(JSON.parse(first.prepare("SELECT lazypage_sync()").pluck().get()).lsn, 3);
 assert.equal(first.prepare("SELECT counter FROM job WHERE id = 1").pluck().get(), 2);
+assert(JSON.parse(first.prepare("SELECT lazypage_set_offline(?)").pluck().get(1)).is_offline);

@@ -151,9 +151,7 @@ class RecoveryTest(OfflineTest):
         mine = "DELETE FROM job WHERE id = 101; UPDATE job SET status = 'closed'"
         connection = self.run_race(0, mine, "UPDATE job SET status = 'x' WHERE id = 101", schema)
         (conflict,) = call_function(connection, "conflicts")
-        with self.assertRaisesRegex(sqlite3.Error, "keep mine, or discard"):
-            call_function(connection, "resolve", conflict["token"], "theirs")
-        call_function(connection, "discard", conflict["transaction_id"])
+        call_function(connection, "resolve", conflict["token"], "theirs")
         self.resolve_all(connection)
         self.assert_rows("SELECT status, body FROM job, note", [["x", "a"], ["closed", "a"]])
 

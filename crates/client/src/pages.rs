@@ -144,22 +144,33 @@ impl PageTransaction {
         self.user_version = user_version;
     }
 
-    /// Stores `script`, which has the same effect as the written pages, with the commit. If the
-    /// commit is refused, it can then be listed, retried and forced like a SQL write.
-    ///
-    /// It runs `script` on the transaction's snapshot, and fetches the pages that this needs.
+    /// Runs `script` on the transaction's snapshot without its written pages, and returns its
+    /// recording. It fetches the pages that this needs. The read token of `script` is not checked.
     #[cfg(feature = "sql")]
-    pub fn set_row_changes(&mut self, script: Script) -> Result<()> {
-        let script = Script { user_version: self.user_version, ..script };
+    pub fn record_script(&self, script: &Script) -> Result<Script> {
+        let mut script = Script { user_version: self.user_version, ..script.clone() };
+        let based_on = script.based_on.take();
         let PageReader { engine, view, .. } = &self.reader;
         // Such a token could send neither the pages nor the script, which disables triggers.
         if let Some(access) = engine.client.get_access().filter(|&access| access < Access::Write) {
             bail!(PermissionDenied, "the token has {access} access; write is required");
         }
-        let recorded = engine.record_strict_script(view.clone(), &script)?;
+        let recorded = Script { based_on, ..engine.record_strict_script(view.clone(), &script)? };
         check_upload_limits(&recorded)?;
+        Ok(recorded)
+    }
+
+    /// Stores `script`, which has the same effect as the written pages, with the commit. If the
+    /// commit is refused, it can then be listed, retried and forced like a SQL write.
+    #[cfg(feature = "sql")]
+    pub fn set_row_changes(&mut self, script: Script) -> Result<()> {
+        self.record_script(&script).map(|recorded| self.set_recorded_changes(recorded))
+    }
+
+    /// Like [`Self::set_row_changes`], for a result of [`Self::record_script`].
+    #[cfg(feature = "sql")]
+    pub fn set_recorded_changes(&mut self, recorded: Script) {
         self.recorded_script = Some(recorded);
-        Ok(())
     }
 
     /// Commits in `strict` mode, or queues the commit if the replica is offline. Of `options`,

@@ -29,7 +29,8 @@ use std::{fmt, str::FromStr};
 
 pub use database::{ColumnOrigin, Layer, ScratchDatabase};
 use lazypage_core::{Digest, Error, Result, TransactionId, error, script::Value};
-pub use listing::FailedWrites;
+pub use listing::{FailedWrites, Groups};
+pub use rebase::RowRole;
 pub use resolution::{Resolution, ResolvedWrites};
 use serde::Serialize;
 

@@ -44,8 +44,8 @@ pub use backoff::Backoff;
 pub use cache::{Page, PageCache, VolumeIdentity};
 pub use claims::WriteClaim;
 pub use conflict::{
-    ColumnConflict, ColumnOrigin, ConflictToken, FailedWrites, Layer, Resolution, ResolvedWrites,
-    RowCause, RowConflict, ScratchDatabase, WriteConflict,
+    ColumnConflict, ColumnOrigin, ConflictToken, FailedWrites, Groups, Layer, Resolution,
+    ResolvedWrites, RowCause, RowConflict, RowRole, ScratchDatabase, WriteConflict,
 };
 pub use device::{
     Call, CallId, Device, SyncId, SyncOutcome, Task, Ticket, TicketStatus, describe_offline,

@@ -51,6 +51,9 @@ pub struct Database<S: PageSource + ?Sized> {
     known_pages: PageSet,
     write_state: WriteState,
     announces_page_size: bool,
+    /// Whether SQLite sees a stored schema cookie again if that has the same schema as before. Set it
+    /// if `PRAGMA schema_version` returns the presented cookie.
+    pub prefers_stored_cookie: bool,
     /// Selects the pragmas whose values the owner keeps. SQLite fails to read them, since its own
     /// values are not the application's.
     pub is_owner_pragma: Box<dyn Fn(&str) -> bool + Send>,
@@ -70,6 +73,7 @@ impl<S: PageSource> Database<S> {
             known_pages: PageSet::default(),
             write_state: WriteState::Idle,
             announces_page_size: true,
+            prefers_stored_cookie: false,
             is_owner_pragma: Box::new(|_| false),
             partial: PartialState::default(),
             source,
@@ -142,7 +146,7 @@ impl<S: PageSource + ?Sized> Database<S> {
             self.source.read_page(0, &mut self.first_page)?;
             let read_page = |index, page: &mut [u8]| self.source.read_page(index, page);
             let digest = compute_schema_digest(&self.first_page, snapshot.page_count, read_page)?;
-            self.header_view.switch_content(&self.first_page, digest);
+            self.header_view.switch_content(&self.first_page, digest, self.prefers_stored_cookie);
         }
         self.cached_version = Some(snapshot.version);
         Ok(())
@@ -217,6 +221,13 @@ impl<S: PageSource + ?Sized> Database<S> {
             (index, start) = (index + 1, 0);
         }
         Ok(absent.is_empty())
+    }
+
+    /// Does nothing without a lock.
+    pub(crate) fn read_all_pages(&mut self) -> Result<()> {
+        let mut page = vec![0; self.get_page_size()];
+        let page_count = self.snapshot.map_or(0, |snapshot| snapshot.page_count);
+        (0..page_count).try_for_each(|index| self.read_page(index, &mut page))
     }
 
     fn read_page_part(&mut self, index: PageIndex, start: usize, part: &mut [u8]) -> Result<()> {
@@ -341,7 +352,12 @@ impl<S: PageSource + ?Sized> Database<S> {
         let version = self.source.commit(pages)?;
         self.snapshot = Some(SourceSnapshot { page_count, version });
         self.first_page = first_page;
-        self.header_view.accept_commit(written);
+        let read_page = |index, page: &mut [u8]| self.source.read_page(index, page);
+        let compute_digest = || {
+            self.prefers_stored_cookie
+                .then(|| compute_schema_digest(&self.first_page, page_count, read_page).ok())?
+        };
+        self.header_view.accept_commit(written, compute_digest);
         // The backup API can put a WAL-mode header into SQLite's cache.
         self.cached_version = (!header::is_wal_format(written)).then_some(version);
         Ok(())

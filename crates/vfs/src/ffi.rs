@@ -34,6 +34,8 @@ pub const FCNTL_PDB: c_int = 30;
 /// The file control that calls its argument, a `*mut &mut dyn FnMut()`. Compiling a statement restarts
 /// the connection's busy timeout, except within `sqlite3_file_control`.
 pub const FCNTL_RUN_CALLBACK: c_int = 0x4C_5A80;
+/// The file control that reads every page of a locked database, and fails if it cannot.
+pub const FCNTL_READ_ALL_PAGES: c_int = 0x4C_5A81;
 
 pub const IOCAP_SAFE_APPEND: c_int = 0x200;
 pub const IOCAP_SEQUENTIAL: c_int = 0x400;

@@ -211,6 +211,9 @@ unsafe extern "C" fn control_file(
             (ffi::FCNTL_COMMIT_PHASETWO, _) => {
                 run_on_database(file, ffi::IOERR_FSYNC, Database::finish_commit)
             }
+            (ffi::FCNTL_READ_ALL_PAGES, _) => {
+                run_on_database(file, ffi::IOERR_READ, Database::read_all_pages)
+            }
             (ffi::FCNTL_SYNC, _) => run_on_database(file, ffi::IOERR_FSYNC, Database::commit),
             (ffi::FCNTL_PRAGMA, FileState::Main(handle, functions)) => {
                 let database = (**handle).as_mut();

@@ -8,6 +8,7 @@
 //!   it could otherwise see a cookie that it associates with another schema.
 //! - **File format versions.** A header from a WAL-mode file is presented as a rollback-mode one.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub const HEADER_BYTES: usize = 100;
@@ -19,6 +20,7 @@ const SCHEMA_COOKIE: usize = 40;
 /// The page count is valid only if this field equals the change counter.
 const VERSION_VALID_FOR: usize = 92;
 const WAL_FORMAT: u8 = 2;
+const MAX_KNOWN_COOKIE_COUNT: usize = 256;
 
 pub fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
     Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
@@ -63,15 +65,19 @@ pub fn is_wal_format(page: &[u8]) -> bool {
 pub struct HeaderView {
     change_counter: u32,
     cookie_offset: u32,
+    /// The schema cookie that SQLite sees.
+    current_cookie: Option<u32>,
     /// The highest schema cookie that SQLite has seen.
     highest_cookie: Option<u32>,
     /// The stored cookie and the digest of the schema that SQLite may have loaded, if known.
     schema_identity: Option<(u32, u64)>,
+    /// The digest of the only schema that SQLite can associate with each of these cookies.
+    known_digests: BTreeMap<u32, u64>,
 }
 
 impl HeaderView {
     /// Switches to other content, whose page 0 is `stored`.
-    pub fn switch_content(&mut self, stored: &[u8], schema_digest: u64) {
+    pub fn switch_content(&mut self, stored: &[u8], schema_digest: u64, may_reuse_cookie: bool) {
         // A commit that was refused has left SQLite with the counter plus 1.
         self.change_counter = self.change_counter.wrapping_add(2);
         let cookie = read_field(stored, SCHEMA_COOKIE);
@@ -79,21 +85,34 @@ impl HeaderView {
             return;
         }
         let unused_cookie = self.highest_cookie.map_or(0, |highest| highest.wrapping_add(1));
-        let presented_cookie = cookie.max(unused_cookie);
+        let is_known = may_reuse_cookie && self.known_digests.get(&cookie) == Some(&schema_digest);
+        let presented_cookie = if is_known { cookie } else { cookie.max(unused_cookie) };
         self.cookie_offset = presented_cookie - cookie;
-        self.highest_cookie = Some(presented_cookie);
+        self.set_cookie(presented_cookie, Some(schema_digest));
+    }
+
+    /// Records that SQLite now sees `cookie` for the schema with `digest`.
+    fn set_cookie(&mut self, cookie: u32, digest: Option<u64>) {
+        self.current_cookie = Some(cookie);
+        self.highest_cookie = self.highest_cookie.max(Some(cookie));
+        self.known_digests.remove(&cookie);
+        self.known_digests.extend(digest.map(|digest| (cookie, digest)));
+        if self.known_digests.len() > MAX_KNOWN_COOKIE_COUNT {
+            self.known_digests.pop_first();
+        }
     }
 
     /// Switches to a volume without pages, which SQLite reads as all zeros.
     pub fn switch_to_empty(&mut self) {
         self.change_counter = self.change_counter.wrapping_add(2);
         self.cookie_offset = 0;
-        self.highest_cookie.get_or_insert(0);
+        self.set_cookie(0, None);
         self.schema_identity = None;
     }
 
     /// Makes SQLite reload the schema after the next switch.
     pub fn invalidate_schema(&mut self) {
+        self.known_digests.clear();
         self.schema_identity = None;
     }
 
@@ -140,13 +159,14 @@ impl HeaderView {
         page
     }
 
-    /// Records that SQLite committed `written` as page 0.
-    pub fn accept_commit(&mut self, written: &[u8]) {
+    /// Records that SQLite committed `written` as page 0. `compute_digest` returns that of the schema.
+    pub fn accept_commit(&mut self, written: &[u8], compute_digest: impl FnOnce() -> Option<u64>) {
         self.change_counter = read_field(written, CHANGE_COUNTER);
         let cookie = read_field(written, SCHEMA_COOKIE);
-        if self.highest_cookie != Some(cookie) {
-            self.highest_cookie = self.highest_cookie.max(Some(cookie));
-            self.schema_identity = None;
+        if self.current_cookie != Some(cookie) {
+            let digest = compute_digest();
+            self.set_cookie(cookie, digest);
+            self.schema_identity = digest.map(|it| (cookie.wrapping_sub(self.cookie_offset), it));
         }
     }
 }

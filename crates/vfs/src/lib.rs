@@ -22,7 +22,7 @@ mod spill;
 pub use database::Database;
 pub use dirty_pages::DirtyPages;
 pub use environment::{Environment, with_environment};
-pub use ffi::{FCNTL_RUN_CALLBACK, SqliteFunctions};
+pub use ffi::{FCNTL_READ_ALL_PAGES, FCNTL_RUN_CALLBACK, SqliteFunctions};
 pub use memory::MemorySource;
 pub use partial::{Omission, PartialState, RowKey};
 pub use record::decode_record;

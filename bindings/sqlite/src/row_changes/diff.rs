@@ -12,7 +12,7 @@ use lazypage_vfs::DirtyPages;
 use super::format::{Cell, Header, PageNumber, TreePage, read_u32};
 
 /// One version of a row.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Record {
     pub rowid: Option<i64>,
     pub values: Vec<Value>,

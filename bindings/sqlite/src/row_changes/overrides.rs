@@ -1,5 +1,7 @@
 //! Refuses to derive a script whose run would store other results of a function than the COMMIT did.
 
+use std::cell::OnceCell;
+
 use lazypage_client::{Replica, Value, params};
 use lazypage_core::{Result, bail};
 
@@ -13,29 +15,58 @@ const DEFINITIONS_SQL: &str = "
         WHEN 'index' THEN sql LIKE '%WHERE%' OR -2 IN (SELECT cid FROM pragma_index_xinfo(item.name))
     END";
 
-/// Fails if a generated column or an index of `table_name` may call a built-in function that
-/// `connection` has replaced.
-pub fn check_overridden_functions(
-    replica: &Replica,
-    table_name: &str,
+/// The built-in functions that a connection has replaced.
+pub struct Overrides {
     connection: HostConnection,
-) -> Result<()> {
-    let definitions = replica.query(DEFINITIONS_SQL, params![table_name])?.rows.rows.concat();
-    if definitions.is_empty() {
-        return Ok(());
+    /// Whether the replacement of `like` is that of a pragma, which a script runs with too.
+    has_like_pragma: bool,
+    names: OnceCell<Result<Vec<String>>>,
+}
+
+impl Overrides {
+    pub fn new(connection: HostConnection, has_like_pragma: bool) -> Self {
+        Self { connection, has_like_pragma, names: OnceCell::new() }
     }
-    let functions = connection.query_rows("PRAGMA function_list")?;
-    let has_function = |name: &str, is_builtin: &str| {
-        functions.iter().any(|[other, flag]| other.eq_ignore_ascii_case(name) && flag == is_builtin)
-    };
-    for definition in definitions {
-        let Value::Text(sql) = definition else { continue };
-        for [(name, _), (next, _)] in split_words(&sql).array_windows() {
-            let is_call = next == "(" || ["like", "glob"].contains(&&*name.to_ascii_lowercase());
-            if is_call && has_function(name, "0") && has_function(name, "1") {
+
+    fn list_names(&self) -> Result<Vec<String>> {
+        let functions = self.connection.query_rows("PRAGMA function_list")?;
+        let iterate_names = |is_builtin: &'static str| {
+            functions.iter().filter(move |[_, flag]| flag == is_builtin).map(|[name, _]| name)
+        };
+        let is_override = |name: &&String| {
+            iterate_names("1").any(|other| other.eq_ignore_ascii_case(name))
+                && !(self.has_like_pragma && *name == "like")
+        };
+        Ok(iterate_names("0").filter(is_override).cloned().collect())
+    }
+
+    /// Returns one that `sql` may call.
+    pub fn find_call(&self, sql: &str) -> Result<Option<String>> {
+        for [(name, _), (next, _)] in split_words(sql).array_windows() {
+            if next == "(" || ["like", "glob"].contains(&&*name.to_ascii_lowercase()) {
+                let names = self.names.get_or_init(|| self.list_names());
+                if names
+                    .as_ref()
+                    .map_err(Clone::clone)?
+                    .iter()
+                    .any(|it| it.eq_ignore_ascii_case(name))
+                {
+                    return Ok(Some(name.clone()));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails if a generated column or an index of `table_name` may call one.
+    pub fn check_table(&self, replica: &Replica, table_name: &str) -> Result<()> {
+        for definition in replica.query(DEFINITIONS_SQL, params![table_name])?.rows.rows.concat() {
+            if let Value::Text(sql) = definition
+                && let Some(name) = self.find_call(&sql)?
+            {
                 bail!(SqlError, "{table_name:?} needs the application's own function {name}");
             }
         }
+        Ok(())
     }
-    Ok(())
 }

@@ -7,17 +7,23 @@
 //! A changed statement loses its expectation only if no other device has changed the values that it
 //! overwrites. Otherwise it fails, and the conflict is listed from its renumbered row changes.
 
+mod reads;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{Replica, Script, Statement, Value};
-use lazypage_core::script::{Expectation, RowChange, RowChangeKind, tokens::tokenize};
+use lazypage_core::script::{Expectation, RowChange, RowChangeKind, TokenQuery};
 use lazypage_core::{Result, bail};
 
 use super::foreign_keys::{ForeignKey, read_foreign_keys};
+use super::numbers::{convert_to_integer, list_integers, list_literal_integers};
+use super::position::Position;
 use super::read_table;
+use super::reads::READ_MARK;
 use super::rowids::{COUNTER_GUARD_SQL, read_counter, read_last_rowid};
 use super::slots::{Slot, list_slots};
 use super::table::{ASSIGNED_ROWID_MARK, Table, quote_name};
+use crate::words::{has_keyword, split_before};
 
 /// A table's name in lowercase, and a rowid.
 type Row = (String, i64);
@@ -43,7 +49,9 @@ pub struct Renumbering<'a> {
 
 /// Returns the slots of each statement, or `None` unless `script` was derived from a COMMIT.
 fn parse_derived_script(script: &Script) -> Option<Vec<Vec<Slot>>> {
-    script.is_derived().then(|| script.statements.iter().map(|it| list_slots(&it.sql)).collect())
+    let parse_statement =
+        |it: &Statement| if it.sql.ends_with(READ_MARK) { Vec::new() } else { list_slots(&it.sql) };
+    script.is_derived().then(|| script.statements.iter().map(parse_statement).collect())
 }
 
 fn get_integer(statement: &Statement, slot: &Slot) -> Option<i64> {
@@ -52,16 +60,6 @@ fn get_integer(statement: &Statement, slot: &Slot) -> Option<i64> {
 
 fn format_cell(change: &RowChange, column: &str) -> String {
     format!("{:?}", (&change.table, &change.key, column))
-}
-
-fn convert_to_integer(value: &Value) -> Option<i64> {
-    match value {
-        Value::Integer(integer) => Some(*integer),
-        // A column without INTEGER affinity stores the rowid of its parent in another form.
-        Value::Text(text) => text.parse().ok().filter(|it: &i64| it.to_string() == *text),
-        Value::Real(real) => Some(*real as i64).filter(|it| *it as f64 == *real),
-        _ => None,
-    }
 }
 
 impl<'a> Renumbering<'a> {
@@ -96,11 +94,20 @@ impl<'a> Renumbering<'a> {
                 }
             }
         }
-        for (script, slots) in scripts.iter_mut().zip(all_slots) {
+        let mut row_checks = Vec::new();
+        let (first_position, mut has_seen_first) = (Position::from_script(&scripts[0]), true);
+        for (index, (script, slots)) in scripts.iter_mut().zip(all_slots).enumerate() {
             let Some(slots) = slots else {
                 self.check_other_script(script)?;
                 continue;
             };
+            // A COMMIT after the refusal has seen the other device's rows under these rowids.
+            has_seen_first &= index == 0
+                || Position::from_script(script)
+                    .is_none_or(|it| it.includes_commit(first_position));
+            if !has_seen_first {
+                continue;
+            }
             let mut guards = script.statements.iter_mut().filter(|it| it.sql == COUNTER_GUARD_SQL);
             guards.try_for_each(|guard| self.update_counter_guard(guard))?;
             let mut has_replaced_row = false;
@@ -110,14 +117,18 @@ impl<'a> Renumbering<'a> {
             if self.new_rowids.is_empty() && !has_replaced_row {
                 return Ok(());
             }
+            self.remove_own_reads(script)?;
             let mut remaining_changes = &mut script.write_set.row_changes[..];
             for (index, (statement, slots)) in script.statements.iter_mut().zip(&slots).enumerate()
             {
                 let count =
                     remaining_changes.partition_point(|it| it.statement_index as usize == index);
                 let changes = remaining_changes.split_off_mut(..count).unwrap_or_default();
-                self.rewrite_statement(statement, slots, changes)?;
+                row_checks.extend(self.rewrite_statement(statement, slots, changes)?);
             }
+        }
+        for query in row_checks {
+            scripts[0].based_on.get_or_insert_default().queries.push(query);
         }
         Ok(())
     }
@@ -140,6 +151,18 @@ impl<'a> Renumbering<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the row that `statement` deletes by a primary key that is not its rowid.
+    fn find_hidden_rowid(&self, statement: &Statement, slots: &[Slot]) -> Result<Option<Row>> {
+        let key = slots.first().map(|slot| slot.table.to_ascii_lowercase()).unwrap_or_default();
+        let rowid_name = self.tables.get(&key).and_then(|table| table.rowid_name);
+        let Some((name, clauses)) = rowid_name.zip(statement.sql.strip_prefix("DELETE")) else {
+            return Ok(None);
+        };
+        let sql = format!("SELECT {name}{}", split_before(clauses, &["returning"]).0);
+        let rows = self.replica.query(&sql, &statement.parameters)?.rows.rows.concat();
+        Ok(rows.first().and_then(convert_to_integer).map(|rowid| (key, rowid)))
     }
 
     /// Follows the foreign keys of `column`. Returns the table at their end, if they end at its rowid.
@@ -175,7 +198,10 @@ impl<'a> Renumbering<'a> {
     /// Chooses a new rowid if `statement` inserts a taken one that SQLite chose. Force makes it
     /// replace the row whose rowid the application chose too, and then the result is `true`.
     fn handle_taken_rowid(&mut self, statement: &mut Statement, slots: &[Slot]) -> Result<bool> {
-        let Some(row) = self.find_row(statement, slots)? else { return Ok(false) };
+        let Some(row) = self.find_row(statement, slots)? else {
+            self.own_rows.extend(self.find_hidden_rowid(statement, slots)?);
+            return Ok(false);
+        };
         let is_insert = statement.sql.starts_with("INSERT");
         let is_first_use =
             (is_insert || statement.sql.starts_with("DELETE")) && self.own_rows.insert(row.clone());
@@ -222,8 +248,16 @@ impl<'a> Renumbering<'a> {
     fn check_stored_numbers(&mut self, statement: &Statement, slots: &[Slot]) -> Result<bool> {
         let (own_row, mut names_other_row) = (self.find_row(statement, slots)?, false);
         for slot in slots.iter().filter(|slot| slot.is_stored) {
-            let Some(integer) = get_integer(statement, slot) else { continue };
             let location = format!("column {:?} of {:?}", slot.column, slot.table);
+            let Some(integer) = get_integer(statement, slot) else {
+                let value = statement.parameters.get(slot.parameter_index);
+                for integer in value.into_iter().flat_map(list_integers) {
+                    self.check_number(integer, &location, |row| {
+                        Some(row) == own_row.as_ref() || self.tables[&row.0].rowid_name.is_some()
+                    })?;
+                }
+                continue;
+            };
             match self.find_rowid_table(&slot.table, &slot.column)?.map(|table| (table, integer)) {
                 None => {
                     self.check_number(integer, &location, |row| Some(row) == own_row.as_ref())?
@@ -264,12 +298,13 @@ impl<'a> Renumbering<'a> {
     }
 
     /// Puts the new rowids into `statement`, and into the `changes` that it was recorded with.
+    /// Returns the queries that its script must be based on.
     fn rewrite_statement(
         &mut self,
         statement: &mut Statement,
         slots: &[Slot],
         changes: &mut [RowChange],
-    ) -> Result<()> {
+    ) -> Result<Vec<TokenQuery>> {
         let names_other_row = self.check_stored_numbers(statement, slots)?;
         let row = self.find_row(statement, slots)?;
         let [is_insert, is_query] =
@@ -292,12 +327,16 @@ impl<'a> Renumbering<'a> {
             }
         }
         let mut is_recordable = is_changed && (is_own_row || is_query || !changes.is_empty());
+        let mut queries = Vec::new();
         for change in changes {
             is_recordable = is_recordable && (is_own_row || self.has_unchanged_base(change)?);
+            if is_recordable && !is_own_row && !self.is_forced {
+                queries.extend(self.build_row_check(statement, change)?);
+            }
             self.written_cells.extend(change.columns.iter().map(|it| format_cell(change, &it.0)));
         }
         if !is_recordable {
-            return Ok(());
+            return Ok(queries);
         }
         // Its parent may be another row by now.
         let keep_parents = |old| Expectation { tables: Vec::new(), is_partial: true, ..old };
@@ -307,19 +346,16 @@ impl<'a> Renumbering<'a> {
             statement.sql += " RETURNING 1";
             statement.bind.push("has_changed_row".into());
         }
-        Ok(())
+        Ok(queries)
     }
 
     /// Fails if a write that was queued as SQL contains one of the old rowids.
     fn check_other_script(&self, script: &Script) -> Result<()> {
-        let tokens = script.statements.iter().flat_map(|statement| tokenize(&statement.sql));
-        let parameters = script.iterate_parameters().filter_map(|value| match value {
-            Value::Integer(integer) => Some(*integer),
-            _ => None,
-        });
-        let inherited = script.statements.iter().any(|it| it.sql.contains("last_insert_rowid"));
+        let parameters = script.iterate_parameters().flat_map(list_integers);
+        let inherited =
+            script.statements.iter().any(|it| has_keyword(&it.sql, &["last_insert_rowid"]));
         let inherited = inherited.then_some(script.settings.counters.last_insert_rowid);
-        let literals = tokens.filter_map(|token| token.text.parse().ok());
+        let literals = script.statements.iter().flat_map(|it| list_literal_integers(&it.sql));
         let mut integers = literals.chain(parameters).chain(inherited);
         integers.try_for_each(|integer| self.check_number(integer, "a later script", |_| false))
     }

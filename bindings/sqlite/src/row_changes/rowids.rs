@@ -2,13 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use lazypage_client::{ConnectionSettings, Replica, Statement, Value};
+use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::{Result, bail};
 
-use super::TransactionEvents;
+use super::Commit;
 use super::deltas::RowDeltas;
 use super::diff::{Record, TreeChanges};
+use super::events::{EventsByRow, RowKey};
+use super::schema::Schema;
 use super::table::{Table, quote_name};
+use super::triggers::split_trigger;
+use crate::bound_sql::{BoundSql, Parameter};
+use crate::words::{has_keyword, split_before, split_list, strip_keyword};
+use crate::write_statement::{Verb, WriteStatement};
 
 pub const SEQUENCE_TABLE: &str = "sqlite_sequence";
 /// Finds no row if the counter of the table `?1` is above `?2`.
@@ -54,14 +60,47 @@ pub fn build_counter_guard(
     })
 }
 
+/// Returns whether the INSERT gives its rows a value for the rowid of `table`. Returns `None` if
+/// only a run shows that.
+pub fn supplies_rowid(write: &WriteStatement, text: &BoundSql, table: &Table) -> Option<bool> {
+    let key = table.columns.iter().enumerate().find(|(_, column)| column.field_index.is_none());
+    let Some(position) = key.and_then(|(index, it)| write.find_position(index, &it.name)) else {
+        return Some(false);
+    };
+    let list_result_columns = || {
+        let columns = split_before(strip_keyword(write.source, "select")?, &["from", "where"]).0;
+        let is_compound = has_keyword(write.source, &["union"]) || has_keyword(columns, &["*"]);
+        (!is_compound).then(|| vec![split_list(columns, ",")])
+    };
+    let is_supplied = |row: Vec<&str>| match text.evaluate_constant(row.get(position)?) {
+        Parameter::Unknown => has_keyword(row[position], &["last_insert_rowid"]).then_some(false),
+        value => Some(value != Parameter::Exact(Value::Null)),
+    };
+    let mut results =
+        write.list_value_rows().or_else(list_result_columns)?.into_iter().map(is_supplied);
+    let first = results.next()?;
+    first.filter(|_| results.all(|result| result == first))
+}
+
+/// Returns whether a trigger may insert a row into `table` with a rowid of its own choice.
+pub fn may_get_rowid_from_trigger(schema: &Schema, table: &Table) -> bool {
+    let is_supplying = |write: WriteStatement| {
+        write.verb == Verb::Insert
+            && write.table.eq_ignore_ascii_case(&table.name)
+            && supplies_rowid(&write, &BoundSql::default(), table) != Some(false)
+    };
+    let mut statements = schema.triggers.iter().flat_map(|(_, sql)| split_trigger(sql).1);
+    statements.any(|sql| WriteStatement::parse(&sql).is_some_and(is_supplying))
+}
+
 /// Returns the inserted rowids that SQLite may have chosen: the successors of the last one that is not
 /// deleted, up to the first gap. A rowid that is no column is rarely the application's choice, so all
 /// count.
 pub fn find_assigned_rowids(
-    replica: &Replica,
+    commit: &Commit,
     table: &Table,
     deltas: &RowDeltas<'_>,
-    events: &TransactionEvents,
+    events: &EventsByRow,
 ) -> BTreeSet<i64> {
     let [mut inserted, deleted] = [&deltas.inserted, &deltas.deleted]
         .map(|records| BTreeSet::from_iter(records.iter().filter_map(|record| record.rowid)));
@@ -69,19 +108,15 @@ pub fn find_assigned_rowids(
         return inserted;
     }
     // If SQLite has looked for the last rowid, its page is resident.
-    let mut settings = ConnectionSettings::default();
-    settings.set_local_only(true);
-    let Ok(last) = read_last_rowid(&replica.with_settings(settings), table) else {
+    let Ok(last) = read_last_rowid(&commit.create_local_replica(), table) else {
         return BTreeSet::new();
     };
     let last_kept = (i64::MIN..=last).rev().find(|rowid| !deleted.contains(rowid)).unwrap_or(last);
-    let successors = (last..=i64::MAX).skip(1).take_while(|rowid| inserted.contains(rowid));
-    let highest = successors.last().unwrap_or(last);
-    let key = table.columns.iter().enumerate().find(|(_, column)| column.field_index.is_none());
-    let is_supplied = |rowid| {
-        let row_events = events.tables.get(&table.name).and_then(|rows| rows.get(&rowid));
-        row_events.zip(key).is_some_and(|(it, (index, column))| it.is_supplied(index, &column.name))
-    };
+    let find_events = |rowid| events.0.get(&*table.name)?.get(&RowKey::Rowid(rowid));
+    // The transaction may have deleted some of its own rows again.
+    let was_inserted = |rowid: &i64| inserted.contains(rowid) || find_events(*rowid).is_some();
+    let highest = (last..=i64::MAX).skip(1).take_while(was_inserted).last().unwrap_or(last);
+    let is_supplied = |rowid| find_events(rowid).is_some_and(|it| !it.has_assigned_rowid);
     inserted.retain(|&rowid| last_kept < rowid && rowid <= highest && !is_supplied(rowid));
     inserted
 }

@@ -4,7 +4,7 @@ use lazypage_client::{Statement, Value};
 use lazypage_core::{Result, bail, error};
 
 use super::diff::Record;
-use crate::row_log::RowEvents;
+use super::events::RowEvents;
 
 /// Ends an INSERT whose rowid SQLite has chosen.
 pub const ASSIGNED_ROWID_MARK: &str = " /* assigned rowid */";
@@ -24,8 +24,12 @@ pub struct Column {
 pub struct Table {
     pub name: String,
     pub columns: Vec<Column>,
+    /// The names of `columns` and of the generated ones.
+    pub all_names: Vec<String>,
     /// Present if the table has a rowid that is not one of `columns`.
     pub rowid_name: Option<&'static str>,
+    /// Set for a table that a COMMIT writes.
+    pub may_get_rowid_from_trigger: bool,
 }
 
 /// The statements of a transaction. They run in the order of these fields, so that a unique value
@@ -93,6 +97,24 @@ impl Table {
         Vec::from_iter(self.columns.iter().map(|column| quote_name(&column.name))).join(", ")
     }
 
+    /// Returns the columns of the primary key, or else the rowid.
+    pub fn list_quoted_key_names(&self) -> Vec<String> {
+        let columns = self.columns.iter().filter(|column| column.is_in_primary_key);
+        let names = Vec::from_iter(columns.map(|column| quote_name(&column.name)));
+        if names.is_empty() { Vec::from_iter(self.rowid_name.map(String::from)) } else { names }
+    }
+
+    /// Converts the values of `columns` to a record.
+    pub fn build_record(&self, rowid: Option<i64>, row: Vec<Value>) -> Record {
+        let mut values = vec![Value::Null; self.count_fields()];
+        for (column, value) in self.columns.iter().zip(row) {
+            if let Some(index) = column.field_index {
+                values[index] = value;
+            }
+        }
+        Record { rowid, values }
+    }
+
     fn get_primary_key(&self, record: &Record) -> Vec<(&Column, Value)> {
         let columns = self.columns.iter().filter(|column| column.is_in_primary_key);
         columns.map(|column| (column, column.get_value(record).unwrap_or(Value::Null))).collect()
@@ -101,7 +123,13 @@ impl Table {
     /// Returns a key that two versions of one row share.
     pub fn format_key(&self, record: &Record) -> (Option<i64>, Vec<String>) {
         let primary_key = self.get_primary_key(record).into_iter();
-        (record.rowid, primary_key.map(|(_, value)| format!("{value:?}")).collect())
+        let format_value = |(column, value): (&Column, Value)| match value {
+            Value::Integer(it) if column.has_real_affinity => {
+                format!("{:?}", Value::Real(it as f64))
+            }
+            value => format!("{value:?}"),
+        };
+        (record.rowid, primary_key.map(format_value).collect())
     }
 
     /// Selects the row `old`. A hidden rowid may belong to another row by the time of a retry, so a
@@ -130,42 +158,56 @@ impl Table {
         parameters.into_statement(format!("DELETE FROM {table} WHERE {condition}"))
     }
 
-    /// Returns a query of the row `new`, so that a conflict lists any value that another device has
-    /// changed in it.
-    pub fn build_row_query(&self, new: &Record) -> Statement {
+    /// Returns a query of `columns` in the row `record`.
+    pub fn build_row_query(&self, record: &Record, columns: &str) -> Statement {
         let mut parameters = Parameters::default();
-        let condition = self.build_condition(new, &mut parameters);
-        let (table, columns) = (quote_name(&self.name), self.format_column_names());
+        let condition = self.build_condition(record, &mut parameters);
+        let table = quote_name(&self.name);
         parameters.into_statement(format!("SELECT {columns} FROM {table} WHERE {condition}"))
     }
 
-    /// Returns whether a statement of `events` may have moved another row to their key.
-    pub fn is_key_assigned(&self, events: &RowEvents) -> bool {
-        self.columns.iter().any(|it| it.is_in_primary_key && events.is_assigned(&it.name))
-            || ROWID_NAMES.into_iter().any(|name| events.is_assigned(name))
+    /// Returns its key and the other columns for which `is_selected`, as the result of a query. Also
+    /// returns whether there is such a column.
+    pub fn format_selection(&self, is_selected: impl Fn(&str) -> bool) -> (String, bool) {
+        let key_names = self.list_quoted_key_names();
+        let names = self.all_names.iter().filter(|it| is_selected(it)).map(|it| quote_name(it));
+        let names = Vec::from_iter(names.filter(|name| !key_names.contains(name)));
+        let has_column = !names.is_empty();
+        ([key_names, names].concat().join(", "), has_column)
     }
 
-    /// Assigns the columns that have changed, or that `events` has assigned. Returns `None` without any.
-    pub fn build_update(
+    /// Returns whether a statement of `events` may have moved another row to the key of `new`.
+    pub fn is_key_assigned(&self, events: &RowEvents, new: &Record) -> bool {
+        self.get_primary_key(new).iter().any(|(it, value)| events.is_assigned(&it.name, value))
+            || (ROWID_NAMES.into_iter())
+                .filter(|name| !self.all_names.iter().any(|it| it.eq_ignore_ascii_case(name)))
+                .any(|name| events.is_assigned(name, &new.rowid.into()))
+    }
+
+    /// Returns the columns that have changed or that `events` has assigned, each with its new value.
+    pub fn list_assignments(
         &self,
         old: &Record,
         new: &Record,
         events: Option<&RowEvents>,
-    ) -> Option<Statement> {
-        let is_assigned = |name: &str| events.is_some_and(|events| events.is_assigned(name));
-        let is_key_assigned = events.is_some_and(|events| self.is_key_assigned(events));
+    ) -> Vec<(&str, Value)> {
+        let is_key_assigned = events.is_some_and(|events| self.is_key_assigned(events, new));
+        let is_assigned = |(column, value): &(&Column, Value)| {
+            is_key_assigned
+                || column.get_value(old).is_none_or(|old| !column.is_same_value(&old, value))
+                || events.is_some_and(|events| events.is_assigned(&column.name, value))
+        };
+        let columns = self.columns.iter().filter(|column| !column.is_in_primary_key);
+        let values = columns.filter_map(|column| Some((column, column.get_value(new)?)));
+        values.filter(is_assigned).map(|(column, value)| (&*column.name, value)).collect()
+    }
+
+    /// Returns `None` if `values` is empty.
+    pub fn build_update(&self, old: &Record, values: Vec<(&str, Value)>) -> Option<Statement> {
         let mut parameters = Parameters::default();
-        let mut assignments = Vec::new();
-        for column in self.columns.iter().filter(|column| !column.is_in_primary_key) {
-            let Some(value) = column.get_value(new) else { continue };
-            if is_key_assigned
-                || is_assigned(&column.name)
-                || column.get_value(old).is_none_or(|old| !column.is_same_value(&old, &value))
-            {
-                let parameter = parameters.bind_value(value);
-                assignments.push(format!("{} = {parameter}", quote_name(&column.name)));
-            }
-        }
+        let format_assignment =
+            |(name, value)| format!("{} = {}", quote_name(name), parameters.bind_value(value));
+        let assignments = Vec::from_iter(values.into_iter().map(format_assignment));
         if assignments.is_empty() {
             return None;
         }
@@ -176,7 +218,7 @@ impl Table {
         Some(parameters.into_statement(sql))
     }
 
-    pub fn build_insert(&self, new: &Record, has_assigned_rowid: bool) -> Statement {
+    pub fn build_insert(&self, new: &Record) -> Statement {
         let table = quote_name(&self.name);
         let mut parameters = Parameters::default();
         let (mut names, mut values) = (Vec::new(), Vec::new());
@@ -195,10 +237,8 @@ impl Table {
             ));
         }
         let (names, values) = (names.join(", "), values.join(", "));
-        let mark = if has_assigned_rowid { ASSIGNED_ROWID_MARK } else { "" };
-        parameters.into_statement(format!(
-            "INSERT OR ABORT INTO {table} ({names}) VALUES ({values}){mark}"
-        ))
+        parameters
+            .into_statement(format!("INSERT OR ABORT INTO {table} ({names}) VALUES ({values})"))
     }
 
     /// Creates the table from the rows of [`COLUMNS_SQL`].
@@ -228,7 +268,7 @@ impl Table {
             };
             has_hidden_rowid &= !is_rowid && *key_kind != KEY_WITHOUT_ROWID;
             stored_count += usize::from(*hidden != VIRTUAL_COLUMN);
-            all_names.push(column_name.to_ascii_lowercase());
+            all_names.push(column_name.clone());
             if *hidden == 0 {
                 let is_in_primary_key = *key_rank > 0;
                 columns.push(Column {
@@ -246,11 +286,18 @@ impl Table {
         }
         let find_rowid_name = || {
             let mut names = ROWID_NAMES.into_iter();
-            let unused_name = names.find(|name| !all_names.iter().any(|other| other == name));
+            let unused_name =
+                names.find(|name| !all_names.iter().any(|other| other.eq_ignore_ascii_case(name)));
             unused_name.ok_or_else(|| error!(SqlError, "columns of {name:?} hide its rowid"))
         };
         let rowid_name = has_hidden_rowid.then(find_rowid_name).transpose()?;
-        Ok(Self { name: name.into(), columns, rowid_name })
+        Ok(Self {
+            name: name.into(),
+            columns,
+            all_names,
+            rowid_name,
+            may_get_rowid_from_trigger: false,
+        })
     }
 }
 

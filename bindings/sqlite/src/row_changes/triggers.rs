@@ -5,7 +5,11 @@
 
 use lazypage_client::{Replica, Statement, Value};
 use lazypage_core::Result;
+use lazypage_core::script::tokens::tokenize;
 use serde_json::json;
+
+use crate::bound_sql::normalize_sql;
+use crate::words::{Names, has_keyword, split_before, split_list, strip_keyword};
 
 /// Selects the triggers that may fire for `?1`, a JSON array of tables, each with a keyword.
 const TRIGGERS_SQL: &str = "FROM sqlite_schema AS item, json_each(?1) AS change \
@@ -31,4 +35,27 @@ pub fn build_trigger_guard(
         bind: vec!["has_no_new_trigger".into()],
         ..Statement::new(sql)
     }))
+}
+
+/// Returns whether a statement with `keyword` can fire the trigger that `sql` creates.
+pub fn is_fired_by(sql: &str, keyword: &str) -> bool {
+    has_keyword(split_before(sql, &["on"]).0, &[keyword])
+}
+
+/// Returns the columns of `old` and `new` that the trigger `sql` names. Also returns its WHEN clause
+/// and its statements, with a parameter for each such column.
+pub fn split_trigger(sql: &str) -> (Names, Vec<String>) {
+    let (mut names, mut text, mut end) = (Names::default(), String::new(), 0);
+    for [row, dot, column] in Vec::from_iter(tokenize(sql)).array_windows() {
+        if has_keyword(row.text, &["old", "new"]) && dot.text == "." && row.offset >= end {
+            names.add_sql(column.text);
+            text.extend([&sql[end..row.offset], "?"]);
+            end = column.offset + column.text.len();
+        }
+    }
+    text += &sql[end..];
+    let (header, body) = split_before(&text, &["begin"]);
+    let statements = split_list(strip_keyword(body, "begin").unwrap_or_default(), ";");
+    let condition = split_before(header, &["when"]).1;
+    (names, statements.into_iter().chain([condition]).map(normalize_sql).collect())
 }

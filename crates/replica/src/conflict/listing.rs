@@ -160,10 +160,16 @@ impl ReplicaState {
 }
 
 /// Disjoint sets of indexes. Each element has the index of a lower one in its set, or its own.
-struct Groups(Vec<usize>);
+pub struct Groups(Vec<usize>);
 
 impl Groups {
-    fn find_first(&mut self, mut index: usize) -> usize {
+    /// Creates `count` sets of one index each.
+    pub fn new(count: usize) -> Self {
+        Self(Vec::from_iter(0..count))
+    }
+
+    /// Returns the lowest index in the set of `index`.
+    pub fn find_first(&mut self, mut index: usize) -> usize {
         while self.0[index] != index {
             self.0[index] = self.0[self.0[index]];
             index = self.0[index];
@@ -171,7 +177,8 @@ impl Groups {
         index
     }
 
-    fn join_sets(&mut self, left: usize, right: usize) {
+    /// Unites the sets of `left` and `right`.
+    pub fn join_sets(&mut self, left: usize, right: usize) {
         let (left, right) = (self.find_first(left), self.find_first(right));
         self.0[left.max(right)] = left.min(right);
     }
@@ -339,7 +346,7 @@ impl FailedWrites {
     /// reads a row that the other changes, or differs in the same row.
     pub fn list_conflicts(&self, database: &mut dyn ScratchDatabase) -> Result<Vec<WriteConflict>> {
         let (scratch, writes) = (&mut Scratch::new(database), &self.0);
-        let mut groups = Groups(Vec::from_iter(0..writes.len()));
+        let mut groups = Groups::new(writes.len());
         // The first write with each id or differing row, and the writes that edit each row by table.
         let (mut indexes, mut differing) = (BTreeMap::new(), BTreeMap::new());
         let mut editors = BTreeMap::<String, BTreeMap<Vec<u8>, usize>>::new();

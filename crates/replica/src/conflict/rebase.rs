@@ -1,6 +1,7 @@
 //! Runs failed writes again in order, and compares each new recording with the old one.
 
 mod comparison;
+mod dependent_rows;
 mod discard;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,8 @@ use lazypage_core::{
     script::{Script, Value, write_set::sort_keys},
 };
 
+pub use dependent_rows::RowRole;
+use dependent_rows::{build_dependent_rows_error, drop_effects};
 use discard::is_discarded_value_changed;
 
 use super::{
@@ -316,26 +319,6 @@ impl<'a, 'b> Rebase<'a, 'b> {
         Ok(can_run.then_some(plan))
     }
 
-    /// Fails if the choice omits or edits a change of `write` whose effects its other changes may be.
-    fn check_dependent_rows(
-        &self,
-        write: &FailedWrite,
-        original: &Recording,
-        rebased: &RebasedWrite,
-    ) -> Result<()> {
-        let Some(choice) = self.choice.filter(|_| original.script.has_dependent_rows()) else {
-            return Ok(());
-        };
-        let is_edited = |row: &RowConflict| {
-            let listed = choice.find_assigned_row(&row.table, &row.key);
-            row.cause == RowCause::Assigned && listed.is_none_or(|it| *it.1 != Resolution::KeepMine)
-        };
-        if rebased.rows.iter().any(is_edited) {
-            return Err(build_dependent_rows_error(write));
-        }
-        Ok(())
-    }
-
     fn rebase_script(
         &mut self,
         write: &FailedWrite,
@@ -363,6 +346,10 @@ impl<'a, 'b> Rebase<'a, 'b> {
         if !self.drop_discarded_indirect_changes(original, &mut plan) {
             return Ok(());
         }
+        let keeps_dependent_rows =
+            self.choice.is_none_or(|it| drop_effects(it, original, &rebased.rows, &mut plan));
+        let check_dependent_rows =
+            || keeps_dependent_rows.then_some(()).ok_or_else(|| build_dependent_rows_error(write));
         let mut planner = Planner::new(original, self.choice, plan);
         let result = self.run_write(write, original, &mut planner, rebased).and_then(|history| {
             let was_listed = self.choice.is_none_or(|it| it.listing.run_ids.contains(&write.id));
@@ -376,7 +363,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
         let error = match result.map_err(|error| planner.restore_first_failure(error)) {
             Ok(history) => {
                 if !matches!(rebased.replacement, Replacement::Nothing) {
-                    self.check_dependent_rows(write, original, rebased)?;
+                    check_dependent_rows()?;
                     self.apply_last_write()?;
                 }
                 self.history.append_history(history);
@@ -423,21 +410,12 @@ impl<'a, 'b> Rebase<'a, 'b> {
             );
             return Err(if is_page_miss(&error) { error } else { refusal.with_transaction_id(id) });
         }
-        self.check_dependent_rows(write, original, rebased)?;
+        check_dependent_rows()?;
         let mut script = planner.plan.rewrite_script(original).script;
         script.write_set.details.unproven_rows = rebased.list_unproven_rows();
         rebased.replacement = Replacement::Failure(Box::new(script), error);
         Ok(())
     }
-}
-
-fn build_dependent_rows_error(write: &FailedWrite) -> Error {
-    let refusal = error!(
-        InvalidArgument,
-        "the rows of write {} include the effects of a trigger, a cascade or a changed key: keep mine, or discard the write",
-        write.id
-    );
-    refusal.with_transaction_id(write.id)
 }
 
 /// The result of [`Rebase::prepare_recording`].

@@ -1,0 +1,133 @@
+//! Runs a transaction's statements again on its base, for the events that the update hook lacks.
+//!
+//! That hook reports no row of a WITHOUT ROWID table or an attached volume, and not who chose a rowid.
+//! The values of the derived script never come from the replay.
+
+use std::collections::BTreeSet;
+
+use lazypage_client::{Script, Value};
+use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind, Setting};
+
+use super::Commit;
+use super::diff::TreeChanges;
+use super::events::{Event, RowKey, StatementRun};
+use super::table::Table;
+use crate::bound_sql::Parameter;
+use crate::words::has_keyword;
+use crate::write_statement::Verb;
+
+/// A recording lists no more row changes.
+const MAX_ROW_COUNT: usize = 5000;
+
+/// Returns whether only a replay can tell what `run` did to `table`.
+fn needs_replay(
+    run: &StatementRun,
+    (table, changes): &(Table, TreeChanges),
+    has_delete: bool,
+) -> bool {
+    let Some(write) = run.write.filter(|_| run.has_target(&table.name)) else {
+        return table.may_get_rowid_from_trigger;
+    };
+    let only_adds_rows = write.verb == Verb::Insert
+        && write.assignments.is_empty()
+        && !(write.is_replace || has_delete)
+        && changes.old_records.is_empty()
+        && run.supplies_rowid(table) == Some(false);
+    (run.lacks_events() && write.verb != Verb::Delete && !only_adds_rows)
+        || (write.verb == Verb::Insert && run.supplies_rowid(table).is_none())
+}
+
+fn convert_change(change: &RowChange, tables: &[(Table, TreeChanges)]) -> Option<Event> {
+    let (table, _) = tables.iter().find(|(table, _)| table.name == change.table)?;
+    let get_value = |name: &String| {
+        let new_value = change.columns.iter().find(|cell| cell.0 == *name).map(|cell| &cell.2);
+        let old_value = change.key.iter().find(|it| it.0 == *name).map(|it| &it.1);
+        let new_value = new_value.filter(|_| change.kind == RowChangeKind::Update);
+        old_value.and(new_value).or(old_value).cloned().unwrap_or(Value::Null)
+    };
+    let (key, key_record) = match (&change.key[..], get_value(&change.key.first()?.0)) {
+        ([(name, _)], Value::Integer(rowid)) if table.get_rowid_name() == Some(name) => {
+            (RowKey::Rowid(rowid), None)
+        }
+        _ => {
+            let values = table.columns.iter().map(|column| get_value(&column.name));
+            let record = table.build_record(None, values.collect());
+            (RowKey::Primary(table.format_key(&record).1), Some(Box::new(record)))
+        }
+    };
+    let (table, kind) = (change.table.as_str().into(), change.kind);
+    Some(Event { table, key, key_record, kind, has_assigned_rowid: false })
+}
+
+/// Replaces or completes the events of `run` from `changes`, its recording, if that has as many rows.
+fn apply_changes(
+    commit: &Commit,
+    run: &mut StatementRun,
+    changes: &[&RowChange],
+    tables: &[(Table, TreeChanges)],
+) {
+    let verb = run.write.map(|write| write.verb);
+    // Neither `sqlite3_changes` nor the hook counts a row that REPLACE deletes.
+    let changes = changes.iter().filter(|it| {
+        (it.source, it.kind) != (ChangeSource::Statement, RowChangeKind::Delete)
+            || verb == Some(Verb::Delete)
+    });
+    let row_count = changes.clone().filter(|it| it.source == ChangeSource::Statement).count();
+    if run.logged.row_count.is_some_and(|count| count != row_count) {
+        return;
+    }
+    if run.lacks_events() {
+        run.events = changes.clone().filter_map(|change| convert_change(change, tables)).collect();
+        run.is_certain = commit.log.is_complete && run.count_target_rows() <= row_count;
+    }
+    let rows = changes.filter_map(|it| Some((&*it.table, RowKey::Rowid(it.assigned_rowid?.rowid))));
+    let assigned_rows = BTreeSet::from_iter(rows);
+    for event in &mut run.events {
+        event.has_assigned_rowid = assigned_rows.contains(&(&*event.table, event.key.clone()));
+    }
+}
+
+/// Completes `runs`. Returns `None` if it leaves them as they are.
+pub fn add_replayed_events(
+    commit: &Commit,
+    runs: &mut [StatementRun],
+    tables: &[(Table, TreeChanges)],
+) -> Option<()> {
+    let is_write = |run: &&mut StatementRun| {
+        !run.logged.has_no_effect
+            && run.write.is_some_and(|write| match commit.schema.find_table(&write.table) {
+                Some(_) => run.logged.row_count != Some(0),
+                None => commit.schema.has_view(&write.table),
+            })
+    };
+    let mut runs: Vec<_> = runs.iter_mut().filter(is_write).collect();
+    let has_delete = runs.iter().any(|run| run.write.is_some_and(|it| it.verb == Verb::Delete));
+    let records = tables.iter().flat_map(|(_, it)| it.new_records.iter().chain(&it.old_records));
+    if runs.len().max(records.clone().count() / 2) > MAX_ROW_COUNT
+        || !runs.iter().any(|run| tables.iter().any(|table| needs_replay(run, table, has_delete)))
+    {
+        return None;
+    }
+    let get_value = |it: &Parameter| it.restore_value(records.clone().flat_map(|it| &it.values));
+    let build_statement = |run: &&mut StatementRun| {
+        let (text, write) = (&run.logged.text, run.write?);
+        let selection =
+            [write.with_clause, write.joined_tables, write.condition, write.limit_clause];
+        let is_random = selection.iter().any(|sql| has_keyword(sql, &["random", "randomblob"]));
+        text.bind_parameters(&commit.rename_schemas(&text.sql), get_value).filter(|_| !is_random)
+    };
+    let statements = runs.iter().map(build_statement).collect::<Option<_>>()?;
+    let settings = commit.settings.with(Setting::ForeignKeys, commit.enforces_foreign_keys);
+    let recorded = commit.base.record_script(&Script { statements, settings, ..Script::default() });
+    let write_set = recorded.ok()?.write_set;
+    let mut all_changes = vec![Vec::new(); runs.len()];
+    write_set.iterate_changes().for_each(|it| all_changes[it.statement_index as usize].push(it));
+    let records = write_set.details.statements.iter();
+    for ((run, mut changes), record) in runs.iter_mut().zip(all_changes).zip(records) {
+        if record.has_primary_changes {
+            changes.sort_by_key(|change| change.ordinal);
+            apply_changes(commit, run, &changes, tables);
+        }
+    }
+    Some(())
+}

@@ -1,0 +1,81 @@
+//! Passes the events of `sqlite3_trace_v2` to the [`RowLog`] of each volume of a connection.
+//!
+//! The callback is set when a connection opens, so that one of the application replaces it.
+
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_uint, c_void};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+use crate::HOST;
+use crate::attachments::restore_locking_modes;
+use crate::connection::ConnectionState;
+use crate::host_connection::{HostConnection, RunningStatement};
+#[cfg(doc)]
+use crate::row_log::RowLog;
+
+const SQLITE_TRACE_STMT: c_uint = 1;
+const SQLITE_TRACE_PROFILE: c_uint = 2;
+
+/// By the addresses of the `sqlite3` and of the state.
+static VOLUMES: RwLock<BTreeMap<[usize; 2], Arc<ConnectionState>>> = RwLock::new(BTreeMap::new());
+
+/// Passes events to one volume until it is dropped.
+pub struct TraceRegistration([usize; 2]);
+
+impl TraceRegistration {
+    pub fn new(db: *mut c_void, state: Arc<ConnectionState>) -> Self {
+        let key = [db.addr(), Arc::as_ptr(&state).addr()];
+        VOLUMES.write().insert(key, state);
+        Self(key)
+    }
+}
+
+impl Drop for TraceRegistration {
+    fn drop(&mut self) {
+        VOLUMES.write().remove(&self.0);
+    }
+}
+
+/// # Safety
+/// `db` is open.
+pub unsafe fn install_trace(db: *mut c_void) {
+    let mask = SQLITE_TRACE_STMT | SQLITE_TRACE_PROFILE;
+    // A build with SQLITE_OMIT_TRACE lacks it.
+    let Some(trace_v2) = HOST.wait().trace_v2 else { return };
+    // SAFETY: guaranteed by the caller.
+    unsafe { trace_v2(db, mask, handle_event, std::ptr::null_mut()) };
+}
+
+unsafe extern "C" fn handle_event(
+    event: c_uint,
+    _context: *mut c_void,
+    statement: *mut c_void,
+    argument: *mut c_void,
+) -> c_int {
+    let host = HOST.wait();
+    // SAFETY: SQLite passes a statement of the connection on which this thread is running.
+    let (db, sql) = unsafe { ((host.db_handle)(statement), (host.sql)(statement)) };
+    // SAFETY: as above.
+    let (connection, statement) =
+        unsafe { (HostConnection::new(db), RunningStatement::new(statement)) };
+    _ = catch_unwind(AssertUnwindSafe(|| {
+        if event == SQLITE_TRACE_STMT {
+            connection.check_serialization(statement);
+            restore_locking_modes(connection, statement);
+        }
+        for (_, state) in VOLUMES.read().range([db.addr(), 0]..=[db.addr(), usize::MAX]) {
+            if event == SQLITE_TRACE_STMT {
+                state.observe_statement(statement);
+                // For a nested statement, `argument` is a copy of its SQL as a comment.
+                let is_nested = argument.addr() != sql.addr();
+                state.row_log.lock().handle_start(connection, statement, is_nested);
+            } else {
+                state.row_log.lock().handle_end(connection, statement);
+            }
+        }
+    }));
+    0
+}
