@@ -136,13 +136,16 @@ impl ReplicaState {
         }
         let in_flight_bytes: usize = earlier.iter().map(|it| it.count_exchange_bytes()).sum();
         // Another copy of the replica sends the same retries, but not the same new writes before them.
-        let may_have_old_record = |last: &OutboxEntry| {
-            last.reference.is_supplied || (last.is_retry && earlier.iter().any(|it| !it.is_retry))
+        let may_be_decided_before = |last: &OutboxEntry, other: &OutboxEntry| {
+            last.reference.is_supplied || (last.is_retry && !other.is_retry) || other.is_background
         };
-        // `StaleSnapshot` leaves no record that a later request could wait for. The old record of a
-        // cancellation or of a repeated id does not say that the writes before it are decided.
+        // `StaleSnapshot` leaves no record that a later request could wait for. The record of a
+        // cancellation, of a repeated id or of a write that has overtaken another does not say that
+        // the writes before it are decided.
         if earlier.iter().any(|entry| entry.pages.is_some() || entry.may_be_cancelled)
-            || matches!(earlier[..], [_, .., last] if may_have_old_record(last))
+            || (earlier.split_last()).is_some_and(|(last, others)| {
+                others.iter().any(|it| may_be_decided_before(last, it))
+            })
             || earlier.iter().map(|it| it.count_staged_value_bytes()).sum::<u64>()
                 > MAX_BATCH_VALUE_BYTES
             || in_flight_bytes > MAX_IN_FLIGHT_BYTES

@@ -1,6 +1,7 @@
 //! Tests of the replica's logic, with frames built by hand.
 
 mod fetch;
+mod ordering;
 mod outbox;
 mod prediction;
 mod server;

@@ -1,0 +1,37 @@
+//! The order of writes and syncs, if their requests reach the server in another order.
+
+use lazypage_core::wire::Operation;
+use lazypage_replica::{Call, MemoryStore};
+
+use crate::{server::Server, support::*};
+
+/// Answers each call at once, except for the exchanges, which it returns in the order of their start.
+fn collect_exchanges(driver: &mut Driver, server: &mut Server) -> Vec<Call> {
+    let mut exchanges = Vec::new();
+    while let Some(call) = driver.poll_call() {
+        match call.operation {
+            Operation::Exchange(_) => exchanges.push(call),
+            operation => driver.send_reply(call.id, server.build_reply(operation)),
+        }
+    }
+    exchanges
+}
+
+#[test]
+fn dependent_of_a_background_write_follows_it_while_an_overtaking_write_is_in_flight() {
+    let mut photo = create_photo_entry(1, 100_000);
+    photo.is_background = true;
+    let entries = [photo, create_entry(2, 2), create_entry(3, 3)];
+    let [photo, independent, mut dependent] = entries;
+    dependent.accesses = lazypage_core::script::ScriptAccesses::AnyRows;
+    let mut driver = Driver::create(&MemoryStore::default(), [photo, independent, dependent]);
+    let mut server = Server::default();
+    let mut exchanges = collect_exchanges(&mut driver, &mut server);
+    // The second exchange carries the background write.
+    exchanges[1..].rotate_left(1);
+    for call in exchanges {
+        driver.send_reply(call.id, server.build_reply(call.operation));
+    }
+    server.serve_calls(&mut driver, 100);
+    assert_eq!(server.list_commit_numbers(), [2, 1, 3]);
+}
