@@ -47,6 +47,8 @@ struct Request {
     /// Whether the only script is a read whose rows the server may compute.
     accepts_rows: bool,
     ticket: Option<Ticket>,
+    /// Its snapshot must include the commits of the entries below this sequence.
+    end_sequence: u64,
     is_started: bool,
     /// Whether a sync has been sent ahead of the values that are being staged.
     has_early_sync: bool,
@@ -76,12 +78,6 @@ pub(super) struct Syncs {
 }
 
 impl Syncs {
-    fn add_request(&mut self, request: Request) -> SyncId {
-        self.last_id += 1;
-        self.requests.insert(self.last_id, request);
-        self.last_id
-    }
-
     pub fn find_unstarted_request(&self) -> Option<SyncId> {
         self.requests.iter().find(|(_, request)| request.is_unstarted()).map(|(id, _)| *id)
     }
@@ -145,16 +141,23 @@ impl Syncs {
 }
 
 impl Device {
+    fn add_sync_request(&mut self, request: Request) -> SyncId {
+        let end_sequence = self.state.ledger.entries.get_next_sequence();
+        self.syncs.last_id += 1;
+        self.syncs.requests.insert(self.syncs.last_id, Request { end_sequence, ..request });
+        self.syncs.last_id
+    }
+
     /// Requests a sync that follows the upload of the outbox, and also prefetches for `scripts`.
     /// The request stays until [`Self::remove_sync_request`].
     pub fn request_sync(&mut self, scripts: Vec<Script>, ticket: Option<Ticket>) -> SyncId {
-        self.syncs.add_request(Request { scripts, ticket, ..Request::default() })
+        self.add_sync_request(Request { scripts, ticket, ..Request::default() })
     }
 
     /// Like [`Self::request_sync`], for a `read` that has the same result on any machine.
     pub fn request_sync_for_read(&mut self, read: Script) -> SyncId {
         let request = Request { scripts: vec![read], accepts_rows: true, ..Request::default() };
-        self.syncs.add_request(request)
+        self.add_sync_request(request)
     }
 
     /// Returns the result of the sync `id`, once it has one.
@@ -222,9 +225,23 @@ impl Device {
             if self.state.get_undecided_entry_count() == 0 {
                 self.backoff = Backoff::default();
             }
+            if result.is_ok() && self.restart_if_commit_is_missing(sync.kind) {
+                continue;
+            }
             let outcome = |snapshot| SyncOutcome { snapshot, failed_pins, are_pins_traced, rows };
             self.syncs.set_result(sync.kind, result.map(outcome));
         }
+    }
+
+    /// Repeats a requested sync that the server has served before a write that was in flight.
+    /// Returns whether it does. The repetition follows the outcome, so one suffices.
+    fn restart_if_commit_is_missing(&mut self, kind: SyncKind) -> bool {
+        let Some(request) = self.syncs.find_request(kind) else { return false };
+        let end_sequence = std::mem::take(&mut request.end_sequence);
+        let mut committed = self.state.ledger.entries.get_index().committed.iter();
+        let is_missing = committed.any(|(_, sequence)| *sequence < end_sequence);
+        request.is_started &= !is_missing;
+        is_missing
     }
 
     pub(super) fn start_pin_trace(&mut self) -> Option<Task> {

@@ -35,3 +35,17 @@ fn dependent_of_a_background_write_follows_it_while_an_overtaking_write_is_in_fl
     server.serve_calls(&mut driver, 100);
     assert_eq!(server.list_commit_numbers(), [2, 1, 3]);
 }
+
+#[test]
+fn sync_includes_a_write_that_was_in_flight_when_it_was_requested() {
+    let mut driver = Driver::create(&MemoryStore::default(), [create_entry(1, 1)]);
+    let mut server = Server::default();
+    let write_call = driver.poll_call().unwrap();
+    let sync_id = driver.device.request_sync(Vec::new(), None);
+    for call in collect_exchanges(&mut driver, &mut server).into_iter().chain([write_call]) {
+        driver.send_reply(call.id, server.build_reply(call.operation));
+    }
+    server.serve_calls(&mut driver, 100);
+    let outcome = driver.device.get_sync_result(sync_id).unwrap().as_ref().unwrap();
+    assert_eq!((outcome.snapshot.id.lsn, list_ids(&driver.device.state)), (3, Vec::new()));
+}
