@@ -11,6 +11,7 @@ mod replay;
 mod scratch;
 mod session;
 mod settings;
+mod successors;
 mod transaction;
 mod write;
 

@@ -183,14 +183,22 @@ impl View {
     /// Applies the next entries, as long as they are pages that were built on this content.
     pub fn apply_page_writes(&mut self, state: &ReplicaState) {
         for entry in state.iterate_live_entries_after(self.progress.last_sequence) {
-            // An id that the application supplied may have been committed with other pages.
-            let pages = entry.pages.as_ref().filter(|_| entry.has_exact_local_run());
-            let Some(pages) = pages.filter(|pages| Some(pages.base) == self.base) else { return };
-            let next = pages.derive_snapshot(entry.get_id());
-            pages.apply_to(Arc::make_mut(&mut self.overlay));
-            (self.base, self.version) = (Some(next), u128::from_le_bytes(next.hash.0));
-            self.progress.add_entry(entry, true);
+            if !self.apply_page_write(entry) {
+                return;
+            }
         }
+    }
+
+    /// Applies the next `entry` if it is pages that were built on this content. Returns whether it is.
+    pub fn apply_page_write(&mut self, entry: &OutboxEntry) -> bool {
+        // An id that the application supplied may have been committed with other pages.
+        let pages = entry.pages.as_ref().filter(|_| entry.has_exact_local_run());
+        let Some(pages) = pages.filter(|pages| Some(pages.base) == self.base) else { return false };
+        let next = pages.derive_snapshot(entry.get_id());
+        pages.apply_to(Arc::make_mut(&mut self.overlay));
+        (self.base, self.version) = (Some(next), u128::from_le_bytes(next.hash.0));
+        self.progress.add_entry(entry, true);
+        true
     }
 }
 

@@ -296,7 +296,8 @@ impl Device {
         if self.task_sequence.is_some() || self.is_offline || self.resume_time.is_some() {
             return None;
         }
-        let task = match std::mem::take(&mut self.needs_recording_task) {
+        let delays_move = self.needs_successors() && self.syncs.iterate_received().next().is_some();
+        let task = match std::mem::take(&mut self.needs_recording_task) || delays_move {
             true => Task::RecordWrites,
             false => self.start_pin_trace()?,
         };

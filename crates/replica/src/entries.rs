@@ -51,6 +51,8 @@ pub(crate) struct Index {
     pub discarding: BTreeSet<u64>,
     /// The entries for which [`OutboxEntry::needs_recording`].
     pub unrecorded: BTreeSet<u64>,
+    /// The entries for which [`OutboxEntry::lacks_successor`].
+    pub without_successor: BTreeSet<u64>,
     /// The queued entries that have values to stage, foreground ones first.
     pub with_values: BTreeSet<(bool, u64)>,
     /// The sequences of a required entry, and of one that requires it.
@@ -91,6 +93,7 @@ impl Index {
             ),
             (&mut self.discarding, entry.state == EntryState::Discarding),
             (&mut self.unrecorded, entry.needs_recording()),
+            (&mut self.without_successor, entry.lacks_successor()),
         ] {
             if is_member {
                 set_membership(set, sequence, is_added);

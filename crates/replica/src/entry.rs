@@ -123,6 +123,9 @@ pub struct OutboxEntry {
     /// The keys of the queries of its successor token.
     #[serde(with = "version2::added_field")]
     pub(crate) token_keys: Vec<u64>,
+    /// The queries of its token, without their results, until its successor is known.
+    #[serde(with = "version2::added_field")]
+    pub(crate) pending_query_keys: Vec<u64>,
     /// Whether a run on the device that was to find its keys has failed.
     #[serde(with = "version2::added_field")]
     pub(crate) has_failed_locally: bool,
@@ -176,6 +179,7 @@ impl OutboxEntry {
             rows: None,
             shown_rows: Vec::new(),
             token_keys: Vec::new(),
+            pending_query_keys: Vec::new(),
             has_failed_locally: false,
             footprint: Footprint::default(),
             stored_script: None,
@@ -246,6 +250,11 @@ impl OutboxEntry {
     /// Returns whether it is queued, and a run on the device could give it its keys.
     pub fn needs_keys(&self) -> bool {
         self.is_queued() && !self.has_keys() && !self.has_failed_locally
+    }
+
+    /// Returns whether it is live, and the results that it leaves for its token are not known.
+    pub fn lacks_successor(&self) -> bool {
+        self.is_live() && !self.pending_query_keys.is_empty()
     }
 
     /// Returns the refusal that the server is asked to record, if the entry is being cancelled.

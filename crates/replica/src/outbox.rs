@@ -19,7 +19,7 @@ use lazypage_core::{
 
 use crate::{
     EntryState, OutboxEntry, PageWrite, ReplicaState, UploadProgress, WriteMode, ledger::Change,
-    read_tokens::list_successor_changes, script_file::Extent,
+    script_file::Extent,
 };
 
 const MAX_ENTRY_COUNT: usize = 250_000;
@@ -241,17 +241,8 @@ impl ReplicaState {
             let allocator = &self.ledger.rowid_slot.allocator;
             allocator.advance_past_script(script);
             changes.push(Change::RowidsAllocated(allocator.clone()));
-            if let Some((token, successor)) =
-                script.based_on.as_ref().zip(entry.successor_token.take())
-                // The repetition of a committed write changes nothing.
-                && !self.ledger.token_successors.has_write(entry.reference.id)
-            {
-                for (change, key) in list_successor_changes(entry.reference.id, token, successor) {
-                    changes.push(change);
-                    entry.token_keys.push(key);
-                }
-            }
         }
+        changes.extend(self.take_successor_changes(&mut entry));
         self.complete_entry(&mut entry, &[])?;
         if entry.pages.as_ref().is_some_and(|pages| pages.is_spilled()) {
             self.retain_spilled_pages();
@@ -300,9 +291,19 @@ impl ReplicaState {
         let Some(mut entry) = self.find_entry(id).filter(is_amendable).cloned() else { return };
         (entry.is_recorded, self.has_new_keys) = (true, true);
         entry.add_shown_rows(&script, shown_rows);
-        entry.set_script(Arc::new(script));
-        let is_sent = entry.is_sent;
         // On a full disk the entry stays unrecorded, and the server records it.
+        self.store_amended_entry(entry, Arc::new(script), seen_ids);
+    }
+
+    /// Stores the queued `entry` with `script`, which has the same SQL, unless the disk is full.
+    pub(crate) fn store_amended_entry(
+        &mut self,
+        mut entry: OutboxEntry,
+        script: Arc<Script>,
+        seen_ids: &[TransactionId],
+    ) {
+        let (id, is_sent) = (entry.get_id(), entry.is_sent);
+        entry.set_script(script);
         if self.complete_entry(&mut entry, seen_ids).is_ok() {
             entry.is_sent = is_sent;
             self.block_if_requirement_failed(&mut entry);

@@ -35,7 +35,8 @@ pub(crate) enum UploadStep {
     Wait,
     /// The next entry must wait until its values, or those of one that it requires, are staged.
     WaitForValues,
-    /// The device must record the entries that lack expectations, since no one exchange can.
+    /// The device must run the entries that need an earlier one's successor token, or expectations
+    /// that no one exchange can record.
     Record,
     /// The chunks of this entry's pages must be staged.
     StagePages(TransactionId, Arc<PageWrite>),
@@ -78,6 +79,9 @@ pub(crate) struct UploadStatus<'a> {
 impl ReplicaState {
     /// Returns the next step.
     pub(crate) fn plan_upload(&self, status: &UploadStatus) -> UploadStep {
+        if self.has_stale_token_after(status.unrecordable_sequence) {
+            return UploadStep::Record;
+        }
         let (mut earlier, mut batch) = (Vec::new(), Vec::<&OutboxEntry>::new());
         let (mut overtaken, mut overtaken_accesses) = (HashSet::new(), ScriptAccesses::EMPTY);
         let mut value_bytes = 0;

@@ -4,10 +4,7 @@ use std::{cell::Cell, collections::BTreeSet, sync::Arc};
 
 use lazypage_core::{
     Digest, Error, ErrorKind, Outcome, Result,
-    script::{
-        Conflict, ConflictKind, ReadToken, RowidSource, Rows, Script, ScriptAccesses, Statement,
-        TokenQuery,
-    },
+    script::{Conflict, ConflictKind, RowidSource, Rows, Script, ScriptAccesses, Statement},
     wire::{Exchange, Frame, Operation, Write, WriteBody, WriteRef},
 };
 use lazypage_replica::{OutboxEntry, PageWrite, WriteMode};
@@ -16,7 +13,7 @@ use lazypage_script::{
     is_terminal_error, may_change_schema, may_write,
 };
 
-use super::{ReadOptions, read::create_read_options, session::Session};
+use super::{ReadOptions, session::Session};
 use crate::{
     PendingWrite, Replica, Statistics, WriteOptions, WriteResult, WriteStatus, engine::Ticket,
     pending_write::Submission, view::View,
@@ -138,6 +135,8 @@ impl Replica {
                 if matches!(error.kind, ErrorKind::NotResident | ErrorKind::Conflict) => {}
             (Some(error), WriteMode::Checked)
                 if error.kind == ErrorKind::NotResident && has_snapshot => {}
+            (Some(error), WriteMode::Checked)
+                if engine.may_have_stale_token(&script, u64::MAX, &error) => {}
             (Some(error), _) => return self.find_earlier_success(attempt, digest, error),
         }
         let mut entry = OutboxEntry::new(attempt.reference, digest, attempt.mode);
@@ -182,8 +181,7 @@ impl Replica {
         if let Some(read_token) = attempt.options.based_on.clone() {
             script.based_on.get_or_insert_default().merge(read_token);
         }
-        let rebase_token = |token| self.engine.lock().state.rebase_read_token(token);
-        script.based_on = script.based_on.map(rebase_token);
+        script.based_on = script.based_on.map(|it| self.engine.rebase_token(it, attempt.is_online));
         capture_time_zone(&mut script);
         script
     }
@@ -222,20 +220,7 @@ impl Replica {
             view = self.engine.open_view()?;
         }
         let mut session = self.open_write_session(view, attempt, may_fetch)?;
-        let execution = match self.run_with_free_rowids(&mut session, script, attempt) {
-            // Without a run, the next write on the same token would conflict with this one.
-            Err(error)
-                if error.kind == ErrorKind::NotResident
-                    && attempt.is_online
-                    && !may_fetch
-                    && script.based_on.is_some() =>
-            {
-                session = self.open_write_session(session.get_view().clone(), attempt, true)?;
-                let result = self.run_with_free_rowids(&mut session, script, attempt);
-                result.map_err(|cause| if cause.is_from_page_source { error } else { cause })
-            }
-            result => result,
-        }?;
+        let execution = self.run_with_free_rowids(&mut session, script, attempt)?;
         if attempt.is_online && session.get_omission() >= Omission::Checks {
             attempt.unchecked_run.set(Some((session.get_view().clone(), script.clone())));
         }
@@ -436,7 +421,8 @@ impl Replica {
         let is_applied = (!is_strict || script.based_on.is_some())
             && session.apply_changes(execution.changes.as_ref()).is_ok();
         let token = script.based_on.as_ref().filter(|_| is_applied);
-        let successor_token = token.and_then(|token| session.repeat_queries(token));
+        session.get_reader().may_fetch = false;
+        let successor_token = token.and_then(|token| session.repeat_queries(token).ok());
         if keeps_script {
             let skipped_tables = session.list_skipped_tables();
             execution.shown_rows.retain(|row| !skipped_tables.contains(&row.table));
@@ -499,25 +485,5 @@ impl Session {
         let mut pages = reader.build_page_write(&overlay)?;
         pages.rowid_changes = execution.rowid_changes.clone();
         Ok(pages)
-    }
-
-    /// Returns `token` with the results that its queries have on the session's view, if their
-    /// pages are resident.
-    fn repeat_queries(&mut self, token: &ReadToken) -> Option<ReadToken> {
-        self.get_reader().may_fetch = false;
-        let repeat_query = |query: &TokenQuery| {
-            let statement = Statement { expect: None, ..query.statement.clone() };
-            let script = Arc::new(Script {
-                statements: vec![statement.clone()],
-                time_ms: query.time_ms,
-                settings: query.settings,
-                time_zone: query.time_zone.clone(),
-                ..Script::default()
-            });
-            let execution = self.run_script(&script, create_read_options()).ok()?;
-            let expect = execution.read_token?.queries.pop()?.statement.expect;
-            Some(TokenQuery { statement: Statement { expect, ..statement }, ..query.clone() })
-        };
-        Some(ReadToken { queries: token.queries.iter().map(repeat_query).collect::<Option<_>>()? })
     }
 }

@@ -32,7 +32,7 @@ enum Purpose {
     Extend,
     /// Starts from the snapshot, and fetches pages if the replica is online.
     Rebuild,
-    /// Like `Rebuild`, and stores the missing expectations. The view is not kept.
+    /// Like `Rebuild`, and stores the missing expectations and successors. The view is not kept.
     Record,
 }
 
@@ -98,15 +98,10 @@ impl Engine {
         if !view.progress.is_partial && !is_damaged {
             return Ok(view);
         }
-        let mut shared = self.lock_current();
+        let shared = self.lock_current();
         if !may_fetch || shared.is_offline {
-            if !view.has_new_pages(&mut shared) && view.is_current(&shared.state) {
-                return Ok(view);
-            }
-            // Without these references, the file is emptied before the replay.
-            drop((view, shared.cached_view.take(), shared));
-            self.connections.discard_stored_view();
-            return self.open_view();
+            drop(shared);
+            return self.replay_on_new_pages(view);
         }
         let has_queued_write = shared.state.iterate_undecided_entries().next().is_some();
         drop((view, shared));
@@ -121,7 +116,20 @@ impl Engine {
         self.build_view(Purpose::Rebuild)
     }
 
-    /// Records each `checked` entry that lacks expectations, or cancels it if it fails.
+    /// Builds `view` again without the network, if pages have arrived since its creation.
+    pub(super) fn replay_on_new_pages(self: &Arc<Self>, view: View) -> Result<View> {
+        let mut shared = self.lock_current();
+        if !view.has_new_pages(&mut shared) && view.is_current(&shared.state) {
+            return Ok(view);
+        }
+        // Without these references, the file is emptied before the replay.
+        drop((view, shared.cached_view.take(), shared));
+        self.connections.discard_stored_view();
+        self.open_view()
+    }
+
+    /// Records each `checked` entry that lacks expectations, or cancels it if it fails. Also stores the
+    /// pending successors of read tokens.
     pub(crate) fn record_outbox(self: &Arc<Self>) -> Result<()> {
         self.build_view(Purpose::Record).map(drop)
     }
@@ -133,7 +141,9 @@ impl Engine {
             let cached = cached.filter(|view| view.is_current(&shared.state));
             let is_cached = cached.is_some();
             let mut view = cached.map_or_else(|| View::create_confirmed(&mut shared), Ok)?;
-            view.apply_page_writes(&shared.state);
+            if purpose != Purpose::Record {
+                view.apply_page_writes(&shared.state);
+            }
             if purpose == Purpose::Extend {
                 if !is_cached {
                     self.restore_view(&mut view, &shared.state);
@@ -145,6 +155,7 @@ impl Engine {
             let last = entries.find(|entry| {
                 purpose != Purpose::Record
                     || entry.needs_recording()
+                    || entry.lacks_successor()
                     || (needs_keys && entry.needs_keys())
             });
             drop(entries);
@@ -222,25 +233,32 @@ impl Session {
     fn replay_entry(
         &mut self,
         entry: &OutboxEntry,
-        script: Option<Arc<Script>>,
+        mut script: Option<Arc<Script>>,
         purpose: Purpose,
     ) -> Result<()> {
+        let is_recording = purpose == Purpose::Record;
+        if is_recording && self.get_reader().view.apply_page_write(entry) {
+            return self.complete_successor(entry, script.as_deref(), is_recording);
+        }
+        if let Some(script) = script.as_mut().filter(|_| entry.lacks_successor()) {
+            self.get_reader().engine.lock().state.rebase_queued_token(entry.get_id(), script);
+        }
         if script.is_none() && entry.has_script() && entry.pages.is_none() {
             let error = lazypage_core::error!(Corrupt, "the write is damaged in the file outbox");
             self.get_reader()
                 .engine
                 .update(|shared| shared.state.cancel_entry(entry.get_id(), error));
         }
-        let is_included = match script {
-            Some(script) if purpose == Purpose::Record => self.record_entry(entry, script)?,
-            None if purpose == Purpose::Record => false,
+        let is_included = match script.clone() {
+            Some(script) if is_recording => self.record_entry(entry, script)?,
+            None if is_recording => false,
             Some(script) => self.replay_script(entry, script)?,
             None => self.forget_writes_of(None).map(|()| false)?,
         };
         let view = &mut self.get_reader().view;
         view.base = None;
         view.progress.add_entry(entry, is_included);
-        Ok(())
+        self.complete_successor(entry, script.as_deref().filter(|_| is_included), is_recording)
     }
 
     /// Returns whether the write has run.
@@ -256,7 +274,15 @@ impl Session {
                     return self.apply_changes(execution.changes.as_ref()).map(|()| true);
                 }
                 Ok(_) => {}
-                Err(error) if error.kind == ErrorKind::Conflict && is_queued_script(entry) => {
+                Err(error)
+                    if error.kind == ErrorKind::Conflict
+                        && is_queued_script(entry)
+                        && !self.get_reader().engine.may_have_stale_token(
+                            &script,
+                            entry.sequence,
+                            &error,
+                        ) =>
+                {
                     return Ok(false);
                 }
                 Err(error) if error.kind == ErrorKind::NotResident || is_terminal_error(&error) => {

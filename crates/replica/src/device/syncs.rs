@@ -204,10 +204,18 @@ impl Device {
         }
     }
 
+    /// Returns whether [`Task::RecordWrites`] must compute a token's successor on the current snapshot.
+    pub(super) fn needs_successors(&self) -> bool {
+        let last = self.state.ledger.entries.get_index().without_successor.last();
+        last.is_some_and(|sequence| *sequence > self.unrecordable_sequence)
+            && self.state.get_snapshot().is_some()
+    }
+
     /// Moves the replica for each complete sync that the outbox and the pins permit.
     pub(super) fn finish_syncs(&mut self) {
         for mut sync in std::mem::take(&mut self.syncs.received) {
             if !self.state.can_finish_sync(&sync.attempt)
+                || self.needs_successors()
                 || self.state.needs_pin_trace(&sync.attempt)
             {
                 self.syncs.received.push(sync);

@@ -1,0 +1,87 @@
+//! Computes the *successor* of a read token: the results that a write leaves for its queries.
+
+use std::sync::Arc;
+
+use lazypage_core::{
+    Error, ErrorKind, Result,
+    script::{ConflictKind, ReadToken, Script, Statement, TokenQuery},
+};
+use lazypage_replica::OutboxEntry;
+use lazypage_script::is_terminal_error;
+
+use super::{read::create_read_options, session::Session};
+use crate::engine::Engine;
+
+impl Engine {
+    /// Returns the token of a new write, with the changes of the earlier writes on it that can run.
+    pub(super) fn rebase_token(self: &Arc<Self>, token: ReadToken, may_fetch: bool) -> ReadToken {
+        if self.lock().state.has_pending_successor(&token, u64::MAX) {
+            // After a failure, the token is rebased before the write is sent.
+            _ = match may_fetch {
+                true => self.record_outbox(),
+                false => self.open_view().and_then(|it| self.replay_on_new_pages(it)).map(drop),
+            };
+        }
+        self.lock().state.rebase_read_token(token)
+    }
+
+    /// Returns whether a pending successor may have caused `error` of the write at `sequence`.
+    pub(super) fn may_have_stale_token(
+        &self,
+        script: &Script,
+        sequence: u64,
+        error: &Error,
+    ) -> bool {
+        error.conflict.as_ref().is_some_and(|it| it.kind == ConflictKind::ReadTokenChanged)
+            && (script.based_on.as_ref())
+                .is_some_and(|token| self.lock().state.has_pending_successor(token, sequence))
+    }
+}
+
+impl Session {
+    /// Returns `token` with the results that its queries have on the session's view.
+    pub(super) fn repeat_queries(&mut self, token: &ReadToken) -> Result<ReadToken> {
+        let repeat_query = |query: &TokenQuery| {
+            let statement = Statement { expect: None, ..query.statement.clone() };
+            let script = Arc::new(Script {
+                statements: vec![statement.clone()],
+                time_ms: query.time_ms,
+                settings: query.settings,
+                time_zone: query.time_zone.clone(),
+                ..Script::default()
+            });
+            let repeated = match self.run_script(&script, create_read_options()) {
+                Ok(execution) => execution.read_token.and_then(|mut token| token.queries.pop()),
+                // The write has made the query fail, so it has no successor.
+                Err(error) if is_terminal_error(&error) => None,
+                Err(error) => return Err(error),
+            };
+            let expect = repeated.and_then(|query| query.statement.expect);
+            Ok(TokenQuery { statement: Statement { expect, ..statement }, ..query.clone() })
+        };
+        Ok(ReadToken { queries: token.queries.iter().map(repeat_query).collect::<Result<_>>()? })
+    }
+
+    /// Stores the successor of `entry`, which is the last of the view, if it is pending. `script` is
+    /// absent if the write has not run. With `is_recording`, no later replay could run it either.
+    pub(super) fn complete_successor(
+        &mut self,
+        entry: &OutboxEntry,
+        script: Option<&Script>,
+        is_recording: bool,
+    ) -> Result<()> {
+        let result = match script.and_then(|script| script.based_on.as_ref()) {
+            _ if !entry.lacks_successor() => return Ok(()),
+            Some(token) => self.repeat_queries(token),
+            None if is_recording => Ok(ReadToken::default()),
+            None => return Ok(()),
+        };
+        match result {
+            Err(error) if error.kind == ErrorKind::NotResident && !is_recording => {}
+            result => {
+                self.get_reader().engine.lock().state.store_successor(entry.get_id(), result?)
+            }
+        }
+        Ok(())
+    }
+}
