@@ -6,7 +6,7 @@ use std::{sync::Arc, task::Poll};
 
 use futures::StreamExt;
 use lazypage_core::{
-    Lsn, PageIndex, PageSet, Result, bail,
+    Error, ErrorKind, Lsn, PageIndex, PageSet, Result, bail,
     script::Script,
     transport::FrameStream,
     wire::{Frame, QueryRows},
@@ -92,6 +92,15 @@ impl Engine {
     }
 }
 
+const PARTIAL_VIEW_MESSAGE: &str = "cannot fetch the pages that a queued write has changed";
+
+/// Returns whether `error` is a miss, also after [`PageReader::explain_miss`].
+#[cfg(feature = "sql")]
+pub(crate) fn is_miss(error: &Error) -> bool {
+    error.kind == ErrorKind::NotResident
+        || (error.kind.is_transient() && error.message.starts_with(PARTIAL_VIEW_MESSAGE))
+}
+
 pub(crate) struct PageReader {
     pub engine: Arc<Engine>,
     pub view: View,
@@ -155,15 +164,30 @@ impl PageReader {
         page: &mut [u8],
         describe_query: impl FnOnce() -> Option<Script>,
     ) -> Result<()> {
-        // After a miss in a partial view, the next transaction tries to complete it.
-        let result = self.view.read_page(index, page);
-        if !result.inspect_err(|_| self.engine.lock().is_unreachable = false)? {
+        if !self.view.read_page(index, page).map_err(|error| self.explain_miss(error))? {
             self.read_snapshot_page(index, page, describe_query)?;
         }
         if index == 0 {
             self.view.complete_header(page);
         }
         Ok(())
+    }
+
+    /// Returns the network failure that has caused `error`, if that is a miss in a partial view.
+    pub fn explain_miss(&self, error: Error) -> Error {
+        if error.kind != ErrorKind::NotResident {
+            return error;
+        }
+        let mut shared = self.engine.lock();
+        // The next transaction tries to complete its view.
+        shared.is_unreachable = false;
+        match self.view.completion_error.clone().filter(|_| self.may_fetch && !shared.is_offline) {
+            Some(cause) => {
+                let message = format!("{PARTIAL_VIEW_MESSAGE}: {}", cause.message);
+                Error { message, is_from_page_source: true, ..cause }
+            }
+            None => error,
+        }
     }
 
     fn read_snapshot_page(

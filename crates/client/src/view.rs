@@ -13,7 +13,8 @@ mod unknown_page;
 use std::sync::Arc;
 
 use lazypage_core::{
-    PageIndex, Result, SnapshotId, bail, page::compute_checksum, script::Script, wire::SnapshotInfo,
+    Error, PageIndex, Result, SnapshotId, bail, page::compute_checksum, script::Script,
+    wire::SnapshotInfo,
 };
 use lazypage_replica::{OutboxEntry, Overlay, ReplicaState, SnapshotHold, VolumeIdentity};
 
@@ -82,6 +83,8 @@ pub(crate) struct View {
     /// writes preserve it.
     pub base: Option<SnapshotId>,
     pub progress: Progress,
+    /// The network failure because of which it is partial, for the transaction that opened it.
+    pub completion_error: Option<Error>,
     /// The replica's count of fetched pages when the view was created.
     fetched_page_count: u64,
     /// Whether the last page stands for all unknown ones: see `unknown_page.rs`.
@@ -113,6 +116,7 @@ impl View {
             version: u128::from_le_bytes(snapshot.id.hash.0),
             base: Some(snapshot.id),
             progress: Progress { resident_page_count, ..Progress::default() },
+            completion_error: None,
             fetched_page_count: shared.fetched_page_count,
             has_unknown_page: false,
             outbox_version: shared.state.get_outbox_version(),

@@ -81,12 +81,7 @@ fn sql_seeds_show_no_violation_and_exercise_every_device_fault() {
 
 #[test]
 fn single_writer_has_no_conflict_and_the_results_of_plain_sqlite() {
-    // Seed 7 is in the next test.
-    run_simulation(
-        &["--workload", "single-writer", "--first-seed", "8", "--seed-count", "4"],
-        "off",
-    );
-    let report = run_simulation(&["--workload", "single-writer", "--seed-count", "7"], "off");
+    let report = run_simulation(&["--workload", "single-writer", "--seed-count", "12"], "off");
     let names = [
         "serial_heads",
         "serial_results",
@@ -99,16 +94,7 @@ fn single_writer_has_no_conflict_and_the_results_of_plain_sqlite() {
     assert_counters(&report, &names);
 }
 
-/// Expected to fail: an online call behind a queued write can get `NotResident` (K249).
 #[test]
-#[should_panic(expected = "no fault explains NotResident")]
-fn online_call_of_a_single_writer_gets_its_pages() {
-    run_simulation(&["--workload", "single-writer", "--seed", "7"], "off");
-}
-
-/// Expected to fail: writes on one read token can conflict with each other (K162).
-#[test]
-#[should_panic(expected = "based_on query")]
 fn writes_on_one_read_token_have_no_conflict() {
     run_simulation(&["--workload", "shared-tokens", "--seed-count", "48"], "off");
 }

@@ -167,19 +167,11 @@ impl<M: Machine> Application<M> {
     /// Panics unless a fault explains `error`.
     fn check_error(&self, error: &Error) {
         tracing::debug!(device = self.index, %error, "a call failed");
-        // Online, the error should be that of the network. The seeds' test asserts on this count.
-        let may_lack_pages = || {
-            let is_offline = self.get_replica().get_status().is_offline;
-            if !is_offline {
-                self.count_event("online_page_misses");
-            }
-            is_offline || self.workload.has_faults
-        };
         let is_explained = self.machine.has_crashed()
             || (error.kind.is_transient() && self.workload.has_faults)
             || (error.kind == ErrorKind::SnapshotExpired && self.lacks_lease)
             || (error.kind == ErrorKind::Io && error.message.contains("the link was cut"))
-            || (error.kind == ErrorKind::NotResident && may_lack_pages());
+            || (error.kind == ErrorKind::NotResident && self.get_replica().get_status().is_offline);
         assert!(is_explained, "P5, P6: device {} got {:?}: {error}", self.index, error.kind);
     }
 

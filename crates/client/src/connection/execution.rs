@@ -160,7 +160,7 @@ impl Connection {
             }
             match result {
                 // A whole transaction can be queued without its pages.
-                Err(error) if is_autocommit && error.kind == ErrorKind::NotResident => {
+                Err(error) if is_autocommit && crate::reader::is_miss(&error) => {
                     return self.run_single_write(kind, statement);
                 }
                 result => result,

@@ -46,7 +46,8 @@ impl Replica {
         self.engine.refresh_after_writes();
         let script = Arc::new(self.pin_script_environment(script));
         let mut session = self.open_session(self.engine.open_complete_view()?, true)?;
-        let execution = session.run_script(&script, RunOptions::default())?;
+        let result = session.run_script(&script, RunOptions::default());
+        let execution = result.map_err(|error| session.get_reader().explain_miss(error))?;
         if mode == WriteMode::Strict || !execution.is_write {
             session.add_to_working_set(&script, execution.is_write);
         }

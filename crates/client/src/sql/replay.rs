@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use lazypage_core::{
-    ErrorKind, Result,
+    ErrorKind, Result, error,
     script::{RowidSource, Script},
 };
 use lazypage_replica::{OutboxEntry, ReplicaState, WriteMode};
@@ -77,13 +77,16 @@ impl Engine {
         let view = self.open_view()?;
         // Every statement fails on an unreadable view, so it is fetched even after a failed call.
         let may_fetch = view.progress.is_unreadable || !self.lock().is_unreachable;
-        match self.complete_view(view, &[], may_fetch) {
+        let (mut view, error) = match self.complete_view(view, &[], may_fetch) {
             Err(error) if error.kind.is_transient() => {
                 self.lock().is_unreachable = true;
-                self.open_view()
+                (self.open_view()?, error)
             }
-            result => result,
-        }
+            Ok(view) if !may_fetch => (view, error!(Unavailable, "the last request has failed")),
+            result => return result,
+        };
+        view.completion_error = Some(error);
+        Ok(view)
     }
 
     /// Returns a view that has as much as possible of what `view` lacks. A sync for it also fetches
@@ -141,6 +144,7 @@ impl Engine {
             let cached = cached.filter(|view| view.is_current(&shared.state));
             let is_cached = cached.is_some();
             let mut view = cached.map_or_else(|| View::create_confirmed(&mut shared), Ok)?;
+            view.completion_error = None;
             if purpose != Purpose::Record {
                 view.apply_page_writes(&shared.state);
             }
@@ -244,7 +248,7 @@ impl Session {
             self.get_reader().engine.lock().state.rebase_queued_token(entry.get_id(), script);
         }
         if script.is_none() && entry.has_script() && entry.pages.is_none() {
-            let error = lazypage_core::error!(Corrupt, "the write is damaged in the file outbox");
+            let error = error!(Corrupt, "the write is damaged in the file outbox");
             self.get_reader()
                 .engine
                 .update(|shared| shared.state.cancel_entry(entry.get_id(), error));

@@ -40,7 +40,8 @@ struct OpenTransaction {
 impl OpenTransaction {
     fn begin(mut session: Session, script: Script, options: RunOptions) -> Result<Self> {
         session.get_reader().set_query(Arc::new(script.clone()));
-        session.get_connection().begin_transaction(&script, &options)?;
+        let result = session.get_connection().begin_transaction(&script, &options);
+        result.map_err(|error| session.get_reader().explain_miss(error))?;
         Ok(Self { session, script })
     }
 
@@ -71,11 +72,7 @@ impl OpenTransaction {
         };
         self.session.get_reader().set_query(Arc::new(query));
         let result = self.session.get_connection().execute_statement(&statement, &[]);
-        if result.as_ref().is_err_and(|error| error.kind == lazypage_core::ErrorKind::NotResident) {
-            // The next transaction tries to complete its view.
-            self.session.get_reader().engine.lock().is_unreachable = false;
-        }
-        let output = result?;
+        let output = result.map_err(|error| self.session.get_reader().explain_miss(error))?;
         self.script.statements.push(statement);
         Ok(output)
     }
