@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use lazypage_core::{
-    Error, ErrorKind, Outcome, PageIndex, Result, SnapshotId, TransactionId, error,
+    Error, ErrorKind, Outcome, PageIndex, Result, SnapshotId, TransactionId,
     script::Script,
     wire::{Frame, Operation, QueryRows, SnapshotInfo},
 };
@@ -153,16 +153,7 @@ impl Replica {
         let last_sequence =
             self.engine.lock().state.iterate_undecided_entries().next_back().map(|it| it.sequence);
         let (mut report, rows) = self.run_sync(request_sync)?;
-        // The replica moves without a write that the servers keep leaving undecided.
-        let shared = self.engine.lock();
-        let undecided = shared.state.iterate_undecided_entries().next();
-        if let Some(entry) = undecided.filter(|entry| Some(entry.sequence) <= last_sequence) {
-            let cause = shared.get_failure().map(|(_, error)| error.clone());
-            let mut error = cause.unwrap_or_else(|| error!(Unavailable, "a write has no outcome"));
-            error.message += &format!("; write {} stays queued", entry.get_id());
-            return Err(error);
-        }
-        drop(shared);
+        self.engine.check_writes_are_decided(last_sequence.unwrap_or(0))?;
         report.refused = self.list_failed_writes();
         Ok((report, rows))
     }

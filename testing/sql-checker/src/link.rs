@@ -23,7 +23,10 @@ impl Interceptor for Link {
     }
 
     fn intercept_call(&self, envelope: Envelope, options: CallOptions) -> FrameStream {
-        let frames = self.inner.start_call(envelope, options);
+        tracing::trace!("request {:?}", envelope.request);
+        let frames = (self.inner.start_call(envelope, options))
+            .inspect(|frame| tracing::trace!("frame {:.400}", format!("{frame:?}")))
+            .boxed();
         let Some(frame_count) = *self.max_frame_count.lock() else { return frames };
         let frames = stream::once(frames.collect::<Vec<_>>()).flat_map(stream::iter);
         frames.take(frame_count).chain(stream::iter([Err(error!(Io, "the link was cut"))])).boxed()

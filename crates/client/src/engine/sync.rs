@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazypage_core::{Result, script::Script};
+use lazypage_core::{Result, error, script::Script};
 use lazypage_replica::{Device, SyncId, SyncOutcome, Ticket};
 
 use super::{Engine, Retry};
@@ -39,6 +39,20 @@ impl Engine {
                 }
             }
         }
+    }
+
+    /// Fails if a sync has left a write up to `last_sequence` without an outcome. The replica moves
+    /// without a write that the servers keep leaving undecided.
+    pub fn check_writes_are_decided(&self, last_sequence: u64) -> Result<()> {
+        let shared = self.lock();
+        let undecided = shared.state.iterate_undecided_entries().next();
+        let Some(entry) = undecided.filter(|it| it.sequence <= last_sequence) else {
+            return Ok(());
+        };
+        let cause = shared.get_failure().map(|(_, error)| error.clone());
+        let mut error = cause.unwrap_or_else(|| error!(Unavailable, "a write has no outcome"));
+        error.message += &format!("; write {} stays queued", entry.get_id());
+        Err(error)
     }
 
     /// Waits briefly for the pages that follow an outcome in its reply.

@@ -217,6 +217,7 @@ impl Replica {
             // The replica has moved past the base of a queued strict write, which a sync decides.
             drop(view);
             self.sync_before_write(&[])?;
+            self.engine.check_writes_are_decided(u64::MAX)?;
             view = self.engine.open_view()?;
         }
         let mut session = self.open_write_session(view, attempt, may_fetch)?;

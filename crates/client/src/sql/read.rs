@@ -172,6 +172,7 @@ impl Replica {
             drop(session);
             let view = self.engine.complete_view(view, &scripts, may_fetch)?;
             (session, result) = run_on_view(view, false)?;
+            result = result.map_err(|error| session.get_reader().explain_miss(error));
         }
         let execution = result?;
         session.add_to_working_set(script, false);

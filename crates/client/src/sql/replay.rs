@@ -107,6 +107,7 @@ impl Engine {
             return self.replay_on_new_pages(view);
         }
         let has_queued_write = shared.state.iterate_undecided_entries().next().is_some();
+        let last_sequence = view.progress.last_sequence;
         drop((view, shared));
         // A sync takes one round trip, but it would send the queued writes.
         if has_queued_write {
@@ -116,7 +117,10 @@ impl Engine {
             }
         }
         self.sync(scripts, None, &mut Retry::new(self))?;
-        self.build_view(Purpose::Rebuild)
+        let completion_error = self.check_writes_are_decided(last_sequence).err();
+        let mut view = self.build_view(Purpose::Rebuild)?;
+        view.completion_error = completion_error;
+        Ok(view)
     }
 
     /// Builds `view` again without the network, if pages have arrived since its creation.
