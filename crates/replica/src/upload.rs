@@ -186,7 +186,12 @@ impl ReplicaState {
         let is_plain_script =
             |entry: &OutboxEntry| entry.pages.is_none() && entry.get_staged_extent().is_none();
         let mut recorded = batch.iter().take_while(|entry| entry.sequence <= last.sequence);
+        // After a lost reply, such an entry is neither in the batch nor in its prelude.
+        let has_later_commit = batch.first().is_some_and(|first| {
+            entries.get_index().committed.iter().any(|(_, sequence)| *sequence > first.sequence)
+        });
         let is_possible = !has_overtaken
+            && !has_later_commit
             && batch.iter().any(|entry| entry.sequence == last.sequence)
             && recorded.all(|entry| !entry.is_queued() || is_plain_script(entry));
         let prelude = batch.first().and_then(|first| self.collect_prelude(Some(first.get_id())));

@@ -1,7 +1,7 @@
 //! The order of writes and syncs, if their requests reach the server in another order.
 
-use lazypage_core::wire::Operation;
-use lazypage_replica::{Call, MemoryStore};
+use lazypage_core::{ErrorKind, wire::Operation};
+use lazypage_replica::{Call, MemoryStore, Task};
 
 use crate::{server::Server, support::*};
 
@@ -48,4 +48,21 @@ fn sync_includes_a_write_that_was_in_flight_when_it_was_requested() {
     server.serve_calls(&mut driver, 100);
     let outcome = driver.device.get_sync_result(sync_id).unwrap().as_ref().unwrap();
     assert_eq!((outcome.snapshot.id.lsn, list_ids(&driver.device.state)), (3, Vec::new()));
+}
+
+#[test]
+fn write_behind_a_lost_reply_and_a_later_commit_is_recorded_on_the_device() {
+    let mut driver = Driver::create(&MemoryStore::default(), [create_entry(1, 1)]);
+    let mut server = Server::default();
+    let first_call = driver.poll_call().unwrap();
+    server.build_reply(first_call.operation);
+    driver.device.state.enqueue_entry(create_entry(2, 2)).unwrap();
+    server.serve_calls(&mut driver, 1);
+    driver.fail_call(first_call.id, ErrorKind::Io);
+    let mut unrecorded = create_entry(3, 2);
+    unrecorded.is_recorded = false;
+    driver.device.state.enqueue_entry(unrecorded).unwrap();
+    assert_eq!(server.list_commit_numbers(), [1, 2]);
+    assert!(driver.poll_call().is_none(), "the server would record write 3 without write 2");
+    assert!(matches!(driver.device.poll_task(), Some(Task::RecordWrites)));
 }
