@@ -135,7 +135,13 @@ pub async fn record_writes(
         record_scripts(context, view, &scripts, get_mode).await
     };
     let results = match record.await {
-        Err(error) if error.kind == ErrorKind::SnapshotExpired => vec![Err(error); scripts.len()],
+        // This may be a late duplicate, whose device has recorded the writes itself and moved on.
+        Err(error) if error.kind == ErrorKind::SnapshotExpired => {
+            for index in steps.iter().filter_map(|(_, write_index)| *write_index) {
+                writes[index].intent = Intent::Undecided(error.clone());
+            }
+            return Ok(Recordings::new());
+        }
         results => results?,
     };
     let mut undecided = Vec::<(WriteRef, &Script)>::new();

@@ -334,10 +334,25 @@ impl Device {
             // A guard has failed. The outcome of the earlier write shows whether this one may be sent.
             Blocked => {}
             NotResident => self.restage_values(id, error),
+            SnapshotExpired
+                if self.state.find_entry(id).is_some_and(OutboxEntry::lacks_expectations) =>
+            {
+                self.cancel_unrecorded_writes(&error)
+            }
             _ if is_permanent && self.state.cancel_entry(id, error.clone()) => {}
             // A later write has the failure of the first one.
             _ if is_first => self.record_failure(error),
             _ => {}
+        }
+    }
+
+    /// Cancels the writes that need the snapshot whose expiry `error` reports. The last comes first,
+    /// so that none is reported as blocked instead.
+    fn cancel_unrecorded_writes(&mut self, error: &Error) {
+        let entries = &self.state.ledger.entries;
+        let unrecorded = entries.select_entries(entries.get_index().unrecorded.iter());
+        for id in Vec::from_iter(unrecorded.rev().map(OutboxEntry::get_id)) {
+            self.state.cancel_entry(id, error.clone());
         }
     }
 
