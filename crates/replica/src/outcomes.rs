@@ -76,12 +76,18 @@ impl ReplicaState {
         stored_rows.bound_for_storage();
         let stored_rows = applied.rows.insert(Arc::new(stored_rows)).clone();
         self.block_users_of_void_rows(&applied);
+        let is_repetition =
+            applied.reference.is_supplied && applied.get_applied_lsn() <= self.get_lsn();
         self.ledger.append_change(match applied.state {
             EntryState::Unchanged { .. } if applied.has_exact_local_run() => {
                 Change::EntryRemoved(id)
             }
             state => Change::EntrySucceeded(id, state, stored_rows),
         });
+        if is_repetition {
+            // After a power loss, reads would show the entry on a snapshot that already includes it.
+            let _ = self.ledger.sync();
+        }
         self.outcomes.push((id, outcome));
     }
 
