@@ -1,6 +1,6 @@
 # K162: writes on one token conflict with each other
 
-Status: partly fixed. It remains if the first write is queued offline without one of its pages.
+Status: fixed
 
 ## Found by
 A model tester of the replica and outbox.
@@ -9,14 +9,20 @@ A model tester of the replica and outbox.
 A device's writes on one read token conflict with each other.
 
 ## Cause
-A write overtook one whose token it changes, and a write without a local run has no successor token.
+A write overtook one whose token it changes. A write without a local run had no successor token, and neither had one whose token's
+pages were missing, or a retry.
 
 ## Fix
-K53's accesses include the token's queries. An online write with a token fetches its pages.
+K53's accesses include the token's queries. An entry without a successor is marked. The next replay that can run it stores the
+successor, and gives it to the later writes on that token. Until then those are not sent, and the replica does not move.
 
 ## Cost
-A round trip for such a miss.
+The sync after such a write first fetches its pages of the old snapshot, which takes at least one round trip.
+
+## Attempts that failed
+Fetching the pages of an online write covered neither offline writes nor a failed fetch. Computing every successor before its
+write was sent made a write on early rows wait for their pages, as `write_based_on_early_rows_conflicts_only_if_they_have_changed` showed.
 
 ## Tests
-In `testing/cases/`: `device/writes_on_one_token_conflict_with_each_other`,
+`writes_on_one_read_token_have_no_conflict`. In `testing/cases/`: `device/writes_on_one_token_conflict_with_each_other`,
 `history/writes_on_one_token_conflict_after_a_page_miss`, `history/background_write_conflicts_with_the_write_that_overtook_it`.

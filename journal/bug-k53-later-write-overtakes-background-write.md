@@ -1,6 +1,6 @@
 # K53: a later write overtakes a background write
 
-Status: partly fixed. Its cases pass, but seeds 171 and 204 of the simulation's `single-writer` workload conflict behind a background write, and are not traced.
+Status: fixed
 
 ## Found by
 A model tester of the replica and outbox.
@@ -16,8 +16,13 @@ triggers.
 Each write is compiled, and stores the columns that it can read and write. It overtakes only if they are disjoint in both
 directions. Unknown accesses overlap with everything.
 
+## A second cause
+The simulation's `single-writer` seeds still conflicted behind a background write, about 1 in 100. A request waits only for the
+last write in flight. If that one had overtaken the background write, a dependent write could reach the server first and commit.
+A request now waits on the device while a background write is in flight before another.
+
 ## Cost
-One compilation per write. An insert into the background write's own table waits.
+Requests are not pipelined during that time. One compilation per write. An insert into the background write's own table waits.
 
 ## Attempts that failed
 The first version missed USING and NATURAL joins, constraints that link two columns, and `WITH ... UPDATE OR REPLACE`, as a model
@@ -28,3 +33,4 @@ extension showed.
 In `testing/cases/`: `device/background_write_overwrites_later_write`, `device/background_write_is_overtaken_by_dependent_write`,
 `history/later_write_overtakes_background_write_of_its_row`, `siblings/query_through_view_overtakes_background_write`,
 `writes/join_using_overtakes_background_write`, `writes/constraint_dependent_write_overtakes_background_write`.
+`dependent_of_a_background_write_follows_it_while_an_overtaking_write_is_in_flight` has the second cause.

@@ -232,6 +232,25 @@ fn restored_backup_with_an_expired_snapshot_learns_that_its_write_was_committed(
 }
 
 #[test]
+fn late_request_for_a_recording_does_not_refuse_a_recorded_write() {
+    let volume = create_volume_without_retention();
+    let device = volume.create_device();
+    let transaction_id = Some(TransactionId([1; 16]));
+    let options = WriteOptions { transaction_id, ..create_options(WriteMode::Checked) };
+    volume.commit_sql(&format_increment(2000));
+    expire_old_snapshots(&volume);
+    // Nobody receives the reply to a late duplicate.
+    device.link.set_fault(Fault::CutAfter(0));
+    assert!(device.execute(&format_increment(1), &[], &options).unwrap_err().is_queued);
+    let device = volume.create_device().download_all();
+    device.set_offline(true);
+    device.execute(&format_increment(1), &[], &options).unwrap();
+    device.set_offline(false);
+    assert_eq!(device.sync().unwrap().refused, []);
+    assert_eq!(volume.read_verified(&format_visits_query(1)), 1.into());
+}
+
+#[test]
 fn expired_snapshot_is_reported_and_the_next_sync_keeps_pages_and_outbox() {
     let volume = create_volume_without_retention();
     let device = volume.create_device();
