@@ -30,6 +30,13 @@ pub struct MarkerId {
     pub index: u64,
 }
 
+impl MarkerId {
+    /// Returns whether the marker records the replacement of one of two voters.
+    pub fn is_replacement(&self) -> bool {
+        self.index > 0
+    }
+}
+
 /// Durable storage for markers, which the loss or rollback of one node's disk does not change.
 #[async_trait]
 pub trait MarkerStore: Debug + Send + Sync + 'static {

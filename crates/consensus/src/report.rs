@@ -34,6 +34,8 @@ pub(crate) struct Report {
     /// From a running leader: no later entry of its term or an earlier one is committed, or ever
     /// will be, by an acknowledgement that the querying replica sent before its restart.
     pub leader_bound: Option<LogId>,
+    /// Whether the reporting process has completed its own recovery.
+    pub is_running: bool,
     /// Present if the query asked for entries.
     pub page: Option<Page>,
 }

@@ -8,8 +8,8 @@ use crate::entry::{LogId, StoredMembership};
 use crate::era::get_era_start;
 use crate::markers::{MarkerRequest, Markers};
 
-/// The number of heartbeat intervals for which one of two voters with intact logs waits for the
-/// marker. Only two outdated disks could hide a later membership from both.
+/// The number of heartbeat intervals for which one of two voters waits for the marker, if its log is
+/// intact and the other voter runs.
 const OPTIONAL_LOAD_INTERVALS: u32 = 5;
 
 /// The search for the marker of one membership.

@@ -26,10 +26,11 @@ pub(crate) fn send_report(
     target: NodeId,
     nonce: u64,
     last_log_id: Option<LogId>,
+    is_running: bool,
     leader_bound: Option<LogId>,
 ) {
     let report = context.read_log(|log| {
-        let mut report = Report { leader_bound, ..Report::from_log(log) };
+        let mut report = Report { is_running, leader_bound, ..Report::from_log(log) };
         if let Some(last_log_id) = last_log_id {
             report.attach_page(log, last_log_id);
         }
@@ -47,6 +48,8 @@ pub(crate) struct Recovery {
     /// When each node that has been asked is asked again.
     retry_times: BTreeMap<NodeId, Instant>,
     answered_nodes: BTreeSet<NodeId>,
+    /// The nodes whose latest report came from a running replica.
+    running_nodes: BTreeSet<NodeId>,
     blocked_time: Instant,
     copy: Option<LogCopy>,
     marker_check: Option<MarkerCheck>,
@@ -63,6 +66,7 @@ impl Recovery {
             reports: Reports::new(context.node_id, own_report),
             retry_times: BTreeMap::new(),
             answered_nodes: BTreeSet::new(),
+            running_nodes: BTreeSet::new(),
             blocked_time: context.now + context.heartbeat_interval * BLOCKER_DELAY_INTERVALS,
             copy: None,
             marker_check: None,
@@ -136,6 +140,10 @@ impl Recovery {
     ) {
         if nonce == self.nonce {
             self.answered_nodes.insert(sender);
+            match report.is_running {
+                true => self.running_nodes.insert(sender),
+                false => self.running_nodes.remove(&sender),
+            };
             let cursor = self.get_copy_cursor(sender);
             if let Some(page) = report.page.take().filter(|page| Some(page.cursor) == cursor) {
                 self.retry_times.remove(&sender);
@@ -175,11 +183,19 @@ impl Recovery {
             };
             let have_members_answered = self.iter_possible_voters().all(has_answered);
             // A sole voter may have added any node. One of two can be replaced only by a member.
-            let is_sole_voter = membership.configuration.list_voters().len() == 1;
+            let voters = membership.configuration.list_voters();
+            let is_sole_voter = voters.len() == 1;
             if is_sole_voter || !have_members_answered {
-                let is_required = is_sole_voter || !self.reports.is_vouching(&context.node_id);
+                // Only the restart of one voter on an intact log continues without the answer.
+                let is_required = !self.reports.is_vouching(&context.node_id)
+                    || voters.is_disjoint(&self.running_nodes);
                 if check.is_pending(context.now, is_required) {
-                    self.marker_blocker = Some(RecoveryBlocker::UnavailableMarker);
+                    let silent_nodes = self.iter_possible_voters().filter(|it| !has_answered(*it));
+                    let silent_nodes = silent_nodes.collect();
+                    self.marker_blocker = Some(match is_sole_voter {
+                        true => RecoveryBlocker::UnavailableMarker,
+                        false => RecoveryBlocker::MissingVoters(silent_nodes),
+                    });
                 } else if check.is_found() && membership.configuration.nodes.len() == 1 {
                     // A sole voter commits a learner before it stores the marker.
                     self.marker_blocker = Some(RecoveryBlocker::OutdatedSoleVoter);

@@ -11,7 +11,8 @@ use lazypage_core::UploadPriority;
 use lazypage_layers::create_object;
 use lazypage_placement::Directory;
 use lazypage_shard::Ownership;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use lazypage_store::AbsenceProof;
+use object_store::{GetOptions, ObjectStore, path::Path};
 
 const MARKER_VERSION: u8 = 1;
 
@@ -51,7 +52,12 @@ impl MarkerStore for MembershipMarkers {
     }
 
     async fn has_marker(&self, id: MarkerId) -> Result<bool, BoxError> {
-        match self.store.get(&self.resolve_path(id).await?).await {
+        let mut options = GetOptions::default();
+        if id.is_replacement() {
+            // The lost machine's store has missed the put, and another may have lost its disk.
+            options.extensions.insert(AbsenceProof::AllStores);
+        }
+        match self.store.get_opts(&self.resolve_path(id).await?, options).await {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
