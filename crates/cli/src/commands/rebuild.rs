@@ -22,7 +22,7 @@ pub struct RebuildArguments {
     /// Only verify the objects and report; safe while the cluster that owns them is running
     #[arg(long, conflicts_with = "force")]
     dry_run: bool,
-    /// Take over from a cluster that is still running; it stops serving, and its latest commits are lost
+    /// Take over although the old nodes run or cannot be reached; their commits since the last checkpoint are lost
     #[arg(long)]
     force: bool,
     /// Check that each object exists and has its length, without reading it

@@ -253,7 +253,7 @@ impl Admin {
     }
 
     /// Makes this cluster the owner of its object storage, and fences the previous owner. Without
-    /// `force`, it waits a few seconds and fails if that one is running.
+    /// `force`, it waits a few seconds and fails if that one is running or cannot be reached.
     pub fn take_over_storage(&self, force: bool) -> Result<()> {
         self.manage_cluster(ClusterOperation::TakeOverStorage { force }).map(drop)
     }

@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration
 
 use lazypage_core::{Error, Result, bail, error};
 use object_store::{ObjectStoreExt, path::Path};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     ClusterId, ClusterMetadata, Ownership, create_foreign_error, get_record_path,
@@ -25,6 +25,8 @@ const METADATA_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const VOTE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one attempt waits for the votes of the other nodes.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
+/// `lazypage store` cannot deny an object while one store is silent.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The storage without an owner that a caller may claim. Only a shard's leader may claim any: it has
 /// loaded the shard's checkpoint, if there is one, which shows that the storage is the right one.
@@ -104,8 +106,14 @@ impl Ownership {
                 wait_for_other_votes(&**metadata, proposed_claims).await;
             }
         };
-        match self.0.store.get(&claim.as_str().into()).await {
-            Ok(_) => self.0.has_found_claim.store(true, Relaxed),
+        let path = claim.as_str().into();
+        let (result, has_successor) =
+            tokio::join!(self.0.store.get(&path), self.find_successor(&path));
+        match result {
+            Ok(_) => {
+                self.0.is_superseded.fetch_or(has_successor, Relaxed);
+                self.0.has_found_claim.store(true, Relaxed);
+            }
             Err(object_store::Error::NotFound { .. }) => {
                 let error = create_other_storage_error(&claim);
                 self.0.missing_claim.get_or_init(|| {
@@ -117,6 +125,14 @@ impl Ownership {
             Err(cause) => return Err(convert_storage_error(cause)),
         }
         Ok(())
+    }
+
+    /// Returns whether the record after that of `claim` is found. A cluster that was replaced while it
+    /// was stopped thus serves nothing, even if it cannot list the storage.
+    async fn find_successor(&self, claim: &Path) -> bool {
+        let Some((number, _)) = parse_claim(claim) else { return false };
+        let path = get_record_path(number.saturating_add(1));
+        matches!(timeout(SUCCESSOR_TIMEOUT, self.0.store.get(&path)).await, Ok(Ok(_)))
     }
 
     /// Returns the claim to vote for. `own_claim` is the one that this process has created.

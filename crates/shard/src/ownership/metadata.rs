@@ -27,6 +27,7 @@ pub trait ClusterMetadata: Send + Sync {
     async fn check_location(&self) -> Result<()>;
     /// Lists the peer addresses of the cluster's nodes.
     fn list_addresses(&self) -> BTreeSet<String>;
-    /// Returns whether a server that is not a node of this cluster listens on one of `addresses`.
-    async fn detect_foreign_server(&self, addresses: BTreeSet<String>) -> bool;
+    /// Fails with the reason, unless each of another cluster's peer `addresses` refuses connections
+    /// or now belongs to a node of this one.
+    async fn check_servers_stopped(&self, addresses: BTreeSet<String>) -> Result<(), String>;
 }

@@ -348,7 +348,7 @@ impl Ownership {
     }
 
     /// Makes this cluster the owner, which fences the previous one. Without `force`, it first
-    /// waits a few seconds, and fails if the previous owner turns out to be running.
+    /// waits a few seconds, and fails unless the previous owner is known to have stopped.
     pub async fn take_over_storage(&self, force: bool) -> Result<()> {
         let (previous, paths) = self.read_owner().await?;
         self.check_fence()?;
@@ -361,13 +361,14 @@ impl Ownership {
         }
         // If the owner has changed, a concurrent call may have taken over, and answered the challenge.
         if !force
-            && self.detect_running_owner(previous, &paths).await?
+            && let Err(reason) = self.check_owner_stopped(previous).await?
             && self.read_owner().await?.0 == previous
         {
             bail!(
                 InvalidArgument,
-                "the cluster that owns the object storage is running; stop it, or pass --force to \
-                 fence it and lose its latest commits; --dry-run tests a rebuild without effect"
+                "the cluster that owns the object storage {reason}; make sure that its nodes are \
+                 stopped; --force fences it and loses any commit after its last checkpoint; \
+                 --dry-run tests a rebuild without effect"
             );
         }
         self.create_next_record(previous).await?;
@@ -376,28 +377,31 @@ impl Ownership {
         self.verify_claim(Claimable::Never).await
     }
 
-    /// A cluster of release 0.1.0 answers no challenge, so a new checkpoint counts as an answer.
-    /// Nor does an owner that cannot reach the storage, so its addresses are tried too.
+    /// Returns the reason unless there is evidence that `owner` has stopped. Silence is none: an owner
+    /// that cannot reach the storage answers no challenge, and still acknowledges commits. A cluster of
+    /// release 0.1.0 answers none either, so a new checkpoint counts as an answer.
     #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
-    async fn detect_running_owner(
-        &self,
-        owner: Option<OwnerRecord>,
-        paths: &BTreeSet<Path>,
-    ) -> Result<bool> {
+    async fn check_owner_stopped(&self, owner: Option<OwnerRecord>) -> Result<Result<(), String>> {
         let checkpoints = self.list_paths("checkpoints").await?;
         let challenge = Path::from(format!("owners/challenges/{:032x}", rand::random::<u128>()));
         let answer = get_answer_path(&challenge);
         self.create_marker(&challenge).await?;
         sleep(CHALLENGE_TIMEOUT).await;
-        let is_running = self.list_paths("owners").await?.contains(&answer)
+        let paths = self.list_paths("owners").await?;
+        let is_running = paths.contains(&answer)
             || !self.list_paths("checkpoints").await?.is_subset(&checkpoints);
         for path in [challenge, answer] {
             // A marker that remains has no effect.
             _ = self.0.store.delete(&path).await;
         }
-        let Some(owner) = owner.filter(|_| !is_running) else { return Ok(is_running) };
-        let addresses = self.read_owner_addresses(owner, paths).await?;
-        Ok(self.0.metadata.wait().await.detect_foreign_server(addresses).await)
+        let addresses = match owner {
+            _ if is_running => return Ok(Err("is running".to_owned())),
+            Some(owner) => self.read_owner_addresses(owner, &paths).await?,
+            None if checkpoints.is_empty() => return Ok(Ok(())),
+            None => BTreeSet::new(),
+        };
+        let result = self.0.metadata.wait().await.check_servers_stopped(addresses).await;
+        Ok(result.map_err(|reason| format!("may be running: {reason}")))
     }
 
     /// Succeeds also if another claim wins, so the caller reads the owner afterwards.

@@ -1,6 +1,6 @@
 //! Connects the cluster's metadata to the ownership of its object storage.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::future::join_all;
@@ -101,13 +101,37 @@ impl ClusterMetadata for Metadata {
         self.directory.get_topology().list_peer_addresses()
     }
 
-    async fn detect_foreign_server(&self, addresses: BTreeSet<String>) -> bool {
+    async fn check_servers_stopped(&self, addresses: BTreeSet<String>) -> Result<(), String> {
+        if addresses.is_empty() {
+            return Err("it has not recorded its addresses, as no release before 0.3.0 did".into());
+        }
         let own_addresses = self.list_addresses();
-        let addresses = resolve_addresses(&addresses - &own_addresses).await;
-        let addresses = &addresses - &resolve_addresses(own_addresses).await;
-        let probes = addresses.into_iter().map(|it| timeout(PROBE_TIMEOUT, TcpStream::connect(it)));
-        join_all(probes).await.iter().any(|result| matches!(result, Ok(Ok(_))))
+        let addresses = &addresses - &own_addresses;
+        let own_addresses = resolve_addresses(own_addresses).await;
+        let probes = addresses.into_iter().map(|it| check_server_stopped(it, &own_addresses));
+        join_all(probes).await.into_iter().collect()
     }
+}
+
+/// A name may also resolve to addresses without a route, so one refusal suffices.
+async fn check_server_stopped(
+    address: String,
+    own_addresses: &BTreeSet<SocketAddr>,
+) -> Result<(), String> {
+    let resolved = resolve_addresses([address.clone()].into()).await;
+    if !resolved.is_disjoint(own_addresses) {
+        return Ok(());
+    }
+    let probes = resolved.into_iter().map(|it| timeout(PROBE_TIMEOUT, TcpStream::connect(it)));
+    let mut result = Err(format!("its node at {address} cannot be reached"));
+    for probe in join_all(probes).await.into_iter().flatten() {
+        match probe {
+            Ok(_) => return Err(format!("a server listens at its address {address}")),
+            Err(cause) if cause.kind() == ErrorKind::ConnectionRefused => result = Ok(()),
+            Err(_) => {}
+        }
+    }
+    result
 }
 
 pub fn get_ownership(node: &Node) -> &Ownership {

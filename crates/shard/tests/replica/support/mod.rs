@@ -92,8 +92,8 @@ impl ClusterMetadata for TestMetadata {
         BTreeSet::new()
     }
 
-    async fn detect_foreign_server(&self, _: BTreeSet<String>) -> bool {
-        false
+    async fn check_servers_stopped(&self, _: BTreeSet<String>) -> Result<(), String> {
+        Ok(())
     }
 }
 
