@@ -23,8 +23,9 @@ fn check_round_trip<T: DeserializeOwned + Serialize>(input: &Bytes) -> Option<T>
 
 libfuzzer_sys::fuzz_target!(|input: (u64, &[u8])| {
     let (object_size, message) = (input.0, Bytes::copy_from_slice(input.1));
-    check_round_trip::<(String, Reply)>(&message);
-    if let Some(Request::Get { range, .. }) = check_round_trip(&message) {
+    check_round_trip::<(Option<[u8; 16]>, String, Reply)>(&message);
+    let request = check_round_trip::<(Option<[u8; 16]>, Request)>(&message);
+    if let Some((_, Request::Get { range, .. })) = request {
         let range = range.resolve_range(object_size);
         assert!(range.start <= range.end && range.end <= object_size);
     }

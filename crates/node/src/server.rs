@@ -11,7 +11,7 @@ use lazypage_placement::{
     Directory, METADATA_GROUP_ID, PeerGuard, Topology, bootstrap_cluster, force_metadata_group,
 };
 use lazypage_shard::{Ownership, ShardConfig, WallClock, encode_forced_recovery_command};
-use lazypage_store::{ObjectStorage, ObjectStorageConfig, serve_monitoring};
+use lazypage_store::{ObjectStorage, ObjectStorageConfig, StoreClient, serve_monitoring};
 use lazypage_transport::{
     keys::PeerIdentity,
     peer::{PeerClient, PeerServer, Responder, Service},
@@ -29,7 +29,7 @@ use crate::{
     assembly::{ENCODED_REQUEST_DIVISOR, NodeParts},
     clock::Clock,
     node::Node,
-    operations::cluster::{check_readiness, run_storage_monitor},
+    operations::cluster::{Location, check_readiness, run_storage_monitor},
     routing::handle_forwarded_request,
     runtimes::{get_background_runtime, get_peer_runtime},
     test_hooks::TestHooks,
@@ -119,6 +119,7 @@ struct NodeStorage {
     store: Arc<dyn ObjectStore>,
     layer_store: LayerStore,
     ownership: Ownership,
+    store_client: Option<StoreClient>,
 }
 
 impl NodeStorage {
@@ -145,7 +146,7 @@ impl NodeStorage {
             layer_store.set_local_reader(reader);
         }
         let ownership = Ownership::new(object_store.clone(), config.shard_count);
-        Ok(Self { store: object_store, layer_store, ownership })
+        Ok(Self { store: object_store, layer_store, ownership, store_client: storage.store_client })
     }
 }
 
@@ -209,6 +210,8 @@ pub async fn run_node(
         Consensus::open(&config, disk, consensus_thread.get_runtime(), Some(&storage)).await?;
     let (host, peers, guard) =
         (consensus.host.clone(), consensus.peers.clone(), consensus.guard.clone());
+    let location =
+        Location::new(&config, consensus.directory.clone(), storage.store_client.clone())?;
     let control_network = consensus.control_network.clone();
     control_network.check_no_duplicate().await?;
     let (address, identity) = (config.peer_listen, consensus.identity.clone());
@@ -249,7 +252,7 @@ pub async fn run_node(
         result = watch_shard_count(&node.topology.directory, &config) => return result,
         () = node.run_maintenance() => {}
         () = keys.run_exchange(&peer_server, &peers, list_peer_addresses) => {}
-        () = run_storage_monitor(&node, &config.object_storage) => {}
+        () = run_storage_monitor(&node, Arc::new(location)) => {}
         Some(()) = OptionFuture::from(monitoring) => {}
         Some(()) = OptionFuture::from(clock_offsets) => {}
     }
@@ -270,7 +273,7 @@ pub async fn run_node(
 fn start_node(
     config: &NodeConfig,
     consensus: Consensus,
-    NodeStorage { store: object_store, layer_store, ownership }: NodeStorage,
+    NodeStorage { store: object_store, layer_store, ownership, .. }: NodeStorage,
     hooks: Option<&TestHooks>,
 ) -> anyhow::Result<Node> {
     let Consensus { peers, guard, control_network, directory, host, .. } = consensus;

@@ -19,6 +19,7 @@ mod directory;
 mod format;
 mod load;
 mod load_balancer;
+mod locations;
 mod lost_node;
 mod machine;
 mod membership;
@@ -35,6 +36,9 @@ pub use config::PlacementConfig;
 pub use directory::Directory;
 pub use load::NodeLoad;
 pub use load_balancer::LoadBalancer;
+pub use locations::{
+    Directories, DirectoryReport, StorageAddress, StorageAddresses, StorageEvidence,
+};
 pub use lost_node::LostNode;
 pub use peer_guard::PeerGuard;
 pub use planner::{Observation, plan_topology};

@@ -26,6 +26,9 @@ struct Trailer {
     initial_nodes_checksum: Option<u32>,
     sender_bootstrap_id: Option<u64>,
     target_bootstrap_id: Option<u64>,
+    /// In a cluster of an earlier release: whether the sender and the target have stored its id.
+    /// Nothing else tells a disk of release 0.1.0 from that of another cluster.
+    have_stored_id: [Option<bool>; 2],
 }
 
 fn is_contradiction<T: PartialEq>(first: Option<T>, second: Option<T>) -> bool {
@@ -40,6 +43,9 @@ impl Trailer {
         is_contradiction(self.initial_nodes_checksum, other.initial_nodes_checksum)
             || is_contradiction(self.sender_bootstrap_id, other.sender_bootstrap_id)
             || is_contradiction(self.target_bootstrap_id, other.target_bootstrap_id)
+            || (0..2).any(|index| {
+                is_contradiction(self.have_stored_id[index], other.have_stored_id[index])
+            })
     }
 }
 
@@ -56,7 +62,13 @@ pub struct PeerGuard {
 
 impl PeerGuard {
     fn build_trailer(&self, sender_id: NodeId, target_id: NodeId) -> Trailer {
-        let bootstrap_ids = &self.directory.get_topology().bootstrap_ids;
+        let topology = self.directory.get_topology();
+        let bootstrap_ids = &topology.bootstrap_ids;
+        let has_stored_id = |node_id| match self.directory.get_cluster_id() {
+            _ if !bootstrap_ids.is_empty() => None,
+            Some(_) => topology.storage.directories.has_node(node_id).then_some(true),
+            None => (node_id == self.node_id && self.directory.has_cluster_data()).then_some(false),
+        };
         let append_id = |checksum, id: &NodeId| crc32c::crc32c_append(checksum, &id.to_le_bytes());
         Trailer {
             sender_id,
@@ -67,6 +79,7 @@ impl PeerGuard {
                 .then(|| bootstrap_ids.keys().fold(0, append_id)),
             sender_bootstrap_id: bootstrap_ids.get(&sender_id).copied().flatten(),
             target_bootstrap_id: bootstrap_ids.get(&target_id).copied().flatten(),
+            have_stored_id: [sender_id, target_id].map(has_stored_id),
         }
     }
 

@@ -6,7 +6,10 @@ use lazypage_consensus::NodeId;
 use lazypage_core::RecentIds;
 use serde::{Deserialize, Serialize};
 
-use crate::{METADATA_GROUP_ID, Topology};
+use crate::{
+    Directories, DirectoryReport, METADATA_GROUP_ID, StorageAddress, StorageAddresses,
+    StorageEvidence, Topology,
+};
 
 const MAX_START_IDS: usize = 16_384;
 const MAX_RECENT_RESTORES: usize = 256;
@@ -25,6 +28,12 @@ pub struct StorageState {
     pub confirmed_addresses: BTreeSet<String>,
     /// The addresses of `lazypage store` with which a node last started at a confirmed address.
     pub store_addresses: BTreeSet<String>,
+    /// The directories from which a node may delete objects.
+    pub directories: Directories,
+    /// The storage settings with which a node may serve.
+    pub addresses: StorageAddresses,
+    /// Identifies the cluster's set of `lazypage store` processes. It never changes.
+    pub store_set_id: Option<[u8; 16]>,
 }
 
 /// Orders the topology's revocations and their records in object storage.
@@ -77,6 +86,12 @@ pub enum Update {
         /// The highest sequence of all records.
         max_sequence: u64,
     },
+    /// Updates [`StorageState::directories`].
+    ReportDirectory(DirectoryReport),
+    /// Updates [`StorageState::addresses`].
+    ReportStorage(NodeId, StorageAddress, StorageEvidence),
+    /// Sets [`StorageState::store_set_id`], unless it is set.
+    ProposeStoreSetId([u8; 16]),
 }
 
 impl Topology {
@@ -106,6 +121,14 @@ impl Topology {
                     storage.store_addresses = store_addresses;
                 }
             }
+            Update::ReportDirectory(report) => {
+                storage.directories.record_report(report, storage.claim.is_none())
+            }
+            Update::ReportStorage(node_id, address, evidence) => {
+                let host_ids = groups.values().flat_map(|it| it.list_hosts()).collect();
+                storage.addresses.record_report(node_id, address, evidence, &host_ids);
+            }
+            Update::ProposeStoreSetId(id) => _ = storage.store_set_id.get_or_insert(id),
             Update::RaiseRevocationSequence(sequence) => {
                 revocations.sequence = revocations.sequence.max(sequence);
             }

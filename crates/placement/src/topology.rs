@@ -139,7 +139,7 @@ pub enum Change {
     AddNode(NodeAddress),
     /// Moves all replicas off a node.
     DrainNode(NodeId),
-    /// Ends the draining of a node, and confirms its address.
+    /// Ends the draining of a node, and confirms its address, directory and storage settings.
     ActivateNode(NodeId),
     /// Drains a node, running or dead, and then forgets it.
     RemoveNode(NodeId),
@@ -187,6 +187,7 @@ impl Topology {
             let next = Arc::make_mut(&mut self);
             next.version += (era - next.get_era()) << ERA_SHIFT;
             next.revocations.is_imported = false;
+            next.storage.directories.trust_next_report();
         }
         self
     }
@@ -228,7 +229,11 @@ impl Topology {
             Change::AddNode(address) => self.add_node(address),
             Change::DrainNode(node_id) => self.set_node_state(node_id, NodeState::Draining),
             Change::ActivateNode(node_id) => {
-                self.set_node_state(node_id, NodeState::Active).map(|()| self.confirm_addresses())
+                self.set_node_state(node_id, NodeState::Active)?;
+                self.confirm_addresses();
+                self.storage.directories.confirm_all();
+                self.storage.addresses.confirm_move(node_id);
+                Ok(())
             }
             Change::RemoveNode(node_id) if self.removed_nodes.contains(&node_id) => Ok(()),
             Change::RemoveNode(node_id) => self.set_node_state(node_id, NodeState::Removing),

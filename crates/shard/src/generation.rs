@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use lazypage_core::{Result, bail, error};
+use lazypage_layers::ObjectId;
 
 use crate::{
     Shard, background::list_layer_objects, checkpoint::list_checkpoints, command::Operation,
@@ -39,22 +40,27 @@ impl Shard {
             return Ok(());
         }
         let newest_id = list_checkpoints(&*self.object_store, self.id).await?.into_iter().max();
-        if newest_id > *machine.loaded_checkpoint.lock() {
-            let volumes = Vec::from_iter(self.lock_state().iter_volumes().cloned());
-            let objects = list_layer_objects(&*self.object_store, self.id).await?;
-            let mut extents = volumes.iter().flat_map(|volume| volume.iter_extents());
-            if let Some(extent) = extents.find(|extent| !objects.contains_key(&extent.object)) {
-                return Err(machine.halt_with_error(error!(
-                    Unavailable,
-                    "the forced replica of shard {} is too old: its object {} has been deleted; \
-                     rebuild the cluster from object storage",
-                    self.id,
-                    extent.object
-                )));
-            }
+        let loaded_id = *machine.loaded_checkpoint.lock();
+        if newest_id > loaded_id
+            && let Some(object) = self.find_missing_object().await?
+        {
+            return Err(machine.halt_with_error(error!(
+                Unavailable,
+                "the forced replica of shard {} is too old: its object {object} has been deleted; \
+                 rebuild the cluster from object storage",
+                self.id
+            )));
         }
         machine.is_unverified.store(false, Relaxed);
         Ok(())
+    }
+
+    /// Returns an object that the applied state refers to, and that a listing lacks.
+    pub async fn find_missing_object(&self) -> Result<Option<ObjectId>> {
+        let volumes = Vec::from_iter(self.lock_state().iter_volumes().cloned());
+        let objects = list_layer_objects(&*self.object_store, self.id).await?;
+        let extents = volumes.iter().flat_map(|volume| volume.iter_extents());
+        Ok(extents.map(|extent| extent.object).find(|object| !objects.contains_key(object)))
     }
 
     /// On the leader, returns names for new objects.

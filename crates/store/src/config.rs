@@ -100,19 +100,25 @@ pub struct ObjectStorage {
     pub store: Arc<dyn ObjectStore>,
     /// Absent on S3.
     pub local_reader: Option<LocalReader>,
+    /// Absent on S3.
+    pub store_client: Option<StoreClient>,
 }
 
 impl ObjectStorage {
     /// Creates the client for `config` on the current tokio runtime, without waiting for the network.
     pub fn open(config: &ObjectStorageConfig, key_dir: &Path) -> Result<Self> {
         let ObjectStorageConfig::Store { stores } = config else {
-            return Ok(Self { store: open_object_storage(config, key_dir)?, local_reader: None });
+            return Ok(Self {
+                store: open_object_storage(config, key_dir)?,
+                local_reader: None,
+                store_client: None,
+            });
         };
         let client = StoreClient::new(stores, &PeerIdentity::load(key_dir)?)?;
         client.enable_local_reads();
-        let store = Arc::new(client.clone());
+        let (store, store_client) = (Arc::new(client.clone()), Some(client.clone()));
         let read_range = move |key: &str, range| client.try_read_local(key, range);
-        Ok(Self { store, local_reader: Some(Arc::new(read_range)) })
+        Ok(Self { store, local_reader: Some(Arc::new(read_range)), store_client })
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod client;
 mod config;
+mod identity;
 mod local_files;
 mod membership;
 mod monitoring;
@@ -23,6 +24,7 @@ pub use config::{
     LocalReader, ObjectStorage, ObjectStorageConfig, StoreAddress, StoreConfig, StoreTuning,
     open_object_storage,
 };
+pub use identity::{StoreSetId, read_directory_fingerprint};
 pub use membership::StoreState;
 pub use monitoring::serve_monitoring;
 pub use protocol::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreStatus};

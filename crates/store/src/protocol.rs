@@ -1,4 +1,6 @@
 //! The messages of the store service: a version byte, a postcard value, and a raw payload.
+//!
+//! The value of a request is (set id, [`Request`]), and that of a reply (set id, store name, [`Reply`]).
 
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -12,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Membership;
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 
 /// The largest object.
 pub const MAX_OBJECT_BYTES: usize = 250 << 20;
@@ -74,6 +76,7 @@ pub(crate) enum Reply {
         membership: Membership,
         dead_timeout: Duration,
         directory: Option<DirectoryId>,
+        directory_fingerprint: u64,
     },
     Stored,
     /// The key already has other content.

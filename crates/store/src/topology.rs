@@ -15,10 +15,11 @@ use parking_lot::{Mutex, RwLock};
 use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::watch;
 
+use crate::identity::SetIdentity;
 use crate::local_files::LocalFiles;
 use crate::membership::{Member, Membership, rank_stores};
 use crate::protocol::{DirectoryId, ObjectInfo, Reply, Request, decode_message, encode_message};
-use crate::{StoreAddress, StoreState, StoreStatus, StoreTuning};
+use crate::{StoreAddress, StoreSetId, StoreState, StoreStatus, StoreTuning};
 
 const GOSSIP_INTERVAL: Duration = Duration::from_millis(500);
 /// The stores that a process contacts in each interval, or for a refresh, whatever their number.
@@ -46,6 +47,7 @@ pub(crate) struct StoreHandle {
     pub name: String,
     pub address: String,
     peers: PeerClient,
+    set_identity: Arc<SetIdentity>,
     health: Mutex<Health>,
 }
 
@@ -61,6 +63,7 @@ struct Health {
     status: Option<StoreStatus>,
     /// From the last gossip, if that succeeded.
     directory: Option<DirectoryId>,
+    directory_fingerprint: Option<u64>,
     /// Present in a client that can read `directory`.
     local_files: Option<Arc<LocalFiles>>,
 }
@@ -75,6 +78,7 @@ pub(crate) struct Topology {
     is_store: bool,
     /// Whether this client reads the files of the stores on its machine.
     pub reads_local_files: AtomicBool,
+    pub set_identity: Arc<SetIdentity>,
     view: RwLock<View>,
     /// Signals each change of membership, of reachability or of a store's repair epoch.
     pub changes: watch::Sender<()>,
@@ -88,6 +92,11 @@ struct View {
 }
 
 impl StoreHandle {
+    /// Encodes a request without a payload.
+    pub fn encode_request(&self, request: &Request) -> Bytes {
+        encode_message(&(self.set_identity.get_id(), request), [])
+    }
+
     /// Sends an encoded request. `Reply::Failed` becomes an error.
     pub async fn send_request(&self, lane: Lane, request: Bytes) -> Result<(Reply, Bytes)> {
         self.send_with_timeout(lane, request, REQUEST_TIMEOUT).await
@@ -106,12 +115,12 @@ impl StoreHandle {
         let reply = channel.call_unary(request, timeout).await;
         let reply = reply.map_err(|cause| error!(Unavailable, "store {}: {cause}", self.name))?;
         // A wrong address must not let one store count as two.
-        let ((name, reply), payload) = decode_message::<(String, Reply)>(&reply)?;
+        let ((set_id, name, reply), payload) = decode_message::<(_, String, Reply)>(&reply)?;
         if name != self.name {
             bail!(Unavailable, "the store at {} is {name}, not {}", self.address, self.name);
         }
         self.health.lock().is_slow = false;
-        match reply {
+        match self.set_identity.check_peer(set_id).map_or_else(Reply::Failed, |()| reply) {
             Reply::Failed(error) => {
                 Err(Error { message: format!("store {name}: {}", error.message), ..error })
             }
@@ -122,7 +131,7 @@ impl StoreHandle {
     /// Returns one page of its copies whose key starts with `prefix` and is greater than `after`.
     pub async fn list_objects(&self, prefix: &str, after: &str) -> Result<Vec<ObjectInfo>> {
         let request = Request::List { prefix: prefix.to_owned(), after: after.to_owned() };
-        match self.send_request(Lane::Download, encode_message(&request, [])).await? {
+        match self.send_request(Lane::Download, self.encode_request(&request)).await? {
             (Reply::Listing(page), _) => Ok(page),
             _ => Err(self.build_reply_error()),
         }
@@ -186,6 +195,10 @@ impl StoreHandle {
         Ok(())
     }
 
+    pub fn get_directory_fingerprint(&self) -> Option<u64> {
+        self.health.lock().directory_fingerprint
+    }
+
     pub fn is_reachable(&self) -> bool {
         self.health.lock().unreachable_since.is_none()
     }
@@ -197,6 +210,7 @@ impl Topology {
         stores: &[StoreAddress],
         identity: &PeerIdentity,
         store_tuning: Option<&StoreTuning>,
+        set_id: Option<StoreSetId>,
     ) -> Result<Arc<Self>> {
         let configured_addresses: HashMap<_, _> =
             stores.iter().map(|store| (store.name.clone(), store.address.clone())).collect();
@@ -218,16 +232,36 @@ impl Topology {
             configured_addresses,
             is_store: store_tuning.is_some(),
             reads_local_files: AtomicBool::new(false),
+            set_identity: Arc::default(),
             view: RwLock::new(view),
             changes: watch::Sender::new(()),
         });
+        topology.set_identity.set_id(set_id);
+        topology.add_seeds(stores);
+        Ok(topology)
+    }
+
+    /// Adds those of `stores` whose names are unknown. The stores' own entries replace these.
+    pub fn add_seeds(self: &Arc<Self>, stores: &[StoreAddress]) {
         let build_entry = |store: &StoreAddress| {
             let member =
                 Member { version: 0, state: StoreState::Active, address: store.address.clone() };
             (store.name.clone(), member)
         };
-        topology.merge_membership(Membership(stores.iter().map(build_entry).collect()));
-        Ok(topology)
+        let unknown_stores = stores.iter().filter(|store| self.get_state(&store.name).is_none());
+        self.merge_membership(Membership(unknown_stores.map(build_entry).collect()));
+    }
+
+    pub fn encode_request<'a>(
+        &self,
+        request: &Request,
+        payload: impl IntoIterator<Item = &'a Bytes> + Clone,
+    ) -> Bytes {
+        encode_message(&(self.set_identity.get_id(), request), payload)
+    }
+
+    pub fn has_heard_from_store(&self) -> bool {
+        self.view.read().has_heard_from_store
     }
 
     pub fn get_membership(&self) -> Membership {
@@ -259,8 +293,13 @@ impl Topology {
             }
             if !is_removed && !view.handles.contains_key(name) {
                 let (name, address, peers) = (name.clone(), address.clone(), self.peers.clone());
-                let handle =
-                    Arc::new(StoreHandle { name, address, peers, health: Mutex::default() });
+                let handle = Arc::new(StoreHandle {
+                    name,
+                    address,
+                    peers,
+                    set_identity: self.set_identity.clone(),
+                    health: Mutex::default(),
+                });
                 let store = handle.clone();
                 tokio::spawn(async move { store.detect_locality().await });
                 tokio::spawn(run_gossip(Arc::downgrade(self), Arc::downgrade(&handle)));
@@ -311,7 +350,7 @@ impl Topology {
 
     /// Makes sure that the view is more than the configuration, which may list only some stores.
     pub async fn wait_for_membership(self: &Arc<Self>) -> Result<()> {
-        if self.view.read().has_heard_from_store {
+        if self.has_heard_from_store() {
             return Ok(());
         }
         self.refresh_membership().await
@@ -342,10 +381,20 @@ impl Topology {
         store: &StoreHandle,
         membership: Membership,
     ) -> Result<StoreStatus> {
-        let request = encode_message(&Request::Gossip(membership), []);
+        let request = self.encode_request(&Request::Gossip(membership), []);
         let mut reported_directory = None;
         let result = match store.send_with_timeout(Lane::Small, request, GOSSIP_TIMEOUT).await {
-            Ok((Reply::Status { status, membership, dead_timeout, directory }, _)) => {
+            Ok((
+                Reply::Status {
+                    status,
+                    membership,
+                    dead_timeout,
+                    directory,
+                    directory_fingerprint,
+                },
+                _,
+            )) => {
+                store.health.lock().directory_fingerprint = Some(directory_fingerprint);
                 reported_directory = directory;
                 self.merge_membership(membership);
                 let mut view = self.view.write();

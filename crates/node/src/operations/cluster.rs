@@ -1,6 +1,9 @@
 //! Operations on the whole cluster: the contacted node asks the leader of every shard.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::{StreamExt, stream};
 use lazypage_core::{
@@ -9,13 +12,14 @@ use lazypage_core::{
 };
 use lazypage_placement::{Change, ShardHost};
 use lazypage_shard::Shard;
-use lazypage_store::ObjectStorageConfig;
 use lazypage_transport::server::FrameSink;
 use serde_json::{Value, json};
 
+mod location;
 mod ownership;
 mod revocations;
 
+pub use location::Location;
 use ownership::{get_ownership, run_ownership_monitor};
 use revocations::{follow_revocations, list_revoked_devices, store_revocation_state};
 
@@ -86,10 +90,10 @@ pub async fn run_cluster_operation(
 
 /// Probes object storage, follows its owner, throttles compaction and refills the cache, until
 /// it is dropped.
-pub async fn run_storage_monitor(node: &Node, storage: &ObjectStorageConfig) {
+pub async fn run_storage_monitor(node: &Node, location: Arc<Location>) {
     let cache_persistence = node.layer_store.run_cache_persistence();
     tokio::join!(
-        run_ownership_monitor(node, storage),
+        run_ownership_monitor(node, location),
         follow_revocations(node),
         throttle_compaction(node),
         cache_persistence

@@ -23,7 +23,10 @@ pub trait ClusterMetadata: Send + Sync {
     async fn commit_start_ids(&self, start_ids: Vec<u64>) -> Result<()>;
     /// Returns whether this node knows that `start_id` was committed.
     fn contains_start_id(&self, start_id: u64) -> bool;
-    /// Fails if all nodes have new addresses, as a copy of the cluster has, until an operator confirms them.
+    /// Fails while this node's storage settings may lead to a copy of the cluster's objects.
+    fn check_storage_address(&self) -> Result<()>;
+    /// Fails if all nodes have new addresses or directories, as a copy of the cluster has, until an
+    /// operator confirms them.
     async fn check_location(&self) -> Result<()>;
     /// Lists the peer addresses of the cluster's nodes.
     fn list_addresses(&self) -> BTreeSet<String>;

@@ -217,7 +217,15 @@ impl Ownership {
         {
             return Err(claims::create_other_storage_error(claim));
         }
-        if self.0.is_superseded.load(Relaxed) { Err(create_superseded_error()) } else { Ok(()) }
+        if self.0.is_superseded.load(Relaxed) {
+            return Err(create_superseded_error());
+        }
+        self.0.metadata.get().map_or(Ok(()), |metadata| metadata.check_storage_address())
+    }
+
+    /// Returns whether this process has found its cluster's claim in the storage.
+    pub fn has_found_claim(&self) -> bool {
+        self.0.has_found_claim.load(Relaxed)
     }
 
     /// Fails if another cluster with `generation` or a later one was the owner at the last poll. This
@@ -334,7 +342,7 @@ impl Ownership {
         let is_accepted = self.is_accepted();
         let (Some(owner), paths) = self.read_owner().await? else { return Ok(()) };
         self.check_owner(owner).await?;
-        self.check_copy_fence()?;
+        self.check_fence()?;
         for challenge in paths.iter().filter(|it| it.as_ref().starts_with("owners/challenges/")) {
             let answer = get_answer_path(challenge);
             if !paths.contains(&answer) {
@@ -377,23 +385,29 @@ impl Ownership {
         self.verify_claim(Claimable::Never).await
     }
 
-    /// Returns the reason unless there is evidence that `owner` has stopped. Silence is none: an owner
-    /// that cannot reach the storage answers no challenge, and still acknowledges commits. A cluster of
-    /// release 0.1.0 answers none either, so a new checkpoint counts as an answer.
+    /// Returns whether a running node of the owner answers through this node's storage.
     #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
-    async fn check_owner_stopped(&self, owner: Option<OwnerRecord>) -> Result<Result<(), String>> {
-        let checkpoints = self.list_paths("checkpoints").await?;
+    pub async fn send_challenge(&self) -> Result<bool> {
         let challenge = Path::from(format!("owners/challenges/{:032x}", rand::random::<u128>()));
         let answer = get_answer_path(&challenge);
         self.create_marker(&challenge).await?;
         sleep(CHALLENGE_TIMEOUT).await;
-        let paths = self.list_paths("owners").await?;
-        let is_running = paths.contains(&answer)
-            || !self.list_paths("checkpoints").await?.is_subset(&checkpoints);
+        let is_answered = self.list_paths("owners").await.map(|paths| paths.contains(&answer));
         for path in [challenge, answer] {
             // A marker that remains has no effect.
             _ = self.0.store.delete(&path).await;
         }
+        is_answered
+    }
+
+    /// Returns the reason unless there is evidence that `owner` has stopped. Silence is none: an owner
+    /// that cannot reach the storage answers no challenge, and still acknowledges commits. A cluster of
+    /// release 0.1.0 answers none either, so a new checkpoint counts as an answer.
+    async fn check_owner_stopped(&self, owner: Option<OwnerRecord>) -> Result<Result<(), String>> {
+        let checkpoints = self.list_paths("checkpoints").await?;
+        let is_running = self.send_challenge().await?
+            || !self.list_paths("checkpoints").await?.is_subset(&checkpoints);
+        let paths = self.list_paths("owners").await?;
         let addresses = match owner {
             _ if is_running => return Ok(Err("is running".to_owned())),
             Some(owner) => self.read_owner_addresses(owner, &paths).await?,

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 
 use crate::membership::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT, Member, Membership};
 use crate::topology::Topology;
-use crate::{StoreAddress, StoreState, StoreStatus};
+use crate::{StoreAddress, StoreSetId, StoreState, StoreStatus};
 
 /// Implements [`object_store::ObjectStore`] on a set of stores, and administers that set.
 ///
@@ -59,7 +59,7 @@ impl StoreClient {
     /// Creates a client on the current tokio runtime. `stores` need not list every store.
     pub fn new(stores: &[StoreAddress], identity: &PeerIdentity) -> Result<Self> {
         Ok(Self {
-            topology: Topology::start(stores, identity, None)?,
+            topology: Topology::start(stores, identity, None, None)?,
             paced_put_permits: Arc::new(Semaphore::new(write::MAX_PACED_PUT_COUNT)),
         })
     }
@@ -67,6 +67,34 @@ impl StoreClient {
     /// From the next gossip on, reads the copies of the stores on this machine from their files.
     pub fn enable_local_reads(&self) {
         self.topology.reads_local_files.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// Returns the id of the set of stores, if it has one and that is known.
+    pub fn get_set_id(&self) -> Option<StoreSetId> {
+        self.topology.set_identity.get_id()
+    }
+
+    /// Refuses the stores of any set but `set_id` from now on. A store without an id joins it.
+    pub fn require_set_id(&self, set_id: StoreSetId) {
+        self.topology.set_identity.set_id(Some(set_id));
+    }
+
+    /// Also asks `stores` for the membership, unless some store has answered.
+    pub fn add_seeds(&self, stores: &[StoreAddress]) {
+        if !self.topology.has_heard_from_store() {
+            self.topology.add_seeds(stores);
+        }
+    }
+
+    /// Once a store has answered, lists those that are not removed. Each has the last reported
+    /// [fingerprint](crate::read_directory_fingerprint) of its directory. It sends no request.
+    pub fn list_known_stores(&self) -> Option<Vec<(StoreAddress, Option<u64>)>> {
+        self.topology.has_heard_from_store().then(|| {
+            Vec::from_iter(self.topology.list_stores().into_iter().map(|(store, _)| {
+                let (name, address) = (store.name.clone(), store.address.clone());
+                (StoreAddress { name, address }, store.get_directory_fingerprint())
+            }))
+        })
     }
 
     /// Returns the state of the store `name`, also if it is removed.

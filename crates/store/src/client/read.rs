@@ -12,7 +12,7 @@ use lazypage_core::Result;
 
 use super::StoreClient;
 use crate::membership::COPY_COUNT;
-use crate::protocol::{ByteRange, MAX_BATCH_LENGTH, ObjectInfo, Reply, Request, encode_message};
+use crate::protocol::{ByteRange, MAX_BATCH_LENGTH, ObjectInfo, Reply, Request};
 use crate::topology::{Lane, StoreHandle};
 
 /// A read goes to one more store after this delay plus its length at `HEDGE_BYTES_PER_SECOND`.
@@ -71,8 +71,9 @@ impl StoreClient {
             if estimated_length <= MAX_SMALL_READ_BYTES { Lane::Small } else { Lane::Download };
         let hedge_delay = MIN_HEDGE_DELAY
             + Duration::from_secs_f64(estimated_length as f64 / HEDGE_BYTES_PER_SECOND);
-        let request =
-            encode_message(&Request::Get { key: key.to_owned(), range: range.clone() }, []);
+        let request = self
+            .topology
+            .encode_request(&Request::Get { key: key.to_owned(), range: range.clone() }, []);
 
         let mut stores = self.topology.rank_stores(key);
         // A copy on this machine costs no network traffic.

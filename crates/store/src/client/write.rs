@@ -14,8 +14,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::StoreClient;
 use crate::membership::{ACKNOWLEDGED_COPY_COUNT, COPY_COUNT};
-use crate::protocol::{ObjectInfo, Reply, Request, encode_message};
-use crate::topology::{Lane, StoreHandle};
+use crate::protocol::{ObjectInfo, Reply, Request};
+use crate::topology::{Lane, StoreHandle, Topology};
 use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreState};
 
 /// A put that is not complete after this long goes to one more store.
@@ -39,10 +39,11 @@ impl StoreClient {
         check_limit("the object size in bytes", payload.content_length(), MAX_OBJECT_BYTES)?;
         self.topology.wait_for_membership().await?;
         let (lane, _permit) = select_lane(&self.paced_put_permits, priority).await;
-        let owned_key = key.to_owned();
-        let (info, request) = tokio::task::spawn_blocking(move || encode_put(owned_key, &payload))
-            .await
-            .map_err(|cause| error!(Internal, "cannot encode a put: {cause}"))?;
+        let (topology, owned_key) = (self.topology.clone(), key.to_owned());
+        let (info, request) =
+            tokio::task::spawn_blocking(move || encode_put(&topology, owned_key, &payload))
+                .await
+                .map_err(|cause| error!(Internal, "cannot encode a put: {cause}"))?;
 
         let mut stores = self.topology.rank_stores(key);
         // Draining stores count, because concurrent drains can leave only one store active.
@@ -86,7 +87,7 @@ impl StoreClient {
     /// others' tombstones.
     pub(super) async fn delete_objects(&self, keys: Vec<String>) -> Result<()> {
         self.topology.wait_for_membership().await?;
-        let request = encode_message(&Request::Delete { keys }, []);
+        let request = self.topology.encode_request(&Request::Delete { keys }, []);
         let stores = self.topology.list_stores();
         let store_count = stores.len();
         let send_delete = |store: Arc<StoreHandle>| {
@@ -136,7 +137,7 @@ async fn select_lane(
     (Lane::Upload, None)
 }
 
-fn encode_put(key: String, payload: &PutPayload) -> (ObjectInfo, Bytes) {
+fn encode_put(topology: &Topology, key: String, payload: &PutPayload) -> (ObjectInfo, Bytes) {
     let mut hasher = Xxh3::new();
     payload.iter().for_each(|part| hasher.update(part));
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -147,7 +148,7 @@ fn encode_put(key: String, payload: &PutPayload) -> (ObjectInfo, Bytes) {
         checksum: hasher.digest128(),
         creation_unix_ms: now.as_millis() as i64,
     };
-    (info.clone(), encode_message(&Request::Put { info, is_repair: false }, payload))
+    (info.clone(), topology.encode_request(&Request::Put { info, is_repair: false }, payload))
 }
 
 #[cfg(test)]

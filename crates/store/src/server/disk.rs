@@ -26,9 +26,10 @@ use crate::object_file::{
 };
 use crate::page_cache;
 use crate::protocol::{ByteRange, CopyState, DirectoryId, MAX_BATCH_LENGTH, ObjectInfo};
-use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreStatus};
+use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreSetId, StoreStatus, read_directory_fingerprint};
 
 const MEMBERSHIP_FILE: &str = "membership";
+const SET_ID_FILE: &str = "set-id";
 const TEMPORARY_EXTENSION: &str = "tmp";
 const KEY_LOCK_COUNT: usize = 1024;
 /// A longer read would hold up the other requests of its connection.
@@ -40,6 +41,7 @@ const WRITE_FAULT_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct Disk {
     data_directory: PathBuf,
     pub directory_id: Option<DirectoryId>,
+    pub directory_fingerprint: u64,
     index: Mutex<Index>,
     /// Serialize the changes to one key's file and index entry.
     key_locks: Vec<Mutex<()>>,
@@ -99,6 +101,7 @@ impl Disk {
         let disk = Self {
             data_directory: data_directory.to_owned(),
             directory_id: DirectoryId::read_from(data_directory),
+            directory_fingerprint: read_directory_fingerprint(&objects_directory)?,
             index: Mutex::default(),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::default()).collect(),
             _process_lock: process_lock,
@@ -306,13 +309,21 @@ impl Disk {
         }
     }
 
+    fn read_optional_file<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let path = self.data_directory.join(name);
+        if path.exists() { read_header(&path, u64::MAX) } else { Ok(None) }
+    }
+
+    pub fn read_set_id(&self) -> Result<Option<StoreSetId>> {
+        self.read_optional_file(SET_ID_FILE)
+    }
+
+    pub fn write_set_id(&self, set_id: StoreSetId) -> Result<()> {
+        replace_file(&self.data_directory.join(SET_ID_FILE), &[&encode_header(&set_id)])
+    }
+
     pub fn read_membership(&self) -> Result<Membership> {
-        let path = self.data_directory.join(MEMBERSHIP_FILE);
-        Ok(if path.exists() {
-            read_header(&path, u64::MAX)?.unwrap_or_default()
-        } else {
-            Membership::default()
-        })
+        Ok(self.read_optional_file(MEMBERSHIP_FILE)?.unwrap_or_default())
     }
 
     pub fn write_membership(&self, membership: &Membership) -> Result<()> {

@@ -29,7 +29,7 @@ use crate::protocol::{
     MAX_BATCH_LENGTH, ObjectInfo, Reply, Request, decode_message, encode_message,
 };
 use crate::topology::Topology;
-use crate::{StoreConfig, StoreState, StoreStatus, StoreTuning, serve_monitoring};
+use crate::{StoreConfig, StoreSetId, StoreState, StoreStatus, StoreTuning, serve_monitoring};
 
 /// Reads and writes have separate limits, so that slow fsyncs do not hold up reads. Each
 /// operation has a thread, and the allocator retains buffers for each thread.
@@ -64,6 +64,7 @@ struct Store {
     write_permits: Semaphore,
     put_byte_permits: Semaphore,
     saved_membership: Mutex<Membership>,
+    saved_set_id: Mutex<Option<StoreSetId>>,
     /// The topology's changes since the last repair round began, and its count of unconfirmed objects.
     last_round: Mutex<Option<(watch::Receiver<()>, u64)>>,
     /// The put ids, each with a store that has verified its copy during this store's drain.
@@ -89,7 +90,8 @@ impl StoreServer {
             ..error
         })?;
         let saved_membership = disk.read_membership()?;
-        let topology = Topology::start(&config.stores, &identity, Some(&config.tuning))?;
+        let saved_set_id = disk.read_set_id()?;
+        let topology = Topology::start(&config.stores, &identity, Some(&config.tuning), saved_set_id)?;
         topology.merge_membership(saved_membership.clone());
         let store = Arc::new(Store {
             name: config.name,
@@ -100,6 +102,7 @@ impl StoreServer {
             write_permits: Semaphore::new(MAX_CONCURRENT_WRITES),
             put_byte_permits: Semaphore::new(MAX_QUEUED_PUT_BYTES),
             saved_membership: Mutex::new(saved_membership),
+            saved_set_id: Mutex::new(saved_set_id),
             last_round: Mutex::default(),
             verified_copies: Mutex::default(),
             refill_states: Mutex::default(),
@@ -170,7 +173,10 @@ impl Store {
     /// Answers a small read from the page cache on the connection's thread, since two thread
     /// switches would cost more than the read.
     fn handle_request(self: &Arc<Self>, request: Bytes, responder: Responder) {
-        let (request, payload) = match decode_message::<Request>(&request) {
+        let decoded = decode_message(&request).and_then(|((set_id, request), payload)| {
+            self.topology.set_identity.check_peer(set_id).map(|()| (request, payload))
+        });
+        let (request, payload): (Request, _) = match decoded {
             Ok(decoded) => decoded,
             Err(error) => return self.send_reply(responder, Err(error)),
         };
@@ -212,7 +218,8 @@ impl Store {
 
     fn send_reply(&self, responder: Responder, result: Result<(Reply, Bytes)>) {
         let (reply, payload) = result.unwrap_or_else(|error| (Reply::Failed(error), Bytes::new()));
-        responder.send_reply(encode_message(&(&self.name, reply), [&payload]));
+        let set_id = self.topology.set_identity.get_id();
+        responder.send_reply(encode_message(&(set_id, &self.name, reply), [&payload]));
     }
 
     fn execute_request(&self, request: Request, payload: Bytes) -> Result<(Reply, Bytes)> {
@@ -295,6 +302,13 @@ impl Store {
                 Err(error) => tracing::warn!(%error, "cannot save the membership"),
             }
         }
+        let mut saved_set_id = self.saved_set_id.lock();
+        if let Some(set_id) = self.topology.set_identity.get_id().filter(|_| saved_set_id.is_none()) {
+            match self.disk.write_set_id(set_id) {
+                Ok(()) => *saved_set_id = Some(set_id),
+                Err(error) => tracing::warn!(%error, "cannot save the id of the set of stores"),
+            }
+        }
         let status = StoreStatus {
             unconfirmed_object_count: self.count_unconfirmed_objects(),
             ..self.disk.get_status()
@@ -304,6 +318,7 @@ impl Store {
             membership,
             dead_timeout: self.tuning.dead_timeout,
             directory: self.disk.directory_id.clone(),
+            directory_fingerprint: self.disk.directory_fingerprint,
         }
     }
 }

@@ -8,7 +8,7 @@ use lazypage_core::{Result, bail};
 
 use super::Store;
 use crate::object_file::BLOCK_BYTES;
-use crate::protocol::{ByteRange, ObjectInfo, Reply, Request, encode_message};
+use crate::protocol::{ByteRange, ObjectInfo, Reply, Request};
 use crate::topology::Lane;
 
 impl Store {
@@ -33,7 +33,7 @@ impl Store {
     async fn read_any_copy(&self, info: &ObjectInfo, range: Range<u64>) -> Option<Bytes> {
         let length = range.end - range.start;
         let request = Request::Get { key: info.key.clone(), range: ByteRange::Bounded(range) };
-        let request = encode_message(&request, []);
+        let request = self.topology.encode_request(&request, []);
         for (store, _) in self.topology.list_stores() {
             if store.is_reachable()
                 && let Ok((Reply::Content(found), bytes)) =

@@ -14,7 +14,7 @@ use super::Store;
 use super::plan::{Action, PlacementState, choose_action};
 use crate::StoreState;
 use crate::membership::{COPY_COUNT, rank_stores};
-use crate::protocol::{ByteRange, CopyState, ObjectInfo, Reply, Request, encode_message};
+use crate::protocol::{ByteRange, CopyState, ObjectInfo, Reply, Request};
 use crate::topology::{Lane, StoreHandle};
 
 const MAX_CONCURRENT_COPIES: usize = 2;
@@ -187,7 +187,7 @@ impl Store {
         let encode_put = move |store: &Store| {
             let found = store.disk.read_object(&key, &ByteRange::Suffix(u64::MAX))?;
             Ok(found.map(|(info, content)| {
-                encode_message(&Request::Put { info, is_repair: true }, [&content])
+                store.topology.encode_request(&Request::Put { info, is_repair: true }, [&content])
             }))
         };
         let request = match self.access_disk(encode_put.clone()).await {
@@ -283,7 +283,7 @@ pub(super) async fn check_copies(
     objects: Vec<ObjectInfo>,
     verify_content: bool,
 ) -> Result<Vec<CopyState>> {
-    let request = encode_message(&Request::Check { objects, verify_content }, []);
+    let request = store.encode_request(&Request::Check { objects, verify_content });
     match store.send_request(Lane::Download, request).await? {
         (Reply::CopyStates(states), _) => Ok(states),
         _ => Err(store.build_reply_error()),

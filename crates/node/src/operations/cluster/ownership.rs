@@ -7,12 +7,12 @@ use futures::future::join_all;
 use lazypage_core::{Result, bail};
 use lazypage_placement::{Directory, NodeAddress, Placement, Update};
 use lazypage_shard::{ClusterId, ClusterMetadata, Ownership};
-use lazypage_store::ObjectStorageConfig;
 use tokio::{
     net::{TcpStream, lookup_host},
     time::{sleep, timeout},
 };
 
+use super::Location;
 use crate::{node::Node, topology::convert_placement_error};
 
 /// The timeout for resolving an address of a previous owner, and for connecting to it.
@@ -23,12 +23,16 @@ struct Metadata {
     node_id: u64,
     directory: Arc<Directory>,
     placement: Placement,
-    store_addresses: BTreeSet<String>,
+    location: Arc<Location>,
 }
 
 impl Metadata {
     fn get_address(&self) -> NodeAddress {
         self.directory.get_address(self.node_id).expect("a node has an address")
+    }
+
+    async fn report_directory(&self) -> Result<()> {
+        self.submit_update(Update::ReportDirectory(self.location.build_directory_report())).await
     }
 
     async fn submit_update(&self, update: Update) -> Result<()> {
@@ -58,13 +62,14 @@ impl ClusterMetadata for Metadata {
     }
 
     async fn vote_for_claim(&self, claim: String) -> Result<()> {
+        self.report_directory().await?;
         self.submit_update(Update::VoteForClaim(self.node_id, claim)).await
     }
 
     async fn commit_start_ids(&self, start_ids: Vec<u64>) -> Result<()> {
-        if !start_ids.is_empty() && !self.store_addresses.is_empty() {
-            let (peer_address, store_addresses) =
-                (self.get_address().peer_address, self.store_addresses.clone());
+        let store_addresses = BTreeSet::from_iter(self.location.list_store_addresses());
+        if !start_ids.is_empty() && !store_addresses.is_empty() {
+            let peer_address = self.get_address().peer_address;
             self.submit_update(Update::ReportStores { peer_address, store_addresses }).await?;
         }
         self.submit_update(Update::AddStartIds(start_ids)).await
@@ -72,6 +77,10 @@ impl ClusterMetadata for Metadata {
 
     fn contains_start_id(&self, start_id: u64) -> bool {
         self.directory.get_topology().storage.start_ids.contains_id(&start_id)
+    }
+
+    fn check_storage_address(&self) -> Result<()> {
+        self.location.check_storage_address()
     }
 
     async fn check_location(&self) -> Result<()> {
@@ -82,15 +91,17 @@ impl ClusterMetadata for Metadata {
                 .storage
                 .confirmed_addresses
                 .contains(&address.peer_address)
+                && self.location.is_directory_confirmed()
         };
         if !is_confirmed() {
-            self.submit_update(Update::Refresh).await?;
+            self.report_directory().await?;
         }
         if !is_confirmed() {
             bail!(
                 Unavailable,
-                "no node runs at its previous address, so this cluster may be a copy, and deletes \
-                 no object; if the original will never run again, run `lazypage cluster activate {}`",
+                "all nodes have new addresses or directories, so this cluster may be a copy, and \
+                 deletes no object; if the original will never run again, run \
+                 `lazypage cluster activate {}`",
                 address.name
             );
         }
@@ -139,21 +150,21 @@ pub fn get_ownership(node: &Node) -> &Ownership {
 }
 
 /// Follows the owner of object storage until it is dropped. A fenced node leads no group.
-pub async fn run_ownership_monitor(node: &Node, storage: &ObjectStorageConfig) {
-    let store_addresses = match storage {
-        ObjectStorageConfig::Store { stores } => {
-            stores.iter().map(|it| it.address.clone()).collect()
-        }
-        ObjectStorageConfig::S3(_) => BTreeSet::new(),
-    };
+pub async fn run_ownership_monitor(node: &Node, location: Arc<Location>) {
     let (directory, placement) = (node.topology.directory.clone(), node.topology.placement.clone());
-    let (metadata, ownership) =
-        (Metadata { node_id: node.id, directory, placement, store_addresses }, get_ownership(node));
+    let (metadata, ownership) = (
+        Metadata { node_id: node.id, directory, placement, location: location.clone() },
+        get_ownership(node),
+    );
     let follow_fence = async {
         loop {
             node.topology.local.host.set_declining_leadership(ownership.check_fence().is_err());
             sleep(FENCE_POLL_INTERVAL).await;
         }
     };
-    tokio::join!(ownership.run_monitor(Arc::new(metadata)), follow_fence);
+    tokio::join!(
+        ownership.run_monitor(Arc::new(metadata)),
+        follow_fence,
+        location.run_reports(node)
+    );
 }

@@ -84,6 +84,10 @@ impl ClusterMetadata for TestMetadata {
         self.ids.lock().contains(&start_id)
     }
 
+    fn check_storage_address(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn check_location(&self) -> Result<()> {
         Ok(())
     }
