@@ -28,7 +28,12 @@ pub(crate) fn check_same_era(
 
 /// Returns an id below every entry of the era of `term`, and above those of earlier eras.
 pub(crate) fn get_era_start(term: u64) -> LogId {
-    LogId::new(term >> ERA_SHIFT << ERA_SHIFT, 0)
+    LogId::new(get_first_term_of_era(term), 0)
+}
+
+/// Returns the term of the last force before `term`, or 0. It has no leader.
+pub fn get_first_term_of_era(term: u64) -> u64 {
+    term >> ERA_SHIFT << ERA_SHIFT
 }
 
 /// Iterates over the starts of all eras up to that of `term`.

@@ -51,6 +51,7 @@ mod wal;
 pub use config::HostConfig;
 pub use configuration::MIN_VOTER_COUNT;
 pub use disk::{Disk, FileDisk};
+pub use era::get_first_term_of_era;
 pub use error::{Error, ProposeError};
 pub use group::{Group, GroupHandle, GroupOptions};
 pub use host::Host;

@@ -26,6 +26,7 @@ mod verification;
 mod volume_reader;
 mod writer;
 
+pub use cache::pending_puts::{PendingPuts, PutGuard};
 pub use cache::{CacheOptions, LocalReader, StorageStatistics, tables::PageTable};
 pub use compaction::{
     CompactionPolicy, CompactionTask, Retention, VolumeState, plan_compaction,

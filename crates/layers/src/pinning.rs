@@ -17,6 +17,7 @@ pub struct MetadataPin {
     cache: Arc<DecodedCache>,
     keys: Vec<DecodedKey>,
     remaining_bytes: usize,
+    is_leader: bool,
 }
 
 impl Drop for MetadataPin {
@@ -28,11 +29,12 @@ impl Drop for MetadataPin {
 impl LayerStore {
     /// Loads and pins the roots of `manifest`. Then, newest first and within the limits of the volume
     /// and the node, it pins the outcome filters, and the records and indexes.
-    pub async fn pin_metadata(&self, manifest: &Manifest) -> Result<MetadataPin> {
+    pub async fn pin_metadata(&self, manifest: &Manifest, is_leader: bool) -> Result<MetadataPin> {
         let mut pin = MetadataPin {
             cache: self.decoded.clone(),
             keys: Vec::new(),
             remaining_bytes: usize::MAX,
+            is_leader,
         };
         let mut layers = Vec::new();
         for layer in manifest.get_layers().iter().rev() {
@@ -72,7 +74,7 @@ impl LayerStore {
         }
         let (extent, value) = (layer.resolve_blob(blob)?, self.load_block::<T>(layer, blob).await?);
         let (key, memory_bytes) = ((extent.object, extent.offset), value.get_memory_bytes());
-        if !pin.cache.pin_value(key, value.clone(), memory_bytes) {
+        if !pin.cache.pin_value(key, value.clone(), memory_bytes, pin.is_leader) {
             pin.remaining_bytes = 0;
             return Ok(None);
         }

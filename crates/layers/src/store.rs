@@ -71,7 +71,7 @@ impl LayerStore {
 
     /// Returns an object of `shard` whose put has neither succeeded nor failed in a normal time.
     pub fn find_overdue_put(&self, shard: u32) -> Option<crate::ObjectId> {
-        self.blocks.pending_puts.find_overdue_put(shard)
+        self.blocks.pending_puts.list_overdue_puts().into_iter().find(|it| it.shard == shard)
     }
 
     /// Returns the request counters and the cache's memory use.

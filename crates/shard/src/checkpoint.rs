@@ -11,7 +11,7 @@ use lazypage_core::{
     Digest, Error, Result, UploadPriority, bail, error,
     version2::{Layout, with_layout},
 };
-use lazypage_layers::create_object;
+use lazypage_layers::{PendingPuts, create_object};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::task::coop::consume_budget;
@@ -135,9 +135,11 @@ impl Checkpoint {
         &self,
         store: &dyn ObjectStore,
         id: CheckpointId,
+        pending_puts: &PendingPuts<Path>,
     ) -> Result<u64> {
         let bytes = self.encode().await;
         let byte_count = bytes.len() as u64;
+        let _put_guard = pending_puts.register_put(id.to_path(), bytes.len());
         let result = create_object(store, &id.to_path(), bytes, UploadPriority::Normal).await;
         result.map_err(convert_storage_error)?;
         Ok(byte_count)

@@ -1,7 +1,7 @@
 //! Connects the pure state to the Raft group: locking, head watches and checkpoints.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -13,8 +13,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use lazypage_consensus::{BoxError, LogPosition, SnapshotFuture, StateMachine};
 use lazypage_core::{Error, Result, VolumeId, error};
-use lazypage_layers::ObjectId;
-use object_store::ObjectStore;
+use lazypage_layers::{ObjectId, PendingPuts};
+use object_store::{ObjectStore, path::Path};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -29,6 +29,7 @@ use crate::{
 
 /// Begins a snapshot that holds a checkpoint itself. No pointer has this version.
 const EXPORTED_STATE_TAG: u8 = 0;
+const MAX_CHECKPOINT_STARTS: usize = 16;
 
 /// What a sweep needs to know about a stored checkpoint.
 #[derive(Debug)]
@@ -39,6 +40,24 @@ pub(crate) struct CheckpointSummary {
     pub oldest_owned_generation: u32,
     pub watermark: Option<ObjectId>,
     pub referenced_objects: BTreeSet<ObjectId>,
+}
+
+impl CheckpointSummary {
+    /// Fails if `checkpoint` has no generation.
+    pub fn new(id: CheckpointId, checkpoint: &Checkpoint) -> Result<Self> {
+        let generation = checkpoint.header.generation;
+        let generation =
+            generation.ok_or_else(|| error!(Corrupt, "{} has no generation", id.to_path()))?;
+        let extents = checkpoint.volumes.iter().flat_map(|volume| volume.iter_extents());
+        Ok(Self {
+            id,
+            position: LogPosition::default(),
+            byte_count: 0,
+            oldest_owned_generation: generation.oldest_owned,
+            watermark: checkpoint.header.watermark,
+            referenced_objects: extents.map(|extent| extent.object).collect(),
+        })
+    }
 }
 
 /// The state machine of a shard's Raft group. [`crate::Shard`] is its interface.
@@ -61,6 +80,9 @@ pub struct ShardMachine {
     pub(crate) hot_pages: watch::Sender<HotPages>,
     /// The checkpoint that this replica stored last. It may not be committed.
     pub(crate) stored_checkpoint: Arc<Mutex<Option<CheckpointSummary>>>,
+    pub(crate) pending_puts: Arc<PendingPuts<Path>>,
+    /// The log index and the shard clock at which each of the latest checkpoints began.
+    checkpoint_starts: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl ShardMachine {
@@ -81,7 +103,22 @@ impl ShardMachine {
             is_unverified: AtomicBool::new(false),
             hot_pages: watch::Sender::default(),
             stored_checkpoint: Arc::default(),
+            pending_puts: Arc::default(),
+            checkpoint_starts: Mutex::default(),
         }
+    }
+
+    fn record_checkpoint_start(&self, position: LogPosition, clock_ms: u64) {
+        let mut starts = self.checkpoint_starts.lock();
+        starts.insert(position.index, clock_ms);
+        if starts.len() > MAX_CHECKPOINT_STARTS {
+            starts.pop_first();
+        }
+    }
+
+    /// Returns the shard clock when the checkpoint at the log index `index` began, or 0 if it is unknown.
+    pub(crate) fn get_checkpoint_clock(&self, index: u64) -> u64 {
+        self.checkpoint_starts.lock().range(..=index).next_back().map_or(0, |start| *start.1)
     }
 
     /// Fails if the state no longer follows the log.
@@ -134,7 +171,10 @@ impl StateMachine for ShardMachine {
         match &command.operation {
             Operation::ReportHotPages(pages) => _ = self.hot_pages.send_replace(pages.clone()),
             Operation::ReissueVolumeIds { .. } => self.is_unverified.store(true, Ordering::Relaxed),
-            Operation::AdvanceWatermark(_) => self.is_unverified.store(false, Ordering::Relaxed),
+            Operation::AdvanceWatermark(_) => {
+                self.is_unverified.store(false, Ordering::Relaxed);
+                self.record_checkpoint_start(position, command.time.clock_ms);
+            }
             _ => {}
         }
         let mut state = self.state.write();
@@ -149,21 +189,15 @@ impl StateMachine for ShardMachine {
         let (shard, is_running) = (self.shard_id, self.check_running());
         let sequence = self.checkpoint_sequence.fetch_add(1, Ordering::Relaxed);
         let (store, slot) = (self.object_store.clone(), self.stored_checkpoint.clone());
+        let pending_puts = self.pending_puts.clone();
         Box::pin(async move {
             is_running?;
             let generation = checkpoint.header.generation.ok_or("the shard has no generation")?;
             let epoch = compose_epoch(generation.current, position.term);
             let id = CheckpointId { shard, epoch, sequence };
-            let byte_count = checkpoint.write_object(&*store, id).await?;
-            let extents = checkpoint.volumes.iter().flat_map(|volume| volume.iter_extents());
-            *slot.lock() = Some(CheckpointSummary {
-                id,
-                position,
-                byte_count,
-                oldest_owned_generation: generation.oldest_owned,
-                watermark: checkpoint.header.watermark,
-                referenced_objects: extents.map(|extent| extent.object).collect(),
-            });
+            let byte_count = checkpoint.write_object(&*store, id, &pending_puts).await?;
+            let summary = CheckpointSummary::new(id, &checkpoint)?;
+            *slot.lock() = Some(CheckpointSummary { position, byte_count, ..summary });
             Ok(id.encode_pointer())
         })
     }
@@ -195,7 +229,8 @@ impl StateMachine for ShardMachine {
         Ok(Checkpoint::read_object(&*self.object_store, id).await?)
     }
 
-    fn install_snapshot(&self, checkpoint: Checkpoint, _position: LogPosition) {
+    fn install_snapshot(&self, checkpoint: Checkpoint, position: LogPosition) {
+        self.record_checkpoint_start(position, checkpoint.header.time.clock_ms);
         let restored = ShardState::restore(checkpoint.header, checkpoint.volumes);
         let mut state = self.state.write();
         let tables = state.iter_volumes().filter_map(|volume| volume.page_table.get());

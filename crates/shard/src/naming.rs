@@ -16,6 +16,11 @@ pub(crate) fn compose_epoch(generation: u32, term: u64) -> u64 {
     u64::from(generation) << TERM_BITS | term
 }
 
+/// Returns the lowest epoch since the last force before `term`.
+pub(crate) fn compose_era_start(generation: u32, term: u64) -> u64 {
+    compose_epoch(generation, lazypage_consensus::get_first_term_of_era(term))
+}
+
 /// Returns the generation that wrote an object of `epoch`.
 pub(crate) fn extract_generation(epoch: u64) -> u32 {
     (epoch >> TERM_BITS) as u32

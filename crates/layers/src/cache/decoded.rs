@@ -47,9 +47,9 @@ pub(crate) struct DecodedCache {
 }
 
 impl DecodedCache {
-    /// A quarter of `byte_limit` is for pinned values.
+    /// Half of `byte_limit` is for pinned values.
     pub fn new(byte_limit: u64) -> Self {
-        let max_pinned_bytes = byte_limit / 4;
+        let max_pinned_bytes = byte_limit / 2;
         let values = build_cache(
             byte_limit - max_pinned_bytes,
             4096,
@@ -64,18 +64,21 @@ impl DecodedCache {
         self.values.get(&key).or_else(find_pinned)?.value.downcast().ok()
     }
 
-    /// Keeps `value` until [`Self::unpin_value`]. Returns false if it does not fit.
+    /// Keeps `value` until [`Self::unpin_value`]. Returns false if it does not fit. Followers
+    /// leave half of the space to leaders.
     pub fn pin_value(
         &self,
         key: DecodedKey,
         value: Arc<dyn Any + Send + Sync>,
         memory_bytes: usize,
+        is_leader: bool,
     ) -> bool {
+        let byte_limit = self.max_pinned_bytes / if is_leader { 1 } else { 2 };
         let PinnedValues { entries, byte_count } = &mut *self.pinned.write();
         let weight = (memory_bytes + ENTRY_OVERHEAD_BYTES) as u64;
         if let Some((_, pin_count)) = entries.get_mut(&key) {
             *pin_count += 1;
-        } else if *byte_count + weight <= self.max_pinned_bytes {
+        } else if *byte_count + weight <= byte_limit {
             *byte_count += weight;
             entries.insert(key, (Entry { value, weight }, 1));
         } else {

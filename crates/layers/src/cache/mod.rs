@@ -8,7 +8,7 @@ pub(crate) mod decoded;
 mod disk;
 mod options;
 pub(crate) mod pages;
-mod pending_puts;
+pub(crate) mod pending_puts;
 mod resident;
 pub(crate) mod tables;
 
@@ -98,7 +98,7 @@ pub type LocalReader = Arc<dyn Fn(&str, Range<u64>) -> Option<Bytes> + Send + Sy
 
 pub(crate) struct BlockCache {
     pub local_reader: OnceLock<LocalReader>,
-    pub pending_puts: pending_puts::PendingPuts,
+    pub pending_puts: pending_puts::PendingPuts<ObjectId>,
     local_read_count: AtomicU64,
     store: Arc<dyn ObjectStore>,
     options: CacheOptions,

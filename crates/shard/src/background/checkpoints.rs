@@ -24,10 +24,13 @@ impl Shard {
         };
         while self.finish_step("start", self.confirm_storage_writer().await).await.is_none() {}
         let interval_ms = convert_to_millis(config.checkpoint_interval);
-        let first_deadline_ms = self.lock_state().checkpoint_clock_ms.saturating_add(interval_ms);
+        let snapshot_index = self.group.get_metrics().snapshot_index;
+        let previous_clock_ms = self.group.get_state_machine().get_checkpoint_clock(snapshot_index);
+        let first_deadline_ms = previous_clock_ms.saturating_add(interval_ms);
         let mut tracker = ChangeTracker::default();
         let periods = StaggeredPeriods::new(self.id, Instant::now(), config.checkpoint_interval);
         let (mut previous_time, mut previous_bytes) = (Instant::now(), 0);
+        let mut swept_count = None;
         loop {
             sleep(self.get_poll_interval()).await;
             // A failed upload changes no state, but raises the watermark and leaves garbage.
@@ -50,9 +53,15 @@ impl Shard {
             let is_overdue = previous_bytes == 0 && self.read_clock(term) >= first_deadline_ms;
             if is_timed || is_overdue || self.group.get_metrics().log_bytes >= log_limit {
                 let result = self.write_checkpoint().await;
+                let storage_count = Some(self.lock_state().change_counts.storage);
+                let is_sweep_due = result.is_err() && swept_count != storage_count;
                 if let Some(checkpoint) = self.finish_step("checkpoint", result).await {
                     (previous_time, previous_bytes) = (Instant::now(), checkpoint.byte_count);
                     tracker.clear_pending();
+                }
+                // The failed checkpoint is the fault to report.
+                if is_sweep_due && self.sweep_purged_volumes(term).await.is_ok() {
+                    swept_count = storage_count;
                 }
             }
         }

@@ -84,6 +84,7 @@ impl Shard {
                 biased;
                 () = shard.supervise_terms() => {}
                 () = shard.run_warming_loop() => {}
+                () = shard.run_pinning_loop() => {}
             }
         });
         self.background.supervisor.get_or_init(|| supervisor.abort_handle());
@@ -134,7 +135,10 @@ impl Shard {
         let read_fault = self.config.ownership.as_ref().and_then(|it| it.get_read_fault());
         let mut faults =
             Vec::from_iter(read_fault.map(|error| describe_fault("read", error, true)));
-        if let Some(object) = self.layer_store.find_overdue_put(self.id) {
+        let mut overdue_puts = self.group.get_state_machine().pending_puts.list_overdue_puts();
+        overdue_puts.extend(self.config.ownership.iter().flat_map(|it| it.list_overdue_puts()));
+        overdue_puts.extend(self.layer_store.find_overdue_put(self.id).map(|it| it.to_path()));
+        if let Some(object) = overdue_puts.pop() {
             let error = lazypage_core::error!(
                 Unavailable,
                 "the put of {object} is being retried or has stalled"
@@ -166,7 +170,6 @@ impl Shard {
                     self.run_checkpoint_loop(term),
                     self.run_sweep_loop(),
                     self.run_hot_page_loop(term),
-                    self.run_pinning_loop(),
                 )
             };
             let term_end = async {

@@ -1,4 +1,5 @@
-//! Pins the layer metadata of the leader's volumes, for the case that object storage fails.
+//! Pins the layer metadata of the volumes, for the case that object storage fails. A follower does
+//! so too, since it may be elected during the outage.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,6 +16,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(30);
 struct PinnedVolume {
     manifest: Manifest,
     pin: Option<MetadataPin>,
+    is_leader: bool,
     retry_time: Option<Instant>,
 }
 
@@ -28,12 +30,16 @@ impl Shard {
                 .map(|volume| (volume.head.snapshot.volume_id, volume.manifest.clone()))
                 .collect();
             volumes.retain(|volume_id, _| manifests.contains_key(volume_id));
+            let is_leader = self.get_status().is_serving;
             for (volume_id, manifest) in manifests {
                 let volume = volumes.entry(volume_id).or_default();
+                if std::mem::replace(&mut volume.is_leader, is_leader) != is_leader {
+                    (volume.manifest, volume.retry_time) = Default::default();
+                }
                 if volume.manifest == manifest || volume.retry_time > Some(Instant::now()) {
                     continue;
                 }
-                match self.layer_store.pin_metadata(&manifest).await {
+                match self.layer_store.pin_metadata(&manifest, is_leader).await {
                     Ok(pin) => (volume.manifest, volume.pin) = (manifest, Some(pin)),
                     // The reads that need the metadata report the failure.
                     Err(_) => volume.retry_time = Some(Instant::now() + RETRY_DELAY),

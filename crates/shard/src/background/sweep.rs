@@ -18,9 +18,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Shard,
-    checkpoint::{CheckpointId, convert_storage_error, list_checkpoints},
+    checkpoint::{Checkpoint, CheckpointId, convert_storage_error, list_checkpoints},
     machine::CheckpointSummary,
-    naming::extract_generation,
+    naming::{compose_epoch, compose_era_start, extract_generation},
 };
 
 /// A put of a crashed leader, or one that has failed, may still create its object for a while.
@@ -93,7 +93,37 @@ impl Shard {
         let checkpoints = list_checkpoints(&*self.object_store, self.id).await?;
         let garbage = checkpoints.into_iter().filter(|&id| checkpoint.is_garbage_checkpoint(id));
         self.delete_objects(garbage.map(CheckpointId::to_path).collect()).await?;
+        self.sweep_layers(checkpoint).await
+    }
 
+    /// Frees the space of purged volumes without a new checkpoint, which full storage refuses. It
+    /// sweeps by the newest stored checkpoint, without the volumes that the log has purged since.
+    pub(super) async fn sweep_purged_volumes(&self, term: u64) -> Result<()> {
+        let generation = self.ensure_generation(term).await?.current;
+        let ids = list_checkpoints(&*self.object_store, self.id).await?;
+        // A force or a rebuild gives the volumes other ids.
+        let epochs = compose_era_start(generation, term)..=compose_epoch(generation, term);
+        let Some(id) = ids.into_iter().max().filter(|id| epochs.contains(&id.epoch)) else {
+            return Ok(());
+        };
+        let mut checkpoint = Checkpoint::read_object(&*self.object_store, id).await?;
+        // The state is then at least as new as the checkpoint.
+        self.read_barrier().await?;
+        let summary = {
+            let state = self.lock_state();
+            checkpoint
+                .volumes
+                .retain(|it| state.get_stored_volume(it.head.snapshot.volume_id).is_ok());
+            // These two keep the state whole even if a copy of the cluster stored the checkpoint.
+            checkpoint.volumes.extend(state.iter_volumes().cloned());
+            checkpoint.header.watermark = checkpoint.header.watermark.min(state.header.watermark);
+            CheckpointSummary::new(id, &checkpoint)?
+        };
+        self.confirm_storage_owner().await?;
+        self.sweep_layers(&summary).await
+    }
+
+    async fn sweep_layers(&self, checkpoint: &CheckpointSummary) -> Result<()> {
         let objects = list_layer_objects(&*self.object_store, self.id).await?;
         let garbage: BTreeSet<_> =
             objects.into_keys().filter(|&object| checkpoint.is_garbage_object(object)).collect();

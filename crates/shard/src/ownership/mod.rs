@@ -28,7 +28,7 @@ use std::{
 pub(crate) use claims::Claimable;
 use futures::{StreamExt, TryStreamExt};
 use lazypage_core::{Error, Result, UploadPriority, bail, error};
-use lazypage_layers::{ObjectId, create_object};
+use lazypage_layers::{ObjectId, PendingPuts, create_object};
 pub use metadata::ClusterMetadata;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
@@ -128,6 +128,7 @@ struct Shared {
     /// Whether another cluster was the owner after this one had chosen its claim.
     is_superseded: AtomicBool,
     probe: Mutex<FaultTracker>,
+    pending_puts: PendingPuts<Path>,
 }
 
 impl fmt::Debug for Ownership {
@@ -156,6 +157,7 @@ impl Ownership {
             missing_claim: OnceLock::new(),
             is_superseded: AtomicBool::new(false),
             probe: Mutex::default(),
+            pending_puts: PendingPuts::default(),
         }))
     }
 
@@ -206,6 +208,11 @@ impl Ownership {
     /// Returns why this node cannot read from object storage, once that has lasted a few seconds.
     pub fn get_read_fault(&self) -> Option<Error> {
         self.0.probe.lock().get_lasting_fault()
+    }
+
+    /// Lists the records and markers whose puts are overdue.
+    pub(crate) fn list_overdue_puts(&self) -> Vec<Path> {
+        self.0.pending_puts.list_overdue_puts()
     }
 
     /// Fails once this node knows that it must not serve from its object storage: that is not its
@@ -358,7 +365,7 @@ impl Ownership {
     /// Makes this cluster the owner, which fences the previous one. Without `force`, it first
     /// waits a few seconds, and fails unless the previous owner is known to have stopped.
     pub async fn take_over_storage(&self, force: bool) -> Result<()> {
-        let (previous, paths) = self.read_owner().await?;
+        let (previous, _) = self.read_owner().await?;
         self.check_fence()?;
         match previous {
             Some(owner) if self.check_owner(owner).await.is_ok() => {
@@ -455,8 +462,9 @@ impl Ownership {
         path: &Path,
         value: &(impl Serialize + Sync),
     ) -> object_store::Result<()> {
-        let content = append_value(vec![RECORD_VERSION], value).into();
-        create_object(&*self.0.store, path, content, UploadPriority::Normal).await
+        let content = append_value(vec![RECORD_VERSION], value);
+        let _put_guard = self.0.pending_puts.register_put(path.clone(), content.len());
+        create_object(&*self.0.store, path, content.into(), UploadPriority::Normal).await
     }
 
     async fn read_record<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {

@@ -117,8 +117,6 @@ pub(crate) struct ShardState {
     /// Its order differs between replicas, so only `Indexes::volume_ids` is iterated.
     volumes: HashMap<VolumeId, Arc<Volume>>,
     pub change_counts: ChangeCounts,
-    /// The shard clock when any leader last began a checkpoint.
-    pub checkpoint_clock_ms: u64,
     /// The volumes whose head changed or that were deleted, until the caller takes them.
     pub changed_heads: Vec<VolumeId>,
     indexes: Indexes,
@@ -181,7 +179,7 @@ impl ShardState {
     /// Rebuilds the state that a checkpoint holds.
     pub fn restore(header: ShardHeader, volumes: Vec<Arc<Volume>>) -> Self {
         let mut state =
-            Self { checkpoint_clock_ms: header.time.clock_ms, header, ..Self::default() };
+            Self { header, ..Self::default() };
         volumes.into_iter().for_each(|volume| state.insert_volume(volume));
         state
     }
@@ -298,7 +296,6 @@ impl ShardState {
                 })?;
             }
             Operation::AdvanceWatermark(watermark) => {
-                self.checkpoint_clock_ms = clock_ms;
                 self.header.watermark = self.header.watermark.max(Some(watermark));
             }
             Operation::AdoptVolume { source_generation, volume } => {

@@ -17,6 +17,7 @@ use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use super::reserve::check_reserve;
 use super::tombstones::Tombstones;
 use crate::membership::Membership;
 use crate::object_file::{
@@ -164,8 +165,9 @@ impl Disk {
             // A client's put replaces an equal copy, whose put id may have a tombstone elsewhere.
             CopyState::Present | CopyState::Missing => {}
         }
-        let result =
-            replace_file(&self.get_path(&info.key), &[&encode_preamble(&info, content), content]);
+        let result = check_reserve(&self.data_directory, &info).and_then(|()| {
+            replace_file(&self.get_path(&info.key), &[&encode_preamble(&info, content), content])
+        });
         let (mut index, time, byte_count) = (self.index.lock(), Instant::now(), info.size);
         if let Err(error) = result {
             let message = error.message.clone();

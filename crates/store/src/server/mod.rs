@@ -5,6 +5,7 @@ mod plan;
 mod reassembly;
 mod refill;
 mod repair;
+mod reserve;
 mod tombstones;
 
 use std::collections::{HashMap, HashSet};
@@ -91,7 +92,8 @@ impl StoreServer {
         })?;
         let saved_membership = disk.read_membership()?;
         let saved_set_id = disk.read_set_id()?;
-        let topology = Topology::start(&config.stores, &identity, Some(&config.tuning), saved_set_id)?;
+        let topology =
+            Topology::start(&config.stores, &identity, Some(&config.tuning), saved_set_id)?;
         topology.merge_membership(saved_membership.clone());
         let store = Arc::new(Store {
             name: config.name,
@@ -303,7 +305,8 @@ impl Store {
             }
         }
         let mut saved_set_id = self.saved_set_id.lock();
-        if let Some(set_id) = self.topology.set_identity.get_id().filter(|_| saved_set_id.is_none()) {
+        if let Some(set_id) = self.topology.set_identity.get_id().filter(|_| saved_set_id.is_none())
+        {
             match self.disk.write_set_id(set_id) {
                 Ok(()) => *saved_set_id = Some(set_id),
                 Err(error) => tracing::warn!(%error, "cannot save the id of the set of stores"),
