@@ -120,6 +120,8 @@ pub(crate) enum Operation {
     ReportHotPages(HotPages),
     /// As `Volume` for a `TakeLease`, but refused if the lease holds another snapshot.
     ReplayableLease(VolumeId, VolumeOperation),
+    /// Takes over the purge watermark of an earlier generation.
+    AdoptPurgeWatermark(ObjectId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

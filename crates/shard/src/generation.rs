@@ -6,8 +6,13 @@ use lazypage_core::{Result, bail, error};
 use lazypage_layers::ObjectId;
 
 use crate::{
-    Shard, background::list_layer_objects, checkpoint::list_checkpoints, command::Operation,
-    naming::NameReservation, ownership::Claimable, state::Generation,
+    Shard,
+    background::list_layer_objects,
+    checkpoint::list_checkpoints,
+    command::Operation,
+    naming::{NameReservation, compose_era_start},
+    ownership::Claimable,
+    state::Generation,
 };
 
 impl Shard {
@@ -19,7 +24,7 @@ impl Shard {
             if let Some(ownership) = &self.config.ownership {
                 ownership.verify_claim(Claimable::Always).await?;
             }
-            self.verify_forced_state().await?;
+            self.verify_forced_state(compose_era_start(generation.current, term)).await?;
             return Ok(generation);
         }
         let generation = match &self.config.ownership {
@@ -33,13 +38,25 @@ impl Shard {
     }
 
     /// Halts a forced shard if the sweep of a checkpoint that its log lacks has deleted some of its
-    /// objects. Its own checkpoint and sweep would destroy that newer, complete state.
-    async fn verify_forced_state(&self) -> Result<()> {
+    /// objects. Its own checkpoint and sweep would destroy that newer, complete state. It also halts
+    /// if another force has used the epochs from `first_epoch`, whose objects would outrank its own.
+    async fn verify_forced_state(&self, first_epoch: u64) -> Result<()> {
         let machine = self.group.get_state_machine();
         if !machine.is_unverified.load(Relaxed) {
             return Ok(());
         }
         let newest_id = list_checkpoints(&*self.object_store, self.id).await?.into_iter().max();
+        // This term's first checkpoint may have begun during the listing.
+        if newest_id.is_some_and(|id| id.epoch >= first_epoch)
+            && machine.is_unverified.load(Relaxed)
+        {
+            return Err(machine.halt_with_error(error!(
+                Unavailable,
+                "the forced replica of shard {} has missed an earlier force; stop the node, and run \
+                 `lazypage cluster force` on it again",
+                self.id
+            )));
+        }
         let loaded_id = *machine.loaded_checkpoint.lock();
         if newest_id > loaded_id
             && let Some(object) = self.find_missing_object().await?

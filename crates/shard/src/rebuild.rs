@@ -89,7 +89,8 @@ impl Shard {
             let names = self.reserve_names().await?;
             target = Some((self.ensure_generation(names.term).await?.current, names));
         }
-        let Sources { volumes, time, oldest_generation, damage, .. } = self.find_sources().await?;
+        let Sources { volumes, time, oldest_generation, damage, purge_watermark, .. } =
+            self.find_sources().await?;
         let failures = Vec::from_iter(damage.map(|error| {
             let reason = format!("shard {}: {}", self.id, error.message);
             // Otherwise a loss in an old generation would fail every later rebuild.
@@ -114,6 +115,9 @@ impl Shard {
                 .await?;
         }
         if let Some((_, names)) = &rebuild.target {
+            if let Some(watermark) = purge_watermark {
+                self.propose_in_term(names.term, Operation::AdoptPurgeWatermark(watermark)).await?;
+            }
             if report.failures.iter().all(|failure| failure.is_adopted) {
                 let report = report.clone().into();
                 let operation = Operation::AdoptGenerations { oldest_generation, report };

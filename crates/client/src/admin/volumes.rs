@@ -39,7 +39,7 @@ impl Admin {
     /// Deletes a volume and frees its name. [`Self::undelete_volume`] recovers it for 7 days.
     pub fn delete_volume(&self, name: &str) -> Result<()> {
         let transaction_id = TransactionId(generate_id_bytes());
-        let id = self.get_volume_info(name)?.head.volume_id;
+        let id = self.get_volume_id(name)?;
         self.manage_volume_by_id(name, id, VolumeAdminOperation::Delete { transaction_id })
             .map(drop)
     }
@@ -95,11 +95,12 @@ impl Admin {
         limit: u32,
     ) -> Result<Vec<CommitInfo>> {
         let mut commits: Vec<CommitInfo> = Vec::new();
+        let id = self.get_volume_id(name)?;
         // The server may cap one reply below `limit`.
         while commits.len() < limit as usize {
             let operation =
                 VolumeAdminOperation::Log { until, limit: limit - commits.len() as u32 };
-            let frames = self.manage_volume(name, operation)?;
+            let frames = self.manage_volume_by_id(name, id, operation)?;
             let batch = find_frame(frames, "Log", |frame| match frame {
                 Frame::Admin(AdminReply::Log(batch)) => Some(batch),
                 _ => None,
@@ -125,7 +126,10 @@ impl Admin {
         let transaction_id = transaction_id.unwrap_or_else(|| TransactionId(generate_id_bytes()));
         let operation =
             Operation::Admin(VolumeAdminOperation::Restore { transaction_id, to_lsn, base_lsn });
-        Ok(self.send_commit(&reference_by_name(name), transaction_id, operation, true)?.lsn)
+        let id =
+            self.get_volume_id(name).map_err(|error| error.with_transaction_id(transaction_id))?;
+        let volume = VolumeRef { name: name.to_owned(), id: Some(id) };
+        Ok(self.send_commit(&volume, transaction_id, operation, true)?.lsn)
     }
 
     /// Retains the snapshot `lsn` (by default the head) under `snapshot_name`.
@@ -141,7 +145,7 @@ impl Admin {
             name: snapshot_name.into(),
             lsn,
         };
-        let frames = self.manage_volume(name, operation)?;
+        let frames = self.manage_volume_by_id(name, self.get_volume_id(name)?, operation)?;
         find_frame(frames, "Snapshots", |frame| match frame {
             Frame::Admin(AdminReply::Snapshots(mut snapshots)) => snapshots.pop(),
             _ => None,
@@ -200,7 +204,7 @@ impl Admin {
         let transaction_id = TransactionId(generate_id_bytes());
         let operation =
             VolumeAdminOperation::SetMinimumUserVersion { transaction_id, user_version };
-        self.manage_volume(name, operation).map(drop)
+        self.manage_volume_by_id(name, self.get_volume_id(name)?, operation).map(drop)
     }
 
     /// Refuses the tokens of `device` from now on, and frees its leases.
@@ -263,6 +267,11 @@ impl Admin {
     pub fn rebuild_volumes(&self, options: RebuildOptions) -> Result<Vec<String>> {
         let frames = self.manage_cluster(ClusterOperation::Rebuild(options))?;
         Ok(frames.into_iter().filter_map(|frame| read_json(vec![frame]).ok()).collect())
+    }
+
+    /// A change names this id, so that its retry or late duplicate cannot reach a successor.
+    fn get_volume_id(&self, name: &str) -> Result<VolumeId> {
+        Ok(self.get_volume_info(name)?.head.volume_id)
     }
 
     fn manage_volume(&self, name: &str, operation: VolumeAdminOperation) -> Result<Vec<Frame>> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::log_copy::LogCopy;
 use crate::NodeId;
 use crate::entry::{LogId, StoredMembership, Vote};
-use crate::era::get_era;
+use crate::era::{get_era, get_first_term_of_era};
 use crate::report::Report;
 use crate::wal::{GroupLog, HardState, LogBound, Record};
 
@@ -64,6 +64,13 @@ impl Reports {
         }
         let era = self.get_newest_era();
         self.by_node.retain(|_, report| get_era(report.vote) == era);
+        // A force that has had no election may differ from the one that began a peer's era.
+        let has_had_election = |report: &Report| {
+            report.vote.is_some_and(|it| it.term > get_first_term_of_era(it.term))
+        };
+        if era > 0 && self.by_node.values().any(has_had_election) {
+            self.by_node.retain(|node_id, it| *node_id != self.node_id || has_had_election(it));
+        }
     }
 
     fn get_newest_era(&self) -> u64 {
@@ -180,9 +187,9 @@ impl Reports {
             .map(|(log_id, membership)| LogBound { log_id, membership });
         let copied = copy.and_then(|copy| copy.get_entries(log, purged));
         // The snapshot is committed, so a log that lacks its last entry has nothing to add to it.
-        // Nor has a log of an earlier era.
+        // Nor has a log of an earlier era, or of another force.
         let is_obsolete = (copied.is_none() && purged.is_some_and(|it| !log.contains_log_id(it)))
-            || get_era(log.state.vote) < self.get_newest_era();
+            || !self.by_node.contains_key(&self.node_id);
         let entries = match is_obsolete {
             true => Record::TruncateFrom(0),
             false => Record::Append(copied.unwrap_or_default()),

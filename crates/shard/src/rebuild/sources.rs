@@ -10,6 +10,7 @@ use std::{
 
 use futures::TryStreamExt;
 use lazypage_core::{Error, ErrorKind, Result, VolumeId, bail};
+use lazypage_layers::ObjectId;
 
 use super::split_lasting_error;
 use crate::{
@@ -47,6 +48,8 @@ pub(super) struct Sources {
     pub time: Option<Timestamp>,
     /// The checkpoints account for all objects from this generation on.
     pub oldest_generation: u32,
+    /// The highest purge watermark of the checkpoints.
+    pub purge_watermark: Option<ObjectId>,
     /// Why the volumes of the generations before that one are unknown.
     pub damage: Option<Error>,
     /// For each generation that was read, the volumes that it has or had.
@@ -80,6 +83,7 @@ impl Sources {
         let ids = ids.chain(header.iter_adopted_ids()).chain(header.iter_purged_ids()).collect();
         volumes.retain(|volume| !self.has_successor(volume, generation));
         self.known_ids.push((generation, ids));
+        self.purge_watermark = self.purge_watermark.max(header.purge_watermark);
         sort_by_deletion(&header, &mut volumes);
         for volume in volumes {
             self.time.get_or_insert(header.time);

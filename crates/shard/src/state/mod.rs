@@ -178,8 +178,7 @@ fn create_not_found_error(id: VolumeId) -> Error {
 impl ShardState {
     /// Rebuilds the state that a checkpoint holds.
     pub fn restore(header: ShardHeader, volumes: Vec<Arc<Volume>>) -> Self {
-        let mut state =
-            Self { header, ..Self::default() };
+        let mut state = Self { header, ..Self::default() };
         volumes.into_iter().for_each(|volume| state.insert_volume(volume));
         state
     }
@@ -300,6 +299,10 @@ impl ShardState {
             }
             Operation::AdoptVolume { source_generation, volume } => {
                 self.adopt_volume(source_generation, volume)?;
+            }
+            Operation::AdoptPurgeWatermark(watermark) => {
+                self.header.purge_watermark = self.header.purge_watermark.max(Some(watermark));
+                self.change_counts.storage += 1;
             }
             Operation::ReissueVolumeIds { nonce } => self.reissue_volume_ids(&nonce),
             Operation::AdoptGenerations { oldest_generation, report } => {
