@@ -84,3 +84,31 @@ async fn replaced_process_recovers_again_before_it_votes() {
     fixture.restart_node(1).await;
     fixture.wait_for_commands(&[1, 2, 3], &["a", "b"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn second_force_of_one_disk_adopts_the_log_of_the_first() {
+    let mut fixture = Fixture::start(3).await;
+    for node_id in 1..=3 {
+        fixture.cluster.crash_node(node_id).await;
+    }
+    let old_image = fixture.cluster.get_disk(1).get_image();
+    let force_node = async |fixture: &mut Fixture, command: &'static str| {
+        let host = fixture.cluster.restart_node(1).await;
+        host.force_group(GROUP_ID, Some(command.into())).await.unwrap();
+        fixture.start_replica(1);
+    };
+    force_node(&mut fixture, "first").await;
+    let leader = fixture.wait_for_leader(&[1]).await;
+    for node_id in [2, 3] {
+        fixture.restart_with_image(node_id, DiskImage::new()).await;
+        leader.add_learner(node_id).await.unwrap();
+    }
+    while leader.change_voters([1, 2, 3].into()).await.is_err() {
+        sleep(Duration::from_millis(100)).await;
+    }
+
+    fixture.cluster.crash_node(1).await;
+    fixture.cluster.get_disk(1).set_image(old_image);
+    force_node(&mut fixture, "second").await;
+    fixture.wait_for_commands(&[1, 2, 3], &["first"]).await;
+}

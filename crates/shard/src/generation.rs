@@ -2,14 +2,15 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use lazypage_core::{Result, bail, error};
+use lazypage_core::{ErrorKind, Result, bail, error};
 use lazypage_layers::ObjectId;
 
 use crate::{
     Shard,
     background::list_layer_objects,
-    checkpoint::list_checkpoints,
+    checkpoint::{Checkpoint, CheckpointId, list_checkpoints},
     command::Operation,
+    machine::CheckpointSummary,
     naming::{NameReservation, compose_era_start},
     ownership::Claimable,
     state::Generation,
@@ -21,8 +22,11 @@ impl Shard {
     pub(crate) async fn ensure_generation(&self, term: u64) -> Result<Generation> {
         let generation = self.lock_state().header.generation;
         if let Some(generation) = generation {
-            if let Some(ownership) = &self.config.ownership {
-                ownership.verify_claim(Claimable::Always).await?;
+            if let Some(ownership) =
+                self.config.ownership.as_ref().filter(|it| !it.has_found_claim())
+                && ownership.verify_claim(Claimable::Never).await.is_err()
+            {
+                ownership.verify_claim(self.select_claimable().await?).await?;
             }
             self.verify_forced_state(compose_era_start(generation.current, term)).await?;
             return Ok(generation);
@@ -37,6 +41,13 @@ impl Shard {
         generation.ok_or_else(|| error!(Internal, "shard {} has no generation", self.id))
     }
 
+    /// The state may have come from a peer, so only a checkpoint shows that the storage is the shard's.
+    async fn select_claimable(&self) -> Result<Claimable> {
+        let is_own = self.group.get_metrics().snapshot_index == 0
+            || !list_checkpoints(&*self.object_store, self.id).await?.is_empty();
+        Ok(if is_own { Claimable::Always } else { Claimable::Never })
+    }
+
     /// Halts a forced shard if the sweep of a checkpoint that its log lacks has deleted some of its
     /// objects. Its own checkpoint and sweep would destroy that newer, complete state. It also halts
     /// if another force has used the epochs from `first_epoch`, whose objects would outrank its own.
@@ -45,11 +56,9 @@ impl Shard {
         if !machine.is_unverified.load(Relaxed) {
             return Ok(());
         }
-        let newest_id = list_checkpoints(&*self.object_store, self.id).await?.into_iter().max();
+        let mut ids = list_checkpoints(&*self.object_store, self.id).await?;
         // This term's first checkpoint may have begun during the listing.
-        if newest_id.is_some_and(|id| id.epoch >= first_epoch)
-            && machine.is_unverified.load(Relaxed)
-        {
+        if ids.iter().any(|id| id.epoch >= first_epoch) && machine.is_unverified.load(Relaxed) {
             return Err(machine.halt_with_error(error!(
                 Unavailable,
                 "the forced replica of shard {} has missed an earlier force; stop the node, and run \
@@ -58,9 +67,8 @@ impl Shard {
             )));
         }
         let loaded_id = *machine.loaded_checkpoint.lock();
-        if newest_id > loaded_id
-            && let Some(object) = self.find_missing_object().await?
-        {
+        ids.retain(|id| Some(*id) > loaded_id);
+        if let Some(object) = self.find_swept_object(&ids).await? {
             return Err(machine.halt_with_error(error!(
                 Unavailable,
                 "the forced replica of shard {} is too old: its object {object} has been deleted; \
@@ -72,12 +80,32 @@ impl Shard {
         Ok(())
     }
 
+    /// Returns an object of the applied state that the sweep of one of the checkpoints `ids` may have
+    /// deleted. A store that has missed the deletion lists the object only until its next repair.
+    async fn find_swept_object(&self, ids: &[CheckpointId]) -> Result<Option<ObjectId>> {
+        for &id in ids {
+            let summary = match Checkpoint::read_object(&*self.object_store, id).await {
+                Err(error) if error.kind == ErrorKind::Corrupt => continue,
+                result => CheckpointSummary::new(id, &result?)?,
+            };
+            let mut objects = self.list_referenced_objects().into_iter();
+            if let Some(object) = objects.find(|object| summary.is_garbage_object(*object)) {
+                return Ok(Some(object));
+            }
+        }
+        if ids.is_empty() { Ok(None) } else { self.find_missing_object().await }
+    }
+
+    fn list_referenced_objects(&self) -> Vec<ObjectId> {
+        let state = self.lock_state();
+        state.iter_volumes().flat_map(|it| it.iter_extents()).map(|it| it.object).collect()
+    }
+
     /// Returns an object that the applied state refers to, and that a listing lacks.
     pub async fn find_missing_object(&self) -> Result<Option<ObjectId>> {
-        let volumes = Vec::from_iter(self.lock_state().iter_volumes().cloned());
+        let referenced_objects = self.list_referenced_objects();
         let objects = list_layer_objects(&*self.object_store, self.id).await?;
-        let extents = volumes.iter().flat_map(|volume| volume.iter_extents());
-        Ok(extents.map(|extent| extent.object).find(|object| !objects.contains_key(object)))
+        Ok(referenced_objects.into_iter().find(|object| !objects.contains_key(object)))
     }
 
     /// On the leader, returns names for new objects.

@@ -57,7 +57,7 @@ impl Shard {
         self.refresh_storage_owner().await?;
         self.check_fence()
             .map_err(|error| Error::new(ErrorKind::InvalidArgument, error.message))?;
-        self.find_sources().await.map(drop)
+        self.find_sources(false).await.map(drop)
     }
 
     /// On the leader of a cluster that has taken over the object storage, verifies and adopts the
@@ -90,7 +90,7 @@ impl Shard {
             target = Some((self.ensure_generation(names.term).await?.current, names));
         }
         let Sources { volumes, time, oldest_generation, damage, purge_watermark, .. } =
-            self.find_sources().await?;
+            self.find_sources(options.allow_damaged).await?;
         let failures = Vec::from_iter(damage.map(|error| {
             let reason = format!("shard {}: {}", self.id, error.message);
             // Otherwise a loss in an old generation would fail every later rebuild.
@@ -101,6 +101,10 @@ impl Shard {
         let initial = RebuildReport { checkpoint_time_ms, failures, ..Default::default() };
         if volumes.is_empty() {
             return Ok(self.repeat_report(options).await?.append_report(initial));
+        }
+        if target.is_some() && volumes.iter().any(|it| it.volume.tail.get_byte_count() > 0) {
+            // To a later rebuild, layers without a checkpoint of their generation are damage.
+            self.write_checkpoint().await?;
         }
         let object_lengths = list_layer_objects(&*self.object_store, self.id).await?;
         let rebuild = Rebuild { options, object_lengths, target };

@@ -23,6 +23,8 @@ const MAX_LATE_WRITE_DELAY: Duration = Duration::from_secs(3);
 struct Faults {
     error_probability: f64,
     max_delay: Duration,
+    /// Puts of names with this prefix fail without effect.
+    refused_prefix: Option<&'static str>,
     rng: StdRng,
 }
 
@@ -38,7 +40,8 @@ impl FaultyStore {
     /// Creates an empty store, which has no faults until [`Self::set_faults`].
     pub fn new(seed: u64) -> Self {
         let rng = StdRng::seed_from_u64(seed);
-        let faults = Faults { error_probability: 0.0, max_delay: Duration::ZERO, rng };
+        let faults =
+            Faults { error_probability: 0.0, max_delay: Duration::ZERO, refused_prefix: None, rng };
         Self { objects: Arc::default(), faults: Arc::new(Mutex::new(faults)) }
     }
 
@@ -46,6 +49,22 @@ impl FaultyStore {
     pub fn set_faults(&self, error_probability: f64, max_delay: Duration) {
         let mut faults = self.faults.lock();
         (faults.error_probability, faults.max_delay) = (error_probability, max_delay);
+    }
+
+    /// Refuses the puts of all names with `prefix`, as a full disk does.
+    pub fn set_refused_prefix(&self, prefix: Option<&'static str>) {
+        self.faults.lock().refused_prefix = prefix;
+    }
+
+    /// Returns whether some layer object contains `bytes`.
+    pub async fn has_layer_with(&self, bytes: &[u8]) -> bool {
+        for meta in self.list_objects("layers").await {
+            let content = self.objects.get(&meta.location).and_then(GetResult::bytes).await;
+            if content.is_ok_and(|it| it.windows(bytes.len()).any(|window| window == bytes)) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Lists the objects under `prefix`, without faults.
@@ -60,7 +79,7 @@ impl FaultyStore {
 
     async fn inject_faults(self) -> Result<()> {
         let (delay, is_error) = {
-            let Faults { error_probability, max_delay, rng } = &mut *self.faults.lock();
+            let Faults { error_probability, max_delay, rng, .. } = &mut *self.faults.lock();
             (rng.random_range(Duration::ZERO..=*max_delay), rng.random_bool(*error_probability))
         };
         if !delay.is_zero() {
@@ -118,6 +137,9 @@ impl ObjectStore for FaultyStore {
         options: PutOptions,
     ) -> Result<PutResult> {
         assert_eq!(options.mode, PutMode::Create, "the put of {path} could overwrite an object");
+        if self.faults.lock().refused_prefix.is_some_and(|it| path.as_ref().starts_with(it)) {
+            return Err(object_store::Error::Generic { store: "test", source: "full".into() });
+        }
         let (objects, path) = (self.objects.clone(), path.clone());
         let create_object = async move {
             let result = objects.put_opts(&path, data, options).await;

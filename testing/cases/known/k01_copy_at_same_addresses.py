@@ -1,4 +1,4 @@
-"""K1, the part that remains. It is a documented limit of S4.
+"""K1, with a copy of the files.
 Input: the nodes' disks are copied. The original commits a row and is stopped. The copy runs at the same
 addresses and collects garbage. Then the original restarts.
 Expected: (P1.2) the original returns both rows.

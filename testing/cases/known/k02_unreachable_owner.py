@@ -1,4 +1,4 @@
-"""K2, the part that remains. Requires cc.
+"""K2, with a partition. Requires cc.
 Input: a running cluster gets 503 from object storage. A second cluster, which reaches the bucket but
 not the first one's nodes, runs `cluster rebuild` without --force. The first cluster then gets a write.
 Expected: (O15, B1) the rebuild fails, or the write is not acknowledged.

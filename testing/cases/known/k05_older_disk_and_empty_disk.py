@@ -1,15 +1,13 @@
 """K5, first part.
 Input: a follower crashes, the other two nodes commit a row, and lose power. One of them restarts
 with a disk snapshot from before the commit, the other with an empty disk.
-Expected: (P1.3, X3) the row is kept, or the shard halts. docs/guarantees.md names only two older
-copies as undetected. No server can detect this case; the case also passes once that page says so.
-bb9feb3: the shard serves without the row, under the same volume id, and reuses its LSN.
+Expected: (P1.3, X3) the row is kept, or the shard halts. No server can detect this case
+(journal/bug-k5-lost-disk-after-recover.md).
+Fault: the shard serves without the row, under the same volume id, and reuses its LSN.
 """
 
-import re
 import shutil
 import time
-from pathlib import Path
 
 from support import check_result, exit_with_status, start_s3_mock
 from support_known import ServeCluster
@@ -39,13 +37,6 @@ def run_scenario(is_rolled_back):
 names, _ = run_scenario(is_rolled_back=False)
 check_result("control: one empty disk", names == ["first", "second"], names)
 names, has_same_id = run_scenario(is_rolled_back=True)
-limits = " ".join(
-    Path("docs/guarantees.md").read_text().split("## P1")[1].split("## P2")[0].split()
-)
-is_documented = any(
-    all(word in sentence for word in ("older", "empty", "detect"))
-    for sentence in re.split(r"[.;] ", limits)
-)
-is_correct = names != ["first"] or not has_same_id or is_documented
+is_correct = names != ["first"] or not has_same_id
 check_result("one older and one empty disk", is_correct, f"{names}, same volume id: {has_same_id}")
 exit_with_status()

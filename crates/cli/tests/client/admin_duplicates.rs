@@ -143,3 +143,30 @@ fn delayed_duplicates_neither_revoke_a_restored_device_nor_restore_a_revoked_one
     recorded.send_request(restoration).unwrap();
     assert!(is_revoked());
 }
+
+#[test]
+fn retry_does_not_change_a_successor_of_its_volume() {
+    use VolumeAdminOperation::{CreateSnapshot, Restore, SetMinimumUserVersion};
+    let RecordedAdmin { volume, admin, link } = RecordedAdmin::create();
+    let token = volume.cluster.get_client_config().unwrap().token;
+    let other_admin = Admin::new(volume.create_device().link, token, TIMEOUT);
+    let (name, mut is_retry) = (volume.name.clone(), true);
+    link.set_policy(move |operation| {
+        let Operation::Admin(CreateSnapshot { .. } | Restore { .. } | SetMinimumUserVersion { .. }) = operation else {
+            return Fault::None;
+        };
+        is_retry = !is_retry;
+        if !is_retry {
+            return Fault::ReplaceReply(ErrorKind::Unavailable);
+        }
+        other_admin.delete_volume(&name).unwrap();
+        other_admin.create_volume(&name, Default::default()).unwrap();
+        Fault::None
+    });
+    let results = [
+        admin.set_minimum_user_version(&volume.name, Some(2)),
+        admin.create_snapshot(&volume.name, "nightly", None).map(drop),
+        admin.restore_volume(&volume.name, 0, 0, None).map(drop),
+    ];
+    assert_eq!(results.map(|it| it.map_err(|it| it.kind)), [Err(ErrorKind::VolumeRecreated); 3]);
+}

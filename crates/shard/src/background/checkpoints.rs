@@ -22,7 +22,7 @@ impl Shard {
                 break generation.current;
             }
         };
-        while self.finish_step("start", self.confirm_storage_writer().await).await.is_none() {}
+        while self.finish_step("checkpoint", self.confirm_storage_writer().await).await.is_none() {}
         let interval_ms = convert_to_millis(config.checkpoint_interval);
         let snapshot_index = self.group.get_metrics().snapshot_index;
         let previous_clock_ms = self.group.get_state_machine().get_checkpoint_clock(snapshot_index);

@@ -149,7 +149,7 @@ impl Shard {
             // A damaged volume, a rebuild that is due or a late sweep leaves the node usable.
             faults.extend(tracker.get_lasting_fault().map(|error| {
                 let is_outage =
-                    error.kind.is_transient() && !matches!(step, "start" | "sweep" | "compaction");
+                    error.kind.is_transient() && !matches!(step, "sweep" | "compaction");
                 describe_fault(step, error, is_outage)
             }));
         }

@@ -42,7 +42,7 @@ impl CheckpointSummary {
         extract_generation(epoch) >= self.oldest_owned_generation
     }
 
-    fn is_garbage_object(&self, object: ObjectId) -> bool {
+    pub fn is_garbage_object(&self, object: ObjectId) -> bool {
         self.is_owned(object.term)
             && Some(object) <= self.watermark
             && !self.referenced_objects.contains(&object)

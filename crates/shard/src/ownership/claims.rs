@@ -28,8 +28,8 @@ const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
 /// `lazypage store` cannot deny an object while one store is silent.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The storage without an owner that a caller may claim. Only a shard's leader may claim any: it has
-/// loaded the shard's checkpoint, if there is one, which shows that the storage is the right one.
+/// The storage without an owner that a caller may claim. Only a shard's leader may claim any, since
+/// it can tell whether the storage has that shard's objects.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Claimable {
     Never,

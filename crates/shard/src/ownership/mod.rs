@@ -266,15 +266,14 @@ impl Ownership {
         self.0.metadata.wait().await.check_location().await
     }
 
-    /// Returns once this process may store checkpoints and revocations. It prefers an accepted start.
-    /// That needs a listing and the metadata group, so after a failure a confirmed address suffices.
+    /// Returns once this process may store checkpoints and revocations. A possible copy may not, since a
+    /// rebuild would adopt them. An accepted start needs a listing and the metadata group, so one
+    /// attempt at that suffices.
     pub(crate) async fn confirm_writer(&self) -> Result<()> {
         self.verify_claim(Claimable::Never).await?;
         let confirm = || async {
-            if self.confirm_start().await.is_err() {
-                self.check_fence()?;
-                self.0.metadata.wait().await.check_location().await?;
-            }
+            self.0.metadata.wait().await.check_location().await?;
+            _ = self.confirm_start().await;
             Result::<()>::Ok(())
         };
         self.0.writer_confirmation.get_or_try_init(confirm).await?;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use lazypage_core::{Error, ErrorKind, Result, VolumeId, bail};
+use lazypage_core::{Error, ErrorKind, Result, VolumeId, bail, error};
 use lazypage_layers::ObjectId;
 
 use super::split_lasting_error;
@@ -65,6 +65,10 @@ pub(super) fn assign_adopted_id(volume: &mut Volume, generation: u32) {
     }
 }
 
+fn create_missing_checkpoint_error() -> Error {
+    error!(Corrupt, "object storage has layers but no checkpoint that names their volumes")
+}
+
 impl Sources {
     /// A volume may have passed through generations whose checkpoints release 0.2.0 has swept.
     fn has_successor(&self, volume: &Volume, generation: u32) -> bool {
@@ -113,9 +117,10 @@ impl Sources {
 }
 
 impl Shard {
-    pub(super) async fn find_sources(&self) -> Result<Sources> {
+    /// With `allow_damaged`, it continues past a generation whose checkpoint is missing.
+    pub(super) async fn find_sources(&self, allow_damaged: bool) -> Result<Sources> {
         let mut sources = Sources::default();
-        match self.read_checkpoints(&mut sources).await {
+        match self.read_checkpoints(&mut sources, allow_damaged).await {
             Err(error) if error.kind == ErrorKind::Corrupt => sources.damage = Some(error),
             result => result?,
         }
@@ -124,7 +129,7 @@ impl Shard {
     }
 
     /// `Corrupt` means that a checkpoint is damaged or missing.
-    async fn read_checkpoints(&self, sources: &mut Sources) -> Result<()> {
+    async fn read_checkpoints(&self, sources: &mut Sources, allow_damaged: bool) -> Result<()> {
         let mut ids = list_checkpoints(&*self.object_store, self.id).await?;
         ids.sort();
         let objects = list_layer_objects(&*self.object_store, self.id).await?;
@@ -142,6 +147,14 @@ impl Shard {
         while let Some(&id) =
             ids.iter().rfind(|id| extract_generation(id.epoch) < sources.oldest_generation)
         {
+            let later_generations = extract_generation(id.epoch) + 1..sources.oldest_generation;
+            if generations.range(later_generations).next().is_some() {
+                // That generation may have had newer commits of this checkpoint's volumes.
+                sources.damage = Some(create_missing_checkpoint_error());
+                if !allow_damaged {
+                    return Ok(());
+                }
+            }
             let checkpoint = Checkpoint::read_object(&*self.object_store, id).await?;
             let Some(generation) = checkpoint.header.generation else {
                 bail!(Corrupt, "checkpoint {} has no generation", id.to_path());
@@ -153,7 +166,7 @@ impl Shard {
             sources.add_checkpoint(generation.current, checkpoint);
         }
         if generations.first().is_some_and(|oldest| *oldest < sources.oldest_generation) {
-            bail!(Corrupt, "object storage has layers but no checkpoint that names their volumes");
+            return Err(create_missing_checkpoint_error());
         }
         if sources.known_ids.is_empty() && own.is_none_or(|own| own.oldest_owned == own.current) {
             self.check_shard_was_new(sources.oldest_generation).await?;

@@ -4,6 +4,7 @@
 mod collection;
 mod deletion;
 mod devices;
+mod failed_puts;
 mod ownership;
 mod random_faults;
 mod rebuild;

@@ -100,7 +100,7 @@ impl ClusterMetadata for Metadata {
             bail!(
                 Unavailable,
                 "all nodes have new addresses or directories, so this cluster may be a copy, and \
-                 deletes no object; if the original will never run again, run \
+                 stores no checkpoint; if the original will never run again, run \
                  `lazypage cluster activate {}`",
                 address.name
             );

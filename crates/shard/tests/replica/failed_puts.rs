@@ -1,0 +1,66 @@
+//! Background work while object storage refuses some or all puts.
+
+use lazypage_shard::ShardConfig;
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn full_storage_frees_a_purged_volume_and_keeps_the_others_recoverable() {
+    let mut cluster = TestShard::start(ShardConfig::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut purged = VolumeModel::create_volume(&shard, 1).await;
+    let mut kept = VolumeModel::create_volume(&shard, 2).await;
+    for (model, page_count) in [(&mut purged, 200), (&mut kept, 10)] {
+        model.commit_pages(&shard, page_count, 0..page_count).await;
+        sleep_seconds(10).await;
+    }
+    cluster.store.set_refused_prefix(Some(""));
+    kept.commit_pages(&shard, 10, [0]).await;
+    shard.purge_volume(purged.id).await.unwrap();
+    sleep_seconds(10).await;
+    assert!(cluster.store.count_layer_bytes().await < 20 * PAGE_BYTES as u64);
+    let shard = cluster.restart_all_nodes().await;
+    for lsn in [1, 2] {
+        kept.verify_snapshot(&shard, lsn).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_completes_the_purge_of_a_shared_object() {
+    let lost = TestShard::start(ShardConfig::default()).await;
+    let shard = lost.wait_for_leader().await;
+    let mut purged = VolumeModel::create_volume(&shard, 1).await;
+    let mut kept = VolumeModel::create_volume(&shard, 2).await;
+    let write = purged.prepare_write(1, [0]);
+    purged.propose_write(&shard, &write, None).await.unwrap();
+    let page = write.to_change().pages.remove(0).1;
+    let purged_bytes = &page.0[100..164];
+    kept.commit_pages(&shard, 50, 0..50).await;
+    sleep_seconds(10).await;
+    lost.store.set_refused_prefix(Some("layers"));
+    shard.purge_volume(purged.id).await.unwrap();
+    sleep_seconds(40).await;
+
+    let cluster = lost.replace_cluster(ShardConfig::default()).await;
+    cluster.store.set_refused_prefix(None);
+    assert!(cluster.store.has_layer_with(purged_bytes).await);
+    assert_eq!(cluster.rebuild_shard(Default::default()).await.unwrap().volumes.len(), 1);
+    sleep_seconds(40).await;
+    assert!(!cluster.store.has_layer_with(purged_bytes).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_checkpoint_does_not_postpone_that_of_the_next_leader() {
+    let mut cluster = TestShard::start(ShardConfig::default()).await;
+    let shard = cluster.wait_for_leader().await;
+    let mut model = VolumeModel::create_volume(&shard, 1).await;
+    sleep_seconds(10).await;
+    cluster.store.set_refused_prefix(Some("checkpoints"));
+    model.commit_pages(&shard, 1, [0]).await;
+    sleep_seconds(40).await;
+    cluster.crash_node(1).await;
+    cluster.store.set_refused_prefix(None);
+    // An election takes 1 s, and the checkpoint of an idle shard 3 s more.
+    sleep_seconds(3).await;
+    assert!(cluster.replicas.values().any(|it| it.get_statistics().checkpoint_count > 0));
+}

@@ -1,0 +1,64 @@
+"""Input: node1 is forced and serves alone, with some restarts. It is then restored from a backup made
+before the force, forced again, and gets a commit. Finally its disk is lost, and the cluster is rebuilt.
+Object storage refuses deletes, so the backup's checkpoint remains.
+Expected: (O13) the rebuild has the last checkpointed commit. The node may ask for another force.
+Fault: both forces use the same terms, so the checkpoints of the first outrank those of the second.
+"""
+
+import shutil
+import time
+
+from support import check_result, exit_with_status, run_lazypage, wait_until
+from support_known import ServeCluster, list_objects, start_s3_endpoint
+
+
+def run_scenario(name: str, is_restored: bool) -> None:
+    s3_mock = start_s3_endpoint()
+    s3_mock.request_hook = lambda method, path: 403 if method in ("DELETE", "POST") else None
+    cluster = ServeCluster(s3_mock).bootstrap_with_jobs()
+
+    def force_node() -> None:
+        flags = ("--config", cluster.cluster_path, "--accept-data-loss")
+        run_lazypage("cluster", "force", "node1", *flags, check=True)
+        cluster.start_nodes(1)
+
+    def create_checkpointed_volume(volume: str) -> bool:
+        def is_stored() -> bool:
+            time.sleep(0.2)
+            keys = list_objects(s3_mock, "checkpoints")
+            return any(volume.encode() in s3_mock.objects[key] for key in keys)
+
+        result = cluster.run_client("volume", "create", volume, timeout=15)
+        return result.returncode == 0 and wait_until(is_stored, timeout=60)
+
+    assert create_checkpointed_volume("before-force")
+    time.sleep(2)  # `cluster force` needs a committed checkpoint.
+    cluster.kill_nodes()
+    backup_directory = shutil.copytree(cluster.get_disk(1), cluster.directory / "backup")
+    force_node()
+    for _ in range(3):
+        assert cluster.read_job_names(timeout=30) == ["first"]
+        cluster.kill_nodes()
+        cluster.start_nodes(1)
+    assert create_checkpointed_volume("first-force")
+    cluster.kill_nodes()
+    if is_restored:
+        shutil.rmtree(cluster.get_disk(1))
+        backup_directory.rename(cluster.get_disk(1))
+    force_node()
+    if not create_checkpointed_volume("second-force"):
+        assert "has missed an earlier force" in cluster.read_log(1)
+        cluster.kill_nodes()
+        force_node()
+        assert create_checkpointed_volume("second-force")
+    cluster.kill_nodes()
+    shutil.rmtree(cluster.directory / "data")
+    cluster.start_nodes(flags=["--bootstrap"])
+    output = cluster.run_client("cluster", "rebuild", timeout=60).stdout
+    check_result(name, "second-force" in output, output)
+    cluster.kill_nodes()
+
+
+run_scenario("control: the current disk is forced again", False)
+run_scenario("the backup is forced again", True)
+exit_with_status()
