@@ -19,6 +19,7 @@ use crate::{
     clock::Clock,
     memory::MemoryBudget,
     node::Node,
+    operations::cluster::{Location, run_storage_monitor},
     sandbox::{WORKER_MEMORY_BYTES, WorkerPool},
     telemetry::update_gauges,
     topology::{LocalShards, Topology},
@@ -120,6 +121,11 @@ impl Node {
     pub fn stop_services(&self) {
         self.topology.placement.stop();
         self.topology.list_shards().iter().for_each(|shard| shard.stop_background_tasks());
+    }
+
+    /// Follows the owner of object storage, for shards that have an `ownership`. It never completes.
+    pub async fn run_storage_monitor(&self) {
+        run_storage_monitor(self, Arc::new(Location::create_fixed(self))).await
     }
 
     /// Runs the periodic work of the node. It never completes.

@@ -12,6 +12,7 @@ mod entropy;
 mod faults;
 mod keys;
 mod node;
+mod operations;
 mod page_workload;
 mod run;
 mod scheduler;

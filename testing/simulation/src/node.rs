@@ -10,7 +10,7 @@ use lazypage_consensus::{BoxError, GroupId, Host, HostConfig, Network, NodeId};
 use lazypage_layers::{CacheOptions, LayerStore};
 use lazypage_node::{Forwarder, NodeParts, Tuning, serve_forwarded_request};
 use lazypage_placement::{Directory, NodeAddress, Placement, bootstrap_cluster};
-use lazypage_shard::Shard;
+use lazypage_shard::{Ownership, Shard, ShardConfig};
 use lazypage_transport::{peer::PeerError, server::FrameSink, token::TokenVerifier};
 use object_store::ObjectStore;
 use rand::{random_bool, random_range};
@@ -23,6 +23,7 @@ pub struct Node {
     pub placement: Placement,
     pub directory: Arc<Directory>,
     pub server: lazypage_node::Node,
+    pub ownership: Option<Ownership>,
     is_crashed: watch::Sender<bool>,
 }
 
@@ -118,6 +119,8 @@ impl Node {
         let cache = CacheOptions { memory_bytes: 1 << random_range(10..22), ..Default::default() };
         world.network.attach_host(host.clone());
         let network = Arc::new(PeerNetwork { world: Arc::downgrade(world), node_id });
+        let shard_count = world.shard_config.shard_count;
+        let ownership = world.has_ownership.then(|| Ownership::new(storage.clone(), shard_count));
         let parts = NodeParts {
             host: host.clone(),
             directory: directory.clone(),
@@ -125,7 +128,10 @@ impl Node {
             forwarder: network,
             layer_store: LayerStore::open(storage.clone(), cache).expect("a cache in memory"),
             object_store: storage,
-            shard_config: world.shard_config.clone(),
+            shard_config: ShardConfig {
+                ownership: ownership.clone(),
+                ..world.shard_config.clone()
+            },
             token_verifier: TokenVerifier::load(&world.directory).expect("the key exists"),
             clock: Default::default(),
             read_busy_time: || Duration::ZERO,
@@ -134,7 +140,14 @@ impl Node {
         let server =
             lazypage_node::Node::assemble(parts, &tuning).expect("the node has an address");
         let placement = server.get_placement().clone();
-        Self { host, placement, directory, server, is_crashed: watch::Sender::new(false) }
+        Self {
+            host,
+            placement,
+            directory,
+            server,
+            ownership,
+            is_crashed: watch::Sender::new(false),
+        }
     }
 
     pub fn get_shard(&self, shard_id: GroupId) -> Option<Shard> {
@@ -147,6 +160,9 @@ impl Node {
             biased;
             error = self.host.wait_for_failure() => error,
             () = self.server.run_maintenance() => unreachable!("the maintenance never ends"),
+            () = self.server.run_storage_monitor(), if self.ownership.is_some() => {
+                unreachable!("the monitor never ends")
+            }
         }
     }
 

@@ -62,6 +62,25 @@ impl PageWorkload {
         self.client_tasks.shutdown().await;
     }
 
+    /// After a force or a rebuild, reads the successor of each volume. It must be a committed
+    /// snapshot, and the last one unless `allows_loss`.
+    pub async fn check_successors(&self, world: &World, allows_loss: bool) -> Result<()> {
+        for (shard_id, client) in &self.clients {
+            client.check_successor(&world.get_leader(*shard_id)?, allows_loss).await?;
+        }
+        Ok(())
+    }
+
+    /// Purges one volume, and returns the value of each page of its head.
+    pub async fn purge_volume(&mut self) -> Vec<u64> {
+        let volume = self.clients[0].1.volume.clone();
+        self.clients.retain(|(_, client)| client.volume.id != volume.id);
+        let purge = async || self.world.get_leader(volume.shard_id)?.purge_volume(volume.id).await;
+        retry_operation(purge).await.expect("the shard is available");
+        let model = volume.model.lock();
+        model.get_proposal(model.get_head()).image.clone()
+    }
+
     /// Reads the head, every lease and every outcome record from every replica.
     pub async fn check_final_state(&self) -> Result<()> {
         self.check_shards(|_| true, true).await

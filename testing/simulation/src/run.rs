@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lazypage_core::Result;
@@ -9,6 +10,7 @@ use rand::{random_bool, random_range};
 use tokio::time::{Instant, sleep};
 
 use crate::faults::{FaultInjector, FaultModel};
+use crate::operations::{check_successors, rebuild_cluster, run_operations};
 use crate::page_workload::PageWorkload;
 use crate::sql_workload::SqlWorkload;
 use crate::world::{World, retry_operation};
@@ -22,6 +24,8 @@ const SQL_DURATION: Duration = Duration::from_secs(60);
 pub enum WorkloadKind {
     /// They write and read pages on the shards directly.
     Pages,
+    /// Like `pages`, with a force, a rebuild and a purge between periods of `sequential` faults.
+    Operations,
     /// They are real replicas that run SQL through the nodes.
     Sql,
     /// One replica writes. It must have no conflict, and the results of plain SQLite.
@@ -39,7 +43,9 @@ pub async fn run_simulation(
     model: Option<FaultModel>,
 ) -> BTreeMap<&'static str, u64> {
     let drawn_kind = if random_bool(0.5) { WorkloadKind::Pages } else { WorkloadKind::Sql };
-    let (drawn_model, world) = (FaultModel::draw_model(), World::start(directory).await);
+    let has_ownership = kind == Some(WorkloadKind::Operations);
+    let (drawn_model, world) =
+        (FaultModel::draw_model(), World::start(directory, has_ownership).await);
     let mut injector = FaultInjector::new(world.clone(), model.unwrap_or(drawn_model));
     match kind.unwrap_or(drawn_kind) {
         WorkloadKind::Pages => {
@@ -49,20 +55,29 @@ pub async fn run_simulation(
             if !recover_cluster(&world, injector, async || workload.check_final_state().await).await
             {
                 workload.check_serving_shards().await;
+                check_successors(&*rebuild_cluster(&world).await, &workload, true).await;
             }
         }
+        WorkloadKind::Operations => run_operations(world.clone()).await,
         kind => {
             let workload = SqlWorkload::start(world.clone(), kind).await;
             inject_faults(&mut injector, SQL_DURATION, 0.3).await;
             workload.stop_devices();
             let is_available = recover_cluster(&world, injector, async || Ok(())).await;
             workload.check_history(is_available).await;
+            if !is_available {
+                rebuild_cluster(&world).await;
+            }
         }
     }
     world.get_counters()
 }
 
-async fn inject_faults(injector: &mut FaultInjector, duration: Duration, pause_probability: f64) {
+pub async fn inject_faults(
+    injector: &mut FaultInjector,
+    duration: Duration,
+    pause_probability: f64,
+) {
     injector.change_conditions();
     let end_time = Instant::now() + duration;
     while Instant::now() < end_time {
@@ -76,19 +91,34 @@ async fn inject_faults(injector: &mut FaultInjector, duration: Duration, pause_p
 
 /// Ends the faults, and waits until `check` succeeds. Returns `false` if a group has halted in a
 /// way that the fault model allows.
-async fn recover_cluster(
-    world: &World,
+pub async fn recover_cluster(
+    world: &Arc<World>,
     mut injector: FaultInjector,
     check: impl AsyncFn() -> Result<()>,
 ) -> bool {
+    // The restart below would hide a node that is stuck.
+    injector.end_faults().await;
+    let check_availability = async || {
+        // A node whose disk is failing exits at its next write.
+        world.start_stopped_nodes().await;
+        world.check_recovery()?;
+        for shard_id in 0..world.shard_config.shard_count {
+            world.get_leader(shard_id)?.read_barrier().await?;
+        }
+        Ok(())
+    };
+    let availability = retry_operation(check_availability).await.inspect_err(|_| world.log_state());
     // Restarting empties the caches, so the final reads prove that the objects exist.
     world.crash_nodes(world.disks.keys().copied()).await;
-    injector.end_faults().await;
+    world.start_stopped_nodes().await;
     let check_cluster = async || {
         world.check_recovery()?;
         check().await
     };
     let result = retry_operation(check_cluster).await;
+    if let (Err(error), Ok(())) = (availability, &result) {
+        panic!("the cluster recovered only after a restart: {error}");
+    }
     world.count_event(match (&result, injector.model) {
         (Ok(()), _) => "final_checks",
         (_, FaultModel::OverlappingWipes) => "halts_after_overlapping_wipes",

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazypage_consensus::testing::{DiskImage, MemoryDisk, MemoryMarkerStore, MemoryNetwork};
-use lazypage_consensus::{GroupId, MIN_VOTER_COUNT, Membership, NodeId, RecoveryBlocker};
+use lazypage_consensus::{
+    GroupId, MIN_VOTER_COUNT, Membership, NodeId, RecoveryBlocker, get_first_term_of_era,
+};
 use lazypage_core::{Result, bail};
 use lazypage_layers::CompactionPolicy;
 use lazypage_placement::{Directory, METADATA_GROUP_ID, NodeAddress, PlacementConfig};
@@ -35,6 +37,8 @@ pub struct World {
     pub marker_store: Arc<MemoryMarkerStore>,
     pub disks: BTreeMap<NodeId, MemoryDisk>,
     pub storage: FaultyStore,
+    /// Whether the nodes claim the storage and announce their starts, as real ones do.
+    pub has_ownership: bool,
     pub founding_nodes: Vec<NodeAddress>,
     pub shard_config: ShardConfig,
     pub placement_config: PlacementConfig,
@@ -43,7 +47,7 @@ pub struct World {
     /// The stored topology of each stopped node whose disk is intact.
     directories: Mutex<BTreeMap<NodeId, Arc<Directory>>>,
     failing_disks: Mutex<BTreeSet<NodeId>>,
-    counters: Mutex<BTreeMap<&'static str, u64>>,
+    counters: Arc<Mutex<BTreeMap<&'static str, u64>>>,
 }
 
 fn build_address(id: NodeId) -> NodeAddress {
@@ -77,8 +81,25 @@ fn draw_shard_config(start_time: Instant) -> ShardConfig {
 
 impl World {
     /// Starts a new cluster. `directory` has the token key.
-    pub async fn start(directory: PathBuf) -> Arc<Self> {
-        let world = Arc::new(Self::new(directory));
+    pub async fn start(directory: PathBuf, has_ownership: bool) -> Arc<Self> {
+        Self { has_ownership, ..Self::new(directory) }.bootstrap_nodes().await
+    }
+
+    /// Loses every node, and starts a new cluster on the same object storage.
+    pub async fn start_successor(&self) -> Arc<Self> {
+        self.crash_nodes(self.disks.keys().copied()).await;
+        let successor = Self {
+            has_ownership: true,
+            storage: self.storage.clone(),
+            shard_config: self.shard_config.clone(),
+            counters: self.counters.clone(),
+            ..Self::new(self.directory.clone())
+        };
+        successor.bootstrap_nodes().await
+    }
+
+    async fn bootstrap_nodes(self) -> Arc<Self> {
+        let world = Arc::new(self);
         for &node_id in world.disks.keys() {
             world.launch_node(node_id, node_id <= world.founding_nodes.len() as NodeId).await;
         }
@@ -98,6 +119,7 @@ impl World {
             network: MemoryNetwork::new(random()),
             disks: (1..=node_count).map(|id| (id, MemoryDisk::new(random()))).collect(),
             storage: FaultyStore::new(random()),
+            has_ownership: false,
             founding_nodes: (1..=3).map(build_address).collect(),
             shard_config: draw_shard_config(start_time),
             placement_config: PlacementConfig {
@@ -109,7 +131,7 @@ impl World {
             nodes: Mutex::default(),
             directories: Mutex::default(),
             failing_disks: Mutex::default(),
-            counters: Mutex::default(),
+            counters: Arc::default(),
         }
     }
 
@@ -247,6 +269,7 @@ impl World {
 
     /// Checks that no term of a shard has two leaders, and counts membership changes.
     async fn monitor_leaders(self: Arc<Self>) {
+        let mut grown_eras = BTreeSet::new();
         let (mut leaders, mut voters) = (BTreeMap::new(), BTreeMap::new());
         loop {
             sleep(Duration::from_millis(25)).await;
@@ -262,7 +285,16 @@ impl World {
                     });
                     assert!(Arc::ptr_eq(leader, &node), "term {} has two leaders", status.term);
                     let current = status.membership.voters;
-                    assert!(current.len() >= MIN_VOTER_COUNT, "the voters are {current:?}");
+                    // A forced group has one voter until it first grows.
+                    let era = (shard_id, get_first_term_of_era(status.term));
+                    if current.len() >= MIN_VOTER_COUNT {
+                        grown_eras.insert(era);
+                    } else {
+                        assert!(
+                            era.1 > 0 && !grown_eras.contains(&era),
+                            "the voters are {current:?}"
+                        );
+                    }
                     if !status.membership.is_joint
                         && let Some(previous) = voters.insert(shard_id, current.clone())
                         && previous != current

@@ -45,6 +45,20 @@ fn seeds_show_no_violation_and_exercise_every_fault() {
 }
 
 #[test]
+fn forces_rebuilds_and_purges_show_no_violation() {
+    let report = run_simulation(&["--workload", "operations", "--seed-count", "24"], "off");
+    let names = [
+        "forces",
+        "rebuilds",
+        "checked_successors",
+        "restored_markers",
+        "purged_pages",
+        "purges_on_full_storage",
+    ];
+    assert_counters(&report, &names);
+}
+
+#[test]
 fn sql_seeds_show_no_violation_and_exercise_every_device_fault() {
     let report = run_simulation(&["--workload", "sql", "--seed-count", "24"], "off");
     let names = [

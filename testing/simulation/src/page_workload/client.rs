@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazypage_core::wire::{Chunk, WriteRef};
+use lazypage_core::wire::{Chunk, VolumeRef, WriteRef};
 use lazypage_core::{
     CompressedPage, ContentDigest, Digest, ErrorKind, LeaseId, Outcome, OutcomeRecord, PageIndex,
     Result, SnapshotId, TransactionId,
@@ -46,7 +46,7 @@ fn draw_change(mut image: Image) -> (Image, PageChange) {
 
 pub struct Client {
     world: Arc<World>,
-    volume: Arc<Volume>,
+    pub(super) volume: Arc<Volume>,
     name: String,
     /// Leases that the client has not asked to release, oldest first.
     leases: Mutex<Vec<(LeaseId, SnapshotId)>>,
@@ -184,6 +184,22 @@ impl Client {
             })?;
         }
         Ok(())
+    }
+
+    pub async fn check_successor(&self, shard: &Shard, allows_loss: bool) -> Result<()> {
+        shard.read_barrier().await?;
+        let reference = VolumeRef { name: self.volume.id.to_string(), id: None };
+        let Ok(head) = shard.resolve_volume(&reference) else {
+            assert!(allows_loss, "O12, O13: volume {} has no successor", reference.name);
+            return Ok(());
+        };
+        assert_ne!(head.snapshot.volume_id, self.volume.id, "O12, O13: the id must change");
+        let view = shard.open_head(head.snapshot.volume_id)?;
+        let (id, known_lsn) = (view.get_info().id, self.volume.model.lock().get_head().lsn);
+        assert!(allows_loss || id.lsn >= known_lsn, "O12, O13: LSN {known_lsn} is lost");
+        self.volume.model.lock().observe_snapshot(id);
+        self.world.count_event("checked_successors");
+        self.check_snapshot(&view, id).await
     }
 
     /// Compares every page, and the summary since a random earlier snapshot, with the model.

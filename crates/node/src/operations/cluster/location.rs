@@ -26,6 +26,20 @@ pub struct Location {
 }
 
 impl Location {
+    /// Describes a node whose directory and storage never move.
+    pub fn create_fixed(node: &Node) -> Self {
+        Self {
+            node_id: node.id,
+            directory: node.topology.directory.clone(),
+            fingerprint: 0,
+            storage_address: StorageAddress {
+                endpoints: [String::new()].into(),
+                ..Default::default()
+            },
+            store_client: None,
+        }
+    }
+
     pub fn new(
         config: &NodeConfig,
         directory: Arc<Directory>,
