@@ -10,7 +10,9 @@ use bytes::Bytes;
 use lazypage_consensus::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Directory;
+use crate::format::decode_value;
+use crate::protocol::{Operation, Request};
+use crate::{Directory, NodeAddress};
 
 const OTHER_CLUSTER_REASON: &str = "belong to different clusters; stop the other cluster, or add the node \
     to it by starting it on an empty directory without --bootstrap";
@@ -20,6 +22,8 @@ struct Trailer {
     sender_id: NodeId,
     target_id: NodeId,
     shard_count: u32,
+    /// Tells the sender from a copy of its disk that runs at another peer address.
+    sender_address_checksum: Option<u32>,
     cluster_id: Option<[u8; 16]>,
     /// The remaining fields identify the cluster to a node that has not learnt its id. This one is
     /// a checksum of the initial nodes' ids. A cluster of an earlier release has no initial nodes.
@@ -33,6 +37,14 @@ struct Trailer {
 
 fn is_contradiction<T: PartialEq>(first: Option<T>, second: Option<T>) -> bool {
     first.zip(second).is_some_and(|(first, second)| first != second)
+}
+
+fn compute_address_checksum(address: &NodeAddress) -> u32 {
+    crc32c::crc32c(address.peer_address.as_bytes())
+}
+
+fn is_heartbeat(request: &[u8]) -> bool {
+    matches!(decode_value(request), Ok(Request { operation: Operation::Heartbeat { .. }, .. }))
 }
 
 impl Trailer {
@@ -74,6 +86,11 @@ impl PeerGuard {
             sender_id,
             target_id,
             shard_count: self.shard_count,
+            sender_address_checksum: self
+                .directory
+                .get_address(sender_id)
+                .as_ref()
+                .map(compute_address_checksum),
             cluster_id: self.directory.get_cluster_id(),
             initial_nodes_checksum: (self.directory.has_cluster_data())
                 .then(|| bootstrap_ids.keys().fold(0, append_id)),
@@ -81,6 +98,14 @@ impl PeerGuard {
             target_bootstrap_id: bootstrap_ids.get(&target_id).copied().flatten(),
             have_stored_id: [sender_id, target_id].map(has_stored_id),
         }
+    }
+
+    /// Until an initial node's first heartbeat, its recorded address is that in another node's file.
+    fn find_recorded_checksum(&self, node_id: NodeId) -> Option<u32> {
+        let topology = self.directory.get_topology();
+        let node = topology.nodes.get(&node_id)?;
+        (topology.bootstrap_ids.get(&node_id) != Some(&None))
+            .then(|| compute_address_checksum(&node.address))
     }
 
     /// Returns whether `refusal` shows that another cluster runs at the address of an initial node
@@ -112,7 +137,8 @@ impl PeerGuard {
         if *target_id != node_id {
             return Err(format!("node {node_id} runs at the address of node {target_id}"));
         }
-        if trailer.names_other_cluster(&self.build_trailer(*sender_id, node_id)) {
+        let expected = self.build_trailer(*sender_id, node_id);
+        if trailer.names_other_cluster(&expected) {
             return Err(format!("nodes {sender_id} and {node_id} {OTHER_CLUSTER_REASON}"));
         }
         if *shard_count != self.shard_count {
@@ -120,6 +146,16 @@ impl PeerGuard {
                 "shard_count is {shard_count} on node {sender_id}, and {} on node {node_id}",
                 self.shard_count
             ));
+        }
+        // A heartbeat asks the controller to record the new address.
+        if is_contradiction(trailer.sender_address_checksum, expected.sender_address_checksum)
+            && is_contradiction(
+                trailer.sender_address_checksum,
+                self.find_recorded_checksum(*sender_id),
+            )
+            && !is_heartbeat(request)
+        {
+            return Err(format!("node {node_id} knows node {sender_id} at another address"));
         }
         Ok((*sender_id, message.slice_ref(request)))
     }

@@ -50,6 +50,20 @@ impl Membership {
         }
         has_changed
     }
+
+    /// Erases the address of each member that is not in `names`, until that store announces it again.
+    pub fn erase_other_addresses(&mut self, names: &[&str]) {
+        for (_, member) in self.0.iter_mut().filter(|(name, _)| !names.contains(&name.as_str())) {
+            member.replace_address(String::new());
+        }
+    }
+}
+
+impl Member {
+    /// Makes this entry win over its previous value.
+    pub fn replace_address(&mut self, address: String) {
+        (self.version, self.address) = (self.version + 1, address);
+    }
 }
 
 /// Sorts `stores` by their rendezvous hash for `key`. Adding or removing a store does not change

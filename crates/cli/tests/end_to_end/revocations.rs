@@ -74,5 +74,10 @@ fn nodes_with_disks_from_before_a_revocation_refuse_the_device() {
         }
     }
     cluster.start_all().unwrap();
+    // The restored directories could be a copy of a cluster that runs elsewhere.
+    wait_until("the directories are confirmed", || {
+        cli.run_ok("cluster activate node1");
+        cli.run("gc jobs --timeout 10s").exit_code == 0
+    });
     assert_only_stolen_is_refused(&cluster, &tokens);
 }

@@ -47,6 +47,10 @@ impl MembershipMarkers {
 #[async_trait]
 impl MarkerStore for MembershipMarkers {
     async fn store_marker(&self, id: MarkerId) -> Result<(), BoxError> {
+        if !id.is_replacement() {
+            // The marker of a forced copy would block the next force of its original.
+            self.ownership.check_location().await?;
+        }
         let (path, content) = (self.resolve_path(id).await?, vec![MARKER_VERSION]);
         Ok(create_object(&*self.store, &path, content.into(), UploadPriority::Normal).await?)
     }

@@ -14,7 +14,7 @@ use object_store::{ObjectStoreExt, path::Path};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    ClusterId, ClusterMetadata, Ownership, create_foreign_error, get_record_path,
+    ClusterId, ClusterMetadata, OwnerRecord, Ownership, create_foreign_error, get_record_path,
     parse_record_number,
 };
 use crate::checkpoint::convert_storage_error;
@@ -36,6 +36,11 @@ pub(crate) enum Claimable {
     IfEmpty,
     /// The objects were written by this cluster under release 0.1.0.
     Always,
+}
+
+fn get_claim_path(owner: OwnerRecord, random: u64) -> Path {
+    let cluster_id = u128::from_be_bytes(owner.cluster_id);
+    format!("{CLAIM_PREFIX}{:08x}-{cluster_id:032x}-{random:016x}", owner.number).into()
 }
 
 fn parse_claim(path: &Path) -> Option<(u32, ClusterId)> {
@@ -102,7 +107,13 @@ impl Ownership {
                     );
                 }
                 let proposed_claims = metadata.list_proposed_claims();
-                metadata.vote_for_claim(self.select_claim(own_claim, claimable).await?).await?;
+                let claim = match self.select_claim(own_claim, claimable).await {
+                    Err(error) if error.kind.is_transient() => {
+                        self.create_upgrade_claim().await.ok_or(error)
+                    }
+                    result => result,
+                };
+                metadata.vote_for_claim(claim?).await?;
                 wait_for_other_votes(&**metadata, proposed_claims).await;
             }
         };
@@ -135,6 +146,25 @@ impl Ownership {
         matches!(timeout(SUCCESSOR_TIMEOUT, self.0.store.get(&path)).await, Ok(Ok(_)))
     }
 
+    /// Returns the first record if release 0.2.0 created it for this cluster, on empty storage. It needs
+    /// no listing, which two dead stores prevent.
+    async fn read_upgraded_owner(&self) -> Option<OwnerRecord> {
+        let owner: OwnerRecord = self.read_record(&get_record_path(0)).await.ok()?;
+        self.check_owner(owner).await.ok().filter(|owner| owner.generation == 0)
+    }
+
+    /// Returns whether this is known to be a cluster of release 0.2.0 without a predecessor.
+    pub async fn is_upgraded_first_owner(&self) -> bool {
+        self.read_upgraded_owner().await.is_some()
+    }
+
+    /// Such a cluster has owned the storage before, so its claim competes with no other.
+    async fn create_upgrade_claim(&self) -> Option<String> {
+        let owner = self.read_upgraded_owner().await?;
+        let path = get_claim_path(owner, 0);
+        self.create_record(&path, &owner).await.ok().map(|()| path.to_string())
+    }
+
     /// Returns the claim to vote for. `own_claim` is the one that this process has created.
     #[allow(clippy::disallowed_methods, reason = "the simulation seeds it")]
     async fn select_claim(
@@ -164,11 +194,7 @@ impl Ownership {
             {
                 return Ok(claim.clone());
             }
-            let path = own_claim.get_or_insert_with(|| {
-                let (cluster_id, random) =
-                    (u128::from_be_bytes(owner.cluster_id), rand::random::<u64>());
-                format!("{CLAIM_PREFIX}{:08x}-{cluster_id:032x}-{random:016x}", owner.number).into()
-            });
+            let path = own_claim.get_or_insert_with(|| get_claim_path(owner, rand::random()));
             if paths.contains(path) {
                 self.0.has_proposed_claim.store(true, Relaxed);
                 return Ok(path.to_string());
@@ -185,7 +211,10 @@ impl Ownership {
         // The cluster is of an earlier release, or this node's metadata is outdated.
         let known_owner = *self.0.owner.lock();
         let owner = match known_owner {
-            None => self.read_owner().await?.0,
+            None => match self.read_owner().await {
+                Err(error) => Some(self.read_upgraded_owner().await.ok_or(error)?),
+                Ok((owner, _)) => owner,
+            },
             owner => owner,
         };
         match owner {

@@ -263,6 +263,11 @@ impl Ownership {
         let (owner, paths) = self.read_owner().await?;
         let owner = self.check_owner(owner.ok_or_else(create_foreign_error)?).await?;
         self.review_starts(owner, &paths).await?;
+        self.check_location().await
+    }
+
+    /// Fails if this node may belong to a copy of its cluster that runs elsewhere.
+    pub async fn check_location(&self) -> Result<()> {
         self.0.metadata.wait().await.check_location().await
     }
 
@@ -272,8 +277,8 @@ impl Ownership {
     pub(crate) async fn confirm_writer(&self) -> Result<()> {
         self.verify_claim(Claimable::Never).await?;
         let confirm = || async {
-            self.0.metadata.wait().await.check_location().await?;
-            _ = self.confirm_start().await;
+            self.check_location().await?;
+            _ = timeout(CHALLENGE_TIMEOUT + POLL_TIMEOUT, self.confirm_start()).await;
             Result::<()>::Ok(())
         };
         self.0.writer_confirmation.get_or_try_init(confirm).await?;

@@ -17,7 +17,7 @@ async fn full_storage_frees_a_purged_volume_and_keeps_the_others_recoverable() {
     cluster.store.set_refused_prefix(Some(""));
     kept.commit_pages(&shard, 10, [0]).await;
     shard.purge_volume(purged.id).await.unwrap();
-    sleep_seconds(10).await;
+    sleep_seconds(40).await;
     assert!(cluster.store.count_layer_bytes().await < 20 * PAGE_BYTES as u64);
     let shard = cluster.restart_all_nodes().await;
     for lsn in [1, 2] {

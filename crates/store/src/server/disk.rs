@@ -27,9 +27,13 @@ use crate::object_file::{
 };
 use crate::page_cache;
 use crate::protocol::{ByteRange, CopyState, DirectoryId, MAX_BATCH_LENGTH, ObjectInfo};
-use crate::{MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreSetId, StoreStatus, read_directory_fingerprint};
+use crate::{
+    MAX_KEY_BYTES, MAX_OBJECT_BYTES, StoreAddress, StoreSetId, StoreStatus,
+    read_directory_fingerprint,
+};
 
 const MEMBERSHIP_FILE: &str = "membership";
+const CONFIGURED_STORES_FILE: &str = "configured-stores";
 const SET_ID_FILE: &str = "set-id";
 const TEMPORARY_EXTENSION: &str = "tmp";
 const KEY_LOCK_COUNT: usize = 1024;
@@ -324,8 +328,27 @@ impl Disk {
         replace_file(&self.data_directory.join(SET_ID_FILE), &[&encode_header(&set_id)])
     }
 
-    pub fn read_membership(&self) -> Result<Membership> {
-        Ok(self.read_optional_file(MEMBERSHIP_FILE)?.unwrap_or_default())
+    /// If all `configured_stores` have other addresses than at the last start, this may be a copy of
+    /// a running set. It must then not reach the members that its configuration omits.
+    pub fn read_membership(&self, configured_stores: &[StoreAddress]) -> Result<Membership> {
+        let mut membership: Membership =
+            self.read_optional_file(MEMBERSHIP_FILE)?.unwrap_or_default();
+        let addresses = Vec::from_iter(configured_stores.iter().map(|it| it.address.clone()));
+        let previous: Option<Vec<String>> = self.read_optional_file(CONFIGURED_STORES_FILE)?;
+        if previous.as_ref().is_some_and(|it| !it.iter().any(|it| addresses.contains(it))) {
+            membership.erase_other_addresses(&Vec::from_iter(
+                configured_stores.iter().map(|it| &*it.name),
+            ));
+            self.write_membership(&membership)?;
+        }
+        let path = self.data_directory.join(CONFIGURED_STORES_FILE);
+        // A store with a full disk still serves reads.
+        if previous.as_ref() != Some(&addresses)
+            && let Err(error) = replace_file(&path, &[&encode_header(&addresses)])
+        {
+            tracing::warn!(%error, "cannot save the configured addresses");
+        }
+        Ok(membership)
     }
 
     pub fn write_membership(&self, membership: &Membership) -> Result<()> {

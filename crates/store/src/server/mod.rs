@@ -58,6 +58,7 @@ pub struct StoreServer {
 
 struct Store {
     name: String,
+    address: String,
     tuning: StoreTuning,
     disk: Disk,
     topology: Arc<Topology>,
@@ -77,9 +78,9 @@ struct Store {
 impl StoreServer {
     /// Indexes the disk and starts serving on the current tokio runtime.
     pub async fn start(config: StoreConfig) -> Result<Self> {
-        if !config.stores.iter().any(|store| store.name == config.name) {
+        let Some(own_entry) = config.stores.iter().find(|store| store.name == config.name) else {
             bail!(InvalidArgument, "`stores` has no entry for this store, {:?}", config.name);
-        }
+        };
         let identity = PeerIdentity::load(&config.key_dir)?;
         let data_dir = config.data_dir.clone();
         let disk = run_blocking(move || Disk::open(&data_dir)).await.map_err(|error| Error {
@@ -90,13 +91,14 @@ impl StoreServer {
             ),
             ..error
         })?;
-        let saved_membership = disk.read_membership()?;
+        let saved_membership = disk.read_membership(&config.stores)?;
         let saved_set_id = disk.read_set_id()?;
         let topology =
             Topology::start(&config.stores, &identity, Some(&config.tuning), saved_set_id)?;
         topology.merge_membership(saved_membership.clone());
         let store = Arc::new(Store {
             name: config.name,
+            address: own_entry.address.clone(),
             tuning: config.tuning,
             disk,
             topology,
@@ -293,7 +295,10 @@ impl Store {
         }
     }
 
-    fn handle_gossip(&self, membership: Membership) -> Reply {
+    fn handle_gossip(&self, mut membership: Membership) -> Reply {
+        if let Some(member) = membership.0.get_mut(&self.name).filter(|it| it.address.is_empty()) {
+            member.replace_address(self.address.clone());
+        }
         self.topology.merge_membership(membership);
         let mut saved_membership = self.saved_membership.lock();
         let membership = self.topology.get_membership();

@@ -44,7 +44,14 @@ pub async fn follow_revocations(node: &Node) {
         // The node serves meanwhile, also on the storage of another cluster.
         retry_until_success(|| async {
             let _import_guard = node.topology.import_lock.lock().await;
-            list_stored_revocations(node).await
+            let result = list_stored_revocations(node).await;
+            if result.is_err() && get_ownership(node).is_upgraded_first_owner().await {
+                // Without a rebuild or a force, the current topology has every revocation.
+                refresh_topology(node).await?;
+                let listed = ListedRevocations { era: 0, devices: Default::default() };
+                *node.topology.listed_revocations.write() = Some(listed);
+            }
+            result
         })
         .await;
         _ = topology.wait_for(|it| it.storage.claim.is_some()).await.map(drop);
