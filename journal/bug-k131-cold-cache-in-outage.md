@@ -1,6 +1,6 @@
 # K131: commits and syncs fail in a storage outage with a cold cache
 
-Status: partly fixed: a leader that is elected during the outage has no pins, and metadata above the limits is not pinned
+Status: partly fixed, with a proof that the rest has no fix: metadata that exceeds the cache
 
 Found by a model tester of the storage layer. After an eviction or a change of leader, a commit and a sync that needed no
 page failed while S3 was down.
@@ -8,9 +8,14 @@ page failed while S3 was down.
 **Cause.** An outcome lookup reads the roots and filters of a volume's layers, and a sync its roots, records and indexes.
 Nothing loaded or kept them.
 
-**Fix.** A leader pins each volume's roots, and its newest 128 KiB of other metadata, within a second of each change.
+**Fix.** Each replica pins each volume's roots, and its newest 128 KiB of other metadata, within a second of each change.
+At first only leaders did, so one that was elected during the outage had nothing. Followers leave half of the space to leaders.
 
-**Cost.** A quarter of the decoded cache, which is 4.7% of `memory_cache_bytes`. A new leader reads that metadata, one blob
-at a time.
+**Why the rest has no fix.** A commit with a supplied id must not apply if that id has an outcome (B2). Outcomes of 45 days
+have no bound, and a node's memory has one. Two histories whose memory is equal therefore differ in some id, and without
+object storage the only right answer for that id is `Unavailable`.
 
-**Tests.** `storage/commit_and_sync_fail_in_storage_outage_with_cold_cache`.
+**Cost.** Half of the decoded cache, which is 9.4% of `memory_cache_bytes`. Every replica reads each new layer's metadata.
+
+**Tests.** `storage/commit_and_sync_fail_in_storage_outage_with_cold_cache`,
+`storage/leader_elected_in_storage_outage_cannot_commit`. `known/k131_metadata_above_pin_limit` is expected to fail.

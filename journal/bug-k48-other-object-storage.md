@@ -17,8 +17,7 @@ adopts them if their generation is lower, and otherwise fails.
 votes instead.
 
 **Cost.** One get at each start. The first generation needs a majority of the metadata group. Each stored object id is
-about 8 bytes longer in a new cluster. A node that is pointed at an outdated copy of its own cluster's objects is not
-detected.
+about 8 bytes longer in a new cluster.
 
 **Tests.** `operations/changed_prefix_serves_another_clusters_rows`,
 `siblings/node_with_other_prefix_loses_flushed_commits`,

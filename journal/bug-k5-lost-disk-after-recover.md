@@ -1,6 +1,6 @@
 # K5: one lost disk after `cluster recover`, or an older and an empty disk, loses a commit
 
-Status: partly fixed. (a) has no fix, nor has (b) if the stores share the machines and the third stays down for `dead_timeout`
+Status: partly fixed, with proofs that the rest has no fix: (a), and (b) with an older disk beside a "lost" node that never stopped
 
 **Found by** the developers of release 0.2.0, and reproduced by a model tester of the known bugs. (b) After a demoted
 replica had replaced a lost voter, that voter and an empty disk recovered from each other. (a) An older and an empty
@@ -10,24 +10,27 @@ disk served without a commit that only they had held.
 a trace of the commit.
 
 **Fix.** (b) `cluster recover` stores a marker for the old membership before the election (`markers.rs`). One of two
-voters whose learner does not answer looks for it. With an empty disk it waits for the answer, and with an intact one
-for 0.5 s.
+voters whose learner does not answer looks for it, and only the denial of *every* store counts. It waits for that answer,
+unless its own log is intact and the other voter is running.
 
-**Why (a) has no fix.** Let A be empty, B rolled back and C behind. The three disks, and object storage, equal those of
-a history in which B is intact and only A had an unacknowledged entry. There P1.3 and O4 require the shard to serve.
-Only a third copy on the commit path could tell them apart, and P5.2 or S1 would then fail. The window ends with the
-next sweep, which deletes the older checkpoint.
+**What failed.** The first fix accepted the denial of all stores but a dead one, and let two intact disks wait only 0.5 s.
+On three machines, the marker can be on the bad disk and the dead machine alone.
 
-**Why (b) remains on three colocated stores.** The marker is on the lost disk and on the absent machine. What is left
-equals "node 3 is demoted and dead, and machine 1 is wiped", which P1.3 promises to survive. The case passes there
-because node 3 returns within `dead_timeout`.
+**Why (a) has no fix.** Let A be empty, B rolled back and C behind. No disk or object has the commit, so it cannot be kept.
+Nor can its loss be noticed: all of them equal those of a history in which B is intact and only A had an unacknowledged
+entry. Halting there would halt after every lost disk, against B1. A third copy before each acknowledgement would stop all
+commits while one node is down, against B1 too.
 
-**Cost.** `cluster recover` needs object storage to replace one of two voters. An empty voter beside a dead, demoted
-machine waits until storage can deny an object: with `lazypage store` on that machine, for `dead_timeout`.
+**Why the rest of (b) has no fix.** In history A, machine 3 is dead and demoted, machine 1 is down for a while, and node 2
+waits. In history B, machine 2 is cut off or frozen during that time; machines 1 and 3 recover without it and commit; 3
+dies, and 1 is rolled back. Machines 1 and 2 then have the same disks and memory in both. A is any restart beside a dead
+machine, so refusing it would end P5.2 and the purpose of demotion. B needs an operator to declare a running node lost,
+and two more faults. Storage outside the three machines separates them, if it answers within 0.5 s.
 
-**Tests.** `known/k05_one_lost_disk_after_recover`, `replaced_voter_and_an_empty_disk_wait_for_the_substitute`.
-`known/k05_older_disk_and_empty_disk` passes only because P1 now states limit (a).
+**Cost.** `cluster recover` needs object storage to replace one of two voters. While a demoted node and some store are both
+down, a restart of both other voters, or an empty disk, needs `cluster recover`.
 
-`known/k05_recover_marker_lost_with_store` shows what remains, and is expected to fail.
-So is `followup/older_disk_after_recover_loses_commit`: with an older machine 1 instead of an empty one, the wait is only
-0.5 s. A longer one would delay every restart beside a dead machine by `dead_timeout`.
+**Tests.** `known/k05_one_lost_disk_after_recover`, `known/k05_recover_marker_lost_with_store`,
+`followup/older_disk_after_recover_loses_commit`, `known/k05_two_voters_restart_beside_dead_machine`,
+`replaced_voter_and_an_empty_disk_wait_for_the_substitute`. `known/k05_older_disk_and_empty_disk` and
+`known/k05_lost_node_was_only_paused` are expected to fail.

@@ -99,7 +99,10 @@ impl Shard {
         }));
         let checkpoint_time_ms = time.map(|time| time.wall_ms);
         let initial = RebuildReport { checkpoint_time_ms, failures, ..Default::default() };
-        if volumes.is_empty() {
+        // The garbage of a generation without volumes must be adopted too.
+        let own_generation = self.lock_state().header.generation;
+        let is_adopted = own_generation.is_none_or(|own| own.oldest_owned <= oldest_generation);
+        if volumes.is_empty() && is_adopted {
             return Ok(self.repeat_report(options).await?.append_report(initial));
         }
         if target.is_some() && volumes.iter().any(|it| it.volume.tail.get_byte_count() > 0) {

@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use lazypage_consensus::get_first_term_of_era;
 use lazypage_core::Result;
-use lazypage_placement::Update;
+use lazypage_placement::{METADATA_GROUP_ID, Update};
 use lazypage_shard::RevocationListing;
 use tokio::time::sleep;
 
@@ -45,9 +46,7 @@ pub async fn follow_revocations(node: &Node) {
         retry_until_success(|| async {
             let _import_guard = node.topology.import_lock.lock().await;
             let result = list_stored_revocations(node).await;
-            if result.is_err() && get_ownership(node).is_upgraded_first_owner().await {
-                // Without a rebuild or a force, the current topology has every revocation.
-                refresh_topology(node).await?;
+            if result.is_err() && has_every_revocation(node).await? {
                 let listed = ListedRevocations { era: 0, devices: Default::default() };
                 *node.topology.listed_revocations.write() = Some(listed);
             }
@@ -67,6 +66,19 @@ pub async fn follow_revocations(node: &Node) {
             _ = async { topology.wait_for(|it| !it.revocations.is_imported).await.map(drop) } => {}
         }
     }
+}
+
+/// Returns whether this is a cluster of release 0.2.0 that was neither rebuilt nor forced. Its current
+/// topology has every revocation.
+async fn has_every_revocation(node: &Node) -> Result<bool> {
+    if !get_ownership(node).is_upgraded_first_owner().await {
+        return Ok(false);
+    }
+    refresh_topology(node).await?;
+    let status =
+        node.topology.placement.get_cluster_status().await.map_err(convert_placement_error)?;
+    let leader = status.find_leader(METADATA_GROUP_ID);
+    Ok(leader.is_some_and(|(_, replica)| get_first_term_of_era(replica.status.term) == 0))
 }
 
 /// Lists the stored revocations, and makes this node refuse those devices.
