@@ -1,6 +1,6 @@
 # K14: an import drops the calling process's POSIX locks
 
-Status: partly fixed. A thread that first opens and locks the file between the import's scan of the descriptors and its `close` still loses that lock
+Status: partly fixed. A thread that opens the file during the scan can still lose a read lock that it takes within the two system calls before the `close`
 
 Found by the developers, and reproduced by a model tester of the known limits. Another process committed within the
 caller's BEGIN IMMEDIATE, and its update was lost.
@@ -13,4 +13,9 @@ caller's BEGIN IMMEDIATE, and its update was lost.
 Never closing would remove that window, but would keep the space of every imported file after its deletion. A child
 process is not available to a library on phones.
 
-**Tests.** `known/k14_import_drops_posix_locks`.
+The scan alone lost the write locks of new connections in 25 of 100 imports, with 3,400 open descriptors. A file is now
+closed only if nobody has a lock on it, and under a shared lock of the whole file, which excludes a write lock. Excluding a
+read lock would need an exclusive lock, and so write access, which an import must not need and which copies the file on
+an overlay file system.
+
+**Tests.** `known/k14_import_drops_posix_locks` and `known/k14_import_drops_lock_of_new_connection`.

@@ -1,6 +1,6 @@
 # K28: transactions skip the network after an outage
 
-Status: partly fixed. A suspended owner tab still blocks the others.
+Status: fixed, except for a suspended owner tab, which has no fix: it holds exclusive OPFS handles, which no other tab can revoke.
 
 ## Found by
 A model tester of the known issues.

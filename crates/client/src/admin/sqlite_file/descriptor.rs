@@ -37,7 +37,11 @@ mod unix {
 
     use parking_lot::Mutex;
 
+    use super::super::locks::{try_lock_unused_file, unlock_file};
     use super::*;
+
+    /// The limit on files that stay open only because they are locked, usually by another process.
+    const MAX_LOCKED_FILE_COUNT: usize = 32;
 
     /// Each is reused by the next opening of its file, so the application's open files bound the count.
     static DEFERRED_FILES: Mutex<Vec<File>> = Mutex::new(Vec::new());
@@ -47,14 +51,14 @@ mod unix {
         let is_same_file = |file: &File| {
             file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (expected.dev(), expected.ino()))
         };
-        Ok(files.iter().position(is_same_file).map(|index| files.swap_remove(index)))
+        Ok(files.iter().position(is_same_file).map(|index| files.remove(index)))
     }
 
     impl Drop for SharedFile {
         fn drop(&mut self) {
-            let _ = super::super::locks::unlock_file(self);
+            let _ = unlock_file(self);
             let mut files = DEFERRED_FILES.lock();
-            files.extend(self.0.take());
+            files.splice(..0, self.0.take());
             let directory = if cfg!(target_vendor = "apple") { "/dev/fd" } else { "/proc/self/fd" };
             let Ok(entries) = std::fs::read_dir(directory) else { return };
             let other_ids: HashSet<_> = entries
@@ -62,7 +66,16 @@ mod unix {
                 .filter(|descriptor| files.iter().all(|file| file.as_raw_fd() != *descriptor))
                 .map(read_file_id)
                 .collect();
-            files.retain(|file| other_ids.contains(&read_file_id(file.as_raw_fd())));
+            let mut locked_file_count = 0;
+            files.retain(|file| {
+                if other_ids.contains(&read_file_id(file.as_raw_fd())) {
+                    return true;
+                }
+                // Another thread may have opened the file since the listing.
+                let is_locked = !try_lock_unused_file(file).unwrap_or(false);
+                locked_file_count += usize::from(is_locked);
+                is_locked && locked_file_count <= MAX_LOCKED_FILE_COUNT
+            });
         }
     }
 
