@@ -1,0 +1,51 @@
+"""Runs, pauses and copies the process of a device."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import threading
+import time
+import traceback
+from pathlib import Path
+
+from binding_device import BindingDevice
+from extension_device import ExtensionDevice
+from workload import DeviceConfig
+
+
+def run_device(config: DeviceConfig) -> None:
+    parent_process_id = os.getppid()
+
+    def exit_with_parent() -> None:
+        while os.getppid() == parent_process_id:
+            time.sleep(1)
+        os._exit(1)
+
+    def exit_on_exception(arguments: threading.ExceptHookArgs) -> None:
+        traceback.print_exception(arguments.exc_value)
+        os._exit(1)
+
+    threading.excepthook = exit_on_exception
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+    if config.role == "extension":
+        ExtensionDevice(config).run_writer()
+    else:
+        device = BindingDevice(config)
+        getattr(device, f"run_{config.role}")()
+
+
+def pause_process(process: subprocess.Popen[bytes]) -> None:
+    """Sends SIGSTOP, and returns once all threads have stopped or the process has exited."""
+    process.send_signal(signal.SIGSTOP)
+    with contextlib.suppress(ChildProcessError):
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+
+def copy_directory_atomically(process: subprocess.Popen[bytes], source: Path, target: Path) -> None:
+    """Copies `source` while `process`, its only writer, is paused."""
+    pause_process(process)
+    try:
+        subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+    finally:
+        process.send_signal(signal.SIGCONT)

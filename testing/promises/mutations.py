@@ -1,0 +1,187 @@
+"""Injects violations into a history, to show that the checker detects them."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from checker import VolumeChecker, build_lsn_bound, check_history, is_undecided
+from common import ACCOUNT_COUNT, HEAD_QUERY, SCAN_QUERY, TOTAL_QUERY, Event, encode_rows
+
+
+def generate_added_events(
+    events: list[Event], commit: Event, sync: Event
+) -> Iterator[tuple[str, list[Event]]]:
+    """Like `generate_mutations`, for the violations that further events cause."""
+    base = {key: sync[key] for key in ("volume", "start", "time")}
+    call = base | {key: sync[key] for key in ("replica", "process", "device")}
+    interval = base | {"effect_start": sync["start"] - 1, "effect_end": sync["time"] + 1}
+    failed_read = call | {"type": "read", "sql": HEAD_QUERY, "error": "NotResident"}
+    expiry = base | {"type": "export", "snapshot": 1, "error": "SnapshotExpired"}
+    later_export = {"type": "export", "snapshot": 1, "start": sync["time"] + 1, "tables": {}}
+    flag_read = {"type": "read", "sql": HEAD_QUERY, "own_flag_operation": "", "rows": "[(0,)]"}
+    additions = {
+        "RevokedDeviceServed": [interval | {"type": "revocation", "target": sync["device"]}],
+        "DeletedVolumeServed": [interval | {"type": "deletion"}],
+        "UnfoundedRefusal": [call | {"type": "sync", "error": "VolumeNotFound"}],
+        "PinNotResident": [failed_read | {"is_pinned": True}],
+        "NotResidentOnline": [failed_read | {"is_online": True}],
+        "NamedSnapshotExpired": [expiry | {"is_named": True}],
+        "ExpiredSnapshotReturned": [expiry, base | later_export | {"integrity": "ok"}],
+        "WrongSummary": [
+            base | {"type": "changes", "differing_pages": [1], "output": {"pages": []}}
+        ],
+        "WrongListing": [
+            base | {"type": "revoked_list", "names": ["a"], "output": {"devices": []}}
+        ],
+        "WrongRepeatedResult": [commit | {"rows": "[(-1,)]"}],
+        "UnchangedWriteInvisible": [call | flag_read],
+        "DiscardedButApplied": [commit | {"type": "cancel", "replica": "uncopied"}],
+        "EarlyOutcomeExpiry": [
+            commit | {"type": "refusal", "error": "OutcomeUnknown", "message": ""}
+        ],
+        "RefusedForToken": [commit | {"type": "refusal", "error": "PermissionDenied"}],
+    }
+    for kind, added_events in additions.items():
+        yield kind, [*events, *added_events]
+
+
+def generate_mutations(events: list[Event]) -> Iterator[tuple[str, list[Event]]]:
+    """Yields an expected violation kind and a copy of one volume's `events` that contains it."""
+    final = next(event for event in events if event["type"] == "final")
+    journal = final["journal"]
+    lsns = {operation_id: lsn for lsn, operation_id in journal}
+    checker = VolumeChecker(events, lease_seconds=None)
+
+    def find_event(event_type: str, predicate: Callable[[Event], Any]) -> Event:
+        return next(filter(predicate, reversed(checker.events_by_type[event_type])))
+
+    def mutate_event(original: Event, **fields: Any) -> list[Event]:
+        return [event | fields if event is original else event for event in events]
+
+    def is_single_attempt(event: Event) -> bool:
+        operation_id = event["operation"]
+        is_resubmitted = operation_id in checker.resubmitted_ids
+        return checker.invocation_counts[operation_id] == 1 and not is_resubmitted
+
+    commits: dict[str, list[Event]] = defaultdict(list)
+    for event in checker.events_by_type["write"]:
+        is_append = checker.invocations[event["operation"]]["workload"] == "append"
+        if "lsn" in event and "rows" in event and is_single_attempt(event) and is_append:
+            thread_name = checker.invocations[event["operation"]]["thread"]
+            commits[f"{event['replica']}/{thread_name}"].append(event)
+    *_, earlier_commit, commit = max(commits.values(), key=len)
+    remaining_rows = [row for row in journal if row[1] != commit["operation"]]
+    yield "LostCommit", mutate_event(final, journal=remaining_rows)
+    extra_lsn = len(journal) + 1
+    yield "DuplicateCommit", mutate_event(final, journal=[*journal, (extra_lsn, journal[1][1])])
+    yield "UnexplainedCommit", mutate_event(final, journal=[*journal, (extra_lsn, "unknown")])
+    yield "RefusedButApplied", mutate_event(commit, status=None, error="Conflict")
+    yield "WrongWriteResult", mutate_event(commit, rows="[(-1,)]")
+    swapped_ids = {
+        commit["lsn"]: earlier_commit["operation"],
+        earlier_commit["lsn"]: commit["operation"],
+    }
+    swapped_rows = [(lsn, swapped_ids.get(lsn, operation_id)) for lsn, operation_id in journal]
+    yield "RealTimeOrder", mutate_event(final, journal=swapped_rows)
+    yield "DeviceOrder", mutate_event(final, journal=swapped_rows)
+    reversed_lists = [(key, " ".join(text.split()[::-1])) for key, text in final["lists"]]
+    yield "WrongList", mutate_event(final, lists=reversed_lists)
+    yield "WrongParent", mutate_event(final, wrong_parents=[(1, "expected", "actual")])
+    yield "WrongExport", mutate_event(final, tables=final["tables"] | {"document": "[]"})
+    scan = find_event("read", lambda event: event["sql"] == SCAN_QUERY and "lsn" in event)
+    yield "WrongRead", mutate_event(scan, lsn=scan["lsn"] - 1, included_write_count=0)
+    total = find_event("read", lambda event: event["sql"] == TOTAL_QUERY and "rows" in event)
+    yield "WrongTotal", mutate_event(total, rows=encode_rows([(1, ACCOUNT_COUNT)]))
+    sync = find_event("sync", lambda event: "lsn" in event)
+    later_sync = sync | {"start": sync["time"] + 0.001, "time": sync["time"] + 0.002}
+    yield "SnapshotRegression", [*events, later_sync | {"lsn": sync["lsn"] - 1}]
+    yield "LeasedSnapshotExpired", [*events, later_sync | {"error": "SnapshotExpired"}]
+    yield "StaleSync", mutate_event(sync, lsn=build_lsn_bound(events)(sync["start"]) - 1)
+    applied = checker.invocations[commit["operation"]]
+    stale_base = encode_rows([(commit["lsn"] - 2,)])
+    yield "WrongBase", mutate_event(applied, preconditions=[(HEAD_QUERY, stale_base)])
+    yield "SilentOverwrite", mutate_event(applied, preconditions=[(SCAN_QUERY, "[]")])
+    yield from generate_added_events(events, commit, sync)
+    own_read = find_event(
+        "read",
+        lambda event: (
+            event.get("last_elements")
+            and event["included_write_count"]
+            and lsns.get(operation_id := event["last_elements"][-1], 0) > event["lsn"]
+            and event["element_count"] <= len(event["last_elements"])
+            and any(
+                "lsn" in result
+                and result["time"] < event["start"]
+                and result["replica"] == event["replica"]
+                for result in checker.results[operation_id]
+            )
+        ),
+    )
+    *older_ids, own_id = own_read["last_elements"]
+    for kind, elements in (
+        ("OwnWriteOmitted", older_ids),
+        ("WrongView", [*older_ids, own_id, "p0.0"]),
+    ):
+        rows = encode_rows([("".join(f" {id_}" for id_ in elements),)])
+        fields = {"element_count": len(elements), "last_elements": elements, "rows": rows}
+        yield kind, mutate_event(own_read, **fields)
+    yield "WrongResolution", mutate_event(final, jobs=[(0, "unknown", "unknown")])
+    yield "WrongRowid", mutate_event(final, parents=[(0, id_) for _, id_ in final["parents"]])
+    unseen_events = [
+        event | {"cells": [cell | {"theirs": "unknown"} for cell in event["cells"]]}
+        if "cells" in event
+        else event
+        for event in events
+    ]
+    yield "WrongConflict", unseen_events
+    yield "UnseenOverwrite", unseen_events
+    queued = find_event(
+        "refusal",
+        lambda event: (
+            event["operation"] in checker.invocations
+            and event["operation"] not in lsns
+            and checker.invocations[event["operation"]]["workload"] != "append"
+            and checker.invocations[event["operation"]]["mode"] != "extension"
+            and is_single_attempt(event)
+            and any(map(is_undecided, checker.results[event["operation"]]))
+        ),
+    )
+    yield (
+        "DroppedWrite",
+        [
+            event
+            for event in events
+            if event["type"] not in ("refusal", "outcome")
+            or event["operation"] != queued["operation"]
+        ],
+    )
+
+
+def run_self_test(events: list[Event]) -> dict[str, bool]:
+    """Returns for each injected violation whether the checker reports an additional one."""
+    finals = [
+        event for event in events if "journal" in event and event["volume"].startswith("data")
+    ]
+    if not finals:
+        return {"NoFinalState": False}
+    volume = finals[0]["volume"]
+    volume_events = [event for event in events if event.get("volume") == volume]
+    # Omits most reads and all exports, whose comparison dominates the cost of each check.
+    omitted_events = [
+        event
+        for event in volume_events
+        if event["type"] == "read"
+        and not (event.get("last_elements") and event["included_write_count"])
+    ][:-300]
+    omitted_events += [event for event in volume_events if event["type"] == "export"]
+    omitted_ids = set(map(id, omitted_events))
+    volume_events = [event for event in volume_events if id(event) not in omitted_ids]
+    baseline = set(check_history(volume_events)[0])
+    detections = {}
+    try:
+        for kind, mutated_events in generate_mutations(volume_events):
+            violations = set(check_history(mutated_events)[0]) - baseline
+            detections[kind] = any(violation.kind == kind for violation in violations)
+    except (RuntimeError, ValueError):
+        detections["HistoryTooShort"] = False
+    return detections

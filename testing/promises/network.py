@@ -1,0 +1,171 @@
+"""The proxies that inject network faults."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import random
+import re
+import socket
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from common import NODES, RELAY_HOST, Event
+
+
+class PartitionProxy:
+    """Forwards the nodes' peer connections from 127.0.0.2 to 127.0.0.1, unless partitioned."""
+
+    def __init__(self, ports: dict[str, int], processes: dict[str, subprocess.Popen[bytes]]):
+        self.processes = processes
+        self.blocked_links: set[tuple[str, str]] = set()
+        # Binds in the caller's thread, so that a port conflict aborts the run.
+        self.listeners = {
+            name: socket.create_server(("127.0.0.2", port)) for name, port in ports.items()
+        }
+        threading.Thread(target=asyncio.run, args=(self.serve_ports(ports),), daemon=True).start()
+
+    async def serve_ports(self, ports: dict[str, int]) -> None:
+        for name, port in ports.items():
+
+            async def accept_connection(
+                reader: asyncio.StreamReader,
+                writer: asyncio.StreamWriter,
+                name: str = name,
+                port: int = port,
+            ) -> None:
+                with contextlib.suppress(OSError), contextlib.closing(writer):
+                    target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
+                    source_port = writer.get_extra_info("peername")[1]
+                    # The lookup is slow, so it delays forwarding only during a partition.
+                    source = asyncio.create_task(
+                        asyncio.to_thread(self.find_source_node, source_port, port)
+                    )
+                    await asyncio.gather(
+                        self.forward_bytes(reader, target_writer, source, name, False),
+                        self.forward_bytes(target_reader, writer, source, name, True),
+                    )
+
+            await asyncio.start_server(accept_connection, sock=self.listeners[name], limit=1 << 20)
+        await asyncio.Event().wait()
+
+    def find_source_node(self, source_port: int, target_port: int) -> str:
+        """Returns the node that owns the socket between the two ports, or an empty string."""
+        pattern = rf":{source_port:04X} \w+:{target_port:04X}(?:\s+\S+){{6}}\s+(\d+)"
+        tables = "".join(path.read_text() for path in Path("/proc/net").glob("tcp*"))
+        sockets = {f"socket:[{inode}]" for inode in re.findall(pattern, tables)}
+        for name in NODES:
+            with contextlib.suppress(OSError, KeyError):
+                for descriptor in Path(f"/proc/{self.processes[name].pid}/fd").iterdir():
+                    with contextlib.suppress(OSError):
+                        if os.readlink(descriptor) in sockets:
+                            return name
+        return ""
+
+    async def forward_bytes(
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        source: asyncio.Task[str],
+        target: str,
+        is_reply: bool,
+    ) -> None:
+        """Delays data and end-of-file while the link is blocked, as TCP retransmission would."""
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while True:
+                data = await reader.read(1 << 18)
+                while self.blocked_links:
+                    link = (target, await source) if is_reply else (await source, target)
+                    if link not in self.blocked_links:
+                        break
+                    await asyncio.sleep(0.02)
+                if not data:
+                    return
+                writer.write(data)
+                await writer.drain()
+
+
+class SlowRelay:
+    """Relays the devices' UDP and TCP with a delay, and drops, duplicates and delays datagrams."""
+
+    def __init__(self, ports: list[int]) -> None:
+        self.ports = ports
+        self.random = random.Random()
+        self.flows: dict[tuple[int, Any], Event] = {}
+
+    async def run_relay(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        for port in self.ports:
+            listener = self.create_socket()
+            listener.bind((RELAY_HOST, port))
+            self.loop.add_reader(listener, self.receive_request, listener, port)
+            await asyncio.start_server(functools.partial(self.relay_stream, port), RELAY_HOST, port)
+        parent_process_id = os.getppid()
+        while os.getppid() == parent_process_id:
+            await asyncio.sleep(0.5)
+            for key, flow in list(self.flows.items()):
+                if time.monotonic() > flow["last_time"] + 12:
+                    self.loop.remove_reader(flow["upstream"])
+                    self.flows.pop(key)["upstream"].close()
+                elif self.random.random() < 0.03:
+                    direction = self.random.choice(["up", "down", "down"])
+                    flow[f"{direction}_outage_end"] = time.monotonic() + self.random.uniform(0.3, 3)
+
+    def create_socket(self) -> socket.socket:
+        udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2 << 20)
+        udp_socket.setblocking(False)
+        return udp_socket
+
+    def receive_request(self, listener: socket.socket, port: int) -> None:
+        with contextlib.suppress(OSError):
+            for _ in range(64):
+                data, address = listener.recvfrom(65536)
+                if (flow := self.flows.get((port, address))) is None:
+                    flow = {"upstream": self.create_socket(), "listener": listener}
+                    flow["address"] = address
+                    flow["upstream"].connect(("127.0.0.1", port))
+                    self.loop.add_reader(flow["upstream"], self.receive_reply, flow)
+                    self.flows[port, address] = flow
+                flow["last_time"] = time.monotonic()
+                self.schedule_datagram("up", data, flow)
+
+    def receive_reply(self, flow: Event) -> None:
+        with contextlib.suppress(OSError):
+            for _ in range(64):
+                self.schedule_datagram("down", flow["upstream"].recv(65536), flow)
+
+    def schedule_datagram(self, direction: str, data: bytes, flow: Event) -> None:
+        choice = self.random.random()
+        if choice < 0.01 or time.monotonic() < flow.get(f"{direction}_outage_end", 0):
+            return
+        self.loop.call_later(0.03, self.send_datagram, direction, data, flow)
+        if choice > 0.99:
+            delay_seconds = self.random.uniform(0.03, 3)
+            self.loop.call_later(delay_seconds, self.send_datagram, direction, data, flow)
+
+    def send_datagram(self, direction: str, data: bytes, flow: Event) -> None:
+        with contextlib.suppress(OSError):
+            if direction == "up":
+                flow["upstream"].send(data)
+            else:
+                flow["listener"].sendto(data, flow["address"])
+
+    async def relay_stream(
+        self, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        async def copy_bytes(source: asyncio.StreamReader, target: asyncio.StreamWriter) -> None:
+            with contextlib.suppress(OSError), contextlib.closing(target):
+                while data := await source.read(1 << 18):
+                    # A long delay delivers a request after its caller's timeout.
+                    is_stalled = self.random.random() < 0.01
+                    await asyncio.sleep(self.random.uniform(1, 5) if is_stalled else 0.03)
+                    target.write(data)
+                    await target.drain()
+
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            node_reader, node_writer = await asyncio.open_connection("127.0.0.1", port)
+            await asyncio.gather(copy_bytes(reader, node_writer), copy_bytes(node_reader, writer))
