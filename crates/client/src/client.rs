@@ -182,9 +182,14 @@ impl Client {
     pub(crate) fn start_call_with(
         &self,
         volume: VolumeRef,
-        operation: Operation,
+        mut operation: Operation,
         options: CallOptions,
     ) -> FrameStream {
+        if let Operation::Exchange(exchange) = &mut operation
+            && exchange.writes.iter().any(|write| write.reference.created_lsn.is_none())
+        {
+            exchange.device_time_ms = Some(self.platform.get_unix_time_ms());
+        }
         let (token, current_token) = (self.get_token(), self.token.clone());
         let request = Request::Volume { volume, operation };
         let envelope = Envelope { token: token.to_string(), request };

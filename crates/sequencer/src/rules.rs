@@ -16,15 +16,19 @@ use crate::Disposition;
 const MAX_UNDATED_AGE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 /// Dates an old write that was queued before its replica's first sync to LSN 0. It may have been
-/// sent before, so if any outcome record has expired, its outcome is unknown.
+/// sent before, so if any outcome record has expired, its outcome is unknown. Either clock can be
+/// wrong, so a write is new only if the node's and the device's agree on that.
 pub fn bound_creation(
     reference: WriteRef,
     queued_at_ms: u64,
     now_ms: u64,
+    device_time_ms: Option<u64>,
     outcome_retention: Duration,
 ) -> WriteRef {
     let max_age = MAX_UNDATED_AGE.min(outcome_retention / 2);
-    let is_old = Duration::from_millis(now_ms.saturating_sub(queued_at_ms)) > max_age;
+    let device_age_ms = device_time_ms.map_or(0, |time_ms| time_ms.abs_diff(queued_at_ms));
+    let is_old =
+        Duration::from_millis(now_ms.saturating_sub(queued_at_ms).max(device_age_ms)) > max_age;
     WriteRef { created_lsn: reference.created_lsn.or(is_old.then_some(0)), ..reference }
 }
 
@@ -139,8 +143,13 @@ mod tests {
             (Some(9), limit_ms + 1, Some(9)),
         ] {
             let reference = WriteRef { created_lsn, ..WriteRef::default() };
-            assert_eq!(bound_creation(reference, 0, now_ms, Duration::MAX).created_lsn, expected);
-            let bounded = bound_creation(reference, 0, now_ms, MAX_UNDATED_AGE);
+            assert_eq!(
+                bound_creation(reference, 0, now_ms, None, Duration::MAX).created_lsn,
+                expected
+            );
+            let by_device = bound_creation(reference, 0, 0, Some(now_ms), Duration::MAX);
+            assert_eq!(by_device.created_lsn, expected);
+            let bounded = bound_creation(reference, 0, now_ms, None, MAX_UNDATED_AGE);
             assert_eq!(bounded.created_lsn, created_lsn.or(Some(0)));
         }
     }

@@ -112,6 +112,8 @@ pub struct Exchange {
     /// At most one for each earlier write.
     #[serde(with = "crate::decoded_size::counted_list")]
     pub guards: Vec<WriteGuard>,
+    /// The device's Unix time in milliseconds, if a write has no `created_lsn`.
+    pub device_time_ms: Option<u64>,
 }
 
 /// Leaves the writes from `first_index` on undecided with `Blocked`, unless `earlier` has succeeded

@@ -7,7 +7,7 @@ use lazypage_core::{
     Access, ErrorKind, LeaseId, Outcome, Result, SnapshotId, TransactionId, VolumeId, bail,
     wire::{Exchange, Frame, Reserve, SyncRequest},
 };
-use lazypage_sequencer::ReservationRequest;
+use lazypage_sequencer::{ReservationRequest, rules::bound_creation};
 use lazypage_shard::{LeaseRequest, SnapshotView};
 
 pub use super::outbox::send_outcomes;
@@ -16,7 +16,7 @@ use super::{
     guards::Guards,
     outbox::{decide_writes, load_write},
     recording::{RecordingBase, Recordings, commit_without_recording, record_writes},
-    write::Writer,
+    write::{Intent, Writer},
 };
 use crate::{prefetch::send_prefetch, sequencer::Decision};
 
@@ -43,6 +43,7 @@ pub async fn run_exchange(
         record_prelude,
         record_equivalent_lsn,
         guards,
+        device_time_ms,
     } = exchange;
     let (shard, device) = (context.shard, &context.claims.device);
     let reservation = ticket.zip(reserve);
@@ -61,7 +62,17 @@ pub async fn run_exchange(
         }
         let mut loaded_writes = Vec::with_capacity(writes.len());
         for write in writes {
-            loaded_writes.push(load_write(&writer, write).await);
+            let mut write = load_write(&writer, write).await;
+            if let Intent::Script { script, .. } = &write.intent {
+                write.reference = bound_creation(
+                    write.reference,
+                    script.time_ms,
+                    context.node.clock.read_time_ms(),
+                    device_time_ms,
+                    shard.get_outcome_retention(),
+                );
+            }
+            loaded_writes.push(write);
         }
         if !record_indexes.is_empty() {
             let base = RecordingBase {

@@ -16,8 +16,7 @@ use lazypage_core::{
 use lazypage_sequencer::{
     Disposition, Submission, TicketUse,
     rules::{
-        UNKNOWN_USER_VERSION, answer_duplicate, bound_creation, check_base, check_user_version,
-        is_final_refusal,
+        UNKNOWN_USER_VERSION, answer_duplicate, check_base, check_user_version, is_final_refusal,
     },
 };
 use lazypage_shard::VolumeHead;
@@ -95,22 +94,13 @@ impl<'a> Writer<'a> {
     /// expectations, and the result is `None` unless it can run inline on that snapshot.
     pub async fn try_decide_write(
         &self,
-        reference: WriteRef,
+        mut reference: WriteRef,
         digest: Digest,
         intent: &Intent,
         ticket: Option<TicketUse>,
         required_lsn: Option<Lsn>,
     ) -> Result<Option<Decision>> {
         let Context { node, shard, claims, .. } = self.context;
-        let mut reference = match intent {
-            Intent::Script { script, .. } => bound_creation(
-                reference,
-                script.time_ms,
-                node.clock.read_time_ms(),
-                shard.get_outcome_retention(),
-            ),
-            _ => reference,
-        };
         // The first write of a request is never refused for the memory of outcomes.
         self.context.memory.add_result_bytes(self.uncharged_bytes.swap(0, Relaxed))?;
         loop {

@@ -216,6 +216,7 @@ impl Device {
             known_snapshot: known_snapshot
                 .filter(|it| !writes.is_empty() || Some(it.lsn) != self.state.get_lsn()),
             guards,
+            device_time_ms: None,
             writes,
             ticket: ticket_number,
             reserve: ticket.and_then(|ticket| ticket.reserve),

@@ -1,0 +1,19 @@
+# K266: a node's clock decides whether a write may be a repetition
+
+Status: fixed
+
+Found by a model tester of the core. A `script` write from before a replica's first sync was applied twice, from a
+restored backup, after its outcome had expired and the nodes' clocks had stepped back. With the clocks 8 days ahead, a
+new one ended as `unknown`.
+
+**Cause.** Such a write has no creation LSN, and its age was the leader's wall clock minus the device's time of
+queueing.
+
+**Fix.** The exchange carries the device's current time. The write is new only if both clocks say so. This adds a field
+to the protocol.
+
+The `unknown` outcome stays, and the write can be forced. The node receives the same message from a device whose clock
+was set back together with its backup, and then running the write would apply it twice.
+
+**Tests.** `storage/node_clock_decides_age_of_undated_write`, whose finder's version required the commit in the second
+scenario.
