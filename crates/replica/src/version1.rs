@@ -267,9 +267,10 @@ pub(crate) fn convert_content(checkpoint: Content, records: Vec<Vec<Change>>) ->
 }
 
 impl ReplicaState {
-    /// Lets `capture_time_zone` complete each converted script. Release 0.1.0 stored no time zone, and
+    /// Gives each converted script the zone of `read_time_zone`. Release 0.1.0 stored no time zone, and
     /// the servers have none of their own.
-    pub fn complete_time_zones(&mut self, capture_time_zone: impl Fn(&mut script::Script)) {
+    pub fn complete_time_zones(&mut self, read_time_zone: impl FnOnce() -> TimeZone) {
+        let time_zone = std::cell::LazyCell::new(read_time_zone);
         let lacks_time_zone = |entry: &&OutboxEntry| {
             let script = (!entry.is_recorded).then(|| self.load_script_skeleton(entry).ok()?);
             script.flatten().is_some_and(|script| script.time_zone == TimeZone::Unknown)
@@ -277,7 +278,7 @@ impl ReplicaState {
         for mut entry in self.iterate_entries().filter(lacks_time_zone).cloned().collect::<Vec<_>>()
         {
             let Ok(Some(mut script)) = self.load_script(&entry) else { continue };
-            capture_time_zone(Arc::make_mut(&mut script));
+            Arc::make_mut(&mut script).time_zone = time_zone.clone();
             // On a full disk, the next opening tries again.
             if let Ok((stored, _)) = self.script_file.store_script(script, entry.pages.is_none()) {
                 entry.stored_script = Some(stored);

@@ -238,6 +238,12 @@ pub fn check_parents(session: &mut Session, step: &Step<'_>) -> Result<ParentRes
                     ParentExpectation { reference, table: name, rows, column_digests }
                 }
             });
+        } else if expected.is_none() && step.expected.is_some() {
+            // A partial expectation commits without a recording only on the device's own snapshot.
+            let reused_rowids = &session.handle.callbacks.tracker.borrow().reused_rowids;
+            if rowids.iter().any(|rowid| reused_rowids.contains(&table.name, *rowid)) {
+                return Ok(Err(create_conflict(table, None)));
+            }
         } else if has_reuse(session, &schema, table, rowids)? {
             let (rows, columns) =
                 digest_parents(session, table, rowids, expected_rows, false)?.unzip();

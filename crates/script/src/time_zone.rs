@@ -108,8 +108,13 @@ fn read_system_zone(time_ms: u64, needs_transitions: bool) -> TimeZone {
         [Some(before), Some(after)] if before == after && !needs_transitions => {
             TimeZone::Current(before)
         }
-        _ => find_transitions(find_system_offset).map_or(TimeZone::Unknown, TimeZone::Transitions),
+        _ => read_system_transitions(),
     }
+}
+
+/// Returns this machine's time zone, with the offsets of all dates.
+pub fn read_system_transitions() -> TimeZone {
+    find_transitions(find_system_offset).map_or(TimeZone::Unknown, TimeZone::Transitions)
 }
 
 fn find_transitions(find_offset: impl Fn(i64) -> Option<i32>) -> Option<Vec<(u32, i32)>> {

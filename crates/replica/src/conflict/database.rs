@@ -115,6 +115,14 @@ impl<'a> Scratch<'a> {
         self.query_names("SELECT `from` FROM pragma_foreign_key_list(?)", table)
     }
 
+    /// Returns the columns of `table` that have a default and REAL affinity.
+    pub fn list_real_columns(&mut self, table: &str) -> Result<Vec<String>> {
+        const SQL: &str = "SELECT name FROM (SELECT *, upper(type) AS t FROM pragma_table_info(?)) \
+            WHERE dflt_value NOT NULL AND (instr(t, 'REAL') OR instr(t, 'FLOA') OR instr(t, 'DOUB')) \
+            AND NOT (instr(t, 'INT') OR instr(t, 'CHAR') OR t GLOB '*[BC]LOB*' OR instr(t, 'TEXT'))";
+        self.query_names(SQL, table)
+    }
+
     fn query_names(&mut self, sql: &str, table: &str) -> Result<Vec<String>> {
         let rows = self.query_rows(sql.to_owned(), vec![table.into()], Layer::Rebased)?;
         let get_name = |value| if let Value::Text(name) = value { Some(name) } else { None };

@@ -251,7 +251,7 @@ impl MergedRows {
 
 /// Describes the rows that the refused statement of `write` changed on the device.
 fn describe_failed_rows(scratch: &mut Scratch, write: &FailedWrite) -> Result<Vec<RowConflict>> {
-    let recording = Recording::new(scratch.database.load_script(write.id)?);
+    let recording = Recording::load(scratch, write.id)?;
     let cause = write.error.as_ref().and_then(|error| error.conflict.as_deref());
     let cause = cause.filter(|cause| cause.kind != ConflictKind::ReadTokenChanged);
     let is_refused =

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use lazypage_core::{
-    count_message_bytes,
+    Result, TransactionId, count_message_bytes,
     script::{
         AssignedRowid, ChangeSource, RowChange, RowChangeKind, Script, Statement, StatementRecord,
         TableExpectation, Value, is_placeholder, tokens::tokenize,
@@ -14,6 +14,7 @@ use lazypage_core::{
 };
 
 use super::{
+    database::Scratch,
     encode_value,
     pinning::{Syntax, build_bind_statement},
 };
@@ -132,7 +133,43 @@ fn append_change(changes: &mut Vec<RowChange>, change: RowChange) {
     }
 }
 
+/// Release 0.2.0 recorded the integral default of an added REAL column as an integer.
+fn apply_real_affinity(scratch: &mut Scratch, script: &mut Script) -> Result<()> {
+    let mut real_columns = BTreeMap::new();
+    let mut convert_value = |table: &String, column: &String, value: &mut Value| -> Result<()> {
+        let Value::Integer(integer) = *value else { return Ok(()) };
+        if !real_columns.contains_key(table) {
+            real_columns.insert(table.clone(), scratch.list_real_columns(table)?);
+        }
+        if real_columns[table].contains(column) {
+            *value = Value::Real(integer as f64);
+        }
+        Ok(())
+    };
+    for RowChange { table, columns, .. } in &mut script.write_set.row_changes {
+        columns.iter_mut().try_for_each(|(column, old, _)| convert_value(table, column, old))?;
+    }
+    let expectations = script.statements.iter_mut().flat_map(|it| &mut it.expect);
+    for TableExpectation { table, sample, .. } in expectations.flat_map(|it| &mut it.tables) {
+        let Some(sample) = sample.as_deref_mut() else { continue };
+        for row in &mut sample.rows {
+            let mut cells = sample.columns.iter().zip(row);
+            cells.try_for_each(|(column, value)| convert_value(table, column, value))?;
+        }
+    }
+    Ok(())
+}
+
 impl Recording {
+    /// Returns the recording of the outbox entry `id`.
+    pub fn load(scratch: &mut Scratch, id: TransactionId) -> Result<Self> {
+        let mut script = scratch.database.load_script(id)?;
+        if script.write_set.details.statements.is_empty() {
+            apply_real_affinity(scratch, &mut script)?;
+        }
+        Ok(Self::new(script))
+    }
+
     pub fn new(script: Script) -> Self {
         let is_large = |value: &&Value| 2 * count_message_bytes(value) >= LARGE_PARAMETER_BYTES;
         let parameters = script.iterate_parameters().filter(is_large);

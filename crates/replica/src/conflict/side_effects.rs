@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use lazypage_core::{
     Result,
     script::{RowChangeKind, RowidSource, Statement, TableExpectation, Value},
+    version2::Layout,
 };
 
 use super::{
@@ -176,6 +177,10 @@ pub(super) fn compare_changes(
 ) -> Result<Differences> {
     let statements = [std::slice::from_ref(run.old), run.new];
     let (mut old, mut incomplete_tables) = merge_samples(scratch, statements[0])?;
+    // Release 0.2.0 kept no samples of a `script` write.
+    if run.old.expect.is_none() {
+        old = merge_listed_changes(run.old_changes.changes.iter());
+    }
     let incomplete_old_tables =
         if run.has_all_changes() { BTreeSet::new() } else { incomplete_tables.clone() };
     let (mut new, incomplete_new_tables) = merge_samples(scratch, statements[1])?;
@@ -249,7 +254,8 @@ pub(super) fn compare_changes(
             differences.overwritten.push(unlisted_rows);
         } else if !is_equal
             && run.rewriting.form != Form::Pinned
-            && run.old.expect.is_some()
+            // The digests of release 0.2.0 can differ for equal rows.
+            && run.old.expect.as_ref().is_some_and(|it| it.layout != Layout::Version2 || !is_complete)
             && row_count == differences.overwritten.len() + differences.harmless.len()
         {
             differences.harmless.push(unlisted_rows);

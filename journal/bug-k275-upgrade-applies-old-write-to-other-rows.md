@@ -1,0 +1,16 @@
+# K275: a write of 0.2.0 commits under a replaced parent
+
+Status: fixed
+
+Found by a model tester of the operator's tools. A note and a tick committed for another customer's job, with no listed
+row.
+
+**Cause.** A missing parent expectation passed the check.
+
+**Fix.** The fix of K62 for later foreign keys refuses these writes too, and the conflict lists the parent.
+
+An extension COMMIT of 0.2.0 still assigns the defaults of added columns (K209), because its stored SQL does. The
+conflict lists that column with both values.
+
+**Tests.** `operator/upgrade_applies_old_write_to_other_rows`. Its finder's version also failed when `mine` changed a
+listed row.
