@@ -125,7 +125,7 @@ impl Shell<'_> {
             if matches!(command.split_whitespace().next(), Some(".q" | ".quit" | ".exit")) {
                 return Ok(ControlFlow::Break(()));
             }
-            self.handle_command(Command::Dot(command.to_owned()))?;
+            let _ = self.handle_command(Command::Dot(command.to_owned()))?;
         } else if command.starts_with('#') && self.input.is_empty() {
             // A comment, as in the `sqlite3` shell.
         } else if let Some(sql) = self.input.push_line(line)? {
@@ -134,17 +134,24 @@ impl Shell<'_> {
         Ok(ControlFlow::Continue(()))
     }
 
+    /// On a terminal, a failure skips the rest of `sql`, as in the `sqlite3` shell.
     fn run_statements(&mut self, sql: &str) -> Result<()> {
-        let mut statements = split_statements(sql).into_iter();
-        statements.try_for_each(|sql| self.handle_command(Command::Statement(sql.to_owned())))
+        for sql in split_statements(sql) {
+            if self.handle_command(Command::Statement(sql.to_owned()))?.is_break() {
+                break;
+            }
+        }
+        Ok(())
     }
 
-    fn handle_command(&mut self, command: Command) -> Result<()> {
+    fn handle_command(&mut self, command: Command) -> Result<ControlFlow<()>> {
         if !self.is_interactive {
-            return self.handle_piped_command(command);
+            return self.handle_piped_command(command).map(ControlFlow::Continue);
         }
         let result = self.run_command(&command);
-        Ok(self.print_outcome(result)?)
+        let flow = if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) };
+        self.print_outcome(result)?;
+        Ok(flow)
     }
 
     /// Returns the text to print.
