@@ -142,7 +142,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
     pub fn rebase_write(&mut self, write: &'a FailedWrite) -> Result<RebasedWrite> {
         let mut rebased = RebasedWrite::default();
         self.reuses.add_write(write);
-        let original = Recording::load(&mut self.scratch, write.id)?;
+        let original = Recording::load(self.scratch, write.id)?;
         if let Some(choice) = self.choice.filter(|choice| choice.discards_write(write)) {
             // A derived script's DELETE of a reused rowid is listed as a side effect.
             if original.script.has_dependent_rows()
