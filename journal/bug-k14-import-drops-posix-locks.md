@@ -18,4 +18,8 @@ closed only if nobody has a lock on it, and under a shared lock of the whole fil
 read lock would need an exclusive lock, and so write access, which an import must not need and which copies the file on
 an overlay file system.
 
+The first version took that lock through the old descriptor, and a forked process kept it for ever
+(`operator/import_leaves_lock_in_forked_process`). It now uses a new one, which needs `/proc`; on Apple's systems the
+remaining window also applies to write locks.
+
 **Tests.** `known/k14_import_drops_posix_locks` and `known/k14_import_drops_lock_of_new_connection`.

@@ -11,3 +11,5 @@ call timed out.
 type, and waits for the running calls. It fails if a call still runs after 30 s.
 
 **Tests.** `field/closed_replica_stays_locked_during_sync` and `field/closed_replica_stays_locked_by_handles`.
+
+Closing the objects in turn waited for one that another's transaction blocked (`field/close_waits_for_blocked_connection`).

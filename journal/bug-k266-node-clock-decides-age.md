@@ -1,6 +1,6 @@
 # K266: a node's clock decides whether a write may be a repetition
 
-Status: fixed
+Status: partly fixed. Nodes whose clocks are over 7 days ahead still report such a write as `unknown`.
 
 Found by a model tester of the core. A `script` write from before a replica's first sync was applied twice, from a
 restored backup, after its outcome had expired and the nodes' clocks had stepped back. With the clocks 8 days ahead, a
@@ -14,6 +14,9 @@ to the protocol.
 
 The `unknown` outcome stays, and the write can be forced. The node receives the same message from a device whose clock
 was set back together with its backup, and then running the write would apply it twice.
+
+A higher limit would accept a clock that is 8 days ahead, but it would apply a write twice if the device's clock was ahead
+at its queueing and has been corrected since, which P2 permits.
 
 **Tests.** `storage/node_clock_decides_age_of_undated_write`, whose finder's version required the commit in the second
 scenario.

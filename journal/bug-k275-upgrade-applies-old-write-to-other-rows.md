@@ -1,6 +1,6 @@
 # K275: a write of 0.2.0 commits under a replaced parent
 
-Status: fixed
+Status: partly fixed. The rest has no fix: 0.2.0 stored the same COMMIT for a user who did assign the default.
 
 Found by a model tester of the operator's tools. A note and a tick committed for another customer's job, with no listed
 row.
@@ -14,3 +14,4 @@ conflict lists that column with both values.
 
 **Tests.** `operator/upgrade_applies_old_write_to_other_rows`. Its finder's version also failed when `mine` changed a
 listed row.
+`known/k275_old_commit_assigns_added_column` shows the rest.

@@ -18,7 +18,7 @@ use crate::{
         Parameters, convert_error, convert_rows, convert_value, extract_parameter, extract_value,
         find_mapping, run_blocking,
     },
-    handle::{Close, Handle},
+    handle::Handle,
     replica::{Replica, describe_closed},
     results::WriteResult,
 };

@@ -7,8 +7,8 @@ use lazypage_core::bail;
 use parking_lot::ReentrantMutex;
 
 pub trait Close: Send + Sync {
-    /// Waits for a running call.
-    fn close(&self) -> Result<()>;
+    /// Returns `false` if another thread is using it.
+    fn try_close(&self) -> Result<bool>;
 }
 
 /// A value until it is closed. The lock is reentrant, so that a call from a user function fails
@@ -27,10 +27,14 @@ impl<T> Handle<T> {
         };
         call(&mut slot)
     }
+
+    pub fn close(&self) -> Result<()> {
+        self.access_slot(|slot| Ok(slot.take())).map(drop)
+    }
 }
 
 impl<T: Send> Close for Handle<T> {
-    fn close(&self) -> Result<()> {
-        self.access_slot(|slot| Ok(slot.take())).map(drop)
+    fn try_close(&self) -> Result<bool> {
+        self.0.try_lock().map_or(Ok(false), |_guard| self.close().map(|()| true))
     }
 }

@@ -1,7 +1,7 @@
 //! A replica, its interactive transactions and its subscriptions.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lazypage_client::{Outcome, ReadOptions, Result, WriteOptions, WriteTransaction, json};
 use lazypage_core::error;
@@ -56,9 +56,15 @@ impl Replica {
         })
     }
 
-    fn close_handles(&self) -> Result<()> {
-        let handles = std::mem::take(&mut *self.handles.lock());
-        handles.iter().filter_map(Weak::upgrade).try_for_each(|handle| handle.close())
+    /// Closes the idle handles. Returns whether no call is running. It does not wait for one, because
+    /// that may be waiting for the transaction of another handle.
+    fn try_close_handles(&self) -> Result<bool> {
+        let mut is_idle = self.running_calls.try_write().is_some();
+        let handles = self.handles.lock().clone();
+        for handle in handles.iter().filter_map(Weak::upgrade) {
+            is_idle &= handle.try_close()?;
+        }
+        Ok(is_idle)
     }
 
     fn run_call<T: Send>(
@@ -267,12 +273,17 @@ impl Replica {
             let Some(replica) = self.replica.lock().take() else { return Ok(()) };
             replica.wait_for_own_writes();
             replica.set_offline(true);
-            self.close_handles()?;
-            drop(self.running_calls.try_write_for(CLOSE_TIMEOUT).ok_or_else(|| {
-                error!(Unavailable, "another call keeps the replica's directory locked")
-            })?);
-            // One of those calls may have added a handle.
-            self.close_handles()
+            let deadline = Instant::now() + CLOSE_TIMEOUT;
+            while !self.try_close_handles()? {
+                if Instant::now() > deadline {
+                    return Err(error!(
+                        Unavailable,
+                        "another call keeps the replica's directory locked"
+                    ));
+                }
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            Ok(())
         })
     }
 

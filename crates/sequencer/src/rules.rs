@@ -26,7 +26,7 @@ pub fn bound_creation(
     outcome_retention: Duration,
 ) -> WriteRef {
     let max_age = MAX_UNDATED_AGE.min(outcome_retention / 2);
-    let device_age_ms = device_time_ms.map_or(0, |time_ms| time_ms.abs_diff(queued_at_ms));
+    let device_age_ms = device_time_ms.map_or(0, |time_ms| time_ms.saturating_sub(queued_at_ms));
     let is_old =
         Duration::from_millis(now_ms.saturating_sub(queued_at_ms).max(device_age_ms)) > max_age;
     WriteRef { created_lsn: reference.created_lsn.or(is_old.then_some(0)), ..reference }

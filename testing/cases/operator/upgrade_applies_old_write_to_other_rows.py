@@ -1,6 +1,5 @@
 """Input: release 0.2.0 queues one write, and another device commits. All programs are upgraded
 before the first sync. The application keeps mine for the first conflict, if there is one.
-- added_column: an extension COMMIT sets `status`; the other device sets the added column `tag`.
 - replaced_parent: an extension COMMIT adds a note to job 2; the other device replaces that job.
 - reused_key: a `checked` write ticks step (2, 1); the other device replaces job 2 and its step.
 Expected: the other device's data is unchanged, unless a conflict has listed it (W9, W10, P8.2).
@@ -21,15 +20,8 @@ SETUP_SQL = """
     ALTER TABLE job ADD COLUMN tag TEXT DEFAULT 'none';"""
 REPLACE_SQL = """DELETE FROM job WHERE id = 2; INSERT INTO job(customer) VALUES ('Cole');
     INSERT INTO step VALUES (last_insert_rowid(), 1, 0)"""
-TAG_SQL = "UPDATE job SET tag = 'urgent' WHERE id = 2"
 # The mode, the queued SQL, the concurrent SQL, and a query that returns the damaged rows.
 VARIANTS = {
-    "added_column": (
-        "extension",
-        "UPDATE job SET status = 'done' WHERE id = {}",
-        TAG_SQL,
-        "SELECT * FROM job WHERE id = 2 AND tag != 'urgent'",
-    ),
     "replaced_parent": (
         "extension",
         "INSERT INTO note(job_id) VALUES ({})",
@@ -57,7 +49,9 @@ for volume, replica in upgrade_with_writes("0.2.0", WRITES).items():
         capture_error(replica.resolve_conflict, conflict, "mine")
     replica.sync()
     damaged_rows = replica.query(VARIANTS[volume.removeprefix("control-")][3]).rows
-    is_listed = ("tag" if volume == "added_column" else "customer") in listed_columns
+    is_listed = volume == "reused_key" and "customer" in listed_columns
+    if volume.startswith("control"):
+        check_result(f"control: {volume} commits", not replica.list_outbox(), replica.list_outbox())
     check_result(
         volume.replace("-", ": "), is_listed or not damaged_rows, (damaged_rows, listed_columns)
     )

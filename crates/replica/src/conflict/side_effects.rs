@@ -181,6 +181,8 @@ pub(super) fn compare_changes(
     if run.old.expect.is_none() {
         old = merge_listed_changes(run.old_changes.changes.iter());
     }
+    // Nor did it list the changes of triggers and cascades, which that mode does not protect.
+    let lacks_side_effects = run.old.expect.is_none() && !old.is_empty() && !run.has_all_changes();
     let incomplete_old_tables =
         if run.has_all_changes() { BTreeSet::new() } else { incomplete_tables.clone() };
     let (mut new, incomplete_new_tables) = merge_samples(scratch, statements[1])?;
@@ -233,7 +235,8 @@ pub(super) fn compare_changes(
         for transition in &new_rows {
             let recorded = old.get(&get_identity(transition));
             // It may be beyond the end of the old sample.
-            if recorded.is_some() || !incomplete_old_tables.contains(table) {
+            if recorded.is_some() || !(lacks_side_effects || incomplete_old_tables.contains(table))
+            {
                 differences.add_row(&context, recorded, transition);
             }
         }

@@ -37,7 +37,7 @@ mod unix {
 
     use parking_lot::Mutex;
 
-    use super::super::locks::{try_lock_unused_file, unlock_file};
+    use super::super::locks::{has_any_lock, try_exclude_writers, unlock_file};
     use super::*;
 
     /// The limit on files that stay open only because they are locked, usually by another process.
@@ -66,17 +66,30 @@ mod unix {
                 .filter(|descriptor| files.iter().all(|file| file.as_raw_fd() != *descriptor))
                 .map(read_file_id)
                 .collect();
-            let mut locked_file_count = 0;
-            files.retain(|file| {
-                if other_ids.contains(&read_file_id(file.as_raw_fd())) {
-                    return true;
-                }
-                // Another thread may have opened the file since the listing.
-                let is_locked = !try_lock_unused_file(file).unwrap_or(false);
-                locked_file_count += usize::from(is_locked);
-                is_locked && locked_file_count <= MAX_LOCKED_FILE_COUNT
-            });
+            let (used_files, unused_files): (_, Vec<_>) = std::mem::take(&mut *files)
+                .into_iter()
+                .partition(|file| other_ids.contains(&read_file_id(file.as_raw_fd())));
+            *files = used_files;
+            let locked_files =
+                Vec::from_iter(unused_files.into_iter().flat_map(close_unless_locked));
+            files.extend(locked_files.into_iter().take(MAX_LOCKED_FILE_COUNT));
         }
+    }
+
+    /// Another thread may have opened the file since the listing. Returns the descriptors to keep.
+    fn close_unless_locked(file: File) -> Vec<File> {
+        if has_any_lock(&file).unwrap_or(true) {
+            return vec![file];
+        }
+        // A lock through `file` would outlive its close in a process that was forked meanwhile.
+        let Ok(guard) = File::open(format!("/proc/self/fd/{}", file.as_raw_fd())) else {
+            return Vec::new();
+        };
+        if !try_exclude_writers(&guard).unwrap_or(false) {
+            return vec![file, guard];
+        }
+        drop((file, guard));
+        Vec::new()
     }
 
     fn read_file_id(descriptor: RawFd) -> Option<impl Eq + std::hash::Hash> {
