@@ -13,6 +13,9 @@ use crate::schema::{Schema, unquote_token};
 use crate::session::Session;
 use crate::{Connection, RunOptions, Verb, find_verb, may_write};
 
+/// The tables and modules whose rows describe other tables.
+const DERIVED_TABLES: [&str; 4] = ["sqlite_sequence", "dbstat", "fts5vocab", "fts4aux"];
+
 /// Returns whether a statement of `script` may change something other than rows.
 pub fn may_change_schema(script: &Script) -> bool {
     script.statements.iter().any(|statement| match find_verb(&statement.sql) {
@@ -82,6 +85,15 @@ fn collect_accesses<'a>(
     };
     let (mut read, mut written) = (BTreeSet::new(), BTreeSet::new());
     let mut constraints = None;
+    let virtual_tables = list_definitions(session, "type = 'table' AND rootpage = 0")?;
+    // Such a table changes with others, although SQLite reports no write of it.
+    let is_derived_table = |name: &str| {
+        let is_derived = |name: &str| DERIVED_TABLES.iter().any(|it| it.eq_ignore_ascii_case(name));
+        let definition = virtual_tables.iter().find(|(table, _)| table.eq_ignore_ascii_case(name));
+        is_derived(name)
+            || definition
+                .is_some_and(|(_, sql)| tokenize(sql).any(|it| is_derived(&unquote_token(it.text))))
+    };
     for sql in statements {
         let prepared = session.prepare_statement(sql)?;
         let accesses = &prepared.accesses;
@@ -110,6 +122,9 @@ fn collect_accesses<'a>(
             let full_text = schema.full_text_tables.get(table);
             let has_external_content = full_text.is_some_and(|it| it.argument_table.is_some());
             if has_external_content && !accesses.written_tables.contains(table) {
+                return Ok(None);
+            }
+            if is_derived_table(table) {
                 return Ok(None);
             }
             let mut part = find_part(&schema, table, column, false);
