@@ -25,7 +25,6 @@ Blocking on every overlap was rejected: one failed guard would refuse all pipeli
 In `testing/cases/`: `device/refused_write_does_not_block_script_without_local_run`,
 `siblings/write_is_recorded_without_refused_strict_predecessor`.
 
-**Regression.** `endless_scripts_do_not_hold_up_another_volume` hung: the device ran the script that the server had refused for
-its CPU time. After `LimitExceeded`, the writes that may depend on it are now blocked without a run. An endless script behind
-another kind of refusal still hangs the device, and has no test. That test's 199 later scripts no longer run on the server,
-so it needs independent scripts to keep its volume busy again.
+**Regression.** The device ran an endless script without a limit, and hung. A write that has never run on the device now gets 400 million
+instructions there, and four times the server's limits on files. Beyond them it keeps no keys, so an overlap blocks it, and a read treats
+its tables as unreadable. Test: `device/endless_script_behind_refusal_hangs_device`.

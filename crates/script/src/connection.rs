@@ -26,6 +26,9 @@ mod device;
 
 pub use device::may_change_schema;
 
+/// For [`RunOptions::is_bounded`]. Unlike CPU time, it is the same on a slow device.
+const MAX_BOUNDED_INSTRUCTION_COUNT: u64 = 400_000_000;
+
 /// An error message is truncated to this length.
 const MAX_MESSAGE_BYTES: usize = 8 << 10;
 
@@ -377,7 +380,7 @@ impl<S: PageSource + 'static> Connection<S> {
         error
     }
 
-    fn apply_limits(&mut self, sandbox: Option<Sandbox>) {
+    fn limit_files(&self, sandbox: Option<Sandbox>) {
         let page_size = self.get_source().get_page_size().as_usize() as u64;
         with_environment(|environment| {
             environment.remaining_temporary_bytes =
@@ -385,6 +388,11 @@ impl<S: PageSource + 'static> Connection<S> {
             environment.max_dirty_page_count =
                 sandbox.map_or(u64::MAX, |s| s.max_dirty_bytes / page_size);
         });
+    }
+
+    fn apply_limits(&mut self, sandbox: Option<Sandbox>) {
+        self.limit_files(sandbox);
+        self.session.handle.callbacks.remaining_instruction_count.set(None);
         let memory_bytes =
             sandbox.and_then(|s| s.max_memory_bytes.checked_add(self.cache_bytes)?.try_into().ok());
         allocator::replace_allowance(
@@ -403,15 +411,29 @@ impl<S: PageSource + 'static> Connection<S> {
         options: &RunOptions,
         explains_conflicts: bool,
     ) -> Result<Transaction> {
-        let sandbox = self.sandbox.map(|default| {
+        let count_parameter_bytes = || {
             let values =
                 script.iterate_parameters().map(|value| ValueRef::from(value).get_byte_count());
-            let parameter_bytes = values.filter(|count| *count >= LARGE_PARAMETER_BYTES).sum();
+            values.filter(|count| *count >= LARGE_PARAMETER_BYTES).sum::<usize>()
+        };
+        let sandbox = self.sandbox.map(|default| {
+            let parameter_bytes = count_parameter_bytes();
             self.session.handle.limit_value_length(MAX_SCRIPT_BYTES + parameter_bytes);
             options.sandbox.unwrap_or(default).extend_for_parameters(parameter_bytes)
         });
         self.unconfirmed_version = None;
         self.apply_limits(sandbox);
+        if options.is_bounded && sandbox.is_none() {
+            let mut limits = Sandbox::default().extend_for_parameters(count_parameter_bytes());
+            limits.max_dirty_bytes *= 4;
+            limits.max_temporary_bytes *= 4;
+            self.limit_files(Some(limits));
+            self.session
+                .handle
+                .callbacks
+                .remaining_instruction_count
+                .set(Some(MAX_BOUNDED_INSTRUCTION_COUNT));
+        }
         let snapshot = self.get_overlay().hold_snapshot()?;
         if self.previous_version.replace(snapshot.version) != Some(snapshot.version)
             && self.session.has_volume_state

@@ -132,6 +132,9 @@ pub struct RunOptions {
     /// Does not verify `based_on`, whose queries have run on the same pages.
     #[serde(skip)]
     pub skip_read_token_check: bool,
+    /// Fails with `LimitExceeded` far above what a server permits by default, also without a sandbox.
+    #[serde(skip)]
+    pub is_bounded: bool,
     /// Limits the tables that statements name. Their triggers and cascades are not limited.
     pub table_permissions: Option<TablePermissions>,
     /// Reserves rowids as the script needs them. Set it only before the write is queued.

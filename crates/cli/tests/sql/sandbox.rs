@@ -46,16 +46,19 @@ fn refused_scripts_have_no_effect_and_the_volume_continues() {
 
 #[test]
 fn endless_scripts_do_not_hold_up_another_volume() {
-    let slow_volume = Volume::create(JOBS_SQL);
+    // Each script has its own table, so that the refusal of one does not block the others.
+    let create_table = |index| format!("CREATE TABLE counter_{index} AS SELECT 0 AS value;");
+    let slow_volume = Volume::create(&String::from_iter((0..200).map(create_table)));
     let other_volumes = [(); 4].map(|()| Volume::create_on(slow_volume.cluster.clone(), JOBS_SQL));
     let (slow_device, options) = (slow_volume.create_device(), create_options(WriteMode::Script));
     // Together these take 400 s of CPU time, which is longer than any call below waits.
-    let endless = parse_script(
-        &format!("{}; {ENDLESS_SERIES} SELECT count(*) FROM n", format_increment(1)),
-        &[],
-    );
-    let pending: Vec<_> =
-        (0..200).map(|_| slow_device.submit_script(&endless, &options).unwrap()).collect();
+    let submit_endless_script = |index| {
+        let sql = format!(
+            "UPDATE counter_{index} SET value = 1; {ENDLESS_SERIES} SELECT count(*) FROM n"
+        );
+        slow_device.submit_script(&parse_script(&sql, &[]), &options).unwrap()
+    };
+    let pending = Vec::from_iter((0..200).map(submit_endless_script));
     assert_eq!(pending[0].wait().unwrap_err().kind, ErrorKind::LimitExceeded);
     for volume in &other_volumes {
         volume.create_device().execute(&format_increment(1), &[], &options).unwrap();

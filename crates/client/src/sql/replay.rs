@@ -276,7 +276,7 @@ impl Session {
         }
         if !entry.is_opaque {
             self.allow_partial_writes();
-            match self.run_script(&script, create_replay_options(entry)) {
+            match self.run_entry(entry, &script) {
                 Ok(mut execution) if self.is_run_showable(entry, &script, &execution) => {
                     self.record_shown_run(entry, &script, &mut execution);
                     return self.apply_changes(execution.changes.as_ref()).map(|()| true);
@@ -299,6 +299,22 @@ impl Session {
             }
         }
         self.forget_writes_of(Some(&script)).map(|()| false)
+    }
+
+    /// Replays `entry`. A write that has never run on the device may be endless, so it has limits, and
+    /// no further one runs once those are exceeded.
+    fn run_entry(&mut self, entry: &OutboxEntry, script: &Arc<Script>) -> Result<Execution> {
+        let is_bounded = !entry.is_recorded;
+        if is_bounded && self.has_exceeded_limits {
+            lazypage_core::bail!(
+                LimitExceeded,
+                "an earlier write has exceeded the limits of a replay"
+            );
+        }
+        let result =
+            self.run_script(script, RunOptions { is_bounded, ..create_replay_options(entry) });
+        result
+            .inspect_err(|error| self.has_exceeded_limits |= error.kind == ErrorKind::LimitExceeded)
     }
 
     /// Returns whether reads may show `execution`, which is a replay of `entry` on this session.
@@ -357,8 +373,11 @@ impl Session {
             return Ok(false);
         }
         let result = match entry.needs_recording() {
-            true => self.run_script(&script, RunMode::RecordChecked.into()),
-            false => self.run_script(&script, create_replay_options(entry)),
+            true => self.run_script(
+                &script,
+                RunOptions { is_bounded: true, ..RunMode::RecordChecked.into() },
+            ),
+            false => self.run_entry(entry, &script),
         };
         match result {
             Ok(execution) => {
@@ -372,7 +391,7 @@ impl Session {
             Err(error) if is_terminal_error(&error) => {
                 if entry.needs_recording() {
                     engine.update(|shared| shared.state.cancel_entry(id, error));
-                } else {
+                } else if error.kind != ErrorKind::LimitExceeded {
                     engine.lock().state.mark_failed_locally(id);
                 }
                 Ok(false)

@@ -116,6 +116,8 @@ pub(super) struct Session {
     connection: Option<Connection<Source>>,
     /// Whether the connection has exactly the definitions of its source.
     is_reusable: bool,
+    /// Whether the replay of a write has exceeded its limits.
+    pub has_exceeded_limits: bool,
 }
 
 impl Session {
@@ -155,7 +157,7 @@ impl Session {
         let has_unknown_pages = view.progress.is_partial;
         *connection.get_partial_state() = PartialState { has_unknown_pages, ..Default::default() };
         connection.get_source_mut().reader = Some(PageReader::new(engine.clone(), view, may_fetch));
-        Ok(Self { connection: Some(connection), is_reusable: true })
+        Ok(Self { connection: Some(connection), is_reusable: true, has_exceeded_limits: false })
     }
 
     /// Adds functions and collations, also during a transaction.

@@ -21,7 +21,7 @@ impl Device {
     /// Applies the deferred refusals in order, as far as no write's keys are needed for that.
     pub(super) fn apply_deferred_refusals(&mut self) {
         while let Some(&(id, ref outcome)) = self.state.deferred_refusals.first() {
-            // A run on the device has no limits, so that of such a write may never end.
+            // A run of such a write on the device would only exceed its limits too.
             let exceeds_limit = matches!(outcome, Outcome::Refused(error) if error.kind == ErrorKind::LimitExceeded);
             let last_keyless = self.state.ledger.entries.get_index().keyless.last();
             let can_find_keys = !exceeds_limit

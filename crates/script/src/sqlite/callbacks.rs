@@ -18,6 +18,8 @@ use crate::time_zone::LocalTime;
 
 /// Virtual machine instructions between two checks of the CPU time.
 const PROGRESS_PERIOD: c_int = 64;
+/// The same between two updates of [`CallbackState::remaining_instruction_count`].
+const COUNTING_PERIOD: c_int = 4096;
 
 unsafe extern "C" {
     fn lazypage_sqlite3_is_nested_compilation(db: *mut ffi::sqlite3) -> c_int;
@@ -31,6 +33,8 @@ pub struct CallbackState {
     pub tracker: RefCell<ChangeTracker>,
     /// Set during a sandboxed transaction.
     pub cpu_meter: RefCell<Option<CpuMeter>>,
+    /// Set during a bounded transaction outside the sandbox.
+    pub remaining_instruction_count: Cell<Option<u64>>,
     /// The state of the generator behind `random()` and `randomblob()`.
     pub random_state: Cell<u64>,
     /// Whether the latest failed statement kept its earlier changes, as OR FAIL does.
@@ -88,8 +92,9 @@ pub unsafe fn install_callbacks(
         // Installed permanently, because its presence changes how DELETE is compiled.
         ffi::preupdate_hook(db, track_change, data);
         super::hooks::install_hooks(db);
-        if is_sandboxed {
-            ffi::progress_handler(db, PROGRESS_PERIOD, check_progress, data);
+        match is_sandboxed {
+            true => ffi::progress_handler(db, PROGRESS_PERIOD, check_progress, data),
+            false => ffi::progress_handler(db, COUNTING_PERIOD, count_instructions, data),
         }
         for (name, argument_count, function) in functions {
             match ffi::create_function(
@@ -147,6 +152,21 @@ unsafe extern "C" fn check_progress(data: *mut c_void) -> c_int {
     // SAFETY: `data` is the state.
     let state = unsafe { &*data.cast::<CallbackState>() };
     state.check_cpu_time().map_err(|error| state.record_error(error)).is_err().into()
+}
+
+unsafe extern "C" fn count_instructions(data: *mut c_void) -> c_int {
+    // SAFETY: `data` is the state.
+    let state = unsafe { &*data.cast::<CallbackState>() };
+    let remaining = &state.remaining_instruction_count;
+    remaining.set(remaining.get().map(|count| count.saturating_sub(COUNTING_PERIOD as u64)));
+    let is_exceeded = remaining.get() == Some(0);
+    if is_exceeded {
+        state.record_error(error!(
+            LimitExceeded,
+            "the transaction runs longer than a server permits"
+        ));
+    }
+    is_exceeded.into()
 }
 
 unsafe extern "C" fn track_change(
