@@ -16,11 +16,11 @@ The outcome has a digest of each table's changes. Unless the replay reproduces i
 includes the write. A repetition that fails locally syncs before it returns.
 
 ## Cost
-About 13 bytes per changed table in each outcome. Offline, such tables give `NotResident`, also for pinned queries, and also after
-a `script` insert into a sequential table.
+About 13 bytes per changed table in each outcome. Offline, such tables give `NotResident`, also for pinned queries.
 
 ## Attempts that failed
-At first, a `checked` insert into a sequential table had that cost too, as a model checker found.
+At first, every insert into a sequential table had that cost too, as a model checker found, because its replay had placeholders. The replay
+now takes the committed numbers from the outcome.
 
 ## Tests
 In `testing/cases/`: `device/read_omits_acknowledged_unchanged_write`,

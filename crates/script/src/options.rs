@@ -1,5 +1,6 @@
 //! The inputs and outputs of a [`Connection`](crate::Connection).
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -135,6 +136,9 @@ pub struct RunOptions {
     /// Fails with `LimitExceeded` far above what a server permits by default, also without a sandbox.
     #[serde(skip)]
     pub is_bounded: bool,
+    /// For the replay of a committed write: its [`Rows::sequential_rowids`], which replace placeholders.
+    #[serde(skip)]
+    pub committed_numbers: Vec<(String, Range<i64>)>,
     /// Limits the tables that statements name. Their triggers and cascades are not limited.
     pub table_permissions: Option<TablePermissions>,
     /// Reserves rowids as the script needs them. Set it only before the write is queued.

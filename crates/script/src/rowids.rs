@@ -48,6 +48,8 @@ pub struct RowidAssigner {
     sequential_tags: HashMap<u32, ColumnTag>,
     /// The value for [`Rows::sequential_rowids`].
     pub sequential_ranges: Vec<(String, Range<i64>)>,
+    /// The rest of [`RunOptions::committed_numbers`].
+    committed_numbers: Vec<(String, Range<i64>)>,
     /// By root page: the next position in the surplus lane.
     surplus_positions: HashMap<u32, u64>,
     /// The position in `sequence` of the running statement's first id.
@@ -79,6 +81,7 @@ impl RowidAssigner {
             inherited_rowids: origins.flat_map(|it| &it.rowids).map(|it| it.1.rowid).collect(),
             allocator,
             lists_final_tables,
+            committed_numbers: options.committed_numbers.clone(),
             is_commit: options.mode == RunMode::Verify,
             ..Self::default()
         }
@@ -163,6 +166,14 @@ impl RowidAssigner {
         }
         if is_sequential && self.is_commit {
             return Ok(None);
+        }
+        let mut numbers =
+            self.committed_numbers.iter_mut().filter(|it| is_sequential && it.0 == table.owner);
+        if let Some(number) = numbers.find_map(|(_, range)| range.next())
+            && !is_taken(number)?
+        {
+            self.record_assignment(table, number);
+            return Ok(Some(number));
         }
         let convert_rowid =
             |rowid| if is_sequential { convert_to_placeholder(rowid) } else { rowid };

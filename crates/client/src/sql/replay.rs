@@ -451,7 +451,11 @@ fn create_replay_options(entry: &OutboxEntry) -> RunOptions {
     let skip_row_guards = entry.mode != WriteMode::Script;
     let is_first_run = is_queued_script(entry) && !entry.is_recorded;
     let mode = if is_first_run { RunMode::RecordScript } else { RunMode::Replay };
-    RunOptions { skip_row_guards, discard_rows: true, ..mode.into() }
+    let committed_rows =
+        entry.rows.as_ref().filter(|_| !entry.is_queued() && !entry.is_verified_by_commit());
+    let committed_numbers =
+        committed_rows.map(|rows| rows.sequential_rowids.clone()).unwrap_or_default();
+    RunOptions { skip_row_guards, committed_numbers, discard_rows: true, ..mode.into() }
 }
 
 impl Engine {
