@@ -1,6 +1,6 @@
 # K163: a pin's pages are evicted after an implicit sync
 
-Status: partly fixed. A page that was already resident when a pin came to need it is not protected, and neither are those of an own `strict` VACUUM.
+Status: fixed
 
 ## Found by
 A model tester of the replica and outbox.
@@ -12,11 +12,12 @@ A pin's pages are evicted after an implicit sync.
 Only an explicit sync traced the pins.
 
 ## Fix
-Every page of a reply with pins is protected until the next trace.
+The pages of a pin are among those that a sync declares or receives. These are protected until the next trace, or for two syncs.
+Protecting only the received ones missed a page that was resident before the pin needed it.
 
 ## Cost
 Some other pages stay cached until then.
 
 ## Tests
-In `testing/cases/`: `device/pinned_page_is_evicted_after_own_write`,
+In `testing/cases/`: `known/k163_resident_page_of_pin_is_evicted`, `device/pinned_page_is_evicted_after_own_write`,
 `history/pinned_query_is_evicted_after_a_write_moves_the_replica`.

@@ -226,7 +226,10 @@ impl PageCache {
 
     /// Returns the most page versions to keep. A pinned page has two during a sync.
     fn get_slot_limit(&self) -> usize {
-        self.get_capacity() + 2 * self.state.working_set.get_pinned_pages().len() as usize
+        let working_set = &self.state.working_set;
+        let protected_count =
+            2 * working_set.get_pinned_pages().len() + working_set.list_pin_candidates().len();
+        self.get_capacity() + protected_count as usize
     }
 
     /// Evicts pages and shortens the file, if the limit has been lowered or a pin removed.
@@ -254,12 +257,13 @@ impl PageCache {
 
     fn evict_for(&mut self, page_count: usize) {
         let capacity = self.get_capacity();
-        let pinned = self.state.working_set.get_pinned_pages();
         let excess = (self.get_page_count() + page_count).saturating_sub(self.get_slot_limit());
         if excess > 0 {
             // Eviction scans the whole index, so it frees a share of the cache at once.
             let preferred = self.state.working_set.get_recent_pages();
-            self.state.index.evict(excess.max(capacity / 16), &preferred, pinned);
+            let mut protected = self.state.working_set.list_pin_candidates();
+            *protected |= &**self.state.working_set.get_pinned_pages();
+            self.state.index.evict(excess.max(capacity / 16), &preferred, &protected);
         }
     }
 

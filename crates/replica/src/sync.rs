@@ -38,6 +38,8 @@ pub struct SyncAttempt {
     scripts: Vec<(Option<String>, Script)>,
     /// The entries that were undecided and possibly sent when the snapshot was announced.
     undecided_ids: Vec<TransactionId>,
+    /// If the request has pinned queries: the declared and the received pages, which include theirs.
+    pin_candidates: Option<PageSet>,
     /// Whether a pinned query has exceeded a limit of the server.
     has_unfinished_pin: bool,
     /// Whether the device has run the pinned queries on the new snapshot.
@@ -129,6 +131,8 @@ impl ReplicaState {
         }
         let scripts = named_scripts.iter().map(|(_, script)| Script { time_ms, ..script.clone() });
         let (scripts, pages) = (scripts.collect(), working_set.get_raw_pages());
+        let held_pages = held.iter().flat_map(|group| group.pages.iter());
+        let pin_candidates = (pinned_script_count > 0).then(|| held_pages.collect());
 
         let lease_id = Arc::new(lease_id);
         self.attempt_leases.retain(|lease| lease.strong_count() > 0);
@@ -157,6 +161,7 @@ impl ReplicaState {
             transfer,
             scripts: named_scripts,
             undecided_ids: Vec::new(),
+            pin_candidates,
             has_unfinished_pin: false,
             are_pins_traced: false,
             slot_owner: None,
@@ -195,11 +200,11 @@ impl ReplicaState {
                 _ => {}
             },
             frame => {
-                // Until the next trace, any page of the reply may be one that a pinned query needs.
                 if let Frame::Pages(pages) = &frame
-                    && attempt.scripts.iter().any(|(name, _)| name.is_some())
+                    && let Some(candidates) = &mut attempt.pin_candidates
                 {
-                    pages.iter().for_each(|page| self.cache.get_working_set().pin_page(page.index));
+                    candidates.extend(pages.iter().map(|page| page.index));
+                    self.cache.get_working_set().add_pin_candidates(candidates);
                 }
                 return Ok(self.apply_transfer_frame(&mut attempt.transfer, frame)?.len());
             }
@@ -232,6 +237,10 @@ impl ReplicaState {
             // The cache keeps its pages even if this sync is cut off.
             self.ledger.append_change(Change::SnapshotSeen(id));
         }
+        attempt
+            .pin_candidates
+            .iter()
+            .for_each(|it| self.cache.get_working_set().add_pin_candidates(it));
         attempt.transfer.identity = Some(identity);
         attempt.transfer.snapshot = Some(snapshot);
         // The original of a restored replica may have sent any entry that was stored at its opening.
@@ -299,7 +308,8 @@ impl ReplicaState {
 
     /// Moves to the snapshot of a complete reply, unless the replica is already past it.
     pub fn finish_sync(&mut self, attempt: SyncAttempt) -> Result<SnapshotInfo> {
-        let SyncAttempt { lease_id, from, mut transfer, .. } = attempt;
+        let SyncAttempt { lease_id, from, mut transfer, pin_candidates, are_pins_traced, .. } =
+            attempt;
         let Some(snapshot) = transfer.snapshot else {
             bail!(Internal, "the reply to a sync has no snapshot");
         };
@@ -311,6 +321,10 @@ impl ReplicaState {
         }
         if transfer.is_truncated {
             self.cache.get_working_set().forget_scripts();
+        }
+        match pin_candidates.filter(|_| !are_pins_traced) {
+            Some(pages) => self.cache.get_working_set().replace_pin_candidates(&pages),
+            None => self.cache.get_working_set().clear_pin_candidates(),
         }
         self.cache.get_working_set().learn_pages(&transfer.received, false);
         if from.is_some() {

@@ -54,6 +54,10 @@ pub struct WorkingSet<S = Script> {
     /// Pages that were read by index, so that no script stands for them.
     raw_pages: RecentPages,
     pinned_pages: PageSet,
+    /// The pages that the pinned queries may need since their last trace: those that the last two syncs
+    /// have declared or received, newest first.
+    #[serde(with = "lazypage_core::version2::added_field")]
+    pin_candidates: [PageSet; 2],
     #[serde(skip)]
     is_changed: bool,
 }
@@ -61,13 +65,14 @@ pub struct WorkingSet<S = Script> {
 impl<S: Into<Script>> WorkingSet<S> {
     /// Converts the scripts of an older format.
     pub(crate) fn convert_scripts(self) -> WorkingSet {
-        let Self { scripts, recent_pages, raw_pages, pinned_pages, is_changed } = self;
+        let Self { scripts, recent_pages, raw_pages, pinned_pages, pin_candidates, is_changed } =
+            self;
         let convert = |it: LearnedScript<S>| LearnedScript {
             script: it.script.into(),
             byte_count: it.byte_count,
         };
         let scripts = scripts.into_iter().map(convert).collect();
-        WorkingSet { scripts, recent_pages, raw_pages, pinned_pages, is_changed }
+        WorkingSet { scripts, recent_pages, raw_pages, pinned_pages, pin_candidates, is_changed }
     }
 }
 
@@ -136,6 +141,29 @@ impl WorkingSet {
     /// Returns the pages that are never evicted.
     pub fn get_pinned_pages(&self) -> &PageSet {
         &self.pinned_pages
+    }
+
+    /// Protects `pages`, which a sync with pinned queries has declared or received.
+    pub(crate) fn add_pin_candidates(&mut self, pages: &PageSet) {
+        *self.pin_candidates[0] |= &**pages - &*self.pinned_pages;
+    }
+
+    /// Notes that the pinned queries need at most `pages` on the replica's new snapshot.
+    pub(crate) fn replace_pin_candidates(&mut self, pages: &PageSet) {
+        let newest = (&**pages - &*self.pinned_pages).into();
+        let previous = std::mem::replace(&mut self.pin_candidates[0], newest);
+        self.is_changed |= !self.pin_candidates[0].is_empty();
+        self.pin_candidates[1] = previous;
+    }
+
+    /// Notes that the pinned pages are exact for the replica's snapshot.
+    pub fn clear_pin_candidates(&mut self) {
+        self.pin_candidates = Default::default();
+    }
+
+    /// Returns the pages that are protected besides the pinned ones.
+    pub(crate) fn list_pin_candidates(&self) -> PageSet {
+        (&*self.pin_candidates[0] | &*self.pin_candidates[1]).into()
     }
 
     pub(crate) fn get_recent_pages(&self) -> PageSet {

@@ -79,6 +79,7 @@ impl Engine {
         let pins = shared.state.get_pins().clone();
         if pins.is_empty() {
             shared.state.get_cache().get_working_set().set_pinned_pages(Default::default());
+            shared.state.get_cache().get_working_set().clear_pin_candidates();
             return Ok(Vec::new());
         }
         let view = View::create_at(&mut shared, snapshot);
@@ -105,7 +106,11 @@ impl Engine {
         let pages = session.get_connection().take_page_trace();
         result?;
         let mut shared = self.lock();
-        shared.state.get_cache().get_working_set().set_pinned_pages(pages);
+        // Another sync may have moved the replica, whose pins can need the previous pages.
+        if shared.state.get_lsn() <= Some(snapshot.id.lsn) {
+            shared.state.get_cache().get_working_set().set_pinned_pages(pages);
+            shared.state.get_cache().get_working_set().clear_pin_candidates();
+        }
         shared.state.get_cache().sync().map(|()| failed_pins)
     }
 }
