@@ -1,6 +1,6 @@
 # K165: an edit by a unique key makes a pin unreadable
 
-Status: open
+Status: fixed
 
 ## Found by
 A model tester of the replica and outbox.
@@ -12,7 +12,11 @@ An edit by a partial, expression or UTF-16 unique key makes its pinned query unr
 The trace of a pin skips partial and expression indexes, and decodes keys as UTF-8.
 
 ## Fix
-Not attempted.
+The trace looks each pinned row up with the expressions and the WHERE clause of the index's definition, and decodes keys in the
+database's encoding.
+
+## Cost
+One more lookup for each pinned row and such index, within the same page budget.
 
 ## Tests
 In `testing/cases/`: `device/edit_by_unique_key_makes_pinned_query_unreadable`.

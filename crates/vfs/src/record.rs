@@ -19,7 +19,7 @@ pub(crate) fn split_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
 
 /// Returns the leading fields of `record`, up to the first that is cut off or malformed. Text is
 /// read as UTF-8.
-pub fn decode_record(record: &[u8]) -> Vec<Value> {
+pub fn decode_record(record: &[u8], decode_text: impl Fn(&[u8]) -> Option<String>) -> Vec<Value> {
     let split_header = || {
         let (header_size, rest) = split_varint(record)?;
         let header_size = usize::try_from(header_size).ok()?;
@@ -47,7 +47,7 @@ pub fn decode_record(record: &[u8]) -> Vec<Value> {
             7 => Value::Real(f64::from_bits(read_integer() as u64)),
             8 | 9 => Value::Integer(serial_type as i64 - 8),
             _ if serial_type % 2 == 0 => Value::Blob(bytes.to_vec()),
-            _ => Value::Text(str::from_utf8(bytes).ok()?.to_owned()),
+            _ => Value::Text(decode_text(bytes)?),
         })
     };
     std::iter::from_fn(decode_field).collect()

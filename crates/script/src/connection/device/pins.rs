@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_core::Result;
+use lazypage_core::script::tokens::tokenize;
 use lazypage_core::script::{Script, Statement, Value};
+use lazypage_core::{ErrorKind, Result};
 use lazypage_vfs::{PageSource, RowKey, decode_record};
 
 use crate::{Connection, Execution, RunOptions, is_terminal_error};
@@ -25,6 +26,8 @@ const SUPPORT_TABLES_SQL: &str = "SELECT name, rootpage = 0 FROM main.sqlite_sch
         OR name GLOB '*_config' AND EXISTS (SELECT 1 FROM main.sqlite_schema AS parent
             WHERE parent.rootpage = 0 AND parent.name || '_config' = sqlite_schema.name))";
 
+const DEFINITION_SQL: &str = "SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND name = ?";
+
 /// A column of an index. An expression has no name.
 struct IndexColumn {
     name: Option<String>,
@@ -40,10 +43,24 @@ fn get_text(value: &Value) -> Option<String> {
     if let Value::Text(text) = value { Some(text.clone()) } else { None }
 }
 
+/// Decodes text of a database in which the letter `a` has the hexadecimal bytes `encoded_letter`.
+fn decode_text(bytes: &[u8], encoded_letter: &str) -> Option<String> {
+    let decode_unit = match encoded_letter {
+        "6100" => u16::from_le_bytes,
+        "0061" => u16::from_be_bytes,
+        _ => return String::from_utf8(bytes.to_vec()).ok(),
+    };
+    char::decode_utf16(bytes.as_chunks().0.iter().copied().map(decode_unit))
+        .map(|it| it.ok())
+        .collect()
+}
+
 /// The statements that touch rows, in the order in which they use up the page budget.
 #[derive(Default)]
 struct Lookups {
     rows: Vec<Statement>,
+    /// One list for each partial or expression index, since its expressions can fail.
+    computed_keys: Vec<Vec<Statement>>,
     overflow_pages: Vec<Statement>,
 }
 
@@ -98,9 +115,16 @@ impl<S: PageSource + 'static> Connection<S> {
         for (table, trees) in trees_by_table {
             self.add_lookups(&table, trees, &options, &mut lookups)?;
         }
-        lookups.rows.append(&mut lookups.overflow_pages);
-        let script = Script { statements: lookups.rows, ..Script::default() };
-        self.run_script(&script, &RunOptions { discard_rows: true, ..options }).map(drop)
+        let options = RunOptions { discard_rows: true, ..options };
+        for statements in
+            [lookups.rows].into_iter().chain(lookups.computed_keys).chain([lookups.overflow_pages])
+        {
+            match self.run_script(&Script { statements, ..Script::default() }, &options) {
+                Err(error) if error.kind != ErrorKind::SqlError => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Adds the lookups of the rows of `table` that have the keys of `trees` in those b-trees.
@@ -114,6 +138,8 @@ impl<S: PageSource + 'static> Connection<S> {
         // Only a WITHOUT ROWID table is an index, whose key columns are the primary key.
         let mut primary_key = self.list_index_columns(table, options)?;
         primary_key.retain(|column| column.is_key);
+        let encoded_letter = self.query_catalog("SELECT hex('a')", options)?.concat();
+        let encoded_letter = encoded_letter.first().and_then(get_text).unwrap_or_default();
         let mut keys = BTreeMap::new();
         for (name, tree_keys) in trees {
             let columns = self.list_index_columns(&name, options)?;
@@ -125,7 +151,8 @@ impl<S: PageSource + 'static> Connection<S> {
             let decode_key = |key| match key {
                 RowKey::Rowid(rowid) => Some(vec![Value::Integer(rowid)]),
                 RowKey::Record(record) => {
-                    let values = decode_record(&record);
+                    let values =
+                        decode_record(&record, |bytes| decode_text(bytes, &encoded_letter));
                     fields.iter().map(|field| values.get((*field)?).cloned()).collect()
                 }
             };
@@ -134,18 +161,49 @@ impl<S: PageSource + 'static> Connection<S> {
                 tree_keys.into_iter().filter_map(decode_key).map(|it| (format!("{it:?}"), it)),
             );
         }
+        let create_lookups = |sql: &str| {
+            Vec::from_iter(
+                keys.values()
+                    .map(|key| Statement { parameters: key.clone(), ..Statement::new(sql) }),
+            )
+        };
         let filter = match primary_key.is_empty() {
-            true => Some("pinned._rowid_ = ?".to_owned()),
-            false => format_equalities("pinned", &primary_key, |_| "?".to_owned()),
+            true => Some("pinned._rowid_ = ?1".to_owned()),
+            false => {
+                format_equalities("pinned", &primary_key, |index, _| format!("?{}", index + 1))
+            }
         };
         let Some(filter) = filter else { return Ok(()) };
         let table = quote_name(table);
         let mut results = vec!["1".to_owned()];
         for index in self.query_catalog(&format!("PRAGMA index_list({table})"), options)? {
-            if let [_, Value::Text(name), Value::Integer(1), _, Value::Integer(0)] = &index[..] {
+            if let [_, Value::Text(name), Value::Integer(1), _, Value::Integer(is_partial)] =
+                &index[..]
+            {
                 let mut columns = self.list_index_columns(name, options)?;
                 columns.retain(|column| column.is_key);
-                let equalities = format_equalities("other", &columns, |it| format!("pinned.{it}"));
+                let equalities =
+                    format_equalities("other", &columns, |_, it| format!("pinned.{it}"));
+                let equalities = equalities.filter(|_| *is_partial == 0);
+                if equalities.is_none() {
+                    let query = Statement {
+                        parameters: vec![Value::Text(name.clone())],
+                        ..Statement::new(DEFINITION_SQL)
+                    };
+                    let script = Script { statements: vec![query], ..Script::default() };
+                    let definition = self.run_script(&script, options)?.rows.rows.concat();
+                    let definition = definition.first().and_then(get_text).unwrap_or_default();
+                    let conditions = format_index_conditions(
+                        &definition,
+                        &columns,
+                        &format!("{table} AS pinned WHERE {filter}"),
+                    );
+                    let sql = format!(
+                        "SELECT 1 FROM {table} INDEXED BY {} WHERE {conditions}",
+                        quote_name(name)
+                    );
+                    lookups.computed_keys.push(create_lookups(&sql));
+                }
                 let name = quote_name(name);
                 results.extend(equalities.map(|equalities| {
                     format!("(SELECT 1 FROM {table} AS other INDEXED BY {name} WHERE {equalities})")
@@ -156,9 +214,7 @@ impl<S: PageSource + 'static> Connection<S> {
             [(&mut lookups.rows, &*results.join(", ")), (&mut lookups.overflow_pages, "*")]
         {
             let sql = format!("SELECT {results} FROM {table} AS pinned WHERE {filter}");
-            let create_lookup =
-                |key: &Vec<_>| Statement { parameters: key.clone(), ..Statement::new(&sql) };
-            statements.extend(keys.values().map(create_lookup));
+            statements.extend(create_lookups(&sql));
         }
         Ok(())
     }
@@ -185,11 +241,41 @@ impl<S: PageSource + 'static> Connection<S> {
 fn format_equalities(
     alias: &str,
     columns: &[IndexColumn],
-    format_operand: impl Fn(&str) -> String,
+    format_operand: impl Fn(usize, &str) -> String,
 ) -> Option<String> {
-    let format_equality = |column: &IndexColumn| {
+    let format_equality = |(index, column): (usize, &IndexColumn)| {
         let (name, collation) = (quote_name(column.name.as_ref()?), quote_name(&column.collation));
-        Some(format!("{alias}.{name} = {} COLLATE {collation}", format_operand(&name)))
+        Some(format!("{alias}.{name} = {} COLLATE {collation}", format_operand(index, &name)))
     };
-    Some(columns.iter().map(format_equality).collect::<Option<Vec<_>>>()?.join(" AND "))
+    Some(columns.iter().enumerate().map(format_equality).collect::<Option<Vec<_>>>()?.join(" AND "))
+}
+
+/// Returns the conditions that find the row of the FROM clause `source` in the index with the SQL
+/// `definition` and the key `columns`.
+fn format_index_conditions(definition: &str, columns: &[IndexColumn], source: &str) -> String {
+    let mut tokens = tokenize(definition).skip_while(|token| token.text != "(");
+    let (mut terms, mut depth, mut term) = (Vec::new(), 0, 0..0);
+    for token in tokens.by_ref() {
+        let end = token.offset + token.text.len();
+        depth += i32::from(token.text == "(") - i32::from(token.text == ")");
+        match (token.text, depth) {
+            ("(", 1) => term = end..end,
+            (",", 1) | (")", 0) => terms.push(&definition[std::mem::replace(&mut term, end..end)]),
+            (_, 1) if !term.is_empty() && (token.is_keyword("ASC") || token.is_keyword("DESC")) => {
+            }
+            _ => term.end = end,
+        }
+        if depth == 0 {
+            break;
+        }
+    }
+    let equalities = terms.into_iter().zip(columns).map(|(term, column)| {
+        format!(
+            "({term}) = (SELECT {term} FROM {source}) COLLATE {}",
+            quote_name(&column.collation)
+        )
+    });
+    // The line break ends a trailing comment.
+    let predicate = tokens.nth(1).map(|first| format!("({}\n)", &definition[first.offset..]));
+    Vec::from_iter(equalities.chain(predicate)).join(" AND ")
 }
