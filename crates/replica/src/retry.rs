@@ -16,7 +16,10 @@ use lazypage_core::{
     script::{ReuseCheck, ScriptAccesses},
     wire::WriteRef,
 };
-pub(crate) use void_rowids::{InsertedRows, VoidRowid, collect_integers};
+pub(crate) use void_rowids::{
+    InsertedRows, MentionedNames, VoidRowid, collect_integers, collect_stated_integers,
+    find_value_integers,
+};
 
 use crate::{EntryState, OutboxEntry, ReplicaState, WriteMode, derive_retry_id, ledger::Change};
 

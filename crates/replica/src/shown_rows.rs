@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use lazypage_core::{
     Result, TransactionId, bail, error,
-    script::{RowName, Script, ShownRow, tokens::tokenize},
+    script::{RowName, Script, ShownRow},
     wire::WriteGuard,
 };
 
@@ -16,7 +16,7 @@ use crate::{
     OutboxEntry, ReplicaState,
     dependencies::PossibleWrites,
     ledger::Change,
-    retry::{VoidRowid, collect_integers},
+    retry::{VoidRowid, collect_integers, collect_stated_integers},
 };
 
 /// The literals and parameters of a write.
@@ -27,12 +27,7 @@ pub(crate) struct NamedValues {
 
 impl NamedValues {
     pub fn new(script: &Script) -> Self {
-        let mut integers = collect_integers(script, 0);
-        let mut tokens = script.statements.iter().flat_map(|statement| tokenize(&statement.sql));
-        if tokens.any(|token| token.is_keyword("last_insert_rowid")) {
-            integers.insert(script.settings.counters.last_insert_rowid);
-        }
-        Self { integers, keys: script.list_named_keys() }
+        Self { integers: collect_stated_integers(script), keys: script.list_named_keys() }
     }
 
     fn contains_name(&self, name: RowName) -> bool {

@@ -255,6 +255,9 @@ impl ReplicaState {
                     continue;
                 }
             };
+            if state == EntryState::Queued {
+                self.void_moved_rowids(id, &script)?;
+            }
             self.replace_script(id, *script, (mode, state), keeps_mine)?;
         }
         Ok(())

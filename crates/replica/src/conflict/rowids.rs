@@ -10,18 +10,13 @@ use lazypage_core::script::{
 };
 
 use super::{edits::has_assigned_key, encode_value, rewrite::Rowids, run::StatementRun};
-use crate::retry::collect_integers;
+use crate::retry::{MentionedNames, collect_integers, find_value_integers as find_integers};
 
-/// Iterates over the integers that `value` is or contains.
-fn find_integers(value: &Value) -> impl Iterator<Item = i64> {
-    let (integer, text) = match value {
-        Value::Integer(integer) => (Some(*integer), ""),
-        Value::Real(real) => (Some(*real as i64).filter(|_| real.fract() == 0.0), ""),
-        Value::Text(text) => (None, text.as_str()),
-        _ => (None, ""),
-    };
-    let numbers = text.split(|character: char| !character.is_ascii_digit());
-    integer.into_iter().chain(numbers.filter_map(|number| number.parse().ok()))
+/// Returns whether an integer of scripts with `names` that equals the rowid of `insert` may mean its row.
+fn is_rowid_known(insert: &RowChange, names: &MentionedNames) -> bool {
+    insert.source.is_primary()
+        || insert.assigned_rowid.is_some_and(|it| compute_rowid_key(it.rowid).is_some())
+        || names.has_table(&insert.table)
 }
 
 /// What the later writes of a conflict may use to name a row.
@@ -30,6 +25,7 @@ pub(super) struct LaterReferences {
     integers: BTreeSet<i64>,
     /// The table and rowid of each row that they change.
     rows: BTreeSet<(String, i64)>,
+    names: MentionedNames,
 }
 
 impl LaterReferences {
@@ -41,10 +37,11 @@ impl LaterReferences {
         let first_index = inserts().map(|change| change.statement_index as usize).min();
         let own_integers =
             first_index.map(|it| collect_integers(script, it + 1)).unwrap_or_default();
+        self.names.add_script(script);
         let find_named_rowid = |change: &RowChange| {
             let rowid = change.assigned_rowid?.rowid;
-            let is_named = own_integers.contains(&rowid)
-                || self.integers.contains(&rowid)
+            let is_named = ((own_integers.contains(&rowid) || self.integers.contains(&rowid))
+                && is_rowid_known(change, &self.names))
                 || self.rows.contains(&(change.table.clone(), rowid));
             is_named.then_some(rowid)
         };
@@ -65,6 +62,8 @@ impl LaterReferences {
 pub(super) struct MovedRowids {
     /// For those of a `strict` write: each table, and the rowid that SQLite's own rule has chosen now.
     moves: BTreeMap<i64, Vec<(String, i64)>>,
+    /// The keys of `moves` for which [`is_rowid_known`].
+    known_moves: BTreeSet<i64>,
     /// Those of the inserts that were left out, as when another row has their unique key. A statement
     /// that looks such a row up must find that other row.
     pub unused: BTreeSet<i64>,
@@ -73,7 +72,7 @@ pub(super) struct MovedRowids {
 impl MovedRowids {
     /// `unused` is from the earlier writes of the rebase.
     pub fn new(unused: &BTreeSet<i64>) -> Self {
-        Self { moves: BTreeMap::new(), unused: unused.clone() }
+        Self { unused: unused.clone(), ..Self::default() }
     }
 
     pub fn add_statement(&mut self, run: &StatementRun) {
@@ -111,6 +110,7 @@ impl MovedRowids {
     /// The inserts of `run` correspond in order.
     fn add_moves(&mut self, run: &StatementRun) {
         let mut recorded = BTreeMap::<_, VecDeque<_>>::new();
+        let names = std::cell::LazyCell::new(|| MentionedNames::from_script(&run.original.script));
         for change in run.iterate_kept_changes() {
             recorded.entry(&change.table).or_default().extend(change.assigned_rowid);
         }
@@ -120,6 +120,7 @@ impl MovedRowids {
                 && old.rowid != new.rowid
             {
                 self.moves.entry(old.rowid).or_default().push((change.table.clone(), new.rowid));
+                self.known_moves.extend(is_rowid_known(change, &names).then_some(old.rowid));
             }
         }
     }
@@ -155,7 +156,8 @@ impl MovedRowids {
             .filter(|_| is_insert && change.assigned_rowid.is_none());
         let mut integers =
             change.columns.iter().map(|cell| &cell.2).chain(key).flat_map(find_integers);
-        integers.any(|integer| self.moves.contains_key(&integer) || self.unused.contains(&integer))
+        integers
+            .any(|integer| self.known_moves.contains(&integer) || self.unused.contains(&integer))
             || self.has_unused_key(change)
             || (!is_insert && self.translate_key(change) != change.key)
     }

@@ -3,11 +3,16 @@
 //! An allocated rowid belongs to no other row, so force may apply such a write. A rowid that SQLite's
 //! own rule chose, or a provisional one of release 0.1.0, goes to the next row that is inserted.
 
-use std::collections::BTreeSet;
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use lazypage_core::{
     Error, Result, TransactionId, error,
-    script::{Script, Value, tokens::tokenize, write_set::VOLUME_KEY},
+    script::{
+        RowChange, RowChangeKind, Script, Statement, Value, tokens::tokenize, write_set::VOLUME_KEY,
+    },
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,36 +44,106 @@ fn find_integers(text: &str) -> impl Iterator<Item = i64> {
     text.split(|character: char| !character.is_ascii_digit()).filter_map(|it| it.parse().ok())
 }
 
+/// Iterates over the integers that `value` is or contains.
+pub(crate) fn find_value_integers(value: &Value) -> impl Iterator<Item = i64> {
+    let (integer, text) = match value {
+        Value::Integer(integer) => (Some(*integer), ""),
+        Value::Real(real) => (Some(*real as i64).filter(|_| real.fract() == 0.0), ""),
+        Value::Text(text) => (None, text.as_str()),
+        _ => (None, ""),
+    };
+    integer.into_iter().chain(find_integers(text))
+}
+
+/// Iterates over the integers in the literals and parameters of `statement`.
+fn find_statement_integers(statement: &Statement) -> impl Iterator<Item = i64> {
+    let is_literal = |text: &&str| text.starts_with(|it: char| it.is_ascii_digit() || it == '\'');
+    let literals = tokenize(&statement.sql).map(|token| token.text).filter(is_literal);
+    let values =
+        statement.parameters.iter().chain(statement.named_parameters.iter().map(|it| &it.1));
+    literals.flat_map(find_integers).chain(values.flat_map(find_value_integers))
+}
+
 /// Returns the integers in the literals and parameters of the statements from `first_index` on.
 pub(crate) fn collect_integers(script: &Script, first_index: usize) -> BTreeSet<i64> {
-    let mut integers = BTreeSet::new();
-    for statement in script.statements.iter().skip(first_index) {
-        let is_literal =
-            |text: &&str| text.starts_with(|it: char| it.is_ascii_digit() || it == '\'');
-        let literals = tokenize(&statement.sql).map(|token| token.text).filter(is_literal);
-        integers.extend(literals.flat_map(find_integers));
-        let named = statement.named_parameters.iter().chain(&script.parameters).map(|it| &it.1);
-        for value in statement.parameters.iter().chain(named) {
-            match value {
-                Value::Integer(integer) => _ = integers.insert(*integer),
-                Value::Real(real) if real.fract() == 0.0 => _ = integers.insert(*real as i64),
-                Value::Text(text) => integers.extend(find_integers(text)),
-                _ => {}
-            }
-        }
+    let statements = script.statements.get(first_index..).unwrap_or_default();
+    let shared = script.parameters.iter().filter(|_| !statements.is_empty());
+    statements
+        .iter()
+        .flat_map(find_statement_integers)
+        .chain(shared.flat_map(|it| find_value_integers(&it.1)))
+        .collect()
+}
+
+fn iterate_token_statements(script: &Script) -> impl Iterator<Item = &Statement> {
+    script.based_on.iter().flat_map(|token| &token.queries).map(|query| &query.statement)
+}
+
+/// Returns the integers that `script` and the queries of its read token have from the application,
+/// including the result of `last_insert_rowid()` before them.
+pub(crate) fn collect_stated_integers(script: &Script) -> BTreeSet<i64> {
+    let reads_counter =
+        |it: &Statement| tokenize(&it.sql).any(|token| token.is_keyword("last_insert_rowid"));
+    let mut integers = collect_integers(script, 0);
+    let last_rowid = script.settings.counters.last_insert_rowid;
+    // An insert of the script itself may have replaced the value.
+    let reads_initial_counter = |(index, statement)| {
+        let recorded =
+            script.write_set.details.statements.get::<usize>(index).and_then(|it| it.counters);
+        recorded.map_or_else(|| reads_counter(statement), |it| it.last_insert_rowid == last_rowid)
+    };
+    integers.extend(
+        script.statements.iter().enumerate().any(reads_initial_counter).then_some(last_rowid),
+    );
+    for query in script.based_on.iter().flat_map(|token| &token.queries) {
+        integers.extend(find_statement_integers(&query.statement));
+        integers.extend(
+            reads_counter(&query.statement).then_some(query.settings.counters.last_insert_rowid),
+        );
     }
     integers
 }
 
-/// Returns the rowids that SQLite's own rule chose in `script`.
-fn collect_native_rowids(script: &Script) -> BTreeSet<i64> {
-    let changes = script.write_set.iterate_changes();
-    changes.filter_map(|change| find_native_rowid(script, change)).collect()
+/// The lowercase words of some scripts, and the parent tables of their foreign keys.
+#[derive(Default)]
+pub(crate) struct MentionedNames(BTreeSet<String>);
+
+impl MentionedNames {
+    pub fn from_script(script: &Script) -> Self {
+        let mut names = Self::default();
+        names.add_script(script);
+        names
+    }
+
+    pub fn add_script(&mut self, script: &Script) {
+        for statement in script.statements.iter().chain(iterate_token_statements(script)) {
+            let parents = statement.expect.iter().flat_map(|it| it.parents.as_slice());
+            let words = tokenize(&statement.sql).map(|token| token.text);
+            self.0.extend(
+                words.chain(parents.map(|it| it.table.as_str())).map(str::to_ascii_lowercase),
+            );
+        }
+    }
+
+    /// Returns whether a name contains `table`, as `job_id` contains `job`.
+    pub fn has_table(&self, table: &str) -> bool {
+        let table = table.to_ascii_lowercase();
+        let singular = table.strip_suffix('s').filter(|it| !it.is_empty()).unwrap_or(&table);
+        self.0.iter().any(|name| name.contains(singular))
+    }
+}
+
+/// Returns the table and rowid of the row that `change` is of.
+fn find_row(change: &RowChange) -> Option<(&str, i64)> {
+    let [(_, Value::Integer(rowid))] = change.key[..] else { return None };
+    Some((&change.table, rowid))
 }
 
 /// What a later write can use to name the rows that a script inserts.
 pub(crate) struct InsertedRows {
-    native_rowids: BTreeSet<i64>,
+    /// The rowids that SQLite's own rule has chosen, by table and by whether a statement itself has
+    /// inserted the row, and not a trigger.
+    native_rowids: BTreeMap<(String, bool), BTreeSet<i64>>,
     keys: BTreeSet<u64>,
 }
 
@@ -77,16 +152,59 @@ impl InsertedRows {
         let written_keys = script.write_set.written_keys.iter().copied();
         let mut keys: BTreeSet<_> = written_keys.chain(script.list_reserved_keys()).collect();
         keys.remove(&VOLUME_KEY);
-        Self { native_rowids: collect_native_rowids(script), keys }
+        let mut native_rowids = BTreeMap::<_, BTreeSet<_>>::new();
+        for change in script.write_set.iterate_changes() {
+            if let Some(rowid) = find_native_rowid(script, change) {
+                native_rowids
+                    .entry((change.table.clone(), change.source.is_primary()))
+                    .or_default()
+                    .insert(rowid);
+            }
+        }
+        Self { native_rowids, keys }
+    }
+
+    /// Returns whether one of `integers`, which `script` has, may be a rowid that SQLite's own rule has
+    /// chosen. The application learns that of a trigger's row only by reading its table.
+    pub fn has_native_rowid(&self, integers: &BTreeSet<i64>, script: &Script) -> bool {
+        let names = LazyCell::new(|| MentionedNames::from_script(script));
+        self.native_rowids.iter().any(|((table, is_primary), rowids)| {
+            !rowids.is_disjoint(integers) && (*is_primary || names.has_table(table))
+        })
+    }
+
+    /// Returns whether the recording of `script` changes one of these rows, or stores its native rowid.
+    fn is_used_by_recording(&self, script: &Script) -> bool {
+        let names = LazyCell::new(|| MentionedNames::from_script(script));
+        let mut changes = script.write_set.iterate_changes().filter(|it| it.source.is_primary());
+        changes.any(|change| {
+            let row = find_row(change).filter(|_| change.assigned_rowid.is_none());
+            let is_insert = change.kind == RowChangeKind::Insert;
+            self.native_rowids.iter().any(|((table, _), rowids)| {
+                let copied_key = row.filter(|it| is_insert && it.0 != table).map(|it| it.1);
+                let mut integers = change
+                    .columns
+                    .iter()
+                    .flat_map(|it| find_value_integers(&it.2))
+                    .chain(copied_key);
+                row.is_some_and(|it| !is_insert && it.0 == table && rowids.contains(&it.1))
+                    || (integers.any(|it| rowids.contains(&it)) && names.has_table(table))
+            })
+        })
     }
 
     /// Returns how `script` names one of these rows, if it does.
     pub fn find_void_rowid(&self, script: &Script) -> Option<VoidRowid> {
-        match self.native_rowids.is_disjoint(&collect_integers(script, 0)) {
-            true => (script.list_named_keys().iter().any(|key| self.keys.contains(key)))
-                .then_some(VoidRowid::Unused),
-            false => Some(VoidRowid::Reassignable),
+        if self.has_native_rowid(&collect_stated_integers(script), script)
+            || self.is_used_by_recording(script)
+        {
+            return Some(VoidRowid::Reassignable);
         }
+        script
+            .list_named_keys()
+            .iter()
+            .any(|key| self.keys.contains(key))
+            .then_some(VoidRowid::Unused)
     }
 }
 
@@ -105,23 +223,62 @@ impl ReplicaState {
         else {
             return Ok(false);
         };
-        let mut integers = collect_integers(script, first.statement_index as usize + 1);
+        let rows = InsertedRows::from_script(script);
         for dependent in self.collect_dependents(&[id], |_| true) {
-            integers.extend(collect_integers(&self.load_skeleton_or_default(dependent)?, 0));
+            if rows.find_void_rowid(&self.load_skeleton_or_default(dependent)?)
+                == Some(VoidRowid::Reassignable)
+            {
+                return Ok(true);
+            }
         }
-        Ok(!collect_native_rowids(script).is_disjoint(&integers))
+        Ok(rows.has_native_rowid(
+            &collect_integers(script, first.statement_index as usize + 1),
+            script,
+        ))
     }
 
     /// Returns whether `entry` may name a rowid that belongs to another row than its insert's.
     pub(super) fn names_reassignable_rowid(&self, entry: &OutboxEntry) -> Result<bool> {
-        let integers = collect_integers(&self.load_skeleton_or_default(entry)?, 0);
+        let script = self.load_skeleton_or_default(entry)?;
         for required in self.collect_failed_requirements(entry) {
-            let script = self.load_skeleton_or_default(required)?;
-            if !collect_native_rowids(&script).is_disjoint(&integers) {
+            let rows = InsertedRows::from_script(&self.load_skeleton_or_default(required)?);
+            if rows.find_void_rowid(&script) == Some(VoidRowid::Reassignable) {
                 return Ok(true);
             }
         }
         Ok(entry.void_rowid == Some(VoidRowid::Reassignable))
+    }
+
+    /// Precedes the replacement of the script of `id` by `replacement`. Voids each dependent whose
+    /// recording changes a row by a native rowid that the row no longer has.
+    pub(crate) fn void_moved_rowids(
+        &mut self,
+        id: TransactionId,
+        replacement: &Script,
+    ) -> Result<()> {
+        let previous = self.load_skeleton_or_default(self.get_entry(id)?)?;
+        let inserts = previous
+            .write_set
+            .iterate_changes()
+            .filter(|it| find_native_rowid(&previous, it).is_some());
+        let mut moved_rows = BTreeSet::from_iter(inserts.filter_map(find_row));
+        for row in replacement.write_set.iterate_changes().filter_map(find_row) {
+            moved_rows.remove(&row);
+        }
+        if moved_rows.is_empty() {
+            return Ok(());
+        }
+        let dependents = self.collect_dependents(&[id], |entry| !entry.is_live());
+        for dependent in Vec::from_iter(dependents.into_iter().cloned()) {
+            let script = self.load_skeleton_or_default(&dependent)?;
+            let changes =
+                script.write_set.row_changes.iter().filter(|it| it.kind != RowChangeKind::Insert);
+            if changes.filter_map(find_row).any(|row| moved_rows.contains(&row)) {
+                let voided = OutboxEntry { void_rowid: Some(VoidRowid::Reassignable), ..dependent };
+                self.ledger.append_change(Change::EntryStored(Box::new(voided)));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the changes that must accompany the removal of the unapplied entry `id`. They keep a
