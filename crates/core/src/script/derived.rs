@@ -13,6 +13,11 @@ impl Script {
         self.parameters.push((PARAMETER_NAME.into(), has_dependent_rows.into()));
     }
 
+    /// Iterates over the values of `parameters`, without the mark.
+    pub fn iterate_shared_values(&self) -> impl Iterator<Item = &Value> {
+        self.parameters.iter().filter(|(name, _)| name != PARAMETER_NAME).map(|(_, value)| value)
+    }
+
     fn find_mark(&self) -> Option<&Value> {
         self.parameters.iter().find(|(name, _)| name == PARAMETER_NAME).map(|(_, value)| value)
     }

@@ -67,11 +67,11 @@ fn find_statement_integers(statement: &Statement) -> impl Iterator<Item = i64> {
 /// Returns the integers in the literals and parameters of the statements from `first_index` on.
 pub(crate) fn collect_integers(script: &Script, first_index: usize) -> BTreeSet<i64> {
     let statements = script.statements.get(first_index..).unwrap_or_default();
-    let shared = script.parameters.iter().filter(|_| !statements.is_empty());
+    let shared = script.iterate_shared_values().filter(|_| !statements.is_empty());
     statements
         .iter()
         .flat_map(find_statement_integers)
-        .chain(shared.flat_map(|it| find_value_integers(&it.1)))
+        .chain(shared.flat_map(find_value_integers))
         .collect()
 }
 
