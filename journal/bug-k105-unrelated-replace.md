@@ -1,6 +1,6 @@
 # K105: An unrelated REPLACE made a conflict unresolvable
 
-Status: partly fixed. After many scattered reuses of rowids, an existing row can still be listed as deleted.
+Status: partly fixed. After more than 128 scattered reuses in one table, an existing row can still be listed as deleted. No bounded history can be exact.
 
 **Found by:** A model tester of the device's replica and outbox.
 
@@ -15,8 +15,10 @@ commit reports up to eight separate ranges per table. A resolved write is checke
 
 **What failed.** Taking equal unassigned columns as proof of the same row let KeepMine change an unrelated row with default values.
 
-**What remains.** A table keeps 16 ranges and merges older ones. A changed row within a merged range is listed as deleted, so it
-can only keep theirs or be forced.
+**What remains.** A table keeps 128 ranges (at first 16) and merges older ones. A changed row within a merged range is listed as
+deleted, so it can only keep theirs or be forced. A replaced and an updated row have the same pages, so an exact answer needs a
+record of every reuse in the shard's memory and checkpoints. Treating a merged range as not reused is the attempt that failed
+above. `known/k105_scattered_replaces_list_row_as_deleted` passes, and `known/k105_more_replaces_than_the_history_keeps` fails.
 
 **Tests.** The case `device/unrelated_replace_makes_unresolvable_conflict`, and
 `replaced_parent_is_listed_and_only_keep_mine_accepts_it`.

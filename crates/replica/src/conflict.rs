@@ -90,7 +90,7 @@ pub struct RowConflict {
     /// Whether the row is new to the write: it did not exist, or did not match, on the device.
     pub is_inserted_by_them: bool,
     /// The columns that conflict. A row without a key and without columns stands for differences
-    /// that are beyond the recorded samples.
+    /// that are beyond the recorded samples, or that may be on pages which are not resident.
     pub columns: Vec<ColumnConflict>,
 }
 

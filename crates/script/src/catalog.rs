@@ -4,11 +4,11 @@
 
 use std::collections::BTreeSet;
 
-use lazypage_core::script::{TableExpectation, Value};
+use lazypage_core::script::{TableExpectation, Value, tokens::tokenize};
 use lazypage_core::{ErrorKind, Result};
 
 use crate::digest::ResultDigest;
-use crate::schema::quote_identifier;
+use crate::schema::{quote_identifier, unquote_token};
 use crate::session::Session;
 use crate::sqlite::ValueRef;
 use crate::transaction::Step;
@@ -73,9 +73,16 @@ impl SchemaChange {
             }
             _ => added.iter().collect(),
         };
+        let mut named_columns = Vec::new();
+        if removed.is_empty() && !step.uses_version2_rules() {
+            for entry in compared.iter().filter(|entry| entry[0] != "table") {
+                named_columns.extend(list_named_columns(session, &catalog, &entry[2])?);
+            }
+        }
         let mut digest = ResultDigest::for_columns(&CATALOG_COLUMNS);
         let entries = removed.iter().map(|entry| ("before", entry));
-        for (label, entry) in entries.chain(compared.into_iter().map(|entry| ("after", entry))) {
+        let entries = entries.chain(compared.into_iter().map(|entry| ("after", entry)));
+        for (label, entry) in entries.chain(named_columns.iter().map(|entry| ("named", entry))) {
             let fields = [label].into_iter().chain(entry.iter().map(String::as_str));
             digest.add_row(&fields.map(|text| ValueRef::Text(text.as_bytes())).collect::<Vec<_>>());
         }
@@ -102,6 +109,28 @@ fn read_catalog(session: &Session) -> Result<Catalog> {
     let convert_field = |value| if let Value::Text(text) = value { text } else { String::new() };
     let rows = session.run_unauthorized(|handle| handle.query_rows(CATALOG_QUERY))?;
     Ok(rows.into_iter().map(|row| row.into_iter().map(convert_field).collect()).collect())
+}
+
+/// Returns an entry for each column of an ordinary table that `definition` may name. SQLite creates a
+/// trigger or view without it, and takes its quoted name in an index for a string.
+fn list_named_columns(session: &Session, catalog: &Catalog, definition: &str) -> Result<Catalog> {
+    let words = tokenize(definition).map(|token| unquote_token(token.text).to_ascii_lowercase());
+    let words: BTreeSet<_> = words.collect();
+    let is_named_table = |entry: &&Vec<String>| {
+        entry[2].starts_with("CREATE TABLE") && words.contains(&entry[1].to_ascii_lowercase())
+    };
+    let mut entries = Catalog::new();
+    for table in catalog.iter().filter(is_named_table).map(|entry| entry[1].to_ascii_lowercase()) {
+        let sql = format!("SELECT name FROM pragma_table_xinfo({}, 'main')", Value::from(&*table));
+        for name in session.run_unauthorized(|handle| handle.query_rows(&sql))?.concat() {
+            if let Value::Text(name) = name
+                && let Some(name) = words.get(&name.to_ascii_lowercase())
+            {
+                entries.insert(vec!["column".into(), name.clone(), String::new(), table.clone()]);
+            }
+        }
+    }
+    Ok(entries)
 }
 
 /// Digests all rows of those of `names` that are tables in `catalog`.

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::Subcommand;
 use lazypage_client::{
-    ColumnConflict, ConflictToken, ErrorKind, OutboxWrite, Replica, RowCause, TransactionId,
-    UploadProgress, WriteConflict,
+    ColumnConflict, ConflictToken, ErrorKind, OutboxWrite, Replica, Resolution, RowCause,
+    TransactionId, UploadProgress, WriteConflict,
     json::{
         add_statistics, convert_outbox, convert_sync_report, convert_write_conflict,
         convert_write_result, describe_status, parse_resolution,
@@ -107,6 +107,10 @@ pub fn run_outbox_command(global: &GlobalArguments, command: OutboxCommand) -> R
             let resolution = parse_resolution(&values.unwrap_or(keep.into()))?;
             let replica = replica.open_replica(global)?;
             replica.set_offline(offline);
+            // The servers do not compare a value that the resolution leaves alone.
+            if !offline && matches!(resolution, Resolution::KeepTheirs | Resolution::PerRow(_)) {
+                replica.sync_before_write(&[])?;
+            }
             replica.resolve_conflict(&token, &resolution)?;
             if offline {
                 return Ok(Report::new(

@@ -30,8 +30,9 @@ const PAGE_INSPECTIONS: [&str; 5] =
 
 pub(super) struct Source {
     page_size: PageSize,
-    /// SQLite keeps the text encoding of the first volume that a connection has read.
-    identity: Option<lazypage_replica::VolumeIdentity>,
+    /// SQLite keeps the text encoding of the first volume that a connection has read. The flag says
+    /// that the volume was empty, so that another device could still choose its encoding.
+    identity: (Option<lazypage_replica::VolumeIdentity>, bool),
     /// The functions and collations that the connection has.
     definitions: Option<Arc<UserDefinitions>>,
     /// Absent while the connection is idle.
@@ -132,7 +133,8 @@ impl Session {
         may_fetch: bool,
         definitions: Option<&Arc<UserDefinitions>>,
     ) -> Result<Self> {
-        let (page_size, identity) = (view.snapshot.page_size, view.identity);
+        let (page_size, identity) =
+            (view.snapshot.page_size, (view.identity, view.snapshot.page_count == 0));
         let is_suitable = |connection: &Connection<Source>| {
             let source = connection.get_source();
             source.identity == identity

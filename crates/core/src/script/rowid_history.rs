@@ -17,7 +17,7 @@ use crate::Lsn;
 /// Beyond this, the history starts again.
 const MAX_TABLE_COUNT: usize = 256;
 /// Beyond this, the two oldest reuses of a table are merged.
-const MAX_REUSE_COUNT: usize = 16;
+const MAX_REUSE_COUNT: usize = 128;
 
 /// A commit lists this many separate ranges of a table's inserts, and merges further ones.
 const MAX_INSERT_RANGE_COUNT: usize = 8;

@@ -183,6 +183,24 @@ fn has_unassigned_values(
     Ok(values.is_some_and(|it| row.columns.iter().zip(it).all(|(column, it)| column.base == it)))
 }
 
+/// Returns whether one of `earlier_rows` removes the row that has the key of `inserted`. A collation
+/// can make two different keys equal.
+fn is_removed_by(
+    scratch: &mut Scratch,
+    inserted: &RowConflict,
+    earlier_rows: &[EditedRow],
+) -> Result<bool> {
+    let mut row = RowConflict::new(&inserted.table, inserted.key.clone(), RowCause::Read);
+    inserted.key.iter().for_each(|(name, value)| row.add_column(name, [value; 3]));
+    let values = read_row(scratch, &row, Layer::Rebased)?.unwrap_or_default();
+    row.key.iter_mut().zip(values).for_each(|((_, key_value), value)| *key_value = value);
+    let is_removal = |it: &EditedRow| {
+        (it.row.is_deleted_by_me || it.new_key.is_some())
+            && (&it.row.table, &it.row.key) == (&row.table, &row.key)
+    };
+    Ok(row.key != inserted.key && earlier_rows.iter().any(is_removal))
+}
+
 /// Returns the rows that `recording` changes, with their current values. A row whose rowid is listed
 /// in `reuses` counts as deleted, unless all its values are those that the device saw.
 pub(super) fn read_edited_rows(
@@ -215,6 +233,9 @@ pub(super) fn read_edited_rows(
             Err(error) if error.kind == ErrorKind::NotResident && edited.is_inserted => continue,
             Err(error) => return Err(error),
         };
+        let is_own_row =
+            edited.is_inserted && values.is_some() && is_removed_by(scratch, row, &edited_rows)?;
+        let values = values.filter(|_| !is_own_row);
         let rowid = match row.key[..] {
             [(_, Value::Integer(rowid))] if !edited.is_inserted => Some(rowid),
             _ => None,

@@ -287,6 +287,7 @@ fn describe_conflict(
     let (mut merged, mut digests) = (MergedRows::default(), Vec::new());
     let (mut run_ids, mut differing_ids) = (BTreeSet::new(), BTreeSet::new());
     let (mut destroyed_cells, mut restorable_keys) = (BTreeSet::new(), BTreeSet::new());
+    let lacks_pages = rebased_writes.iter().any(|rebased| rebased.lacks_pages);
     for (write, rebased) in writes.iter().zip(rebased_writes) {
         destroyed_cells.extend(rebased.destroyed_cells);
         let restorable = rebased.edited_rows.iter().filter(|edited| edited.can_be_restored);
@@ -303,6 +304,9 @@ fn describe_conflict(
     }
     if rows.is_empty() && !(first.is_only_stale() && run_ids.contains(&first.id)) {
         rows = describe_failed_rows(scratch, first)?;
+    }
+    if lacks_pages && rows.iter().all(|row| row.cause != RowCause::Failed) {
+        rows.push(RowConflict::new("", Vec::new(), RowCause::Read));
     }
     let ids: Vec<_> = writes.iter().map(|write| write.id).collect();
     let token = ConflictToken {

@@ -61,6 +61,8 @@ pub(super) struct RebasedWrite {
     pub destroyed_cells: Vec<u64>,
     /// Whether it has run. Otherwise `rows` has only its assigned values.
     pub has_run: bool,
+    /// Whether a missing page has kept it from running.
+    pub lacks_pages: bool,
 }
 
 impl RebasedWrite {
@@ -344,6 +346,11 @@ impl<'a, 'b> Rebase<'a, 'b> {
         };
         // Otherwise it keeps its expectations, and so has a conflict of its own.
         if !self.drop_discarded_indirect_changes(original, &mut plan) {
+            // The server would run such a write on any values.
+            if write.is_unchecked() {
+                let error = error!(Conflict, "the write also edits a value of a discarded write");
+                rebased.replacement = Replacement::Failure(original.script.clone().into(), error);
+            }
             return Ok(());
         }
         let keeps_dependent_rows =
@@ -390,6 +397,7 @@ impl<'a, 'b> Rebase<'a, 'b> {
             Err(error) => return Err(error),
         };
         rebased.rows.truncate(assigned_count);
+        rebased.lacks_pages = is_page_miss(&error);
         (rebased.digests, rebased.destroyed_cells, rebased.replacement) = Default::default();
         let has_expectations =
             !write.is_rewritten && original.script.write_set.details.unshown_cells.is_empty();

@@ -191,7 +191,8 @@ impl FailedWrites {
         let mut replacements = Vec::new();
         for (write, script) in self.0.iter().zip(scripts) {
             let is_changed = script != database.load_script(write.id)?;
-            if is_changed && !write.is_rebasable {
+            let is_forced_commit = write.mode == WriteMode::Script && script.is_derived();
+            if is_changed && !write.is_rebasable && !is_forced_commit {
                 bail!(InvalidArgument, "write {} has no recording that can be rewritten", write.id);
             }
             let recorded = database.record_write(script.clone(), WriteMode::Checked);

@@ -11,7 +11,7 @@ use std::{
 
 use lazypage_core::script::{
     AssignedRowid, ChangeSource, RowChange, RowChangeKind, RowidSource, Script, Statement,
-    StatementOrigin, StatementRecord, tokens::tokenize,
+    StatementOrigin, StatementRecord, Value, tokens::tokenize,
 };
 
 use super::{
@@ -116,6 +116,20 @@ fn list_assigned_rowids(changes: &[RowChange]) -> Rowids {
         (String::clone(table), AssignedRowid { row_index, rowid })
     };
     assigned.map(number_row).collect()
+}
+
+/// Returns whether `condition`, which names the collations of a key, may select `right` for `left`.
+fn is_same_key(left: &[(String, Value)], right: &[(String, Value)], condition: &str) -> bool {
+    let has_collation =
+        |name| condition.to_ascii_uppercase().contains(&format!("COLLATE `{name}`"));
+    left.iter().zip(right).all(|((_, left), (_, right))| match (left, right) {
+        (Value::Text(left), Value::Text(right)) if left != right => {
+            (has_collation("NOCASE") && left.eq_ignore_ascii_case(right))
+                || (has_collation("RTRIM")
+                    && left.trim_end_matches(' ') == right.trim_end_matches(' '))
+        }
+        _ => left == right,
+    })
 }
 
 fn append_part(script: &mut Script, part: Part, record: StatementRecord) {
@@ -241,14 +255,15 @@ impl Plan {
             // The next change replaces the row again, unless another device has changed its key.
             if syntax.is_replaced_row(primary) {
                 let delete = statement.filter(|_| is_conflicting);
-                deletes.extend(delete.map(|it| (&primary.key, Statement { optional: true, ..it })));
+                deletes.extend(delete.map(|it| (primary, Statement { optional: true, ..it })));
                 continue;
             }
             let (changes, deletes) = (std::mem::take(&mut changes), std::mem::take(&mut deletes));
             if let Some(statement) = statement {
                 parts.push(Part { statement, ordinal: Some(primary.ordinal), changes });
-                let deletes = deletes.into_iter().filter(|(key, _)| {
-                    **key != find_new_key(primary).unwrap_or_else(|| primary.key.clone())
+                let new_key = find_new_key(primary).unwrap_or_else(|| primary.key.clone());
+                let deletes = deletes.into_iter().filter(|(deleted, _)| {
+                    !is_same_key(&deleted.key, &new_key, &self.key_conditions[&deleted.ordinal])
                 });
                 parts.extend(deletes.map(|(_, statement)| statement.into()));
             }

@@ -5,8 +5,10 @@ Any other expression keeps those functions, since an index or a constraint allow
 """
 
 import calendar
+import contextlib
 import functools
 import re
+import sqlite3
 from bisect import bisect_left
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -100,8 +102,21 @@ def _format_local_time(column: str, zone_name: str) -> str:
     return f"datetime(substr({column}, 1, 19), {offset} || ' seconds')"
 
 
+def _quote_value(connection: sqlite3.Connection, value: object) -> str:
+    try:
+        return str(connection.execute("SELECT quote(?)", (value,)).fetchone()[0])
+    except (sqlite3.Error, OverflowError, ValueError):
+        return repr(value)
+
+
 class DatabaseOperations(sqlite_operations.DatabaseOperations):
     compiler_module = "lazypage.django.compiler"
+
+    def _quote_params_for_last_executed_query(self, params: Sequence[Any]) -> tuple[str, ...]:
+        """Django would query the volume after each logged statement. A failure of that query would
+        replace the statement's result or error, which says whether its write is queued."""
+        with contextlib.closing(sqlite3.connect(":memory:")) as connection:
+            return tuple(_quote_value(connection, value) for value in params)
 
     def _format_lookup(self, template: str | None, sql: str, tzname: str | None) -> Fragment | None:
         """Applies `template` to the local time of `sql`. Returns None if that needs Python."""
