@@ -206,7 +206,11 @@ impl World {
         tracing::info!(node_id, "starting a node");
         self.failing_disks.lock().remove(&node_id);
         self.disks[&node_id].set_failing(false);
-        let addresses = [&self.founding_nodes[..], &[build_address(node_id)]].concat();
+        // After a force, any node may be the only one that knows the cluster.
+        let addresses = match self.has_ownership {
+            true => self.disks.keys().copied().map(build_address).collect(),
+            false => [&self.founding_nodes[..], &[build_address(node_id)]].concat(),
+        };
         let directory = self.directories.lock().remove(&node_id);
         let directory = directory.unwrap_or_else(|| Directory::open(None, &addresses));
         let node = Arc::new(Node::start(self, node_id, directory, is_bootstrap).await);
