@@ -28,7 +28,12 @@ pub(crate) const MAX_HEADER_BYTES: u64 = 1200;
 pub(crate) const OBJECTS_DIRECTORY: &str = "objects";
 
 pub(crate) fn get_object_path(data_directory: &Path, key: &str) -> PathBuf {
-    data_directory.join(format!("{OBJECTS_DIRECTORY}/{:032x}", xxh3_128(key.as_bytes())))
+    data_directory.join(format!("{OBJECTS_DIRECTORY}/{:032x}", hash_key(key)))
+}
+
+/// Returns the name of the file of `key`, as a number.
+pub(crate) fn hash_key(key: &str) -> u128 {
+    xxh3_128(key.as_bytes())
 }
 
 /// Returns the first `max_length` bytes of `file`, and turns its read-ahead off. Read-ahead would

@@ -15,15 +15,15 @@ use bytes::Bytes;
 use lazypage_core::limits::check_limit;
 use lazypage_core::{Error, ErrorKind, Result, bail, error};
 use parking_lot::{Mutex, MutexGuard};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::reserve::check_reserve;
 use super::tombstones::Tombstones;
 use crate::membership::Membership;
 use crate::object_file::{
     MAX_HEADER_BYTES, OBJECTS_DIRECTORY, decode_header, encode_header, encode_preamble,
-    get_content_offset, get_object_path, read_header_bytes, read_verified, read_verified_with,
-    verify_header,
+    get_content_offset, get_object_path, hash_key, read_header_bytes, read_verified,
+    read_verified_with, verify_header,
 };
 use crate::page_cache;
 use crate::protocol::{ByteRange, CopyState, DirectoryId, MAX_BATCH_LENGTH, ObjectInfo};
@@ -56,6 +56,8 @@ pub(super) struct Disk {
 #[derive(Default)]
 struct Index {
     entries: BTreeMap<String, Entry>,
+    /// The files whose headers were unreadable at the start, by the hash of their key.
+    unreadable_files: BTreeMap<u128, PathBuf>,
     tombstones: Tombstones,
     status: StoreStatus,
     failed_write: Option<FailedWrite>,
@@ -79,6 +81,7 @@ struct Entry {
 impl Index {
     fn insert_entry(&mut self, entry: Entry) {
         self.remove_entry(&entry.info.key);
+        self.unreadable_files.remove(&hash_key(&entry.info.key));
         self.status.object_count += 1;
         self.status.stored_bytes += entry.info.size;
         self.status.corrupt_object_count += u64::from(entry.is_corrupt);
@@ -124,6 +127,10 @@ impl Disk {
                 && info.size <= MAX_OBJECT_BYTES as u64
             {
                 disk.index.lock().insert_entry(Entry { info, is_corrupt: false, write_time: None });
+            } else if let Some(hash) =
+                path.file_name().and_then(|it| u128::from_str_radix(it.to_str()?, 16).ok())
+            {
+                disk.index.lock().unreadable_files.insert(hash, path);
             }
         }
         disk.index.lock().status.repair_epoch = rand::random::<u32>().into();
@@ -135,7 +142,23 @@ impl Disk {
     }
 
     fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
-        self.key_locks[xxh3_64(key.as_bytes()) as usize % KEY_LOCK_COUNT].lock()
+        self.lock_key_hash(hash_key(key))
+    }
+
+    fn lock_key_hash(&self, hash: u128) -> MutexGuard<'_, ()> {
+        self.key_locks[hash as usize % KEY_LOCK_COUNT].lock()
+    }
+
+    /// Lists the key hashes of the files whose headers are unreadable.
+    pub fn list_unreadable_files(&self) -> Vec<u128> {
+        self.index.lock().unreadable_files.keys().copied().collect()
+    }
+
+    /// Deletes the file of `hash`, unless an intact copy has replaced it.
+    pub fn delete_unreadable_file(&self, hash: u128) -> Result<()> {
+        let _key_guard = self.lock_key_hash(hash);
+        let path = self.index.lock().unreadable_files.remove(&hash);
+        Ok(path.map_or(Ok(()), fs::remove_file)?)
     }
 
     fn get_entry(&self, key: &str) -> Option<Entry> {
@@ -291,6 +314,7 @@ impl Disk {
 
     /// Deletes the copy of `key`, if `put_id` is `None` or matches, and records a tombstone.
     pub fn delete_object(&self, key: &str, put_id: Option<u128>) -> Result<()> {
+        self.delete_unreadable_file(hash_key(key))?;
         self.remove_file(key, put_id, true)
     }
 
@@ -307,6 +331,7 @@ impl Disk {
         index.remove_entry(key);
         if add_tombstone {
             index.tombstones.insert_id(entry.info.put_id);
+            index.tombstones.insert_id(hash_key(key));
         }
         drop(index);
         match fs::remove_file(self.get_path(key)) {

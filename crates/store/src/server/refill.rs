@@ -70,7 +70,7 @@ impl Store {
     }
 
     /// Returns once this store has its share of the intact objects that `source` has now.
-    async fn wait_for_objects(&self, source: &StoreHandle) -> Result<()> {
+    async fn wait_for_objects(self: &Arc<Self>, source: &StoreHandle) -> Result<()> {
         // The configuration may list only some stores, and `source` knows the others.
         self.topology.exchange_gossip(source, self.topology.get_membership()).await?;
         let (mut objects, mut after) = (Vec::new(), String::new());
@@ -93,7 +93,22 @@ impl Store {
             sleep(MIN_POLL_INTERVAL.max(start_time.elapsed() * PAUSE_FACTOR)).await;
             objects = self.select_missing_objects(intact_objects);
         }
+        self.delete_unreadable_files(source).await?;
         self.refill_states.lock().insert(source.name.clone(), RefillState::Complete);
+        Ok(())
+    }
+
+    /// Deletes the files without a readable header whose keys have a tombstone on `source`.
+    async fn delete_unreadable_files(self: &Arc<Self>, source: &StoreHandle) -> Result<()> {
+        for hashes in self.disk.list_unreadable_files().chunks(MAX_BATCH_LENGTH) {
+            let objects = hashes.iter().map(|&put_id| ObjectInfo { put_id, ..Default::default() });
+            let states = check_copies(source, Vec::from_iter(objects), false).await?;
+            for (&hash, state) in hashes.iter().zip(states) {
+                if state == CopyState::Deleted {
+                    self.access_disk(move |store| store.disk.delete_unreadable_file(hash)).await?;
+                }
+            }
+        }
         Ok(())
     }
 

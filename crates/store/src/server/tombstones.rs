@@ -1,4 +1,5 @@
 //! The put ids that were deleted recently, so that repair does not copy them back.
+//! The hash of each deleted key is kept too, for a copy whose header is unreadable.
 //!
 //! They are kept in memory only. When one is forgotten, a store that missed the delete restores the
 //! object, and the next garbage collection sweep lists it and deletes it again.
