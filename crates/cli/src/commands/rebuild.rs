@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
+use lazypage_cluster::Role;
 use lazypage_core::{error, wire::RebuildOptions};
 use lazypage_shard::{RebuildFailure, RebuildReport, RebuiltVolume};
 use serde_json::{Value, json};
@@ -39,7 +40,10 @@ pub fn run_rebuild_command(
 ) -> Result<Report> {
     let Some(directory) = &arguments.data_dir else { return rebuild_cluster(global, arguments) };
     let cluster = open_cluster(directory)?;
-    cluster.bootstrap_lost_nodes()?;
+    // A dry run or an earlier attempt leaves the new nodes running.
+    if cluster.list_processes().iter().any(|it| it.role == Role::Node && it.pid.is_none()) {
+        cluster.bootstrap_lost_nodes()?;
+    }
     cluster.start_all()?;
     rebuild_cluster(&select_local_config(global, &cluster), arguments)
 }

@@ -1,0 +1,20 @@
+"""Input: a local cluster loses its nodes. `cluster rebuild --data-dir` runs with --dry-run, without
+it, and once more.
+Expected: (O14) each succeeds.
+Fault: the first leaves the nodes running, which the next refuses.
+"""
+
+import shutil
+
+from support import Cluster, check_result, describe_exit, exit_with_status, get_json, run_lazypage
+
+cluster = Cluster("--shards", 1)
+volume = cluster.create_volume("CREATE TABLE job(name)")
+get_json("gc", volume)
+cluster.run_command("down")
+for path in list(cluster.data_directory.glob("**/node[0-9]/**/log")):
+    shutil.rmtree(path.parent)
+for name, flags in (("control: a dry run", ["--dry-run"]), ("a rebuild", []), ("a repetition", [])):
+    result = run_lazypage("cluster", "rebuild", "--data-dir", cluster.data_directory, *flags)
+    check_result(name, result.returncode == 0 and volume in result.stdout, describe_exit(result))
+exit_with_status()
