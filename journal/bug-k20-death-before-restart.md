@@ -1,6 +1,6 @@
 # K20: a death just before another node's restart halts shards
 
-Status: partly fixed. A crash within 6 s of a death still needs `cluster recover`; in (b), stored pages stay unreadable, and a state above 32 MiB is not transferred
+Status: partly fixed, with proofs that the rest has no fix: a crash within 6 s of a death, and pages that only object storage has
 
 **Found by** the developers of release 0.2.0, and reproduced by a model tester of the known bugs. (a) One follower died,
 and 2 s later the other got SIGTERM. (b) The nodes were restarted in turn during a storage outage.
@@ -12,9 +12,15 @@ its checkpoint.
 0.7 s, and waits up to 4 s. (b) A replica that has not loaded its checkpoint after 2 s takes the applied state of a peer
 (`state_transfer.rs`), and keeps its own log.
 
-**What remains, and why.** After a crash, "B is intact and A is dead" looks to B and C exactly like "B was rolled back,
-and A, which has a commit, is cut off". P1.3 forbids serving in the second case. The size limit exists because the state
-shares a connection with heartbeats.
+A state above 16 MiB is sent in parts, one state at a time for each node (`known/k20_large_state_in_outage`).
+
+**Why the rest of (a) has no fix.** In history 1, A is dead, and B restarts intact. In history 2, A and B have committed an
+entry without C; then A dies, and B restarts on a copy of its disk from before that. B and C have the same disks, memory and
+messages in both, since C cannot tell a pause of its own from no delay. P1.3 forbids serving in 2, so they cannot serve in 1.
+
+**Why the rest of (b) has no fix.** The leader runs a `checked` write on pages that it can trust, and not on the device's.
+Volumes exceed any node's disk, so some page is only in object storage. S1 promises only cached pages. A cache that survives
+restarts would pass the case, but not remove the limit, and was not built.
 
 **Cost.** A graceful stop takes up to 4 s longer beside a node that has just died.
 

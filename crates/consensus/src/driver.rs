@@ -128,7 +128,12 @@ impl Driver {
         });
         // A running replica's log must match the snapshot that its leader offers.
         peers.retain(|node_id| is_start && *node_id != self.node_id);
-        let request = StateRequest { group_id: shared.group_id, term, min_log_id: snapshot.log_id };
+        let request = StateRequest {
+            group_id: shared.group_id,
+            term,
+            min_log_id: snapshot.log_id,
+            continuation: None,
+        };
         Box::pin(async move {
             let load_own = shared.applied.load_snapshot(snapshot.clone(), &runtime);
             let load_from_peer = async {

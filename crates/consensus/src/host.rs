@@ -24,7 +24,7 @@ use crate::inbox::{Event, InboundBatch, Inbox};
 use crate::message::decode_batch;
 use crate::replica::GroupReplica;
 use crate::shared::SharedReplica;
-use crate::state_transfer::StateRequest;
+use crate::state_transfer::{LargeState, StateRequest};
 use crate::wal::{HardState, Record, Wal};
 use crate::{
     Disk, Error, Group, GroupHandle, GroupId, GroupOptions, HostConfig, LogPosition, Network,
@@ -41,6 +41,7 @@ struct HostState {
     tasks: [JoinHandle<()>; 2],
     failure: watch::Sender<Option<String>>,
     application_runtime: Handle,
+    large_state: Arc<LargeState>,
 }
 
 /// The Raft groups of one node. Clones share the host, which runs until [`Host::shutdown`].
@@ -89,7 +90,14 @@ impl Host {
         ];
         let shared = Arc::new(SharedHost { node_id, config, wal, inbox });
         let (groups, application_runtime) = (Mutex::default(), Handle::current());
-        Ok(Self(Arc::new(HostState { shared, groups, tasks, failure, application_runtime })))
+        Ok(Self(Arc::new(HostState {
+            shared,
+            groups,
+            tasks,
+            failure,
+            application_runtime,
+            large_state: Arc::default(),
+        })))
     }
 
     /// Returns this node's id.
@@ -135,8 +143,11 @@ impl Host {
         if let Some(request) = StateRequest::decode(&request) {
             let group = self.0.groups.lock().get(&request.group_id).cloned();
             let group = group.ok_or(Error::Stopped)?;
-            let reply =
-                self.0.application_runtime.spawn(async move { request.build_reply(&group).await });
+            let large_state = self.0.large_state.clone();
+            let reply = self
+                .0
+                .application_runtime
+                .spawn(async move { request.build_reply(&group, large_state).await });
             return reply.await.map_err(|_| Error::Stopped)?;
         }
         let (sender, messages) = decode_batch(&request)?;

@@ -4,10 +4,12 @@
 //! skips applying the entries that the state covers.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
 
 use crate::entry::{LogId, Snapshot};
 use crate::era::get_era_start;
@@ -15,14 +17,35 @@ use crate::{Error, GroupHandle, GroupId, HostConfig, Network, NodeId};
 
 /// The first byte of a request. No batch begins with it.
 const REQUEST_TAG: u8 = 0x83;
+/// The largest state, as a multiple of the largest command.
+const MAX_PART_COUNT: usize = 16;
 
-#[derive(Serialize, Deserialize)]
+/// The one state that a host is sending in parts, with the checksum that identifies it.
+pub(crate) type LargeState = Mutex<Option<(u32, Bytes)>>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct StateRequest {
     pub group_id: GroupId,
     /// The asker's term. States of different eras may disagree.
     pub term: u64,
     /// The asker's log begins after this entry.
     pub min_log_id: LogId,
+    /// The checksum of the state whose next part is requested, and that part's offset.
+    pub continuation: Option<(u32, usize)>,
+}
+
+/// A part of an encoded [`Snapshot`]. One that is larger than a command would delay the heartbeats
+/// that share its connection.
+#[derive(Serialize, Deserialize)]
+struct StatePart<'a> {
+    checksum: u32,
+    is_last: bool,
+    bytes: &'a [u8],
+}
+
+fn encode_state(state: Snapshot) -> (u32, Bytes) {
+    let bytes = postcard::to_stdvec(&state).expect("a snapshot has a postcard encoding");
+    (crc32c::crc32c(&bytes), bytes.into())
 }
 
 impl StateRequest {
@@ -37,29 +60,78 @@ impl StateRequest {
         config: &HostConfig,
         peers: BTreeSet<NodeId>,
     ) -> Option<Snapshot> {
-        let request = Bytes::from(postcard::to_stdvec(&(REQUEST_TAG, self)).ok()?);
-        let duration = config.get_transfer_timeout(config.max_command_bytes);
         for peer in peers {
-            if let Ok(Ok(reply)) =
-                timeout(duration, network.send_request(peer, request.clone())).await
-                && let Ok(state) = postcard::from_bytes(&reply)
-            {
+            if let Some(state) = self.fetch_parts(network, config, peer).await {
                 return Some(state);
             }
         }
         None
     }
 
-    /// A larger state than a command would delay the heartbeats that share its connection.
-    pub async fn build_reply(&self, group: &GroupHandle) -> Result<Bytes, Error> {
+    async fn fetch_parts(
+        mut self,
+        network: &dyn Network,
+        config: &HostConfig,
+        peer: NodeId,
+    ) -> Option<Snapshot> {
+        let (duration, mut state) =
+            (config.get_transfer_timeout(config.max_command_bytes), Vec::new());
+        for _ in 0..=MAX_PART_COUNT {
+            let request = postcard::to_stdvec(&(REQUEST_TAG, self)).ok()?.into();
+            let reply = timeout(duration, network.send_request(peer, request)).await.ok()?.ok()?;
+            let StatePart { checksum, is_last, bytes } = postcard::from_bytes(&reply).ok()?;
+            state.extend_from_slice(bytes);
+            if is_last {
+                return postcard::from_bytes(&state).ok();
+            }
+            self.continuation = Some((checksum, state.len()));
+        }
+        None
+    }
+
+    pub async fn build_reply(
+        &self,
+        group: &GroupHandle,
+        large_state: Arc<LargeState>,
+    ) -> Result<Bytes, Error> {
+        let ((checksum, state), offset) = match self.continuation {
+            None => (self.export_state(group, &large_state).await?, 0),
+            Some((checksum, offset)) => {
+                let state = large_state.lock().await.clone();
+                let state = state.filter(|it| it.0 == checksum && offset < it.1.len());
+                (state.ok_or_else(|| Error::Refused("the state has expired".into()))?, offset)
+            }
+        };
+        let end = state.len().min(offset + group.host.config.max_command_bytes);
+        let part = StatePart { checksum, is_last: end == state.len(), bytes: &state[offset..end] };
+        if part.is_last && offset > 0 {
+            large_state.lock().await.take_if(|it| it.0 == checksum);
+        }
+        Ok(postcard::to_stdvec(&part).expect("a part has a postcard encoding").into())
+    }
+
+    async fn export_state(
+        &self,
+        group: &GroupHandle,
+        large_state: &Arc<LargeState>,
+    ) -> Result<(u32, Bytes), Error> {
         let is_usable = |log_id: &LogId| {
             *log_id >= self.min_log_id && get_era_start(log_id.term) == get_era_start(self.term)
         };
-        let state = group
-            .replica
-            .applied
-            .export_state(is_usable, group.host.config.max_command_bytes)
-            .await?;
-        Ok(postcard::to_stdvec(&state).expect("a snapshot has a postcard encoding").into())
+        let (applied, config) = (&group.replica.applied, &group.host.config);
+        let error = match applied.export_state(is_usable, config.max_command_bytes / 2).await {
+            Ok(state) => return Ok(encode_state(state)),
+            Err(error) => error,
+        };
+        let mut slot = large_state.try_lock().ok().filter(|slot| slot.is_none()).ok_or(error)?;
+        let max_bytes = config.max_command_bytes * MAX_PART_COUNT;
+        let (checksum, state) = encode_state(applied.export_state(is_usable, max_bytes).await?);
+        let (large_state, duration) =
+            (large_state.clone(), config.get_transfer_timeout(state.len()));
+        tokio::spawn(async move {
+            sleep(duration).await;
+            large_state.lock().await.take_if(|it| it.0 == checksum);
+        });
+        Ok(slot.insert((checksum, state)).clone())
     }
 }
