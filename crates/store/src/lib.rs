@@ -19,7 +19,7 @@ mod server;
 pub mod testing;
 mod topology;
 
-pub use client::{AbsenceProof, StoreClient, StoreReport};
+pub use client::{StoreClient, StoreReport};
 pub use config::{
     LocalReader, ObjectStorage, ObjectStorageConfig, StoreAddress, StoreConfig, StoreTuning,
     open_object_storage,

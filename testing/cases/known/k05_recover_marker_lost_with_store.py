@@ -1,4 +1,4 @@
-"""K5, with a lost store.
+"""K5, a part that remains. It is a documented limit of P1.
 Input: three machines with stores. node3 is demoted, node2 is lost, and `cluster recover` gives node3 its
 vote. A row is committed. After a power loss, machine 1 starts empty and machine 2 returns. Machine 3
 stays down for longer than `dead_timeout`.

@@ -52,7 +52,6 @@ time.sleep(8)  # Longer than demotion_timeout.
 deployment.stop_machines()
 for machine_id in (1, 2):
     deployment.start_machine(machine_id)
-get_json("cluster", "recover", "--lost-node=node3")
 assert wait_until(lambda: deployment.run_sql("jobs", "SELECT 1", "--timeout=5s") == [[1]], 70)
 time.sleep(3)
 check_refusal("control: a device revoked after the rebuild is refused after the restart", "control")

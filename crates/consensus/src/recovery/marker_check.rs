@@ -9,7 +9,7 @@ use crate::era::get_era_start;
 use crate::markers::{MarkerRequest, Markers};
 
 /// The number of heartbeat intervals for which one of two voters waits for the marker, if its log is
-/// intact and the other voter runs.
+/// intact and a longer wait could delay a restart beside a dead machine.
 const OPTIONAL_LOAD_INTERVALS: u32 = 5;
 
 /// The search for the marker of one membership.

@@ -186,16 +186,12 @@ impl Recovery {
             let voters = membership.configuration.list_voters();
             let is_sole_voter = voters.len() == 1;
             if is_sole_voter || !have_members_answered {
-                // Only the restart of one voter on an intact log continues without the answer.
-                let is_required = !self.reports.is_vouching(&context.node_id)
-                    || voters.is_disjoint(&self.running_nodes);
+                // Two starting voters need the storage for their snapshots anyway.
+                let is_required = is_sole_voter
+                    || !self.reports.is_vouching(&context.node_id)
+                    || (markers.is_independent() && voters.is_disjoint(&self.running_nodes));
                 if check.is_pending(context.now, is_required) {
-                    let silent_nodes = self.iter_possible_voters().filter(|it| !has_answered(*it));
-                    let silent_nodes = silent_nodes.collect();
-                    self.marker_blocker = Some(match is_sole_voter {
-                        true => RecoveryBlocker::UnavailableMarker,
-                        false => RecoveryBlocker::MissingVoters(silent_nodes),
-                    });
+                    self.marker_blocker = Some(RecoveryBlocker::UnavailableMarker);
                 } else if check.is_found() && membership.configuration.nodes.len() == 1 {
                     // A sole voter commits a learner before it stores the marker.
                     self.marker_blocker = Some(RecoveryBlocker::OutdatedSoleVoter);

@@ -11,8 +11,7 @@ use lazypage_core::UploadPriority;
 use lazypage_layers::create_object;
 use lazypage_placement::Directory;
 use lazypage_shard::Ownership;
-use lazypage_store::AbsenceProof;
-use object_store::{GetOptions, ObjectStore, path::Path};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 
 const MARKER_VERSION: u8 = 1;
 
@@ -20,6 +19,7 @@ pub struct MembershipMarkers {
     pub store: Arc<dyn ObjectStore>,
     pub directory: Arc<Directory>,
     pub ownership: Ownership,
+    pub is_on_s3: bool,
 }
 
 impl fmt::Debug for MembershipMarkers {
@@ -56,15 +56,14 @@ impl MarkerStore for MembershipMarkers {
     }
 
     async fn has_marker(&self, id: MarkerId) -> Result<bool, BoxError> {
-        let mut options = GetOptions::default();
-        if id.is_replacement() {
-            // The lost machine's store has missed the put, and another may have lost its disk.
-            options.extensions.insert(AbsenceProof::AllStores);
-        }
-        match self.store.get_opts(&self.resolve_path(id).await?, options).await {
+        match self.store.get(&self.resolve_path(id).await?).await {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
+    }
+
+    fn is_independent(&self) -> bool {
+        self.is_on_s3
     }
 
     fn may_lack_markers(&self) -> bool {

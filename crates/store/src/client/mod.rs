@@ -10,7 +10,6 @@ use std::sync::Arc;
 use futures::future::join_all;
 use lazypage_core::{Result, bail};
 use lazypage_transport::keys::PeerIdentity;
-pub use read::AbsenceProof;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 

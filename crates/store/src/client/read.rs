@@ -23,16 +23,6 @@ const MAX_SMALL_READ_BYTES: u64 = 256 << 10;
 /// The length assumed for a read to the end of an object.
 const MAX_ESTIMATED_READ_BYTES: u64 = 32 << 20;
 
-/// An extension of `GetOptions`: the stores that must deny an object before a get reports `NotFound`.
-#[derive(Clone, Copy, Debug, Default)]
-pub enum AbsenceProof {
-    /// All but one that is dead.
-    #[default]
-    LiveStores,
-    /// All, so the answer is right even if one store has an empty or older disk.
-    AllStores,
-}
-
 impl StoreClient {
     /// Returns `range` of an object if a store on this machine has it in the kernel's page cache.
     /// It never waits.
@@ -46,21 +36,19 @@ impl StoreClient {
         &self,
         key: &str,
         range: ByteRange,
-        absence: AbsenceProof,
     ) -> Result<Option<(ObjectInfo, Bytes)>> {
-        if let Ok(Some(found)) = self.search_stores(key, &range, absence).await {
+        if let Ok(Some(found)) = self.search_stores(key, &range).await {
             return Ok(Some(found));
         }
         // The object may have moved during the search, or to a store that is not yet known.
         self.topology.refresh_membership().await?;
-        self.search_stores(key, &range, absence).await
+        self.search_stores(key, &range).await
     }
 
     async fn search_stores(
         &self,
         key: &str,
         range: &ByteRange,
-        absence: AbsenceProof,
     ) -> Result<Option<(ObjectInfo, Bytes)>> {
         let estimated_length = match range {
             ByteRange::Bounded(range) => range.end.saturating_sub(range.start),
@@ -80,10 +68,7 @@ impl StoreClient {
         let placement_count = COPY_COUNT.min(stores.len());
         stores[..placement_count].sort_by_cached_key(|store| !store.0.is_local());
         stores.sort_by_cached_key(|store| (!store.0.is_reachable(), store.0.is_slow()));
-        let mut required_stores = match absence {
-            AbsenceProof::LiveStores => self.topology.list_required_stores(),
-            AbsenceProof::AllStores => stores.iter().map(|store| store.0.clone()).collect(),
-        };
+        let mut required_stores = self.topology.list_required_stores();
         let mut stores = stores.into_iter().map(|store| store.0);
         let mut reads = FuturesUnordered::new();
         let (mut last_error, mut hedged_stores) = (None, Vec::new());
