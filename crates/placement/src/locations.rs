@@ -132,9 +132,9 @@ impl Directories {
     pub(crate) fn record_report(&mut self, report: DirectoryReport, is_new_cluster: bool) {
         let DirectoryReport { node_id, fingerprint, store_fingerprints } = report;
         // If the stores were copied together with the nodes, the objects are the copy's own.
-        let has_own_stores = !store_fingerprints.is_empty()
-            && (store_fingerprints.iter())
-                .all(|(name, new)| self.stores.get(name).is_some_and(|old| old != new));
+        let comparisons =
+            store_fingerprints.iter().filter_map(|(name, new)| Some(self.stores.get(name)? != new));
+        let has_own_stores = comparisons.min() == Some(true);
         let is_confirmed = std::mem::take(&mut self.trusts_next_report)
             || is_new_cluster
             || has_own_stores
