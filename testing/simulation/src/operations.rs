@@ -112,12 +112,18 @@ async fn force_survivor(world: &World) -> bool {
 /// Replaces the cluster, which may be halted. Every object of the last checkpoints must be intact.
 pub async fn rebuild_cluster(lost_world: &World) -> Arc<World> {
     tracing::info!("rebuilding the cluster");
+    // A shard may have halted before its first checkpoint.
+    let has_checkpoint = |shard_id: &u32| {
+        let mut nodes = lost_world.disks.keys().filter_map(|id| lost_world.get_node(*id));
+        nodes.any(|node| node.host.has_stored_snapshot(*shard_id))
+    };
+    let shard_ids = Vec::from_iter((0..lost_world.shard_config.shard_count).filter(has_checkpoint));
     let world = lost_world.start_successor().await;
     let ownership = world.get_node(1).and_then(|node| node.ownership.clone()).expect("node 1 runs");
     let rebuild = async || {
         world.check_recovery()?;
         ownership.take_over_storage(true).await?;
-        for shard_id in 0..world.shard_config.shard_count {
+        for &shard_id in &shard_ids {
             let report =
                 world.get_leader(shard_id)?.rebuild_from_object_storage(Default::default()).await?;
             assert_eq!(

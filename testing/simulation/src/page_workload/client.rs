@@ -197,6 +197,10 @@ impl Client {
         let view = shard.open_head(head.snapshot.volume_id)?;
         let (id, known_lsn) = (view.get_info().id, self.volume.model.lock().get_head().lsn);
         assert!(allows_loss || id.lsn >= known_lsn, "O12, O13: LSN {known_lsn} is lost");
+        if id.lsn == 0 {
+            // The hash of an empty volume derives from its id.
+            return Ok(());
+        }
         self.volume.model.lock().observe_snapshot(id);
         self.world.count_event("checked_successors");
         self.check_snapshot(&view, id).await
