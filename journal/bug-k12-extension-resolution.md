@@ -40,3 +40,12 @@ own cache, so the VFS does not see it either.
 
 The tests are `known/k12_resolution_commits_on_stale_read` and `test_commit_reads.py`. `known/k12_blob_read_is_not_checked`
 shows what remains.
+
+## Independent check
+A model tester found two regressions. COMMIT ran each query to its end, although the application had left or interrupted it,
+so it could hang: `commit_reruns_unfinished_query`. Each run now has a limit on instructions and bytes. And the recording
+itself could fail an offline COMMIT: `offline_commit_is_refused_by_read_recording`.
+
+It also found unchecked reads, which `resolution_misses_reads` covers: by a trigger's UPDATE, an upsert's WHERE, a partial
+index, a failed CHECK, a cursor that is open at BEGIN, and of a table that is named like a shadow table. A text parameter with
+a NUL is still compared only up to it, since `sqlite3_expanded_sql` cuts it there without a sign.

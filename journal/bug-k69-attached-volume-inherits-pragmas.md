@@ -1,6 +1,6 @@
 # K69: an attached volume inherits locking_mode and journal_mode
 
-Status: partly fixed. With its own trace callback, an application can still hold an attached volume on its snapshot. SQLite then calls nothing of the extension.
+Status: partly fixed. With its own trace callback, or on the connection that loaded the extension, an application can still hold an attached volume on its snapshot. SQLite then calls nothing of the extension.
 
 ## Found by
 A model tester of assumptions about POSIX and SQLite.
@@ -35,3 +35,6 @@ transaction that only reads, SQLite calls the VFS no more, and that connection k
 The trace (see K70) shows the pragma, and the extension then sets the mode of each attached volume back. SQLite releases the
 lock at the end of the read, and the next transaction is refused as in the other cases. The case is
 `extension/exclusive_locking_within_read_keeps_snapshot`. `known/k69_k223_own_trace_hides_statements` shows what remains.
+
+The connection that loads the extension gets no trace, because SQLite cannot tell whether that would replace one of the
+application: `known/k69_loading_connection_has_no_trace`.

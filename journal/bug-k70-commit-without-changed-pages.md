@@ -45,3 +45,6 @@ rows has the same limits, and could not be renumbered.
 
 It costs a copy of each statement of a write transaction, and one more run of those that need the replay. The tests are
 `known/k70_*`, `known/k73_*` and `test_commit_reads.py`. `known/k70_unconfirmed_assignment_is_omitted` shows what remains.
+
+A model tester found two rollbacks that the log missed: after a RELEASE that a deferred foreign key failed, and of a BEFORE
+trigger's REPLACE. The case is `extension/rolled_back_change_reverts_concurrent_change`.

@@ -67,6 +67,7 @@ struct CurrentWrite {
 pub struct RowLog {
     pub statements: Vec<LoggedStatement>,
     savepoints: Vec<(String, Savepoint)>,
+    is_begun_by_savepoint: bool,
     current_write: Option<CurrentWrite>,
     /// The SQL and the table names, each stored once.
     texts: BTreeSet<Arc<str>>,
@@ -171,9 +172,12 @@ impl RowLog {
         let index = self.savepoints.iter().rposition(|(other, _)| other == name);
         match &**verb {
             "savepoint" => {
+                self.is_begun_by_savepoint |= connection.is_autocommit();
                 self.byte_count += size_of::<(String, Savepoint)>() + name.len();
                 self.savepoints.push((name.clone(), self.create_savepoint(connection)));
             }
+            // This commits, or fails and keeps every savepoint.
+            "release" if index == Some(0) && self.is_begun_by_savepoint => {}
             "release" => self.savepoints.truncate(index.unwrap_or(usize::MAX)),
             // Without such a savepoint, the statement fails or ends the transaction.
             _ => {
@@ -214,6 +218,13 @@ impl RowLog {
         let verb = tokenize(&sql).find(|token| token.text != ";").map_or("", |token| token.text);
         self.is_commit_traced =
             has_keyword(verb, &["commit", "end", "release"]) || (self.is_commit_traced && is_query);
+        // The transaction can go on reading the rows of an open cursor.
+        if connection.is_autocommit() && has_keyword(verb, &["begin", "savepoint"]) {
+            let statements = connection.iterate_running_statements();
+            for query in statements.filter(|it| it.is_read_only() && it.has_result_columns()) {
+                self.add_statement(query.read_bound_sql(MAX_PARAMETER_BYTES), false);
+            }
+        }
         if has_keyword(verb, &["savepoint", "release", "rollback"]) {
             self.handle_savepoint_statement(connection, &sql);
         } else if (has_keyword(verb, &["select", "values", "with"]) && is_query)

@@ -84,17 +84,17 @@ fn clear_last_error() {
 
 impl ReplicaSource {
     /// Returns the settings that the connection's writes depend on, and its replaced functions.
-    fn read_function_state(&self) -> Result<(Settings, Overrides)> {
+    fn read_function_state(&self) -> (Settings, Overrides) {
         let (connection, mut settings) = (self.get_connection(), Settings::default());
         let mut has_like_pragma =
             self.registration.connection.has_like_pragma.load(Ordering::Relaxed);
         // SQLite offers that pragma only to the main database.
         if (has_like_pragma || !self.is_main_database)
-            && connection.query_text("SELECT 'a' LIKE 'A'")? == "0"
+            && connection.query_text("SELECT 'a' LIKE 'A'").is_ok_and(|it| it == "0")
         {
             (settings, has_like_pragma) = (settings.with(Setting::CaseSensitiveLike, true), true);
         }
-        Ok((settings, Overrides::new(connection, has_like_pragma)))
+        (settings, Overrides::new(connection, has_like_pragma))
     }
 
     /// Stores the row changes of `dirty_pages` with them, so that a refusal strands no work. Online,
@@ -125,7 +125,7 @@ impl ReplicaSource {
         }
         records.iter().try_for_each(|(_, records)| records.check_placeholders())?;
         let result = records.and_then(|(schema, records)| {
-            let (settings, overrides) = self.read_function_state()?;
+            let (settings, overrides) = self.read_function_state();
             let commit = Commit {
                 replica,
                 base: writer,

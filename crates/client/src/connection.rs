@@ -15,8 +15,8 @@ mod syntax;
 pub use boundaries::TransactionBoundaries;
 pub use counters::UnknownCounters;
 use lazypage_core::{
-    Result, bail, error,
-    script::{Counters, Rows, Script, Statement},
+    ErrorKind, Result, bail, error,
+    script::{Counters, Rows, Script, Statement, tokens::tokenize},
 };
 use lazypage_script::split_statements;
 use read_set::ReadSet;
@@ -93,6 +93,7 @@ struct Transaction {
     savepoints: Vec<String>,
     is_synced: bool,
     has_changed_rows: bool,
+    has_changed_schema: bool,
     /// Whether an INSERT will run at the commit.
     has_buffered_insert: bool,
     /// The number of `savepoints` that precede the first write that was not rolled back.
@@ -337,7 +338,8 @@ impl Connection {
         if !self.options.begins_implicitly {
             return self.commit();
         }
-        let Transaction { first_data_version, first_write_depth, .. } = self.transaction;
+        let Transaction { first_data_version, first_write_depth, has_changed_schema, .. } =
+            self.transaction;
         let mut reads = match self.transaction.phase {
             Phase::Buffering(_) => self.transaction.reads.clone(),
             _ => std::mem::take(&mut self.transaction.reads),
@@ -346,9 +348,22 @@ impl Connection {
         if first_write_depth.is_some() {
             let shared = self.replica.engine.lock();
             reads.end_savepoint(|token| shared.state.rebase_read_token(token));
+            drop(shared);
+            reads.retain_reads(|query| self.is_repeatable(query, has_changed_schema));
         }
         self.transaction = Transaction { reads, first_data_version, ..Transaction::default() };
         Ok(result)
+    }
+
+    /// Returns whether `query` has a result after the connection's own write, which a later one can check.
+    fn is_repeatable(&self, query: &Statement, has_changed_schema: bool) -> bool {
+        let is_invalid = || {
+            let result = self.replica.query(&query.sql, &query.parameters);
+            result.is_err_and(|error| error.kind == ErrorKind::SqlError)
+        };
+        let mut tokens = tokenize(&query.sql);
+        !(tokens.any(|it| it.is_keyword("random") || it.is_keyword("randomblob"))
+            || (has_changed_schema && is_invalid()))
     }
 
     fn set_last_insert_rowid(&mut self, last_insert_rowid: i64) {

@@ -160,6 +160,32 @@ impl PageTransaction {
         Ok(recorded)
     }
 
+    /// Returns the read token of `script` on the transaction's snapshot without its written pages. It
+    /// fails if that needs a missing page, or exceeds one of the limits.
+    #[cfg(feature = "sql")]
+    pub fn record_queries(
+        &self,
+        script: Script,
+        max_instruction_count: u64,
+        max_output_bytes: usize,
+    ) -> Result<crate::ReadToken> {
+        let limits = lazypage_script::RunOptions {
+            max_instruction_count: Some(max_instruction_count),
+            max_output_bytes: Some(max_output_bytes),
+            ..Default::default()
+        };
+        self.reader.engine.record_queries(self.reader.view.clone(), script, limits)
+    }
+
+    /// Returns the positions in the outbox from the first queued write that the transaction sees, up to
+    /// the one that its own commit gets.
+    pub fn get_queued_sequences(&self) -> std::ops::Range<u64> {
+        let shared = self.reader.engine.lock();
+        let end = shared.state.get_next_sequence();
+        let first = shared.state.iterate_live_entries_after(0).find(|entry| entry.is_queued());
+        first.map_or(end, |entry| entry.sequence)..end
+    }
+
     /// Stores `script`, which has the same effect as the written pages, with the commit. If the
     /// commit is refused, it can then be listed, retried and forced like a SQL write.
     #[cfg(feature = "sql")]

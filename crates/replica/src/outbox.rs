@@ -27,6 +27,11 @@ const MAX_ENTRY_COUNT: usize = 250_000;
 const MAX_OUTBOX_MEMORY_BYTES: u64 = 512 << 20;
 
 impl ReplicaState {
+    /// Returns the sequence that the next entry gets.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.ledger.entries.get_next_sequence()
+    }
+
     /// Returns all entries in order.
     pub fn iterate_entries(&self) -> impl DoubleEndedIterator<Item = &OutboxEntry> {
         self.ledger.entries.iterate_entries()

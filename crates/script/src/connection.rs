@@ -423,6 +423,11 @@ impl<S: PageSource + 'static> Connection<S> {
         });
         self.unconfirmed_version = None;
         self.apply_limits(sandbox);
+        self.session
+            .handle
+            .callbacks
+            .remaining_instruction_count
+            .set(options.max_instruction_count);
         if options.is_bounded && sandbox.is_none() {
             let mut limits = Sandbox::default().extend_for_parameters(count_parameter_bytes());
             limits.max_dirty_bytes *= 4;

@@ -136,6 +136,12 @@ pub struct RunOptions {
     /// Fails with `LimitExceeded` far above what a server permits by default, also without a sandbox.
     #[serde(skip)]
     pub is_bounded: bool,
+    /// Without a sandbox: fails with `LimitExceeded` above this many of SQLite's instructions.
+    #[serde(skip)]
+    pub max_instruction_count: Option<u64>,
+    /// Without a sandbox: fails with `LimitExceeded` above this size of the returned rows.
+    #[serde(skip)]
+    pub max_output_bytes: Option<usize>,
     /// For the replay of a committed write: its [`Rows::sequential_rowids`], which replace placeholders.
     #[serde(skip)]
     pub committed_numbers: Vec<(String, Range<i64>)>,

@@ -99,7 +99,9 @@ impl Transaction {
             is_local: sandbox.is_none() && tracker.rowids.is_native(),
             is_interactive: false,
             explains_conflicts,
-            remaining_output_bytes: sandbox.map_or(usize::MAX, |sandbox| sandbox.max_output_bytes),
+            remaining_output_bytes: (sandbox.map(|sandbox| sandbox.max_output_bytes))
+                .or(options.max_output_bytes)
+                .unwrap_or(usize::MAX),
             seed: script.seed,
             time_ms: script.time_ms,
             variables: Variables::new(

@@ -20,8 +20,11 @@ for name, disables_autocommit in (("control: autocommit = False", True), ("defau
     cluster.open_replica(volume).execute("UPDATE job SET status = 'cancelled' WHERE id = 101")
     if not connection.in_transaction:
         connection.sync()
-    capture_error(connection.execute, "UPDATE job SET status = 'started' WHERE id = 101")
-    _, error = capture_error(connection.commit)
+    _, error = capture_error(connection.execute, "UPDATE job SET status = 'started' WHERE id = 101")
+    error = error or capture_error(connection.commit)[1]
     rows = cluster.read_committed_rows(volume, "SELECT status FROM job WHERE id = 101")
-    check_result(name, rows == [("cancelled",)], f"committed {rows}, error {error!r}")
+    # The control's transaction is still open, so it cannot sync.
+    error_class = lazypage.StaleSnapshotError if disables_autocommit else lazypage.ConflictError
+    is_correct = rows == [("cancelled",)] and isinstance(error, error_class)
+    check_result(name, is_correct, f"committed {rows}, error {error!r}")
 exit_with_status()

@@ -102,6 +102,8 @@ pub struct RowEvents<'a> {
     is_inserted: bool,
     /// Whether REPLACE has assigned every column.
     pub is_replaced: bool,
+    /// Whether a trigger has inserted it, in a statement that may have failed.
+    pub may_be_replaced: bool,
     /// Whether a statement on another table or on a view has changed it.
     pub is_indirect: bool,
     /// The statements on its table during which it was updated.
@@ -124,7 +126,11 @@ impl<'a> RowEvents<'a> {
 
     /// Returns whether the row can only exist because its DELETE was rolled back.
     pub fn is_only_deleted(&self) -> bool {
-        self.is_deleted && !self.is_inserted && !self.is_replaced && self.updates.is_empty()
+        self.is_deleted
+            && !self.is_inserted
+            && !self.is_replaced
+            && !self.may_be_replaced
+            && self.updates.is_empty()
     }
 
     /// Returns whether a statement has assigned `column`, whose final value is `value`.
@@ -169,8 +175,10 @@ impl<'a> EventsByRow<'a> {
                 match event.kind {
                     RowChangeKind::Insert => {
                         let is_replace = is_direct && run.write.is_some_and(|it| it.is_replace);
-                        row.is_replaced |= is_replace;
-                        row.is_inserted |= !is_replace;
+                        let may_have_failed = run.logged.row_count == Some(0);
+                        row.may_be_replaced |= may_have_failed;
+                        row.is_replaced |= is_replace && !may_have_failed;
+                        row.is_inserted |= !is_replace && !may_have_failed;
                         let is_assigned = match is_direct {
                             true => !supplies_rowid,
                             false => {

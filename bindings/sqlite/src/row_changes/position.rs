@@ -1,23 +1,19 @@
 //! Tells whether the transaction of one COMMIT saw the rows of an earlier one that is now refused.
 
-use lazypage_client::{Script, Value, ViewInfo};
-use lazypage_core::Lsn;
+use std::ops::Range;
+
+use lazypage_client::{Script, Value};
 
 /// A parameter that no statement uses.
 const PARAMETER_NAME: &str = "lazypage_position";
 
-/// What the transaction of a derived script has read.
-#[derive(Clone, Copy)]
-pub struct Position {
-    snapshot_lsn: Lsn,
-    /// The LSN that the queued writes in its view would reach.
-    base_lsn: Lsn,
-}
+/// The outbox sequences of the queued writes that the transaction of a derived script has read. Their
+/// end is its own first sequence.
+pub struct Position(pub Range<u64>);
 
 impl Position {
-    pub fn add_to_script(view: ViewInfo, script: &mut Script) {
-        let lsn = view.snapshot.id.lsn;
-        let bytes = [lsn, lsn + view.included_write_count as Lsn].map(Lsn::to_le_bytes).concat();
+    pub fn add_to_script(&self, script: &mut Script) {
+        let bytes = [self.0.start, self.0.end].map(u64::to_le_bytes).concat();
         script.parameters.push((PARAMETER_NAME.into(), bytes.into()));
     }
 
@@ -27,15 +23,14 @@ impl Position {
         else {
             return None;
         };
-        let [snapshot_lsn, base_lsn] =
-            [bytes.first_chunk()?, bytes.last_chunk()?].map(|it| Lsn::from_le_bytes(*it));
-        Some(Self { snapshot_lsn, base_lsn })
+        Some(Self(
+            u64::from_le_bytes(*bytes.first_chunk()?)..u64::from_le_bytes(*bytes.last_chunk()?),
+        ))
     }
 
     /// Returns whether its view had the refused COMMIT at `refused`, given that the view of each
     /// COMMIT between the two had.
-    pub fn includes_commit(self, refused: Option<Self>) -> bool {
-        let queued_bases = self.snapshot_lsn..self.base_lsn;
-        refused.map_or(!queued_bases.is_empty(), |it| queued_bases.contains(&it.base_lsn))
+    pub fn includes_commit(&self, refused: Option<&Self>) -> bool {
+        refused.map_or(!self.0.is_empty(), |it| self.0.contains(&it.0.end))
     }
 }

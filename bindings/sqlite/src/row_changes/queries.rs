@@ -10,7 +10,7 @@ use crate::write_statement::{Verb, WriteStatement};
 pub struct Target {
     pub table: Table,
     /// The columns of each unique key in lowercase, with their collations. One that is an
-    /// expression has an empty name.
+    /// expression, or of a partial index, has an empty name.
     pub unique_keys: Vec<Vec<(String, String)>>,
 }
 
@@ -40,7 +40,8 @@ fn build_match_query(
         Vec::from_iter(key_names.iter().map(|it| quote_name(&write.alias) + "." + it));
     for (name, value) in &write.assignments {
         let names = Names::from_sql(value);
-        let is_other_column = |it: &String| names.has_name(it) && !it.eq_ignore_ascii_case(name);
+        let is_other_column =
+            |it: &String| names.has_name(it) && (row_count == 0 || !it.eq_ignore_ascii_case(name));
         let reads_other_cell = has_subquery(value)
             || (!write.joined_tables.is_empty() && !value.starts_with('?'))
             || target.is_some_and(|it| it.table.all_names.iter().any(is_other_column));
@@ -91,9 +92,13 @@ fn build_collision_query(
     let names = Vec::from_iter(key.iter().map(|(name, _)| quote_name(name)));
     let terms =
         names.iter().zip(key).map(|(name, it)| format!("{name} COLLATE {}", quote_name(&it.1)));
+    let is_read = |name: &str| {
+        write.read_names.has_column(name) || key.iter().any(|it| it.0.eq_ignore_ascii_case(name))
+    };
+    let (columns, _) = table.format_selection(is_read);
     let (terms, table) = (Vec::from_iter(terms).join(", "), quote_name(&table.name));
-    let (with_clause, names) = (write.with_clause, names.join(", "));
-    Some(format!("{with_clause}SELECT {names} FROM {table} WHERE ({terms}) IN ({values})"))
+    let with_clause = write.with_clause;
+    Some(format!("{with_clause}SELECT {columns} FROM {table} WHERE ({terms}) IN ({values})"))
 }
 
 /// Returns the queries of `write`, which has changed at least `row_count` rows. `target` is absent for
@@ -126,6 +131,9 @@ pub fn list_queries(
     if let Some(Target { table, unique_keys }) = target.filter(|_| may_skip_row) {
         queries
             .extend(unique_keys.iter().filter_map(|key| build_collision_query(write, table, key)));
+        if unique_keys.iter().flatten().any(|(name, _)| name.is_empty()) {
+            queries.push(format!("SELECT * FROM {}", quote_name(&table.name)));
+        }
     }
     queries
 }

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazypage_client::{ReadOptions, ReadToken, Script, Statement, Value, params};
+use lazypage_client::{ReadToken, Script, Statement, Value, params};
 use lazypage_core::script::TokenQuery;
 use lazypage_core::{Result, error};
 
@@ -17,14 +17,16 @@ use super::queries::{Target, list_queries};
 use super::table::quote_name;
 use super::{Commit, read_table};
 use crate::bound_sql::{BoundSql, Parameter};
-use crate::words::{Names, split_before};
+use crate::words::{Names, has_keyword};
 use crate::write_statement::{Verb, WriteStatement};
 
 /// Ends a query of the application among the statements of a derived script.
 pub const READ_MARK: &str = " /* read */";
-/// The application may have left a query after its first rows.
-const MAX_QUERY_ROW_COUNT: usize = 10_000;
-const MAX_TOTAL_ROW_COUNT: usize = 100_000;
+/// The application may have left a query after its first rows, so a run to its end needs limits. They
+/// are shared in proportion once there are more than [`QUERIES_PER_LIMIT`] queries.
+const MAX_INSTRUCTION_COUNT: u64 = 1_000_000;
+const MAX_OUTPUT_BYTES: usize = 16 << 20;
+const QUERIES_PER_LIMIT: usize = 16;
 const MAX_QUERY_COUNT: usize = 2_000;
 const MAX_TOTAL_SQL_BYTES: usize = 1 << 20;
 
@@ -61,7 +63,6 @@ pub struct Reads<'a> {
     /// The queries so far, each with the states that it is compared in.
     known_queries: BTreeSet<String>,
     sql_byte_count: usize,
-    row_count: usize,
 }
 
 impl<'a> Reads<'a> {
@@ -77,7 +78,6 @@ impl<'a> Reads<'a> {
             row_columns,
             known_queries: BTreeSet::new(),
             sql_byte_count: 0,
-            row_count: 0,
         };
         let (schema, mut targets) = (commit.schema, BTreeMap::new());
         for (index, run) in runs.iter().enumerate() {
@@ -137,8 +137,20 @@ impl<'a> Reads<'a> {
                 continue;
             };
             let target = schema.find_table(&write.table).map(|it| read_target(self.commit, it));
-            let row_count = usize::from(!write.is_ignoring);
-            let queries = list_queries(&write, target.transpose()?.as_ref(), row_count);
+            let target = target.transpose()?;
+            let mut may_skip_row =
+                write.is_ignoring || has_keyword(write.upsert_clauses, &["where", "nothing"]);
+            if let Some((name, Target { table, unique_keys })) =
+                schema.find_table(&write.table).zip(target.as_ref())
+            {
+                self.row_columns.entry(name).or_default().add_sql(sql);
+                let is_key = |name: &String| {
+                    unique_keys.iter().flatten().any(|it| it.0.eq_ignore_ascii_case(name))
+                };
+                let names = Names::from_sql(write.condition);
+                may_skip_row |= table.all_names.iter().any(|it| names.has_name(it) && !is_key(it));
+            }
+            let queries = list_queries(&write, target.as_ref(), usize::from(!may_skip_row));
             queries.iter().for_each(|query| self.scan_named_tables(query));
         }
         Ok(())
@@ -157,15 +169,18 @@ impl<'a> Reads<'a> {
         }
     }
 
-    /// Runs `query` on the base. Returns `None` if that fails, needs a fetch, or has too many rows.
-    fn run_query(&mut self, query: &Statement) -> Option<TokenQuery> {
+    /// Runs `query` on the base. Returns `None` if that fails, needs a fetch, or exceeds its share of
+    /// the limits among `query_count` queries.
+    fn run_query(&self, query: &Statement, query_count: usize) -> Option<TokenQuery> {
         let (statements, settings) = (vec![query.clone()], self.commit.settings);
         let script = Script { statements, settings, ..Script::default() };
-        let result =
-            self.commit.create_local_replica().query_script(&script, ReadOptions::default());
-        let mut result = result.ok().filter(|result| result.view == self.commit.base.get_view())?;
-        self.row_count += result.rows.rows.len();
-        result.read_token.queries.pop().filter(|_| result.rows.rows.len() <= MAX_QUERY_ROW_COUNT)
+        let divisor = query_count.div_ceil(QUERIES_PER_LIMIT);
+        let token = self.commit.base.record_queries(
+            script,
+            MAX_INSTRUCTION_COUNT / divisor as u64,
+            MAX_OUTPUT_BYTES / divisor,
+        );
+        token.ok()?.queries.pop()
     }
 
     /// Adds `sql`, which statement `index` has read with the parameters of `text`.
@@ -182,18 +197,18 @@ impl<'a> Reads<'a> {
         }
         let is_repeatable = !["random", "randomblob"].iter().any(|name| names.has_name(name))
             && commit.overrides.find_call(sql).is_ok_and(|name| name.is_none())
-            && self.known_queries.len() < MAX_QUERY_COUNT
-            && self.row_count < MAX_TOTAL_ROW_COUNT;
+            && self.known_queries.len() < MAX_QUERY_COUNT;
         let query = text.bind_parameters(&commit.rename_schemas(sql), Parameter::get_exact_value);
         let Some(mut query) = query.filter(|_| is_repeatable) else {
             return self.scan_named_tables(sql);
         };
-        if split_before(sql, &["limit"]).1.is_empty() {
-            query.sql += &format!(" LIMIT {}", MAX_QUERY_ROW_COUNT + 1);
-        }
         let ranges = || table_names.iter().filter_map(|name| self.write_ranges.get(name));
         let follows_write = ranges().any(|[first, _]| *first < index);
         let precedes_write = ranges().any(|[_, last]| *last >= index);
+        // The limits on the base do not show that a recursion ends after the writes.
+        if follows_write && names.has_name("with") && names.has_name("union") {
+            return self.scan_named_tables(sql);
+        }
         let identity =
             format!("{:?}", (&query.sql, &query.parameters, follows_write, precedes_write));
         if self.known_queries.contains(&identity) {
@@ -202,7 +217,9 @@ impl<'a> Reads<'a> {
         self.sql_byte_count += identity.len();
         self.known_queries.insert(identity);
         let is_within_limit = self.sql_byte_count <= MAX_TOTAL_SQL_BYTES;
-        let Some(base_query) = is_within_limit.then(|| self.run_query(&query)).flatten() else {
+        let Some(base_query) =
+            is_within_limit.then(|| self.run_query(&query, self.known_queries.len())).flatten()
+        else {
             return self.scan_named_tables(sql);
         };
         self.base_queries.extend((precedes_write || !follows_write).then_some(base_query));
@@ -222,20 +239,22 @@ impl<'a> Reads<'a> {
 
     /// Returns the query of `names` in all rows of the table `name`. If those are not at hand, it has
     /// an expectation that no result meets.
-    fn build_scan(&mut self, name: &str, names: &Names) -> Result<TokenQuery> {
-        let columns = match self.commit.schema.find_table(name) {
-            Some(_) => {
-                read_table(self.commit.replica, name)?.format_selection(|it| names.has_column(it)).0
-            }
-            None => "*".into(),
+    fn build_scan(&self, name: &str, names: &Names) -> Result<TokenQuery> {
+        let table =
+            self.commit.schema.find_table(name).map(|it| read_table(self.commit.replica, it));
+        let table = table.transpose()?;
+        let run_scan = |names: &Names, limit| {
+            let columns = table
+                .as_ref()
+                .map_or("*".into(), |it| it.format_selection(|it| names.has_column(it)).0);
+            let sql = format!("SELECT {columns} FROM {}{limit}", quote_name(name));
+            self.run_query(&Statement::new(sql), self.scanned_columns.len())
         };
-        let build_query = |limit| {
-            Statement::new(format!("SELECT {columns} FROM {} LIMIT {limit}", quote_name(name)))
-        };
-        if let Some(query) = self.run_query(&build_query(MAX_QUERY_ROW_COUNT + 1)) {
+        if let Some(query) = run_scan(names, "") {
             return Ok(query);
         }
-        let mut query = (self.run_query(&build_query(0)))
+        let mut query = run_scan(&Names::default(), " LIMIT 0")
+            .or_else(|| self.run_query(&Statement::new("SELECT 1"), 1))
             .ok_or_else(|| error!(NotResident, "its reads of {name:?} cannot be recorded"))?;
         for result in query.statement.expect.iter_mut().flat_map(|it| &mut it.result) {
             (result.digest, result.sample) = (!result.digest, None);
@@ -243,10 +262,10 @@ impl<'a> Reads<'a> {
         Ok(query)
     }
 
-    pub fn build_token(&mut self) -> Result<Option<ReadToken>> {
+    pub fn build_token(&self) -> Result<Option<ReadToken>> {
         let mut queries = self.base_queries.clone();
-        for (name, names) in self.scanned_columns.clone() {
-            queries.push(self.build_scan(name, &names)?);
+        for (name, names) in &self.scanned_columns {
+            queries.push(self.build_scan(name, names)?);
         }
         Ok((!queries.is_empty()).then_some(ReadToken { queries }))
     }

@@ -104,7 +104,7 @@ impl<'a> Renumbering<'a> {
             // A COMMIT after the refusal has seen the other device's rows under these rowids.
             has_seen_first &= index == 0
                 || Position::from_script(script)
-                    .is_none_or(|it| it.includes_commit(first_position));
+                    .is_none_or(|it| it.includes_commit(first_position.as_ref()));
             if !has_seen_first {
                 continue;
             }

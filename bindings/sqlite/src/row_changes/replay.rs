@@ -3,7 +3,7 @@
 //! That hook reports no row of a WITHOUT ROWID table or an attached volume, and not who chose a rowid.
 //! The values of the derived script never come from the replay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_client::{Script, Value};
 use lazypage_core::script::{ChangeSource, RowChange, RowChangeKind, Setting};
@@ -108,7 +108,24 @@ pub fn add_replayed_events(
     {
         return None;
     }
-    let get_value = |it: &Parameter| it.restore_value(records.clone().flat_map(|it| &it.values));
+    let mut stored_values = BTreeMap::new();
+    for value in records.flat_map(|record| &record.values) {
+        let bytes = match value {
+            Value::Text(text) => text.as_bytes(),
+            Value::Blob(bytes) | Value::NonUtf8Text(bytes) => bytes,
+            _ => continue,
+        };
+        stored_values.insert(bytes, value);
+    }
+    // The replay only has to select the same rows.
+    let get_value = |parameter: &Parameter| match parameter {
+        Parameter::Truncated { prefix, .. } => {
+            let entries =
+                stored_values.range(&prefix[..]..).take_while(|it| it.0.starts_with(prefix));
+            parameter.restore_value(entries.map(|(_, value)| *value))
+        }
+        _ => parameter.restore_value(std::iter::empty()),
+    };
     let build_statement = |run: &&mut StatementRun| {
         let (text, write) = (&run.logged.text, run.write?);
         let selection =

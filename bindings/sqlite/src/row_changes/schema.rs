@@ -3,11 +3,18 @@
 use lazypage_client::{Replica, Value};
 use lazypage_core::{PageSet, Result, bail};
 
-use crate::words::{Names, has_subquery};
+use crate::words::{Names, has_keyword, has_subquery, split_before};
+
+const BUILTIN_MODULES: [&str; 6] = ["fts3", "fts4", "fts5", "rtree", "rtree_i32", "geopoly"];
+/// Those modules keep their data in tables with these suffixes.
+const SHADOW_SUFFIXES: [&str; 11] = [
+    "config", "content", "data", "docsize", "idx", "node", "parent", "rowid", "segdir", "segments",
+    "stat",
+];
 
 const SCHEMA_SQL: &str = "
     SELECT 'table', 'sqlite_schema', 1, NULL
-    UNION ALL SELECT type, tbl_name, rootpage, iif(type IN ('view', 'trigger'), sql, NULL)
+    UNION ALL SELECT type, tbl_name, rootpage, iif(ifnull(rootpage, 0) = 0, sql, NULL)
     FROM sqlite_schema";
 
 #[derive(Default)]
@@ -15,7 +22,8 @@ pub struct Schema {
     pub table_names: Vec<String>,
     pub table_roots: Vec<u32>,
     pub index_roots: Vec<u32>,
-    virtual_table_names: Vec<String>,
+    /// The name of each virtual table, and whether its module is one of SQLite's own.
+    virtual_tables: Vec<(String, bool)>,
     /// The name and the SQL of each view.
     views: Vec<(String, String)>,
     /// The table and the SQL of each trigger.
@@ -48,7 +56,12 @@ impl Schema {
                         schema.accessed_table_names.push(name.clone());
                     }
                 }
-                _ => schema.virtual_table_names.push(name.clone()),
+                _ => {
+                    let module = split_before(split_before(&sql, &["using"]).1, &["("]).0;
+                    schema
+                        .virtual_tables
+                        .push((name.clone(), has_keyword(module, &BUILTIN_MODULES)));
+                }
             }
         }
         Ok(schema)
@@ -56,8 +69,10 @@ impl Schema {
 
     /// Returns the virtual table that may keep its data in `table_name`.
     pub fn find_virtual_table(&self, table_name: &str) -> Option<&String> {
-        let (owner_name, _) = table_name.rsplit_once('_')?;
-        self.virtual_table_names.iter().find(|name| name.eq_ignore_ascii_case(owner_name))
+        let (owner_name, suffix) = table_name.rsplit_once('_')?;
+        let (name, is_builtin) =
+            self.virtual_tables.iter().find(|it| it.0.eq_ignore_ascii_case(owner_name))?;
+        (!is_builtin || has_keyword(suffix, &SHADOW_SUFFIXES)).then_some(name)
     }
 
     fn is_internal_table(&self, name: &str) -> bool {
@@ -83,7 +98,11 @@ impl Schema {
         if names.has_name("natural") {
             names.add_name("*");
         }
-        let tables = self.table_names.iter().chain(&self.virtual_table_names).map(String::as_str);
+        let tables = self
+            .table_names
+            .iter()
+            .chain(self.virtual_tables.iter().map(|it| &it.0))
+            .map(String::as_str);
         let tables = tables.filter(|name| names.has_name(name) && !self.is_internal_table(name));
         let tables = if has_subquery(sql) { tables.collect() } else { Vec::new() };
         (names, tables)

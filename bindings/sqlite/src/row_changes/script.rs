@@ -98,7 +98,9 @@ pub fn build_script(
         for row in &deltas.updated {
             let row_events = row.events.or(assumed.as_ref());
             let assignments = table.list_assignments(row.old, row.new, row_events);
-            let is_unknown = assignments.is_empty() || (row.events.is_none() && has_hidden_change);
+            let is_unknown = assignments.is_empty()
+                || row.events.is_some_and(|it| it.may_be_replaced)
+                || (row.events.is_none() && has_hidden_change);
             // A conflict then lists any of these values that another device has changed.
             let (columns, has_read_column) = table.format_selection(|name| {
                 assignments.iter().all(|(assigned_name, _)| *assigned_name != name)
@@ -141,7 +143,7 @@ pub fn build_script(
     }
     let mut script = Script { statements, settings, ..Script::default() };
     script.mark_as_derived(has_dependent_rows);
-    Position::add_to_script(commit.base.get_view(), &mut script);
+    Position(commit.base.get_queued_sequences()).add_to_script(&mut script);
     if replica.get_status().refused_write_count > 0 {
         add_named_integers(&mut script, runs);
     }

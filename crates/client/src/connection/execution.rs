@@ -169,6 +169,7 @@ impl Connection {
         let mut result = StatementResult::from(result?);
         let changes_rows = *kind != StatementKind::OtherWrite;
         self.transaction.has_changed_rows |= changes_rows;
+        self.transaction.has_changed_schema |= !changes_rows;
         result.is_insert = *kind == StatementKind::Insert;
         self.transaction.first_write_depth.get_or_insert(self.transaction.savepoints.len());
         let previous = std::mem::replace(&mut self.unknown_counters, unknown_counters);

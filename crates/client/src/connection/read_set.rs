@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazypage_core::{
     Result, bail,
-    script::{ReadToken, Script},
+    script::{ReadToken, Script, Statement},
 };
 
 /// Keeps the token of a transaction well below the size limit of a script.
@@ -54,6 +54,11 @@ impl ReadSet {
         let savepoint_keys = std::mem::take(&mut self.savepoint_keys);
         self.replaceable_tokens.retain(|key, _| !savepoint_keys.contains(key));
         self.replaceable_tokens.values_mut().for_each(|it| *it = rebase_token(std::mem::take(it)));
+    }
+
+    /// Removes the reads that have a query for which `is_valid` is false.
+    pub fn retain_reads(&mut self, is_valid: impl Fn(&Statement) -> bool) {
+        self.replaceable_tokens.retain(|_, it| it.queries.iter().all(|it| is_valid(&it.statement)));
     }
 
     pub fn add_reads(&mut self, token: ReadToken) {

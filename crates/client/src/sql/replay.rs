@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lazypage_core::{
     ErrorKind, Result, error,
-    script::{RowidSource, Script},
+    script::{ReadToken, RowidSource, Script},
 };
 use lazypage_replica::{OutboxEntry, ReplicaState, WriteMode};
 use lazypage_script::{DirtyPages, Execution, Omission, RunMode, RunOptions, is_terminal_error};
@@ -469,7 +469,21 @@ impl Engine {
         self.pin_time_and_seed(&mut script);
         lazypage_script::capture_time_zone(&mut script);
         let (script, mut session) = (Arc::new(script), Session::open(self, view, true)?);
-        let execution = session.run_script(&script, RunMode::RecordChecked.into())?;
+        let options = RunOptions { is_bounded: true, ..RunMode::RecordChecked.into() };
+        let execution = session.run_script(&script, options)?;
         Ok(execution.script.expect("a recording mode returns the script"))
+    }
+
+    /// Returns the read token of `script` on the resident pages of `view`, within `limits`.
+    pub(crate) fn record_queries(
+        self: &Arc<Self>,
+        view: View,
+        mut script: Script,
+        limits: RunOptions,
+    ) -> Result<ReadToken> {
+        self.pin_time_and_seed(&mut script);
+        let options = RunOptions { deny_writes: true, create_read_token: true, ..limits };
+        let execution = Session::open(self, view, false)?.run_script(&Arc::new(script), options)?;
+        Ok(execution.read_token.unwrap_or_default())
     }
 }
